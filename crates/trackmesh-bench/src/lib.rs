@@ -1,0 +1,1 @@
+//! Workload generators, trace replayer and history checker for trackmesh.

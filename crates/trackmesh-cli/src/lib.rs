@@ -1,0 +1,1 @@
+//! A relay mesh for live media.

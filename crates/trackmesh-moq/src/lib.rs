@@ -1,0 +1,1 @@
+//! Gateway between Media over QUIC clients and a trackmesh relay.

@@ -1,0 +1,88 @@
+//! What subscribers and watchers report to the application (D8).
+
+use bytes::Bytes;
+
+use crate::{Epoch, GapReason, Path, Prefix, PrefixSet};
+
+/// One event of a subscriber. Exactly-once delivery holds from `TrackStarted` to `TrackEnded`.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Event {
+    /// An edit is in force. Earlier events obey the old set, and later events obey `prefixes`.
+    ///
+    /// There is one for each edit, in order, with `edit_id` counting from 1. `edit_id` is `None`
+    /// when a renewed token with a narrower grant has cut the interest set.
+    EditApplied {
+        edit_id: Option<u64>,
+        prefixes: PrefixSet,
+    },
+    /// Every track that was live within `prefix` when it was added has been announced.
+    Synced {
+        prefix: Prefix,
+    },
+    /// Delivery begins with frame 0 of `group`, or with a `Gap` whose `first_group` is `group`.
+    TrackStarted {
+        track: Path,
+        epoch: Epoch,
+        group: u64,
+    },
+    Frame(Frame),
+    Gap(Gap),
+    /// There is no path to the publisher. Delivery continues without loss if one returns in time.
+    TrackInterrupted {
+        track: Path,
+        epoch: Epoch,
+    },
+    TrackEnded {
+        track: Path,
+        epoch: Epoch,
+        reason: EndReason,
+    },
+}
+
+/// One whole frame.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Frame {
+    pub track: Path,
+    pub epoch: Epoch,
+    /// The group's number in the epoch, from 0.
+    pub group: u64,
+    /// The frame's index in the group, from 0.
+    pub index: u64,
+    pub payload: Bytes,
+}
+
+/// Groups that were lost in whole or in part. The next frame is frame 0 of `last_group + 1`.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Gap {
+    pub track: Path,
+    pub epoch: Epoch,
+    pub first_group: u64,
+    /// Inclusive.
+    pub last_group: u64,
+    pub reason: GapReason,
+}
+
+/// Why delivery of a track ended. Only `Finished` implies that the last group is complete.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, strum::Display, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum EndReason {
+    /// The publisher ended the track.
+    Finished,
+    /// The interest set no longer covers the track.
+    Uncovered,
+    /// Another epoch of the path replaces this one (D10).
+    Superseded,
+    /// The track was interrupted for longer than retention.
+    Lost,
+}
+
+/// One event of a watcher, which lists live paths and pulls no frames (E8).
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum ListingEvent {
+    /// `track` has at least one live epoch.
+    Added { track: Path },
+    /// `track` no longer has a live epoch, or is no longer covered.
+    Removed { track: Path },
+    /// The initial listing of `prefix` is complete.
+    Synced { prefix: Prefix },
+}

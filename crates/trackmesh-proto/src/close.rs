@@ -1,0 +1,124 @@
+//! Why a session closed: one enumeration for the wire, logs, metrics and the admin API.
+
+use crate::EditError;
+use crate::wire::WireError;
+
+/// The name of a close reason. `Display` gives the snake-case name, such as `nested_prefix`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Eq,
+    Hash,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    strum::Display,
+    strum::FromRepr,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+#[repr(u8)]
+pub enum CloseCode {
+    /// The endpoint has finished with the session.
+    Shutdown = 0,
+    /// The transport failed or ended without `CLOSE`.
+    ConnectionLost = 1,
+    MalformedMessage = 2,
+    /// A well-formed message that is invalid in the session's state.
+    ProtocolViolation = 3,
+    UnsupportedVersion = 4,
+    MessageTooLarge = 5,
+    UnknownPrefix = 6,
+    NestedPrefix = 7,
+    MalformedPath = 8,
+    EditOutOfOrder = 9,
+    MarkerOutOfOrder = 10,
+    /// The token or certificate is missing or invalid.
+    Unauthenticated = 11,
+    /// A prefix or track is outside the client's grant.
+    Unauthorized = 12,
+    TokenExpired = 13,
+    /// The peer claims a relay id that its certificate does not name.
+    IdentityMismatch = 14,
+    HandshakeTimeout = 15,
+    /// Nothing arrived within the close timeout (L1).
+    ReceiveTimeout = 16,
+    /// The peer read nothing within the close timeout, with bytes outstanding (L1).
+    SendTimeout = 17,
+    /// This process was paused for longer than the close timeout (L2).
+    LocalStall = 18,
+    /// Another session links the same two relay processes. The dialler waits until that one closes.
+    DuplicateSession = 19,
+    /// The relay dialled its own listener.
+    SelfDial = 20,
+    /// Another live relay has the same id.
+    DuplicateRelayId = 21,
+    /// The relay is shutting down; clients move to a fallback.
+    Draining = 22,
+    TooManySessions = 23,
+    TooManyPrefixes = 24,
+    TooManyRoutes = 25,
+    TooManyFetches = 26,
+    EditRateExceeded = 27,
+    /// Unsent replies exceed their limit.
+    ReplyQueueFull = 28,
+}
+
+impl CloseCode {
+    /// Returns whether the client's own request caused the close, so reconnecting would repeat it.
+    pub fn is_refusal(self) -> bool {
+        use CloseCode::*;
+        matches!(
+            self,
+            UnsupportedVersion
+                | UnknownPrefix
+                | NestedPrefix
+                | MalformedPath
+                | Unauthenticated
+                | Unauthorized
+                | TokenExpired
+                | TooManyPrefixes
+                | TooManyRoutes
+                | EditRateExceeded
+        )
+    }
+}
+
+/// A close code with a description of the values involved.
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("{code}: {detail}")]
+pub struct CloseReason {
+    pub code: CloseCode,
+    pub detail: String,
+}
+
+impl CloseReason {
+    pub fn new(code: CloseCode, detail: impl Into<String>) -> Self {
+        Self { code, detail: detail.into() }
+    }
+}
+
+impl From<EditError> for CloseReason {
+    fn from(error: EditError) -> Self {
+        let code = match error {
+            EditError::UnknownPrefix { .. } => CloseCode::UnknownPrefix,
+            EditError::NestedPrefix { .. } => CloseCode::NestedPrefix,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl From<WireError> for CloseReason {
+    fn from(error: WireError) -> Self {
+        let code = match error {
+            WireError::Path(_) => CloseCode::MalformedPath,
+            WireError::MessageTooLarge { .. } => CloseCode::MessageTooLarge,
+            WireError::UnsupportedVersion { .. } => CloseCode::UnsupportedVersion,
+            _ => CloseCode::MalformedMessage,
+        };
+        Self::new(code, error.to_string())
+    }
+}

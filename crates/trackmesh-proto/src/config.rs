@@ -1,0 +1,137 @@
+//! Protocol settings and their defaults.
+
+use std::time::Duration;
+
+use crate::RelayId;
+use crate::backoff::MAX_REDIAL_DELAY;
+
+/// Time that routing may take to converge after a failure, for the L4 check.
+const CONVERGENCE_ALLOWANCE: Duration = Duration::from_millis(500);
+
+/// Durations that relays and clients share.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Timers {
+    /// How long a cache keeps records (D1).
+    pub retention: Duration,
+    /// The longest time that records of running tracks wait, so that they share a write.
+    pub flush_interval: Duration,
+    /// The longest time between two reports of bytes read (L1).
+    pub heartbeat_interval: Duration,
+    /// Silence after which traffic moves away from a peer (L1).
+    pub unusable_timeout: Duration,
+    /// Silence after which a session closes (L1).
+    pub close_timeout: Duration,
+    /// How long routes to an unreachable origin or a lost publisher are held (E7).
+    pub grace_period: Duration,
+    /// How long a dropped route stays parked (E6).
+    pub park_duration: Duration,
+}
+
+impl Default for Timers {
+    fn default() -> Self {
+        Self {
+            retention: Duration::from_secs(10),
+            flush_interval: Duration::from_millis(4),
+            heartbeat_interval: Duration::from_millis(250),
+            unusable_timeout: Duration::from_millis(750),
+            close_timeout: Duration::from_secs(2),
+            grace_period: Duration::from_millis(900),
+            park_duration: Duration::from_secs(3),
+        }
+    }
+}
+
+/// Resource limits. A peer that exceeds one is closed with the matching [`crate::CloseCode`].
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Limits {
+    /// Established sessions of one relay.
+    pub max_sessions: usize,
+    /// Prefixes in one client's interest set.
+    pub max_client_prefixes: usize,
+    /// Edits per second from one client. A burst may use ten seconds' allowance.
+    pub max_client_edit_rate: u32,
+    /// Tracks that one publisher announces at a time.
+    pub max_client_routes: usize,
+    /// Prefixes, and separately routes, on one session between relays.
+    pub max_relay_entries: usize,
+    /// Memory for cached records. The oldest records are evicted beyond it (D1).
+    pub cache_bytes: usize,
+    /// The largest open group that a new subscriber can join (D1).
+    pub max_group_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_sessions: 16_384,
+            max_client_prefixes: 65_536,
+            max_client_edit_rate: 2_000,
+            max_client_routes: 1_000_000,
+            max_relay_entries: 4_000_000,
+            cache_bytes: 1 << 30,
+            max_group_bytes: 64 << 20,
+        }
+    }
+}
+
+/// Settings of a [`crate::RelayCore`].
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct RelayConfig {
+    pub id: RelayId,
+    /// Added to the cost of every path through this relay (R1).
+    pub transit_cost: u32,
+    /// How many peers the driver dials. Readiness waits for their paths, or for a timeout (L3).
+    pub peer_count: usize,
+    /// The address of this relay's admin API, which neighbouring relays report; may be empty.
+    pub admin_address: String,
+    pub timers: Timers,
+    pub limits: Limits,
+}
+
+impl RelayConfig {
+    pub fn new(id: RelayId) -> Self {
+        let (timers, limits) = Default::default();
+        Self { id, transit_cost: 0, peer_count: 0, admin_address: String::new(), timers, limits }
+    }
+}
+
+/// Settings of a client state machine.
+#[derive(Clone, Default)]
+pub struct ClientConfig {
+    /// The name in the relay's logs and admin API.
+    pub name: String,
+    /// The credential that the relay checks; empty for none.
+    pub token: String,
+    /// The lag at which the relay skips to the newest group (D11). `None` is just under retention.
+    pub max_lag: Option<Duration>,
+    pub timers: Timers,
+    pub limits: Limits,
+}
+
+/// Timers that contradict each other.
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("`{name}` is {value:?}, and must exceed {bound_name} ({bound:?})")]
+pub struct ConfigError {
+    pub name: &'static str,
+    value: Duration,
+    bound_name: &'static str,
+    bound: Duration,
+}
+
+impl Timers {
+    /// Checks the relations that lossless failover depends on (L4).
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let failover = self.close_timeout.saturating_add(MAX_REDIAL_DELAY + CONVERGENCE_ALLOWANCE);
+        let two_heartbeats = self.heartbeat_interval.saturating_mul(2);
+        let relations = [
+            ("heartbeat_interval", self.heartbeat_interval, "`flush_interval`", self.flush_interval),
+            ("unusable_timeout", self.unusable_timeout, "twice `heartbeat_interval`", two_heartbeats),
+            ("close_timeout", self.close_timeout, "`unusable_timeout`", self.unusable_timeout),
+            ("retention", self.retention, "twice the failover time", failover.saturating_mul(2)),
+        ];
+        match relations.into_iter().find(|(_, value, _, bound)| value <= bound) {
+            Some((name, value, bound_name, bound)) => Err(ConfigError { name, value, bound_name, bound }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Limits that are part of the wire protocol. Configurable limits are in [`crate::Limits`].
+
+/// Bounds path text for 300,000 tracks at 293 MiB. A longer path or prefix fails to parse.
+pub const MAX_PATH_BYTES: usize = 1024;
+/// Bounds the ancestor look-ups for one path. Real paths have about four segments.
+pub const MAX_PATH_DEPTH: usize = 32;
+/// A relay id fits in one DNS label, so a certificate can name it.
+pub const MAX_RELAY_ID_BYTES: usize = 63;
+/// Bounds a client name and an admin address in `HELLO`.
+pub const MAX_NAME_BYTES: usize = 255;
+/// Bounds a client token. A JWT that grants 100 prefixes takes about 5 KiB.
+pub const MAX_TOKEN_BYTES: usize = 16 * 1024;
+/// Bounds how long one record delays a marker: 1.3 ms at 100 Mbit/s. Larger frames are fragmented.
+pub const MAX_FRAGMENT_BYTES: usize = 16 * 1024;
+/// Bounds a subscriber's reassembly buffer. An 8K intra frame takes about 4 MiB.
+pub const MAX_FRAME_BYTES: usize = 16 * 1024 * 1024;
+/// Bounds a message body, and so each session's input buffer. Larger edits span several messages.
+pub const MAX_MESSAGE_BYTES: usize = 32 * 1024;
+/// Amortises the 11 µs fixed cost of a TLS write. Remaining records stay in the cache.
+pub const MAX_BATCH_BYTES: usize = 64 * 1024;

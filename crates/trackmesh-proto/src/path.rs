@@ -1,0 +1,148 @@
+//! Track paths and prefixes.
+
+use std::borrow::Borrow;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use unicode_normalization::UnicodeNormalization;
+
+use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
+
+/// `/`, or an absolute path of non-empty segments in Unicode NFC. Only parsing constructs one.
+///
+/// The text is stored with a trailing slash. A byte prefix is then a whole-segment prefix, and a
+/// path sorts directly before its descendants. That order differs from the order of `as_str`.
+#[derive(Clone, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct Path(Arc<str>);
+
+/// A path that selects itself and all its descendants.
+pub type Prefix = Path;
+
+/// Text that is not a valid path.
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum PathError {
+    #[error("path is empty; `/` selects every track")]
+    Empty,
+    #[error("path has {byte_count} bytes, the limit is {MAX_PATH_BYTES}")]
+    TooLong { byte_count: usize },
+    #[error("path has {depth} segments, the limit is {MAX_PATH_DEPTH}")]
+    TooDeep { depth: usize },
+    #[error("path {path:?} has an empty segment")]
+    EmptySegment { path: String },
+    #[error("path {path:?} has a `.` or `..` segment")]
+    DotSegment { path: String },
+    #[error("path {path:?} has a control character")]
+    ControlCharacter { path: String },
+}
+
+impl Path {
+    /// Returns `/`, which contains every path.
+    pub fn root() -> Self {
+        Self("/".into())
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.0.len() == 1
+    }
+
+    /// Returns the canonical text: a leading slash and no trailing slash.
+    pub fn as_str(&self) -> &str {
+        &self.0[..(self.0.len() - 1).max(1)]
+    }
+
+    /// Returns whether `other` equals this path or is its descendant.
+    #[inline]
+    pub fn contains(&self, other: &Self) -> bool {
+        other.0.starts_with(&*self.0)
+    }
+
+    /// Returns whether either path contains the other.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.contains(other) || other.contains(self)
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = &str> {
+        self.0[1..].split_terminator('/')
+    }
+
+    /// Returns the ancestor with `depth` segments, or this path if it has no more than `depth`.
+    pub fn truncate(&self, depth: usize) -> Self {
+        self.ancestor_keys().nth(depth).map_or_else(|| self.clone(), |key| Self(key.into()))
+    }
+
+    /// Returns the text by which maps order and look up this path.
+    pub(crate) fn as_key(&self) -> &str {
+        &self.0
+    }
+
+    /// Iterates over the keys of `/`, each further ancestor, and this path.
+    pub(crate) fn ancestor_keys(&self) -> impl Iterator<Item = &str> {
+        self.0.bytes().enumerate().filter(|(_, byte)| *byte == b'/').map(|(index, _)| &self.0[..=index])
+    }
+}
+
+impl FromStr for Path {
+    type Err = PathError;
+
+    /// Accepts a missing leading slash and one trailing slash, and normalises to NFC.
+    fn from_str(text: &str) -> Result<Self, PathError> {
+        match text {
+            "" => return Err(PathError::Empty),
+            "/" => return Ok(Self::root()),
+            // NFC shortens text by less than a factor of four.
+            _ if text.len() > 4 * MAX_PATH_BYTES => {
+                return Err(PathError::TooLong { byte_count: text.len() });
+            }
+            _ => {}
+        }
+        let relative_path = text.strip_prefix('/').unwrap_or(text);
+        let relative_path = relative_path.strip_suffix('/').unwrap_or(relative_path);
+        let mut key = String::with_capacity(relative_path.len() + 2);
+        key.push('/');
+        if relative_path.is_ascii() {
+            key.push_str(relative_path);
+        } else {
+            key.extend(relative_path.nfc());
+        }
+        if key.len() > MAX_PATH_BYTES {
+            return Err(PathError::TooLong { byte_count: key.len() });
+        }
+        if key.chars().any(char::is_control) {
+            return Err(PathError::ControlCharacter { path: text.into() });
+        }
+        let mut depth = 0;
+        for segment in key[1..].split('/') {
+            match segment {
+                "" => return Err(PathError::EmptySegment { path: text.into() }),
+                "." | ".." => return Err(PathError::DotSegment { path: text.into() }),
+                _ => depth += 1,
+            }
+        }
+        if depth > MAX_PATH_DEPTH {
+            return Err(PathError::TooDeep { depth });
+        }
+        key.push('/');
+        Ok(Self(key.into()))
+    }
+}
+
+/// Borrows the map key, which has a trailing slash. Use [`Path::as_str`] for display.
+impl Borrow<str> for Path {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for Path {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl fmt::Debug for Path {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self.as_str(), formatter)
+    }
+}

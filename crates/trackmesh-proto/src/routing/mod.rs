@@ -1,0 +1,1 @@
+//! Origin paths and claims (R1 to R5, R7).

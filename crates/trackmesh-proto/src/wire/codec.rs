@@ -1,0 +1,135 @@
+//! Primitive encodings: LEB128 integers, fixed 64-bit integers, text and paths.
+
+use super::VERSION;
+use crate::limits::MAX_MESSAGE_BYTES;
+use crate::{Path, PathError};
+
+/// Bytes that do not decode.
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum WireError {
+    #[error("message ends inside a field")]
+    Truncated,
+    #[error("message has {byte_count} bytes after its last field")]
+    TrailingBytes { byte_count: usize },
+    #[error("integer exceeds 63 bits")]
+    IntegerOverflow,
+    #[error("message declares {byte_count} bytes, the limit is {MAX_MESSAGE_BYTES}")]
+    MessageTooLarge { byte_count: u64 },
+    #[error("protocol `version` is {version}, expected {VERSION}")]
+    UnsupportedVersion { version: u64 },
+    #[error("`{field}` has the invalid value {value}")]
+    InvalidValue { field: &'static str, value: u64 },
+    #[error("text is not valid UTF-8")]
+    InvalidUtf8,
+    #[error(transparent)]
+    Path(#[from] PathError),
+}
+
+/// A bounds-checked reader of one message body.
+#[derive(Clone, Debug)]
+pub struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn read_bytes(&mut self, byte_count: usize) -> Result<&'a [u8], WireError> {
+        match self.0.split_off(..byte_count) {
+            Some(bytes) => Ok(bytes),
+            None => Err(WireError::Truncated),
+        }
+    }
+
+    #[inline]
+    pub fn read_remaining(&mut self) -> &'a [u8] {
+        std::mem::take(&mut self.0)
+    }
+
+    #[inline]
+    pub fn read_u8(&mut self) -> Result<u8, WireError> {
+        Ok(self.read_bytes(1)?[0])
+    }
+
+    /// Reads eight little-endian bytes.
+    pub fn read_u64(&mut self) -> Result<u64, WireError> {
+        Ok(u64::from_le_bytes(self.read_bytes(8)?.try_into().expect("the slice has 8 bytes")))
+    }
+
+    /// Reads an LEB128 integer of at most 63 bits, so the sum of two values cannot overflow.
+    #[inline]
+    pub fn read_varint(&mut self) -> Result<u64, WireError> {
+        let mut value = 0;
+        for index in 0..9 {
+            let byte = self.read_u8()?;
+            value |= u64::from(byte & 0x7f) << (7 * index);
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(WireError::IntegerOverflow)
+    }
+
+    /// Reads a varint that is at most `max_value`.
+    pub fn read_bounded(&mut self, field: &'static str, max_value: u64) -> Result<u64, WireError> {
+        let value = self.read_varint()?;
+        if value <= max_value { Ok(value) } else { Err(WireError::InvalidValue { field, value }) }
+    }
+
+    /// Reads a varint length of at most `max_bytes`, then that many bytes of UTF-8.
+    pub fn read_text(&mut self, length_field: &'static str, max_bytes: usize) -> Result<&'a str, WireError> {
+        let byte_count = self.read_bounded(length_field, max_bytes as u64)?;
+        str::from_utf8(self.read_bytes(byte_count as usize)?).map_err(|_| WireError::InvalidUtf8)
+    }
+
+    pub fn read_path(&mut self) -> Result<Path, WireError> {
+        Ok(self.read_text("path length", MAX_MESSAGE_BYTES)?.parse()?)
+    }
+
+    /// Rejects trailing bytes.
+    pub fn finish(self) -> Result<(), WireError> {
+        if self.is_empty() { Ok(()) } else { Err(WireError::TrailingBytes { byte_count: self.len() }) }
+    }
+}
+
+/// The encodings that [`Reader`] decodes.
+pub trait Writer {
+    fn write_u64(&mut self, value: u64);
+    /// Writes `value`, which must be below 2^63.
+    fn write_varint(&mut self, value: u64);
+    fn write_text(&mut self, text: &str);
+}
+
+impl Writer for Vec<u8> {
+    fn write_u64(&mut self, value: u64) {
+        self.extend_from_slice(&value.to_le_bytes());
+    }
+
+    #[inline]
+    fn write_varint(&mut self, mut value: u64) {
+        debug_assert!(value < 1 << 63, "varint {value} exceeds 63 bits");
+        while value >= 0x80 {
+            self.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.push(value as u8);
+    }
+
+    fn write_text(&mut self, text: &str) {
+        self.write_varint(text.len() as u64);
+        self.extend_from_slice(text.as_bytes());
+    }
+}

@@ -1,0 +1,1 @@
+//! The trackmesh relay runtime, configuration and admin API.

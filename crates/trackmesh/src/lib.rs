@@ -1,0 +1,1 @@
+//! Publisher and subscriber clients for the trackmesh live media relay mesh.
