@@ -1,0 +1,48 @@
+//! The error of a command, and its exit status.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+/// Why a command stopped. `?` converts any error to [`CliError::Failure`].
+#[derive(Debug)]
+pub enum CliError {
+    /// A violated promise, a refusal or an unreachable relay: exit status 1.
+    Failure(anyhow::Error),
+    /// Bad usage or input: exit status 2.
+    Usage(anyhow::Error),
+    /// The reader of stdout has exited, as in `trackmesh ls | head`: exit status 0, no message.
+    StdoutClosed,
+}
+
+impl CliError {
+    /// Marks `error` as bad usage or input: `.map_err(CliError::usage)`.
+    pub fn usage(error: impl Into<anyhow::Error>) -> Self {
+        Self::Usage(error.into())
+    }
+
+    /// Converts the error of a write to stdout: `.map_err(CliError::from_stdout_error)`.
+    pub fn from_stdout_error(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::BrokenPipe => Self::StdoutClosed,
+            _ => Self::Failure(anyhow::Error::new(error).context("cannot write to stdout")),
+        }
+    }
+
+    /// Prints the error with its causes to stderr, and returns the exit status.
+    pub fn report(self) -> ExitCode {
+        let (error, exit_status) = match self {
+            Self::Failure(error) => (error, 1),
+            Self::Usage(error) => (error, 2),
+            Self::StdoutClosed => return ExitCode::SUCCESS,
+        };
+        // The exit status still reports the error if stderr is closed.
+        let _ = writeln!(io::stderr(), "error: {error:#}");
+        ExitCode::from(exit_status)
+    }
+}
+
+impl<E: Into<anyhow::Error>> From<E> for CliError {
+    fn from(error: E) -> Self {
+        Self::Failure(error.into())
+    }
+}

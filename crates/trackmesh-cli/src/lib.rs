@@ -1,1 +1,0 @@
-//! A relay mesh for live media.

@@ -1,0 +1,38 @@
+//! Logging to stderr, shared by every command.
+
+use clap::ValueEnum;
+use tracing::level_filters::LevelFilter;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logging")]
+pub struct LogArgs {
+    /// Most verbose level to log: off, error, warn, info, debug or trace
+    #[arg(long, global = true, env = "TRACKMESH_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+
+    /// Format of the log lines on stderr
+    #[arg(long, global = true, env = "TRACKMESH_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl LogArgs {
+    /// Installs the process-wide `tracing` subscriber.
+    pub fn install_subscriber(&self) {
+        // Reporting a failed write to stderr on stderr would panic.
+        let builder = tracing_subscriber::fmt()
+            .log_internal_errors(false)
+            .with_writer(std::io::stderr)
+            .with_max_level(self.log_level)
+            .with_target(false);
+        match self.log_format {
+            LogFormat::Text => builder.init(),
+            LogFormat::Json => builder.json().flatten_event(true).init(),
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! The `trackmesh` command. Data goes to stdout; logs and errors go to stderr.
+
+#[allow(dead_code)]
+mod client_args;
+mod commands;
+#[allow(dead_code)]
+mod error;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::error::CliError;
+
+/// A relay mesh for live media.
+#[derive(Parser)]
+#[command(
+    name = "trackmesh",
+    version,
+    after_help = "Exit status: 0 success, 1 failure, 2 bad usage or input."
+)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::LogArgs,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    cli.logging.install_subscriber();
+    cli.command.run().map_or_else(CliError::report, |()| ExitCode::SUCCESS)
+}
