@@ -1,0 +1,114 @@
+//! Dialling and redialling, by the rules that the real drivers follow.
+
+use std::time::Duration;
+
+use trackmesh_proto::{Backoff, CloseCode};
+
+use super::{Connection, Core, NodeId, SocketId, Task, World};
+
+/// How long a dial waits for a host that does not answer.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a dialler checks whether the session that made its own a duplicate still exists.
+const DUPLICATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Keeps one connection open, on one of `links` at a time.
+pub(super) struct Dialler {
+    /// The first is the current link.
+    links: Vec<usize>,
+    backoff: Backoff,
+    /// The relay that the last session duplicated a session with.
+    duplicate_peer: Option<String>,
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) struct DiallerId {
+    node: u32,
+    generation: u32,
+    index: u32,
+}
+
+impl DiallerId {
+    fn get_node(self) -> NodeId {
+        NodeId(self.node as usize)
+    }
+}
+
+impl World {
+    /// Adds `link` to the links that its dialler's process dials, if there is such a process.
+    pub(super) fn start_dialling(&mut self, link: usize) {
+        let node_id = self.links[link].nodes[0];
+        let node = &mut self.nodes[node_id.0];
+        let Some(process) = &mut node.process else { return };
+        let diallers = &mut process.driver.diallers;
+        if let Some(dialler) = diallers.first_mut().filter(|_| !matches!(process.core, Core::Relay(_))) {
+            dialler.links.push(link);
+            return;
+        }
+        let id =
+            DiallerId { node: node_id.0 as u32, generation: node.generation, index: diallers.len() as u32 };
+        let backoff = Backoff::new(self.rng.u64(..));
+        diallers.push(Dialler { links: vec![link], backoff, duplicate_peer: None });
+        self.schedule_dial(id, Duration::ZERO);
+    }
+
+    /// Decides the result of a dial, one round trip after it began.
+    pub(super) fn complete_dial(&mut self, id: DiallerId) {
+        let node = &self.nodes[id.get_node().0];
+        let Some(process) = node.process.as_ref().filter(|_| node.generation == id.generation) else {
+            return;
+        };
+        let dialler = &process.driver.diallers[id.index as usize];
+        if let (Some(peer), Core::Relay(relay)) = (&dialler.duplicate_peer, &process.core)
+            && relay.has_neighbour(peer)
+        {
+            return self.schedule_dial(id, DUPLICATE_POLL_INTERVAL);
+        }
+        let link = &mut self.links[dialler.links[0]];
+        let listener = &self.nodes[link.nodes[1].0];
+        if link.cut_counts != [0; 2] || listener.is_powered_off {
+            return self.schedule_redial(id, CONNECT_TIMEOUT, Duration::ZERO);
+        }
+        if listener.process.is_none() {
+            return self.schedule_redial(id, Duration::ZERO, Duration::ZERO);
+        }
+        let sockets = Default::default();
+        let connection = Connection { link: dialler.links[0], dialler: id, opened_at: self.now, sockets };
+        let connection = self.connections.insert(connection) as u32;
+        link.connections.push(connection);
+        for (node, is_listener) in link.nodes.into_iter().zip([false, true]) {
+            self.get_process_mut(node).driver.backlog.push(SocketId { connection, is_listener });
+            self.wake_node(node);
+        }
+    }
+
+    /// Redials, unless `code` forbids it, after the session on the dialler's `socket` has closed.
+    pub(super) fn handle_dialled_close(&mut self, socket: SocketId, peer: &str, code: CloseCode) {
+        let &Connection { dialler: id, opened_at, .. } = self.get_connection(socket);
+        let is_final = match self.get_process_mut(id.get_node()).core {
+            Core::Relay(_) => code == CloseCode::SelfDial,
+            Core::Raw(_) => true,
+            _ => code.is_refusal(),
+        };
+        if !is_final {
+            self.get_dialler_mut(id).duplicate_peer =
+                (code == CloseCode::DuplicateSession).then(|| peer.into());
+            self.schedule_redial(id, Duration::ZERO, self.now.duration_since(opened_at));
+        }
+    }
+
+    fn schedule_redial(&mut self, id: DiallerId, delay: Duration, session_duration: Duration) {
+        let dialler = self.get_dialler_mut(id);
+        dialler.links.rotate_left(1);
+        let backoff_delay = dialler.backoff.next_delay(session_duration);
+        self.schedule_dial(id, delay + backoff_delay);
+    }
+
+    fn schedule_dial(&mut self, id: DiallerId, delay: Duration) {
+        let link = self.get_dialler_mut(id).links[0];
+        self.schedule_task(self.now + delay + 2 * self.links[link].config.delay, Task::Connect(id));
+    }
+
+    fn get_dialler_mut(&mut self, id: DiallerId) -> &mut Dialler {
+        &mut self.get_process_mut(id.get_node()).driver.diallers[id.index as usize]
+    }
+}

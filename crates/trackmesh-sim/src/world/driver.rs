@@ -1,0 +1,173 @@
+//! One iteration of a node's driver, in the call order that `Endpoint` documents.
+
+use std::mem;
+
+use trackmesh_proto::limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES};
+use trackmesh_proto::{
+    CloseCode, CloseReason, Credential, OutputStatus, SessionEvent, SessionId, SessionOptions, Timestamp,
+};
+
+use super::pipe::{compute_segment_bytes, compute_transfer_time};
+use super::{Core, LinkConfig, NodeId, Observation, SocketId, Task, World};
+
+/// A state machine that needs more iterations than this in one instant is in a busy loop.
+const MAX_ITERATIONS: usize = 1_000_000;
+
+impl World {
+    pub(super) fn run_node(&mut self, node: NodeId) {
+        if !self.is_running(node) {
+            return;
+        }
+        for socket in mem::take(&mut self.get_process_mut(node).driver.backlog) {
+            self.open_session(node, socket);
+        }
+        while let Some(socket) = self.get_process_mut(node).driver.readable.pop() {
+            self.read_socket(node, socket);
+        }
+        let clock = self.read_clock(node);
+        for iteration in 0.. {
+            let endpoint = self.get_process_mut(node).core.as_endpoint();
+            if endpoint.poll_timeout() <= clock {
+                assert!(iteration < MAX_ITERATIONS, "`handle_timeout` does not advance `poll_timeout`");
+                endpoint.handle_timeout(clock);
+            } else if iteration > 0 {
+                break;
+            }
+            self.write_sessions(node, clock);
+            self.drain_events(node);
+        }
+        if self.is_drain_complete(node) {
+            self.shut_down_node(node);
+        } else {
+            self.schedule_timer(node, clock);
+        }
+    }
+
+    pub(super) fn read_clock(&mut self, node: NodeId) -> Timestamp {
+        let now = self.now;
+        self.get_process_mut(node).read_clock(now)
+    }
+
+    fn open_session(&mut self, node: NodeId, socket: SocketId) {
+        let config = if socket.is_listener { LinkConfig::default() } else { self.get_link(socket).config };
+        let options = SessionOptions {
+            is_dialler: !socket.is_listener,
+            credential: Credential::Trusted,
+            link_cost: config.cost,
+            max_lag: config.max_lag,
+        };
+        let clock = self.read_clock(node);
+        let process = self.get_process_mut(node);
+        let session = process.core.as_endpoint().open_session(clock, options);
+        process.driver.sockets.insert(session, socket);
+        process.driver.readable.push(socket);
+        self.get_socket_mut(socket).session = Some(session);
+    }
+
+    fn read_socket(&mut self, node: NodeId, socket: SocketId) {
+        let (now, clock, peer) = (self.now, self.read_clock(node), socket.get_peer());
+        let read_rate = self.get_process_mut(node).driver.read_rate;
+        if read_rate == Some(0) || self.get_link(socket).cut_counts[peer.get_side()] > 0 {
+            return;
+        }
+        let max_bytes = read_rate.map_or(usize::MAX, compute_segment_bytes);
+        let session = self.get_socket_mut(socket).session.expect("a readable socket has a session");
+        while self.get_socket_mut(socket).next_read_at <= now
+            && let Some(segment) = self.get_socket_mut(peer).output.read_segment(now, max_bytes)
+        {
+            let endpoint = self.get_process_mut(node).core.as_endpoint();
+            if segment.is_empty() {
+                let reason = CloseReason::new(CloseCode::ConnectionLost, "end of stream");
+                endpoint.close_session(clock, session, reason);
+            } else {
+                endpoint.handle_input(clock, session, &segment);
+            }
+            if let Some(rate) = read_rate {
+                let next_read_at = now + compute_transfer_time(segment.len(), rate);
+                self.get_socket_mut(socket).next_read_at = next_read_at;
+                self.schedule_task(next_read_at, Task::Read(socket));
+            }
+        }
+        self.transmit_segments(peer);
+    }
+
+    fn write_sessions(&mut self, node: NodeId, clock: Timestamp) {
+        for _ in 0..MAX_ITERATIONS {
+            let process = self.get_process_mut(node);
+            match process.driver.writable.pop().or_else(|| process.core.as_endpoint().poll_writable(clock)) {
+                Some(session) => self.write_session(node, clock, session),
+                None => return,
+            }
+        }
+        panic!("`poll_writable` does not stop returning sessions");
+    }
+
+    fn write_session(&mut self, node: NodeId, clock: Timestamp, session: SessionId) {
+        let Some(&socket) = self.get_process_mut(node).driver.sockets.get(&session) else { return };
+        let config = self.get_link(socket).config;
+        let max_bytes = config.send_buffer_bytes.min(MAX_BATCH_BYTES);
+        for _ in 0..MAX_ITERATIONS {
+            if self.get_socket_mut(socket).output.get_room(&config) == 0 {
+                self.get_socket_mut(socket).is_blocked = true;
+                return;
+            }
+            let mut batch = mem::take(&mut self.batch);
+            let core = &mut self.get_process_mut(node).core;
+            let status = core.as_endpoint().poll_output(clock, session, &mut batch, max_bytes);
+            assert!(
+                batch.len() <= max_bytes + MAX_MESSAGE_BYTES || matches!(core, Core::Raw(_)),
+                "`batch` has {} bytes, and `max_bytes` is {max_bytes}",
+                batch.len()
+            );
+            self.write_bytes(socket, &batch);
+            batch.clear();
+            self.batch = batch;
+            if status == OutputStatus::Idle {
+                return;
+            }
+        }
+        panic!("`poll_output` returns `More` without making progress");
+    }
+
+    pub(super) fn drain_events(&mut self, node: NodeId) {
+        while let Some(observation) = self.get_process_mut(node).core.poll_application_event() {
+            self.record_observation(node, observation);
+        }
+        while let Some(mut event) = self.get_process_mut(node).core.as_endpoint().poll_session_event() {
+            if let SessionEvent::Closed { session, peer, reason, final_output, .. } = &mut event {
+                let socket = self.get_process_mut(node).driver.sockets.remove(session);
+                let socket = socket.expect("a session has exactly one `Closed` event");
+                self.write_bytes(socket, &mem::take(final_output));
+                if !socket.is_listener {
+                    self.handle_dialled_close(socket, peer, reason.code);
+                }
+                self.close_socket(socket, false);
+            }
+            self.record_observation(node, Observation::Session(event));
+        }
+    }
+
+    fn is_drain_complete(&mut self, node: NodeId) -> bool {
+        let deadline = self.get_process_mut(node).driver.drain_deadline;
+        deadline.is_some_and(|deadline| deadline <= self.now || self.get_relay(node).is_drained())
+    }
+
+    fn schedule_timer(&mut self, node: NodeId, clock: Timestamp) {
+        let now = self.now;
+        let process = self.get_process_mut(node);
+        let deadline = now + process.core.as_endpoint().poll_timeout().duration_since(clock);
+        let deadline = deadline.min(process.driver.drain_deadline.unwrap_or(Timestamp::MAX));
+        if process.driver.timer.is_none_or(|timer| deadline < timer) {
+            process.driver.timer = Some(deadline);
+            self.schedule_task(deadline, Task::Timer(node));
+        }
+    }
+
+    pub(super) fn expire_timer(&mut self, node: NodeId) {
+        if let Some(process) = &mut self.nodes[node.0].process
+            && process.driver.timer.take_if(|timer| *timer <= self.now).is_some()
+        {
+            self.wake_node(node);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Faults of processes and links. A fault on a node that has no process does nothing.
+
+use std::time::Duration;
+
+use trackmesh_proto::{CloseCode, CloseReason};
+
+use super::{Core, LinkConfig, NodeId, Observation, Process, SocketId, World};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum StopKind {
+    Exit,
+    Crash,
+    PowerLoss,
+}
+
+impl World {
+    /// Kills the process. Its unsent bytes are lost, and its peers see their connections end.
+    pub fn crash_node(&mut self, node: NodeId) {
+        self.stop_process(node, StopKind::Crash);
+    }
+
+    /// Kills the process without closing its connections. Dials to it time out.
+    pub fn power_off_node(&mut self, node: NodeId) {
+        self.stop_process(node, StopKind::PowerLoss);
+    }
+
+    /// Closes every session with `shutdown` and ends the process.
+    pub fn shut_down_node(&mut self, node: NodeId) {
+        let Some(process) = &mut self.nodes[node.0].process else { return };
+        let clock = process.read_clock(self.now);
+        for session in process.driver.sockets.keys() {
+            let reason = CloseReason::new(CloseCode::Shutdown, "process exits");
+            process.core.as_endpoint().close_session(clock, *session, reason);
+        }
+        self.drain_events(node);
+        self.stop_process(node, StopKind::Exit);
+    }
+
+    /// Starts to drain a running relay, which shuts down once it is drained or after `timeout`.
+    pub fn drain_relay(&mut self, relay: NodeId, timeout: Duration) {
+        if self.is_running(relay) {
+            self.log_line(format_args!("{} drains", self.get_name(relay)));
+            self.update_relay(relay, |core, now| core.start_drain(now));
+            let deadline = self.now + timeout;
+            self.get_process_mut(relay).driver.drain_deadline.get_or_insert(deadline);
+        }
+    }
+
+    /// Starts a new process with the node's configuration, after crashing any existing one.
+    pub fn restart_node(&mut self, node: NodeId) {
+        self.crash_node(node);
+        self.log_line(format_args!("{} starts", self.get_name(node)));
+        self.start_process(node);
+    }
+
+    /// Stops scheduling the process, as SIGSTOP does. Its sockets stay open and accept bytes.
+    pub fn pause_node(&mut self, node: NodeId) {
+        self.update_process(node, "pauses", |process| process.driver.is_paused = true);
+    }
+
+    pub fn resume_node(&mut self, node: NodeId) {
+        self.update_process(node, "resumes", |process| process.driver.is_paused = false);
+    }
+
+    /// Limits how fast the process reads each socket. `Some(0)` stops reading; `None` is unlimited.
+    pub fn set_read_rate(&mut self, node: NodeId, bytes_per_second: Option<u64>) {
+        let now = self.now;
+        self.update_process(node, &format!("reads at {bytes_per_second:?} B/s"), |process| {
+            let (clock, is_paused) = (process.read_clock(now), bytes_per_second == Some(0));
+            match &mut process.core {
+                Core::Subscriber(core) => core.set_input_paused(clock, is_paused),
+                Core::Watcher(core) => core.set_input_paused(clock, is_paused),
+                _ => {}
+            }
+            process.driver.read_rate = bytes_per_second;
+            process.driver.readable.extend(process.driver.sockets.values());
+        });
+    }
+
+    /// Silently holds all bytes between two nodes, and makes dials time out. Cuts nest.
+    pub fn cut_link(&mut self, first: NodeId, second: NodeId) {
+        self.cut_direction(first, second);
+        self.cut_direction(second, first);
+    }
+
+    /// Undoes one `cut_link`. Connections that are still open deliver the bytes that were held.
+    pub fn heal_link(&mut self, first: NodeId, second: NodeId) {
+        self.heal_direction(first, second);
+        self.heal_direction(second, first);
+    }
+
+    /// Like `cut_link`, for the bytes that `sender` sends to `receiver` only.
+    pub fn cut_direction(&mut self, sender: NodeId, receiver: NodeId) {
+        for (link, side) in self.list_links(sender, receiver) {
+            self.log_line(format_args!("{} -> {} is cut", self.get_name(sender), self.get_name(receiver)));
+            self.links[link].cut_counts[side] += 1;
+        }
+    }
+
+    /// Undoes one `cut_direction`.
+    pub fn heal_direction(&mut self, sender: NodeId, receiver: NodeId) {
+        for (link, side) in self.list_links(sender, receiver) {
+            self.log_line(format_args!("{} -> {} heals", self.get_name(sender), self.get_name(receiver)));
+            self.links[link].cut_counts[side] -= 1;
+            for connection in self.links[link].connections.clone() {
+                self.mark_readable(SocketId { connection, is_listener: side == 0 });
+            }
+        }
+    }
+
+    /// Changes the links between two nodes, for bytes that have not been transmitted yet.
+    pub fn update_link(&mut self, first: NodeId, second: NodeId, update: impl Fn(&mut LinkConfig)) {
+        for (link, _) in self.list_links(first, second) {
+            update(&mut self.links[link].config);
+        }
+    }
+
+    fn update_process(&mut self, node: NodeId, description: &str, update: impl FnOnce(&mut Process)) {
+        self.start_added_nodes();
+        if let Some(process) = &mut self.nodes[node.0].process {
+            update(process);
+            self.log_line(format_args!("{} {description}", self.get_name(node)));
+            self.wake_node(node);
+        }
+    }
+
+    fn stop_process(&mut self, node: NodeId, kind: StopKind) {
+        self.start_added_nodes();
+        let Some(Process { driver, .. }) = self.nodes[node.0].process.take() else { return };
+        self.log_line(format_args!("{} stops: {kind:?}", self.get_name(node)));
+        self.nodes[node.0].is_powered_off = kind == StopKind::PowerLoss;
+        for socket in driver.sockets.into_values().chain(driver.backlog) {
+            if kind != StopKind::Exit {
+                self.get_socket_mut(socket).output.discard_unsent();
+            }
+            self.close_socket(socket, kind == StopKind::PowerLoss);
+        }
+        self.observations.push_back((node, Observation::Stopped));
+    }
+}

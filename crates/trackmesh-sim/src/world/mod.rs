@@ -1,0 +1,225 @@
+//! The virtual network, and the drivers of the state machines on it.
+//!
+//! The world is event-driven: a node runs only when input arrives, a socket gains room, its timer
+//! is due or a script changes it. Computation takes no virtual time.
+
+mod access;
+mod dialler;
+mod driver;
+mod faults;
+mod node;
+mod pipe;
+mod raw_peer;
+mod socket;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::fmt;
+use std::time::Duration;
+
+use rustc_hash::FxHasher;
+use slab::Slab;
+use trackmesh_proto::{ClientConfig, RelayConfig, Timestamp};
+
+use dialler::DiallerId;
+use node::{Core, DriverState, Node, Process};
+pub use node::{NodeConfig, NodeId, Observation};
+pub use pipe::LinkConfig;
+pub use raw_peer::RawPeer;
+use socket::{Connection, Link, SocketId};
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Task {
+    Transmit(SocketId),
+    Read(SocketId),
+    Connect(DiallerId),
+    Timer(NodeId),
+}
+
+/// Nodes, links and a clock. The seed and the calls made determine everything that happens.
+pub struct World {
+    now: Timestamp,
+    rng: fastrand::Rng,
+    nodes: Vec<Node>,
+    links: Vec<Link>,
+    connections: Slab<Connection>,
+    tasks: BinaryHeap<Reverse<(Timestamp, Task)>>,
+    /// Nodes whose first process starts at the next step, when their links are known.
+    unstarted: Vec<NodeId>,
+    runnable: VecDeque<NodeId>,
+    observations: VecDeque<(NodeId, Observation)>,
+    batch: Vec<u8>,
+    digest: FxHasher,
+    is_verbose: bool,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            now: Timestamp::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+            nodes: Vec::new(),
+            links: Vec::new(),
+            connections: Slab::new(),
+            tasks: BinaryHeap::new(),
+            unstarted: Vec::new(),
+            runnable: VecDeque::new(),
+            observations: VecDeque::new(),
+            batch: Vec::new(),
+            digest: FxHasher::default(),
+            is_verbose: false,
+        }
+    }
+
+    /// Sets whether faults, observations and decoded messages are printed to stdout.
+    pub fn set_verbose(&mut self, is_verbose: bool) {
+        self.is_verbose = is_verbose;
+    }
+
+    /// Prints one line of the verbose log.
+    pub fn log_line(&self, text: fmt::Arguments<'_>) {
+        const MAX_LINE_CHARS: usize = 320;
+        if self.is_verbose {
+            println!("{:11.6} {:.MAX_LINE_CHARS$}", self.now.as_micros() as f64 / 1e6, text.to_string());
+        }
+    }
+
+    /// Adds a node, with ids counting from 0. Its process starts at the next step or `update_*` call.
+    pub fn add_node(&mut self, config: NodeConfig) -> NodeId {
+        let node = NodeId(self.nodes.len());
+        self.nodes.push(Node {
+            config,
+            links: Vec::new(),
+            process: None,
+            generation: 0,
+            is_powered_off: false,
+            is_runnable: false,
+        });
+        self.unstarted.push(node);
+        node
+    }
+
+    /// Adds a relay with default settings.
+    pub fn add_relay(&mut self, id: &str) -> NodeId {
+        self.add_node(NodeConfig::Relay(RelayConfig::new(id.parse().expect("`id` is a valid relay id"))))
+    }
+
+    /// Adds a publisher with default settings and links. Later `relays` are fallbacks.
+    pub fn add_publisher(&mut self, name: &str, relays: &[NodeId]) -> NodeId {
+        self.add_client(NodeConfig::Publisher, name, relays)
+    }
+
+    /// Adds a subscriber with default settings and links. Later `relays` are fallbacks.
+    pub fn add_subscriber(&mut self, name: &str, relays: &[NodeId]) -> NodeId {
+        self.add_client(NodeConfig::Subscriber, name, relays)
+    }
+
+    /// Adds a watcher with default settings and links. Later `relays` are fallbacks.
+    pub fn add_watcher(&mut self, name: &str, relays: &[NodeId]) -> NodeId {
+        self.add_client(NodeConfig::Watcher, name, relays)
+    }
+
+    fn add_client(&mut self, role: fn(ClientConfig) -> NodeConfig, name: &str, relays: &[NodeId]) -> NodeId {
+        let client = self.add_node(role(ClientConfig { name: name.into(), ..ClientConfig::default() }));
+        for relay in relays {
+            self.add_link(client, *relay, LinkConfig::default());
+        }
+        client
+    }
+
+    /// Makes `dialler` dial `listener`. A relay dials all its links, and a client one at a time.
+    pub fn add_link(&mut self, dialler: NodeId, listener: NodeId, config: LinkConfig) {
+        let link = self.links.len();
+        self.links.push(Link::new([dialler, listener], config));
+        self.nodes[dialler.0].links.push(link);
+        if listener != dialler {
+            self.nodes[listener.0].links.push(link);
+        }
+        self.start_dialling(link);
+    }
+
+    /// Runs the nodes of the next instant at which anything happens. If that is after `deadline`,
+    /// advances the clock to `deadline` and returns false.
+    pub fn run_step(&mut self, deadline: Timestamp) -> bool {
+        self.start_added_nodes();
+        if self.runnable.is_empty() {
+            match self.tasks.peek() {
+                Some(Reverse((time, _))) if *time <= deadline => self.now = *time,
+                _ => {
+                    self.now = self.now.max(deadline);
+                    return false;
+                }
+            }
+        }
+        while let Some(&Reverse((time, task))) = self.tasks.peek()
+            && time <= self.now
+        {
+            self.tasks.pop();
+            match task {
+                Task::Transmit(socket) => self.transmit_segments(socket),
+                Task::Read(socket) => self.mark_readable(socket),
+                Task::Connect(dialler) => self.complete_dial(dialler),
+                Task::Timer(node) => self.expire_timer(node),
+            }
+        }
+        while let Some(node) = self.runnable.pop_front() {
+            self.run_node(node);
+            self.nodes[node.0].is_runnable = false;
+        }
+        true
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.now + duration;
+        while self.run_step(deadline) {}
+    }
+
+    /// Returns the oldest unread observation. Observations accumulate until they are read.
+    pub fn poll_observation(&mut self) -> Option<(NodeId, Observation)> {
+        self.observations.pop_front()
+    }
+
+    fn record_observation(&mut self, node: NodeId, observation: Observation) {
+        self.log_line(format_args!("{} {observation:?}", self.get_name(node)));
+        self.observations.push_back((node, observation));
+    }
+
+    fn schedule_task(&mut self, time: Timestamp, task: Task) {
+        self.tasks.push(Reverse((time, task)));
+    }
+
+    fn wake_node(&mut self, node: NodeId) {
+        if !std::mem::replace(&mut self.nodes[node.0].is_runnable, true) {
+            self.runnable.push_back(node);
+        }
+    }
+
+    fn start_added_nodes(&mut self) {
+        for node in std::mem::take(&mut self.unstarted) {
+            self.start_process(node);
+        }
+    }
+
+    fn start_process(&mut self, id: NodeId) {
+        let node = &mut self.nodes[id.0];
+        let mut dialled_links = node.links.clone();
+        dialled_links.retain(|link| self.links[*link].nodes[0] == id);
+        // A clock that starts at zero cannot represent the creation time of an older track.
+        let initial_clock = Timestamp::from_micros(if self.rng.bool() { 0 } else { self.rng.u64(..1 << 40) });
+        node.process = Some(Process {
+            core: Core::new(initial_clock, node.config.clone(), dialled_links.len(), self.rng.u64(..)),
+            driver: DriverState { started_at: self.now, initial_clock, ..DriverState::default() },
+        });
+        node.generation += 1;
+        node.is_powered_off = false;
+        for link in dialled_links {
+            self.start_dialling(link);
+        }
+        self.wake_node(id);
+    }
+
+    fn get_process_mut(&mut self, node: NodeId) -> &mut Process {
+        let Node { config, process, .. } = &mut self.nodes[node.0];
+        process.as_mut().unwrap_or_else(|| panic!("node {} has no process", config.get_name()))
+    }
+}

@@ -1,0 +1,149 @@
+//! Nodes, the processes that run on them, and what they report.
+
+use rustc_hash::FxHashMap;
+use trackmesh_proto::status::{Metrics, SessionStatus};
+use trackmesh_proto::{
+    ClientConfig, Endpoint, Event, ListingEvent, PublisherCore, RelayConfig, RelayCore, SessionEvent,
+    SessionId, SubscriberCore, Timestamp, WatcherCore,
+};
+
+use super::dialler::Dialler;
+use super::{RawPeer, SocketId};
+
+/// A relay, client or raw peer. It stays valid when the node's process restarts.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct NodeId(pub usize);
+
+/// What runs on a node.
+#[derive(Clone)]
+pub enum NodeConfig {
+    /// The world sets `peer_count` to the number of links that the relay dials.
+    Relay(RelayConfig),
+    Publisher(ClientConfig),
+    Subscriber(ClientConfig),
+    Watcher(ClientConfig),
+    /// A [`RawPeer`] with this name.
+    Raw(String),
+}
+
+impl NodeConfig {
+    pub fn get_name(&self) -> &str {
+        match self {
+            Self::Relay(config) => config.id.as_str(),
+            Self::Publisher(config) | Self::Subscriber(config) | Self::Watcher(config) => &config.name,
+            Self::Raw(name) => name,
+        }
+    }
+}
+
+/// Something that happened on a node.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Observation {
+    Session(SessionEvent),
+    Subscriber(Event),
+    Watcher(ListingEvent),
+    /// The process crashed or exited.
+    Stopped,
+}
+
+pub(super) enum Core {
+    Relay(Box<RelayCore>),
+    Publisher(Box<PublisherCore>),
+    Subscriber(Box<SubscriberCore>),
+    Watcher(Box<WatcherCore>),
+    Raw(Box<RawPeer>),
+}
+
+impl Core {
+    pub fn new(now: Timestamp, config: NodeConfig, peer_count: usize, seed: u64) -> Self {
+        match config {
+            NodeConfig::Relay(config) => {
+                Self::Relay(RelayCore::new(now, RelayConfig { peer_count, ..config }, seed).into())
+            }
+            NodeConfig::Publisher(config) => Self::Publisher(PublisherCore::new(now, config, seed).into()),
+            NodeConfig::Subscriber(config) => Self::Subscriber(SubscriberCore::new(now, config).into()),
+            NodeConfig::Watcher(config) => Self::Watcher(WatcherCore::new(now, config).into()),
+            NodeConfig::Raw(_) => Self::Raw(Box::default()),
+        }
+    }
+
+    pub fn as_endpoint(&mut self) -> &mut dyn Endpoint {
+        match self {
+            Self::Relay(core) => &mut **core,
+            Self::Publisher(core) => &mut **core,
+            Self::Subscriber(core) => &mut **core,
+            Self::Watcher(core) => &mut **core,
+            Self::Raw(core) => &mut **core,
+        }
+    }
+
+    pub fn poll_application_event(&mut self) -> Option<Observation> {
+        match self {
+            Self::Subscriber(core) => core.poll_event().map(Observation::Subscriber),
+            Self::Watcher(core) => core.poll_event().map(Observation::Watcher),
+            _ => None,
+        }
+    }
+
+    pub fn get_metrics(&self) -> Metrics {
+        match self {
+            Self::Relay(core) => core.get_metrics(),
+            Self::Publisher(core) => core.get_metrics(),
+            Self::Subscriber(core) => core.get_metrics(),
+            Self::Watcher(_) | Self::Raw(_) => Metrics::default(),
+        }
+    }
+
+    pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
+        match self {
+            Self::Relay(core) => core.list_sessions(now),
+            Self::Publisher(core) => Vec::from_iter(core.get_session_status(now)),
+            Self::Subscriber(core) => Vec::from_iter(core.get_session_status(now)),
+            Self::Watcher(_) | Self::Raw(_) => Vec::new(),
+        }
+    }
+}
+
+pub(super) struct Node {
+    pub config: NodeConfig,
+    /// Indices of the links that start or end here.
+    pub links: Vec<usize>,
+    pub process: Option<Process>,
+    /// Counts process starts, so that a dial of an earlier process is ignored.
+    pub generation: u32,
+    /// Whether dials time out instead of being refused.
+    pub is_powered_off: bool,
+    pub is_runnable: bool,
+}
+
+/// A state machine and the state of its driver.
+pub(super) struct Process {
+    pub core: Core,
+    pub driver: DriverState,
+}
+
+#[derive(Default)]
+pub(super) struct DriverState {
+    pub started_at: Timestamp,
+    /// The process's clock at `started_at`. No two processes share a clock (L4).
+    pub initial_clock: Timestamp,
+    pub diallers: Vec<Dialler>,
+    pub sockets: FxHashMap<SessionId, SocketId>,
+    /// Connections that have no session yet.
+    pub backlog: Vec<SocketId>,
+    pub readable: Vec<SocketId>,
+    pub writable: Vec<SessionId>,
+    /// The time of the earliest scheduled timer event.
+    pub timer: Option<Timestamp>,
+    pub is_paused: bool,
+    /// Bytes per second that the process reads from each socket; `None` is unlimited.
+    pub read_rate: Option<u64>,
+    pub drain_deadline: Option<Timestamp>,
+}
+
+impl Process {
+    /// Converts the world's time to this process's clock.
+    pub fn read_clock(&self, now: Timestamp) -> Timestamp {
+        self.driver.initial_clock + now.duration_since(self.driver.started_at)
+    }
+}
