@@ -1,0 +1,48 @@
+//! Identity for trackmesh: certificates for relays, and signed tokens for clients and operators.
+//!
+//! ```
+//! use std::time::Duration;
+//! use trackmesh_auth::{CertificateAuthority, Permissions, RelayTls, TokenSigner, TokenVerifier};
+//! use trackmesh_proto::Authorizer;
+//!
+//! let lifetime = Duration::from_secs(3600);
+//! let authority = CertificateAuthority::generate(lifetime)?;
+//! let issued = authority.issue_relay_certificate(&"eu-1".parse()?, &[], lifetime)?;
+//! let tls = RelayTls::new(&authority.pem.certificate, &issued.certificate, &issued.private_key)?;
+//! assert_eq!(tls.id.as_str(), "eu-1");
+//!
+//! let signer = TokenSigner::generate()?;
+//! let token = signer.issue_token(&Permissions::all_tracks(), lifetime)?;
+//! let grant = TokenVerifier::new(&[signer.public_key.clone()])?.authorize(&token)?;
+//! assert!(grant.subscribe.covers(&"/league/match-17".parse()?));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod certificate;
+mod error;
+mod jwt_provider;
+mod pem;
+mod tls;
+mod token;
+
+use std::time::{Duration, SystemTime};
+
+pub use certificate::{CertificateAuthority, CertificatePair, parse_relay_id};
+pub use error::AuthError;
+pub use pem::Pem;
+pub use tls::{RelayTls, build_client_config, get_server_name};
+pub use token::{Permissions, TokenSigner, TokenVerifier, VerifiedToken};
+
+/// The DNS name in every relay certificate. Diallers verify it whatever address they dial.
+pub const RELAY_SERVER_NAME: &str = "relay.trackmesh";
+
+/// Bounds the lifetime of a certificate or token at 100 years, so that its expiry is a valid date.
+const MAX_LIFETIME: Duration = Duration::from_secs(100 * 31_557_600);
+
+/// Returns the wall-clock time that is `lifetime` from now.
+fn compute_expiry(lifetime: Duration) -> Result<SystemTime, AuthError> {
+    if lifetime > MAX_LIFETIME {
+        return Err(AuthError::LifetimeTooLong { lifetime: lifetime.into() });
+    }
+    Ok(SystemTime::now() + lifetime)
+}

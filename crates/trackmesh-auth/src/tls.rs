@@ -1,0 +1,140 @@
+//! TLS 1.3 configurations. None resumes a session, so every handshake checks current certificates.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use trackmesh_proto::RelayId;
+
+use crate::certificate::parse_expiry;
+use crate::{AuthError, Pem, RELAY_SERVER_NAME, parse_relay_id};
+
+/// A relay's TLS material, checked as its peers will check it.
+#[derive(Clone, Debug)]
+pub struct RelayTls {
+    /// The id that the certificate names.
+    pub id: RelayId,
+    /// The end of the certificate's validity period.
+    pub expires_at: SystemTime,
+    /// Accepts clients, which present no certificate, and relays, whose certificates it verifies.
+    pub server_config: Arc<ServerConfig>,
+    /// Dials relays, and presents the certificate.
+    pub client_config: Arc<ClientConfig>,
+    certificate: Pem,
+}
+
+impl RelayTls {
+    /// Reads the three files and calls [`Self::new`].
+    pub fn load_files(ca_path: &Path, certificate_path: &Path, key_path: &Path) -> Result<Self, AuthError> {
+        Self::new(&Pem::read_file(ca_path)?, &Pem::read_file(certificate_path)?, &Pem::read_file(key_path)?)
+    }
+
+    /// Fails unless `certificate` matches `private_key`, names a relay id, is valid now, and was
+    /// issued by one of `authorities`.
+    pub fn new(authorities: &Pem, certificate: &Pem, private_key: &Pem) -> Result<Self, AuthError> {
+        let provider = build_provider();
+        let roots = parse_roots(authorities)?;
+        let chain: Vec<CertificateDer> = certificate.parse_sections("CERTIFICATE")?;
+        let (id, expires_at) = parse_relay_id(&chain[0]).zip(parse_expiry(&chain[0])).ok_or_else(|| {
+            certificate.build_error("the certificate names no relay id; use `trackmesh cert issue`")
+        })?;
+
+        let client_verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .allow_unauthenticated()
+            .build()
+            .map_err(|error| authorities.build_error(error))?;
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .map_err(|error| authorities.build_error(error))?;
+        let now = UnixTime::now();
+        server_verifier
+            .verify_server_cert(&chain[0], &chain[1..], &get_server_name(), &[], now)
+            .and_then(|_| client_verifier.verify_client_cert(&chain[0], &chain[1..], now))
+            .map_err(|error| certificate.build_error(describe_rejection(&error, authorities, expires_at)))?;
+
+        let key = private_key.parse_sections::<PrivateKeyDer>("PRIVATE KEY")?.remove(0);
+        let certified_key = CertifiedKey::from_der(chain, key, &provider).map_err(|error| match error {
+            rustls::Error::InconsistentKeys(_) => {
+                private_key.build_error(format!("the key does not match {}", certificate.name()))
+            }
+            _ => private_key.build_error(error),
+        })?;
+        let resolver = Arc::new(SingleCertAndKey::from(certified_key));
+
+        let mut server_config = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring supports TLS 1.3")
+            .with_client_cert_verifier(client_verifier)
+            .with_cert_resolver(resolver.clone());
+        server_config.session_storage = Arc::new(NoServerSessionStorage {});
+        server_config.send_tls13_tickets = 0;
+        let mut client_config = build_anonymous_config(roots);
+        client_config.client_auth_cert_resolver = resolver;
+
+        let (server_config, client_config) = (server_config.into(), client_config.into());
+        Ok(Self { id, expires_at, server_config, client_config, certificate: certificate.clone() })
+    }
+
+    /// Fails unless the certificate names exactly `expected_id`.
+    pub fn check_id(&self, expected_id: &RelayId) -> Result<(), AuthError> {
+        if self.id == *expected_id {
+            return Ok(());
+        }
+        let cause = format!("the certificate is for relay `{}`, but `id` is `{expected_id}`", self.id);
+        Err(self.certificate.build_error(cause))
+    }
+}
+
+/// Returns the configuration of a client that trusts `authorities` and presents no certificate.
+pub fn build_client_config(authorities: &Pem) -> Result<Arc<ClientConfig>, AuthError> {
+    Ok(build_anonymous_config(parse_roots(authorities)?).into())
+}
+
+/// Returns [`RELAY_SERVER_NAME`] in the form that rustls takes.
+pub fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from(RELAY_SERVER_NAME).expect("`RELAY_SERVER_NAME` is a DNS name")
+}
+
+#[allow(deprecated, reason = "aws-lc-rs, the post-quantum provider, costs 51 ms at each process start")]
+fn build_provider() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+fn build_anonymous_config(roots: Arc<RootCertStore>) -> ClientConfig {
+    let mut config = ClientConfig::builder_with_provider(build_provider())
+        .with_protocol_versions(&[&TLS13])
+        .expect("ring supports TLS 1.3")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.resumption = Resumption::disabled();
+    config
+}
+
+fn parse_roots(authorities: &Pem) -> Result<Arc<RootCertStore>, AuthError> {
+    let mut roots = RootCertStore::empty();
+    for der in authorities.parse_sections("CERTIFICATE")? {
+        roots.add(der).map_err(|error| authorities.build_error(error))?;
+    }
+    Ok(roots.into())
+}
+
+fn describe_rejection(error: &rustls::Error, authorities: &Pem, expires_at: SystemTime) -> String {
+    use CertificateError::{BadSignature, ExpiredContext, UnknownIssuer};
+    match error {
+        rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature) => {
+            format!("the certificate was not issued by a CA in {}", authorities.name())
+        }
+        rustls::Error::InvalidCertificate(ExpiredContext { .. }) if expires_at < SystemTime::now() => {
+            format!("the certificate expired at {}", humantime::format_rfc3339_seconds(expires_at))
+        }
+        _ => format!("peers would reject the certificate ({error})"),
+    }
+}
