@@ -1,17 +1,66 @@
 //! Settings of a client.
 
+use std::fmt;
 use std::time::Duration;
 
-use trackmesh_proto::{Limits, Timers};
+use trackmesh_proto::limits::{MAX_NAME_BYTES, MAX_TOKEN_BYTES};
+use trackmesh_proto::{ClientConfig, Limits, Timers};
 
-use crate::TlsConfig;
+use crate::{Error, TlsConfig};
 
+/// Settings of a client. The defaults suit a loopback relay without credentials.
+///
+/// ```
+/// let options = trackmesh::ClientOptions {
+///     name: "scoreboard".into(),
+///     token: Some("secret".into()),
+///     ..Default::default()
+/// };
+/// assert!(!format!("{options:?}").contains("secret"));
+/// ```
 #[derive(Clone, Default)]
 pub struct ClientOptions {
+    /// The name in the relay's logs and admin API.
     pub name: String,
+    /// The JWT that grants this client its prefixes.
     pub token: Option<String>,
+    /// Without TLS a client dials loopback addresses only, so no token crosses a network in plaintext.
     pub tls: Option<TlsConfig>,
+    /// The lag at which the relay skips to the newest group. `None` is just under retention.
     pub max_lag: Option<Duration>,
+    /// Heartbeat, timeout and retention durations.
     pub timers: Timers,
+    /// Resource limits, such as the size of a publisher's cache.
     pub limits: Limits,
+}
+
+impl ClientOptions {
+    /// Validates the options and returns the part that a state machine uses.
+    pub(crate) fn build_config(&self) -> Result<ClientConfig, Error> {
+        let Self { name, token, max_lag, timers, limits, tls: _ } = self.clone();
+        let token = token.unwrap_or_default();
+        for (field, value, max_bytes) in [("name", &name, MAX_NAME_BYTES), ("token", &token, MAX_TOKEN_BYTES)]
+        {
+            if value.len() > max_bytes {
+                let message = format!("`{field}` has {} bytes, the limit is {max_bytes}", value.len());
+                return Err(Error::InvalidOptions(message));
+            }
+        }
+        timers.validate().map_err(|error| Error::InvalidOptions(error.to_string()))?;
+        Ok(ClientConfig { name, token, max_lag, timers, limits })
+    }
+}
+
+impl fmt::Debug for ClientOptions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ClientOptions")
+            .field("name", &self.name)
+            .field("token", &self.token.as_ref().map(|_| "<redacted>"))
+            .field("tls", &self.tls)
+            .field("max_lag", &self.max_lag)
+            .field("timers", &self.timers)
+            .field("limits", &self.limits)
+            .finish()
+    }
 }

@@ -5,15 +5,26 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use rustls::RootCertStore;
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
 
 /// The DNS name in every relay certificate. A client verifies it, whichever address it dials.
 pub const RELAY_SERVER_NAME: &str = "relay.trackmesh";
 
+/// Returns the cryptography of clients and relays, with the fastest cipher suite first.
+///
+/// It is ring, because aws-lc-rs costs several times more CPU at each process start.
+#[allow(deprecated, reason = "rustls deprecates ring only for its lack of post-quantum key exchange")]
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
+    let mut provider = ring::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
 /// TLS 1.3 settings that trust the private CA of one mesh. Clones share their state.
 #[derive(Clone)]
-pub struct TlsConfig(#[allow(dead_code)] pub(crate) Arc<rustls::ClientConfig>);
+pub struct TlsConfig(pub(crate) Arc<rustls::ClientConfig>);
 
 /// A CA bundle that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -38,24 +49,33 @@ pub enum TlsError {
     NoCertificate,
 }
 
+/// Parses a bundle of CA certificates.
+pub fn parse_ca_roots(ca_pem: &[u8]) -> Result<RootCertStore, TlsError> {
+    // Each of several concatenated files may begin with a byte order mark.
+    let ca_pem = String::from_utf8_lossy(ca_pem).replace('\u{feff}', "");
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(ca_pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() { Err(TlsError::NoCertificate) } else { Ok(roots) }
+}
+
+/// Returns a TLS 1.3 configuration that trusts `roots` and has no client certificate.
+pub fn build_client_config(roots: impl Into<Arc<RootCertStore>>) -> rustls::ClientConfig {
+    let mut config = rustls::ClientConfig::builder_with_provider(create_crypto_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("ring supports TLS 1.3")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    // All relays share one server name, so a ticket would usually reach a relay that cannot use it.
+    config.resumption = rustls::client::Resumption::disabled();
+    config
+}
+
 impl TlsConfig {
     /// Trusts every certificate in `ca_pem`. A bundle of two CAs allows rotation.
     pub fn from_ca_pem(ca_pem: &[u8]) -> Result<Self, TlsError> {
-        let ca_pem = ca_pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(ca_pem);
-        let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(ca_pem) {
-            roots.add(certificate?)?;
-        }
-        if roots.is_empty() {
-            return Err(TlsError::NoCertificate);
-        }
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = rustls::ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("ring supports TLS 1.3")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Ok(Arc::new(config).into())
+        Ok(Arc::new(build_client_config(parse_ca_roots(ca_pem)?)).into())
     }
 
     /// Trusts every certificate in the PEM file at `path`.

@@ -1,0 +1,72 @@
+//! The task that connects one client state machine to its relays.
+//!
+//! `reconnect` chooses the relay, `session` moves the bytes of one connection, and `shared` holds the
+//! state machine behind the lock through which the application reaches it.
+
+mod dialler;
+mod reconnect;
+mod session;
+mod shared;
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+pub(crate) use dialler::Dialler;
+pub(crate) use shared::Shared;
+use trackmesh_proto::{ClientConfig, CloseReason, Endpoint, Timestamp};
+
+use crate::transport::read_clock;
+use crate::{ClientOptions, Error};
+
+/// A client state machine, with the part of driving it that depends on the kind of client.
+pub(crate) trait Role: Send + 'static {
+    fn get_endpoint(&mut self) -> &mut impl Endpoint;
+
+    /// Ends one step of the driver. Returns whether a waiting application may be able to continue.
+    fn finish_step(&mut self, now: Timestamp) -> bool;
+
+    /// Returns whether the driver must stop reading until the application catches up.
+    fn is_input_paused(&self) -> bool;
+
+    /// Records the close of an established session, after which the driver reconnects.
+    fn record_close(&mut self, reason: CloseReason);
+}
+
+/// Owns a driver task. Dropping it closes the session and ends the task.
+pub(crate) struct Driver<R: Role> {
+    pub shared: Arc<Shared<R>>,
+}
+
+impl<R: Role> Driver<R> {
+    /// Spawns the task, and waits until a relay has accepted the first session.
+    pub async fn start(
+        relays: Vec<Dialler>,
+        options: ClientOptions,
+        create_role: impl FnOnce(Timestamp, ClientConfig) -> R,
+    ) -> Result<Self, Error> {
+        let driver =
+            Self { shared: Arc::new(Shared::new(create_role(read_clock(), options.build_config()?))) };
+        tokio::spawn(
+            reconnect::Reconnector::new(driver.shared.clone(), relays, options.timers.unusable_timeout).run(),
+        );
+        driver.shared.wait_until(|state| state.has_connected.then_some(())).await?;
+        Ok(driver)
+    }
+
+    /// Closes the session, and waits until the task has ended.
+    pub async fn close(&self) {
+        self.shared.request_close();
+        let _ = self.shared.wait_until(|_| None::<()>).await;
+    }
+}
+
+impl<R: Role> Drop for Driver<R> {
+    fn drop(&mut self) {
+        self.shared.request_close();
+    }
+}
+
+/// Returns a seed derived from the operating system's entropy, so that hosts never share one.
+pub(crate) fn generate_seed() -> u64 {
+    RandomState::new().hash_one(())
+}

@@ -1,0 +1,136 @@
+//! The state that the application and the driver task share. No I/O happens under its lock.
+
+use std::pin::Pin;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::Sleep;
+use trackmesh_proto::{Endpoint, Timestamp};
+
+use super::Role;
+use crate::Error;
+use crate::transport::{read_clock, to_instant};
+
+/// Keeps `Timestamp::MAX`, the deadline of an idle state machine, within the range of `Instant`.
+const MAX_SLEEP_DURATION: Duration = Duration::from_secs(3600);
+
+pub(crate) struct Shared<R> {
+    state: Mutex<State<R>>,
+    /// Wakes the application's calls of `wait_until`.
+    pub(super) progress: Notify,
+}
+
+pub(crate) struct State<R> {
+    pub role: R,
+    /// Set when the driver task ends.
+    pub terminal_error: Option<Error>,
+    pub(super) has_connected: bool,
+    pub(super) is_close_requested: bool,
+    /// `poll_writable` has returned the session, and `poll_output` has not yet reported `Idle`.
+    pub(super) is_output_due: bool,
+    /// The time until which the driver sleeps.
+    deadline: Timestamp,
+    driver_waker: Option<Waker>,
+}
+
+impl<R: Role> State<R> {
+    pub(super) fn run_timers(&mut self, now: Timestamp) {
+        let endpoint = self.role.get_endpoint();
+        if endpoint.poll_timeout() <= now {
+            endpoint.handle_timeout(now);
+        }
+    }
+}
+
+impl<R: Role> Shared<R> {
+    pub(super) fn new(role: R) -> Self {
+        let state = State {
+            role,
+            terminal_error: None,
+            has_connected: false,
+            is_close_requested: false,
+            is_output_due: false,
+            deadline: Timestamp::ZERO,
+            driver_waker: None,
+        };
+        Self { state: Mutex::new(state), progress: Notify::new() }
+    }
+
+    /// Locks the state. A change to the state machine must also wake the driver.
+    pub fn lock(&self) -> MutexGuard<'_, State<R>> {
+        // Destructors lock too, and must not panic a second time.
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Calls `operation` with the current time, and wakes the driver only if that gave it work.
+    pub fn update<T>(&self, operation: impl FnOnce(&mut State<R>, Timestamp) -> T) -> T {
+        let mut state = self.lock();
+        // Reading the clock under the lock keeps `now` monotonic across threads.
+        let now = read_clock();
+        let result = operation(&mut state, now);
+        let has_new_output = state.role.get_endpoint().poll_writable(now).is_some();
+        state.is_output_due |= has_new_output;
+        if has_new_output || state.role.get_endpoint().poll_timeout() < state.deadline {
+            Self::unlock_and_wake_driver(state);
+        }
+        result
+    }
+
+    pub fn unlock_and_wake_driver(mut state: MutexGuard<'_, State<R>>) {
+        let waker = state.driver_waker.take();
+        drop(state);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+    }
+
+    /// Waits until `poll` returns a value, or the driver has ended. Cancel-safe.
+    pub async fn wait_until<T>(&self, mut poll: impl FnMut(&mut State<R>) -> Option<T>) -> Result<T, Error> {
+        loop {
+            // `Notified` observes every `notify_waiters` after its creation, even before it is polled.
+            let progress = {
+                let mut state = self.lock();
+                if let Some(result) =
+                    poll(&mut state).map(Ok).or_else(|| state.terminal_error.clone().map(Err))
+                {
+                    return result;
+                }
+                self.progress.notified()
+            };
+            progress.await;
+        }
+    }
+
+    /// Ends one step of the driver: unlocks `state`, wakes the application and sets `timer`.
+    pub(super) fn finish_step(
+        &self,
+        mut state: MutexGuard<'_, State<R>>,
+        now: Timestamp,
+        context: &mut Context<'_>,
+        mut timer: Pin<&mut Sleep>,
+    ) {
+        let has_progress = state.role.finish_step(now);
+        // The driver is a spawned task, so its waker never changes.
+        state.driver_waker.get_or_insert_with(|| context.waker().clone());
+        state.deadline = state.role.get_endpoint().poll_timeout();
+        let deadline = to_instant(state.deadline.min(now + MAX_SLEEP_DURATION)).into();
+        drop(state);
+        if has_progress {
+            self.progress.notify_waiters();
+        }
+        if timer.deadline() != deadline {
+            timer.as_mut().reset(deadline);
+        }
+        if timer.poll(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+    }
+
+    pub(super) fn request_close(&self) {
+        let mut state = self.lock();
+        state.is_close_requested = true;
+        Self::unlock_and_wake_driver(state);
+    }
+}

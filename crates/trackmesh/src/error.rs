@@ -1,0 +1,41 @@
+//! The error type of every client.
+
+use std::fmt;
+
+use trackmesh_proto::{CloseReason, PublishError};
+
+/// Why a call failed. A client remains usable only after [`Error::Publish`].
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The relay list or the [`crate::ClientOptions`] are invalid.
+    #[error("{0}")]
+    InvalidOptions(String),
+    /// No relay accepted the first session. There is one failure for each relay.
+    #[error("no relay answered: {}", .0.iter().map(ToString::to_string).collect::<Vec<_>>().join("; "))]
+    Unreachable(Vec<DialFailure>),
+    /// The relay refused a request or the token, and reconnecting would repeat the refusal.
+    #[error("the relay refused the session: {0}")]
+    Refused(CloseReason),
+    /// The client was closed, or its runtime has shut down.
+    #[error("the client is closed")]
+    Closed,
+    /// An argument of a publisher's method is invalid. The call changed nothing.
+    #[error(transparent)]
+    Publish(#[from] PublishError),
+}
+
+/// Why one relay did not accept a session.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct DialFailure {
+    /// The relay's address, as passed to `connect`.
+    pub address: String,
+    /// The resolver, TCP, TLS or handshake error.
+    pub cause: String,
+}
+
+impl fmt::Display for DialFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.address, self.cause)
+    }
+}

@@ -1,0 +1,167 @@
+//! The bounded queue that carries events from the driver task to the application, in batches.
+
+use std::collections::VecDeque;
+
+use trackmesh_proto::{CloseReason, Endpoint, Timestamp};
+
+use crate::Error;
+use crate::driver::{Driver, Role, Shared};
+use crate::transport::read_clock;
+
+/// The driver stops reading at this size, so further backlog stays in the relay's cache.
+const MAX_QUEUED_BYTES: usize = 1024 * 1024;
+/// About 100 small frames share one lock, and a slow application still frees room often.
+const MAX_EVENT_BATCH_BYTES: usize = 32 * 1024;
+
+/// An event, or the close of the session that carried the events before it.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Notification<E> {
+    /// An [`crate::Event`] or a [`crate::ListingEvent`].
+    Event(E),
+    /// The session closed without a refusal. The client reconnects and resumes.
+    SessionClosed(CloseReason),
+}
+
+/// A state machine that produces events for the application.
+pub(crate) trait EventSource: Endpoint + Send + 'static {
+    type Event: Send;
+
+    fn poll_event(&mut self) -> Option<Self::Event>;
+    fn set_input_paused(&mut self, now: Timestamp, is_paused: bool);
+    /// Returns the heap memory that `event` holds.
+    fn count_heap_bytes(event: &Self::Event) -> usize;
+}
+
+struct Batch<E> {
+    notifications: Vec<Notification<E>>,
+    byte_count: usize,
+}
+
+/// The driver's end of the queue, with the state machine that fills it.
+pub(crate) struct EventQueue<S: EventSource> {
+    pub source: S,
+    batches: VecDeque<Batch<S::Event>>,
+    queued_bytes: usize,
+    /// The last value passed to `set_input_paused`.
+    is_source_paused: bool,
+}
+
+impl<S: EventSource> EventQueue<S> {
+    pub fn new(source: S) -> Self {
+        Self { source, batches: VecDeque::new(), queued_bytes: 0, is_source_paused: false }
+    }
+
+    fn push_notification(&mut self, notification: Notification<S::Event>, heap_bytes: usize) {
+        let byte_count = size_of_val(&notification) + heap_bytes;
+        self.queued_bytes += byte_count;
+        match self.batches.back_mut() {
+            Some(batch) if batch.byte_count < MAX_EVENT_BATCH_BYTES => {
+                batch.notifications.push(notification);
+                batch.byte_count += byte_count;
+            }
+            _ => self.batches.push_back(Batch { notifications: vec![notification], byte_count }),
+        }
+    }
+}
+
+impl<S: EventSource> Role for EventQueue<S> {
+    fn get_endpoint(&mut self) -> &mut impl Endpoint {
+        &mut self.source
+    }
+
+    fn finish_step(&mut self, now: Timestamp) -> bool {
+        while let Some(event) = self.source.poll_event() {
+            let heap_bytes = S::count_heap_bytes(&event);
+            self.push_notification(Notification::Event(event), heap_bytes);
+        }
+        if self.is_source_paused != self.is_input_paused() {
+            self.is_source_paused = self.is_input_paused();
+            self.source.set_input_paused(now, self.is_source_paused);
+        }
+        !self.batches.is_empty()
+    }
+
+    fn is_input_paused(&self) -> bool {
+        self.queued_bytes >= MAX_QUEUED_BYTES
+    }
+
+    fn record_close(&mut self, reason: CloseReason) {
+        let heap_bytes = reason.detail.len();
+        self.push_notification(Notification::SessionClosed(reason), heap_bytes);
+    }
+}
+
+impl<S: EventSource> Shared<EventQueue<S>> {
+    /// Calls `operation` and wakes the driver, which sends its output and queues its events.
+    pub fn update_source<T>(&self, operation: impl FnOnce(&mut S, Timestamp) -> T) -> T {
+        let mut state = self.lock();
+        let result = operation(&mut state.role.source, read_clock());
+        Self::unlock_and_wake_driver(state);
+        result
+    }
+}
+
+/// The application's end of the queue. It takes the lock only between batches.
+pub(crate) struct EventReceiver<S: EventSource> {
+    pub driver: Driver<EventQueue<S>>,
+    batch: std::vec::IntoIter<Notification<S::Event>>,
+}
+
+impl<S: EventSource> EventReceiver<S> {
+    pub fn new(driver: Driver<EventQueue<S>>) -> Self {
+        Self { driver, batch: Default::default() }
+    }
+
+    /// Returns the next notification. A terminal error follows the last queued one.
+    #[inline]
+    pub fn try_receive_notification(&mut self) -> Result<Option<Notification<S::Event>>, Error> {
+        if self.batch.len() == 0 {
+            self.take_batch()?;
+        }
+        Ok(self.batch.next())
+    }
+
+    fn take_batch(&mut self) -> Result<(), Error> {
+        self.batch = Default::default();
+        let mut state = self.driver.shared.lock();
+        let Some(batch) = state.role.batches.pop_front() else {
+            return state.terminal_error.clone().map_or(Ok(()), Err);
+        };
+        self.batch = batch.notifications.into_iter();
+        state.role.queued_bytes -= batch.byte_count;
+        if state.role.is_source_paused && !state.role.is_input_paused() {
+            Shared::unlock_and_wake_driver(state);
+        }
+        Ok(())
+    }
+
+    pub async fn receive_notification(&mut self) -> Result<Notification<S::Event>, Error> {
+        loop {
+            if let Some(notification) = self.batch.next() {
+                return Ok(notification);
+            }
+            self.batch = Default::default();
+            // Lets a driver on this thread send heartbeats while the application works through a backlog.
+            tokio::task::coop::consume_budget().await;
+            self.driver.shared.wait_until(|state| state.role.batches.front().map(|_| ())).await?;
+            self.take_batch()?;
+        }
+    }
+
+    pub async fn receive_event(&mut self) -> Result<S::Event, Error> {
+        loop {
+            if let Notification::Event(event) = self.receive_notification().await? {
+                return Ok(event);
+            }
+        }
+    }
+
+    pub fn try_receive_event(&mut self) -> Result<Option<S::Event>, Error> {
+        while let Some(notification) = self.try_receive_notification()? {
+            if let Notification::Event(event) = notification {
+                return Ok(Some(event));
+            }
+        }
+        Ok(None)
+    }
+}

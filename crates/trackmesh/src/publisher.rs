@@ -1,0 +1,170 @@
+//! The client that publishes tracks.
+
+use std::sync::Arc;
+
+use trackmesh_proto::{Endpoint, PublisherCore, Timestamp};
+
+use crate::driver::{Dialler, Driver, Role, generate_seed};
+use crate::transport::read_clock;
+use crate::{ClientOptions, CloseReason, Error, Metrics, Path, SessionStatus, TrackHandle};
+
+/// `wait_for_capacity` waits above this backlog: a few batches, which stay in the CPU cache.
+const MAX_UNSENT_BYTES: usize = 256 * 1024;
+
+/// Publishes any number of tracks on one connection. Clones share the connection.
+///
+/// Frames go into a cache, from which they are sent and, after a failover, sent again. Writing
+/// therefore never waits, and works while reconnecting. Call [`finish`](Self::finish) at the end:
+/// dropping the last clone closes the session without ending its tracks.
+///
+/// ```no_run
+/// use trackmesh::{ClientOptions, Publisher};
+///
+/// # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+/// let publisher = Publisher::connect(["127.0.0.1:4443"], ClientOptions::default()).await?;
+/// let track = publisher.create_track("/league/match-17/cam-4/720p".parse()?)?;
+/// publisher.write_frame(track, true, b"keyframe")?;
+/// publisher.write_frame(track, false, b"delta frame")?;
+/// publisher.finish().await?;
+/// # Ok(())
+/// # }
+/// ```
+#[derive(Clone)]
+pub struct Publisher {
+    driver: Arc<Driver<PublisherRole>>,
+}
+
+/// Writes under the one lock and the one clock reading of [`Publisher::write_batch`].
+pub struct BatchWriter<'a> {
+    core: &'a mut PublisherCore,
+    now: Timestamp,
+}
+
+struct PublisherRole {
+    core: PublisherCore,
+    unread_close: Option<CloseReason>,
+}
+
+impl Publisher {
+    /// Connects to the first of `relays` (`HOST:PORT`) that answers.
+    pub async fn connect(
+        relays: impl IntoIterator<Item = impl Into<String>>,
+        options: ClientOptions,
+    ) -> Result<Self, Error> {
+        let create_role = |now, config| PublisherRole {
+            core: PublisherCore::new(now, config, generate_seed()),
+            unread_close: None,
+        };
+        let driver = Driver::start(Dialler::from_addresses(relays, &options)?, options, create_role).await?;
+        Ok(Self { driver: Arc::new(driver) })
+    }
+
+    /// Starts and announces a new epoch of `path`.
+    pub fn create_track(&self, path: Path) -> Result<TrackHandle, Error> {
+        self.write_batch(|writer| writer.create_track(path))
+    }
+
+    /// Appends a frame. A group decodes alone, and the first frame of a track must start one.
+    pub fn write_frame(&self, track: TrackHandle, is_group_start: bool, payload: &[u8]) -> Result<(), Error> {
+        self.write_batch(|writer| writer.write_frame(track, is_group_start, payload))
+    }
+
+    /// Ends `track` after its last frame.
+    pub fn end_track(&self, track: TrackHandle) -> Result<(), Error> {
+        self.write_batch(|writer| writer.end_track(track))
+    }
+
+    /// Runs `write` under one lock. `write` must be brief, and must not call this publisher.
+    pub fn write_batch<T>(
+        &self,
+        write: impl FnOnce(&mut BatchWriter<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.driver.shared.update(|state, now| match &state.terminal_error {
+            Some(error) => Err(error.clone()),
+            None => write(&mut BatchWriter { core: &mut state.role.core, now }),
+        })
+    }
+
+    /// Waits until the unsent backlog is small. A writer that has no frame rate calls this between
+    /// writes, so that it does not overrun the cache. Cancel-safe.
+    pub async fn wait_for_capacity(&self) -> Result<(), Error> {
+        let shared = &self.driver.shared;
+        shared.wait_until(|state| (state.role.core.get_unsent_bytes() < MAX_UNSENT_BYTES).then_some(())).await
+    }
+
+    /// Waits until a relay has confirmed every record, across reconnects. Cancel-safe.
+    pub async fn flush(&self) -> Result<(), Error> {
+        self.driver.shared.update(|state, now| state.role.core.request_flush(now));
+        self.driver.shared.wait_until(|state| state.role.core.is_flushed().then_some(())).await
+    }
+
+    /// Ends every track, waits as [`flush`](Self::flush) does, and closes the session.
+    pub async fn finish(&self) -> Result<(), Error> {
+        self.driver.shared.update(|state, now| state.role.core.end_all_tracks(now));
+        self.flush().await?;
+        self.driver.close().await;
+        Ok(())
+    }
+
+    /// Waits for a session to close, and returns the newest unread reason. A refusal is the error.
+    /// Cancel-safe.
+    pub async fn receive_session_close(&self) -> Result<CloseReason, Error> {
+        self.driver.shared.wait_until(|state| state.role.unread_close.take()).await
+    }
+
+    /// Replaces the token, on this session and on later ones.
+    pub fn renew_token(&self, token: impl Into<String>) {
+        self.driver.shared.update(|state, now| state.role.core.renew_token(now, token.into()));
+    }
+
+    /// Returns this end's view of the session, or `None` while reconnecting.
+    pub fn get_session_status(&self) -> Option<SessionStatus> {
+        self.driver.shared.lock().role.core.get_session_status(read_clock())
+    }
+
+    /// Returns totals over all sessions.
+    pub fn get_metrics(&self) -> Metrics {
+        self.driver.shared.lock().role.core.get_metrics()
+    }
+}
+
+impl BatchWriter<'_> {
+    /// See [`Publisher::create_track`].
+    pub fn create_track(&mut self, path: Path) -> Result<TrackHandle, Error> {
+        Ok(self.core.create_track(self.now, path)?)
+    }
+
+    /// See [`Publisher::write_frame`].
+    pub fn write_frame(
+        &mut self,
+        track: TrackHandle,
+        is_group_start: bool,
+        payload: &[u8],
+    ) -> Result<(), Error> {
+        Ok(self.core.write_frame(self.now, track, is_group_start, payload)?)
+    }
+
+    /// See [`Publisher::end_track`].
+    pub fn end_track(&mut self, track: TrackHandle) -> Result<(), Error> {
+        Ok(self.core.end_track(self.now, track)?)
+    }
+}
+
+impl Role for PublisherRole {
+    fn get_endpoint(&mut self) -> &mut impl Endpoint {
+        &mut self.core
+    }
+
+    /// Any step can free capacity or confirm records.
+    fn finish_step(&mut self, _now: Timestamp) -> bool {
+        true
+    }
+
+    fn is_input_paused(&self) -> bool {
+        false
+    }
+
+    fn record_close(&mut self, reason: CloseReason) {
+        self.unread_close = Some(reason);
+    }
+}

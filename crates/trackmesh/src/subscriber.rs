@@ -1,0 +1,150 @@
+//! The client that receives tracks.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use trackmesh_proto::{SubscriberCore, Timestamp};
+
+use crate::driver::{Dialler, Driver, Shared};
+use crate::event_queue::{EventQueue, EventReceiver, EventSource};
+use crate::transport::read_clock;
+use crate::{ClientOptions, Error, Event, Metrics, Notification, Prefix, PrefixSet, SessionStatus};
+
+/// Receives the tracks below a set of prefixes, as one ordered stream of [`Event`]s.
+///
+/// It dereferences to [`SubscriberHandle`], which has the methods that edit the interest set. An
+/// application that falls 1 MiB behind stops the reading of the socket. It loses nothing unless it
+/// lags by `max_lag`, and then receives an [`Event::Gap`].
+pub struct Subscriber {
+    receiver: EventReceiver<SubscriberCore>,
+    handle: SubscriberHandle,
+}
+
+/// Edits the interest set of a [`Subscriber`] from any task or thread. No method waits.
+#[derive(Clone)]
+pub struct SubscriberHandle {
+    shared: Arc<Shared<EventQueue<SubscriberCore>>>,
+}
+
+impl Subscriber {
+    /// Connects to the first of `relays` (`HOST:PORT`) that answers. The interest set starts empty.
+    pub async fn connect(
+        relays: impl IntoIterator<Item = impl Into<String>>,
+        options: ClientOptions,
+    ) -> Result<Self, Error> {
+        let create_role = |now, config| EventQueue::new(SubscriberCore::new(now, config));
+        let driver = Driver::start(Dialler::from_addresses(relays, &options)?, options, create_role).await?;
+        Ok(Self {
+            handle: SubscriberHandle { shared: driver.shared.clone() },
+            receiver: EventReceiver::new(driver),
+        })
+    }
+
+    /// Returns a handle for other tasks. It does not keep the session open.
+    pub fn handle(&self) -> SubscriberHandle {
+        self.handle.clone()
+    }
+
+    /// Waits for the next event. Cancel-safe. An error is terminal, and follows the last event.
+    pub async fn receive_event(&mut self) -> Result<Event, Error> {
+        self.receiver.receive_event().await
+    }
+
+    /// Returns the next event if one has arrived.
+    pub fn try_receive_event(&mut self) -> Result<Option<Event>, Error> {
+        self.receiver.try_receive_event()
+    }
+
+    /// Like [`receive_event`](Self::receive_event), and also reports each closed session.
+    pub async fn receive_notification(&mut self) -> Result<Notification<Event>, Error> {
+        self.receiver.receive_notification().await
+    }
+
+    /// Returns the next notification if one has arrived.
+    pub fn try_receive_notification(&mut self) -> Result<Option<Notification<Event>>, Error> {
+        self.receiver.try_receive_notification()
+    }
+
+    /// Closes the session and waits for the close to be sent, which dropping does not.
+    pub async fn close(self) {
+        self.receiver.driver.close().await;
+    }
+}
+
+impl Deref for Subscriber {
+    type Target = SubscriberHandle;
+
+    fn deref(&self) -> &SubscriberHandle {
+        &self.handle
+    }
+}
+
+impl SubscriberHandle {
+    /// Replaces the interest set. Returns the `edit_id` of the matching [`Event::EditApplied`].
+    pub fn set_interest(&self, prefixes: PrefixSet) -> u64 {
+        self.shared.update_source(|core, now| core.set_interest(now, prefixes))
+    }
+
+    /// Adds `prefix`, which replaces the prefixes within it. Returns the `edit_id`.
+    pub fn add_prefix(&self, prefix: Prefix) -> u64 {
+        self.modify_interest(|prefixes| _ = prefixes.insert(prefix))
+    }
+
+    /// Removes `prefix` and the prefixes within it. A wider prefix stays. Returns the `edit_id`.
+    pub fn remove_prefix(&self, prefix: &Prefix) -> u64 {
+        self.modify_interest(|prefixes| _ = prefixes.remove_within(prefix))
+    }
+
+    /// Sends an edit unchecked. An invalid one ends in [`Error::Refused`]. Returns the `edit_id`.
+    pub fn request_raw_edit(&self, remove: Vec<Prefix>, add: Vec<Prefix>) -> u64 {
+        self.shared.update_source(|core, now| core.request_raw_edit(now, remove, add))
+    }
+
+    /// Returns the interest set after all requested edits.
+    pub fn get_requested_interest(&self) -> PrefixSet {
+        self.shared.lock().role.source.get_requested_interest().clone()
+    }
+
+    /// Replaces the token, on this session and on later ones.
+    pub fn renew_token(&self, token: impl Into<String>) {
+        self.shared.update_source(|core, now| core.renew_token(now, token.into()));
+    }
+
+    /// Returns this end's view of the session, or `None` while reconnecting.
+    pub fn get_session_status(&self) -> Option<SessionStatus> {
+        self.shared.lock().role.source.get_session_status(read_clock())
+    }
+
+    /// Returns totals over all sessions.
+    pub fn get_metrics(&self) -> Metrics {
+        self.shared.lock().role.source.get_metrics()
+    }
+
+    fn modify_interest(&self, modify: impl FnOnce(&mut PrefixSet)) -> u64 {
+        self.shared.update_source(|core, now| {
+            let mut prefixes = core.get_requested_interest().clone();
+            modify(&mut prefixes);
+            core.set_interest(now, prefixes)
+        })
+    }
+}
+
+impl EventSource for SubscriberCore {
+    type Event = Event;
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.poll_event()
+    }
+
+    fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
+        self.set_input_paused(now, is_paused);
+    }
+
+    fn count_heap_bytes(event: &Event) -> usize {
+        match event {
+            Event::Frame(frame) => frame.payload.len(),
+            Event::EditApplied { prefixes, .. } => prefixes.len() * size_of::<Prefix>(),
+            _ => 0,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The client that lists tracks.
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use trackmesh_proto::{Timestamp, WatcherCore};
+
+use crate::driver::{Dialler, Driver};
+use crate::event_queue::{EventQueue, EventReceiver, EventSource};
+use crate::{ClientOptions, Error, ListingEvent, Notification, PrefixSet};
+
+/// Follows the live track paths below a set of prefixes, and receives no frames.
+///
+/// ```no_run
+/// use trackmesh::{ClientOptions, ListingEvent, PrefixSet, Watcher};
+///
+/// # async fn run() -> Result<(), trackmesh::Error> {
+/// let mut watcher = Watcher::connect(["127.0.0.1:4443"], ClientOptions::default()).await?;
+/// watcher.set_interest(PrefixSet::all());
+/// loop {
+///     match watcher.receive_event().await? {
+///         ListingEvent::Added { track } => println!("+ {track}"),
+///         ListingEvent::Removed { track } => println!("- {track}"),
+///         ListingEvent::Synced { .. } => return Ok(()),
+///     }
+/// }
+/// # }
+/// ```
+pub struct Watcher {
+    receiver: EventReceiver<WatcherCore>,
+}
+
+impl Watcher {
+    /// Connects to the first of `relays` (`HOST:PORT`) that answers. The interest set starts empty.
+    pub async fn connect(
+        relays: impl IntoIterator<Item = impl Into<String>>,
+        options: ClientOptions,
+    ) -> Result<Self, Error> {
+        Self::start(Dialler::from_addresses(relays, &options)?, options).await
+    }
+
+    /// Like [`connect`](Self::connect), with a stream from `open_stream` for each session. The caller
+    /// secures the stream: `options.tls` is unused.
+    pub async fn connect_with<S, F>(
+        open_stream: impl Fn() -> F + Send + Sync + 'static,
+        options: ClientOptions,
+    ) -> Result<Self, Error>
+    where
+        S: AsyncRead + AsyncWrite + Send + 'static,
+        F: Future<Output = std::io::Result<S>> + Send + 'static,
+    {
+        Self::start(vec![Dialler::new("`open_stream`".into(), open_stream)], options).await
+    }
+
+    async fn start(relays: Vec<Dialler>, options: ClientOptions) -> Result<Self, Error> {
+        let create_role = |now, config| EventQueue::new(WatcherCore::new(now, config));
+        let driver = Driver::start(relays, options, create_role).await?;
+        Ok(Self { receiver: EventReceiver::new(driver) })
+    }
+
+    /// Replaces the set of watched prefixes.
+    pub fn set_interest(&self, prefixes: PrefixSet) {
+        self.receiver.driver.shared.update_source(|core, now| core.set_interest(now, prefixes));
+    }
+
+    /// Replaces the token, on this session and on later ones.
+    pub fn renew_token(&self, token: impl Into<String>) {
+        self.receiver.driver.shared.update_source(|core, now| core.renew_token(now, token.into()));
+    }
+
+    /// Waits for the next event. Cancel-safe. An error is terminal, and follows the last event.
+    pub async fn receive_event(&mut self) -> Result<ListingEvent, Error> {
+        self.receiver.receive_event().await
+    }
+
+    /// Returns the next event if one has arrived.
+    pub fn try_receive_event(&mut self) -> Result<Option<ListingEvent>, Error> {
+        self.receiver.try_receive_event()
+    }
+
+    /// Like [`receive_event`](Self::receive_event), and also reports each closed session.
+    pub async fn receive_notification(&mut self) -> Result<Notification<ListingEvent>, Error> {
+        self.receiver.receive_notification().await
+    }
+
+    /// Closes the session and waits for the close to be sent, which dropping does not.
+    pub async fn close(self) {
+        self.receiver.driver.close().await;
+    }
+}
+
+impl EventSource for WatcherCore {
+    type Event = ListingEvent;
+
+    fn poll_event(&mut self) -> Option<ListingEvent> {
+        self.poll_event()
+    }
+
+    fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
+        self.set_input_paused(now, is_paused);
+    }
+
+    fn count_heap_bytes(event: &ListingEvent) -> usize {
+        let (ListingEvent::Added { track: path }
+        | ListingEvent::Removed { track: path }
+        | ListingEvent::Synced { prefix: path }) = event;
+        path.as_str().len()
+    }
+}
