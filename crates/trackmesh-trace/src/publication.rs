@@ -1,0 +1,116 @@
+//! The frame schedule and the payloads of one epoch of a track.
+
+use std::sync::Arc;
+
+use crate::{Micros, SECOND};
+
+/// A payload starts with the publication index and the frame number, each a little-endian `u32`.
+pub(crate) const PAYLOAD_HEADER_BYTES: usize = 8;
+
+/// The rate and sizes of a track's frames.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FrameFormat {
+    pub fps: f64,
+    pub group_frames: u64,
+    pub frame_bytes: usize,
+    /// The size of the first frame of each group.
+    pub keyframe_bytes: usize,
+}
+
+/// One epoch of a track. Frames are numbered from 0 across groups.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Publication {
+    /// The index in [`crate::Trace::publications`].
+    pub index: usize,
+    pub publisher: usize,
+    pub track: Arc<str>,
+    pub format: FrameFormat,
+    pub start: Micros,
+    /// The time of the `unpublish` event, or the end of the trace.
+    pub end: Micros,
+    /// Counts frame 0 and every later frame that is scheduled before `end`.
+    pub frame_count: u64,
+}
+
+impl Publication {
+    /// Returns the scheduled time of frame `frame_number`, rounded to a microsecond.
+    #[inline]
+    pub fn get_frame_time(&self, frame_number: u64) -> Micros {
+        self.start.saturating_add((frame_number as f64 * SECOND as f64 / self.format.fps + 0.5) as Micros)
+    }
+
+    /// Returns the number of frames that are scheduled at or before `now`.
+    pub fn count_frames_due(&self, now: Micros) -> u64 {
+        let elapsed_seconds = now.saturating_sub(self.start) as f64 / SECOND as f64;
+        // The estimate is never too high; the loop makes it consistent with `get_frame_time`.
+        let mut count = ((elapsed_seconds * self.format.fps) as u64).min(self.frame_count);
+        while count < self.frame_count && self.get_frame_time(count) <= now {
+            count += 1;
+        }
+        count
+    }
+
+    pub fn is_group_start(&self, frame_number: u64) -> bool {
+        frame_number.is_multiple_of(self.format.group_frames)
+    }
+
+    /// Returns the number of the first frame of `group`.
+    pub fn get_first_frame(&self, group: u64) -> u64 {
+        group.saturating_mul(self.format.group_frames)
+    }
+
+    /// Returns the newest group whose first frame is scheduled at or before `now`, or else 0.
+    pub fn get_newest_group(&self, now: Micros) -> u64 {
+        self.count_frames_due(now).saturating_sub(1) / self.format.group_frames
+    }
+
+    pub fn get_frame_bytes(&self, frame_number: u64) -> usize {
+        if self.is_group_start(frame_number) { self.format.keyframe_bytes } else { self.format.frame_bytes }
+    }
+
+    /// Replaces the contents of `payload` with frame `frame_number`.
+    pub fn write_payload(&self, frame_number: u64, payload: &mut Vec<u8>) {
+        payload.resize(self.get_frame_bytes(frame_number), 0);
+        let (mut word, step) = self.get_payload_progression(frame_number);
+        let (chunks, remainder) = payload.as_chunks_mut();
+        for chunk in chunks {
+            *chunk = word.to_le_bytes();
+            word = word.wrapping_add(step);
+        }
+        remainder.copy_from_slice(&word.to_le_bytes()[..remainder.len()]);
+    }
+
+    /// Returns whether the length and every byte of `payload` are those of frame `frame_number`.
+    pub fn verify_payload(&self, frame_number: u64, payload: &[u8]) -> bool {
+        let (mut word, step) = self.get_payload_progression(frame_number);
+        let (chunks, remainder) = payload.as_chunks();
+        let mut difference = 0;
+        for chunk in chunks {
+            difference |= u64::from_le_bytes(*chunk) ^ word;
+            word = word.wrapping_add(step);
+        }
+        difference == 0
+            && word.to_le_bytes().starts_with(remainder)
+            && payload.len() == self.get_frame_bytes(frame_number)
+    }
+
+    /// A payload is an arithmetic progression of 64-bit words. Returns its first word, which is the
+    /// header, and its step. The step is odd, so no word repeats and misplaced fragments show.
+    fn get_payload_progression(&self, frame_number: u64) -> (u64, u64) {
+        let header = self.index as u64 | frame_number << 32;
+        (header, (!header ^ header >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1)
+    }
+
+    pub(crate) fn set_end(&mut self, end: Micros) {
+        self.end = end;
+        self.frame_count = u64::from(u32::MAX);
+        self.frame_count = self.count_frames_due(end.saturating_sub(1)).max(1);
+    }
+}
+
+/// Returns the publication index and the frame number in the header of `payload`.
+#[inline]
+pub fn identify_payload(payload: &[u8]) -> Option<(usize, u64)> {
+    let header = u64::from_le_bytes(*payload.first_chunk::<PAYLOAD_HEADER_BYTES>()?);
+    Some((header as u32 as usize, header >> 32))
+}
