@@ -1,0 +1,148 @@
+//! A client of the admin API. It sends its token only over TLS, to a relay of the configured CA.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use axum::BoxError;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::{Request, header};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
+use trackmesh::TlsConfig;
+use trackmesh::transport::{AddressError, dial_plaintext, dial_tls, validate_address};
+use trackmesh_proto::Prefix;
+use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
+
+use crate::api::RelayStatus;
+use crate::http::is_loopback_authority;
+
+/// Bounds one request, from name resolution to the end of the body.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds a body. Four million interest entries take about 300 MiB.
+const MAX_BODY_BYTES: usize = 512 << 20;
+/// Bounds the part of a refusal's body that an error quotes.
+const MAX_QUOTED_BYTES: usize = 300;
+
+/// `HOST:PORT` with an optional scheme. Without one, a loopback host is HTTP and any other is HTTPS.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct AdminAddress {
+    authority: String,
+    is_tls: bool,
+}
+
+impl FromStr for AdminAddress {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        let text = text.strip_suffix('/').unwrap_or(text);
+        let (authority, is_tls) = match text.split_once("://") {
+            Some(("http", authority)) => (authority, false),
+            Some(("https", authority)) => (authority, true),
+            _ => (text, !is_loopback_authority(text)),
+        };
+        validate_address(authority)?;
+        Ok(Self { authority: authority.into(), is_tls })
+    }
+}
+
+impl fmt::Display for AdminAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}://{}", if self.is_tls { "https" } else { "http" }, self.authority)
+    }
+}
+
+/// A request that failed or was refused.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read {url}: {cause}")]
+pub struct AdminError {
+    url: String,
+    cause: BoxError,
+}
+
+/// The credentials for admin APIs that are not on loopback.
+#[derive(Clone, Default)]
+pub struct AdminClient {
+    pub tls: Option<TlsConfig>,
+    pub token: Option<String>,
+}
+
+impl AdminClient {
+    pub async fn get_relay(&self, address: &AdminAddress) -> Result<RelayStatus, AdminError> {
+        self.get_json(address, "/v1/relay").await
+    }
+
+    pub async fn list_sessions(&self, address: &AdminAddress) -> Result<Vec<SessionStatus>, AdminError> {
+        self.get_json(address, "/v1/sessions").await
+    }
+
+    pub async fn list_tracks(
+        &self,
+        address: &AdminAddress,
+        prefix: &Prefix,
+        limit: usize,
+    ) -> Result<Vec<TrackStatus>, AdminError> {
+        self.get_json(address, &format!("/v1/tracks?limit={limit}&{}", encode_prefix(prefix))).await
+    }
+
+    pub async fn list_origins(
+        &self,
+        address: &AdminAddress,
+        prefix: &Prefix,
+    ) -> Result<Vec<OriginStatus>, AdminError> {
+        self.get_json(address, &format!("/v1/origins?{}", encode_prefix(prefix))).await
+    }
+
+    /// Returns the body of `GET target`, which must succeed. `target` is a path with any query.
+    pub async fn get_body(&self, address: &AdminAddress, target: &str) -> Result<Bytes, AdminError> {
+        tokio::time::timeout(REQUEST_TIMEOUT, self.send_request(address, target))
+            .await
+            .unwrap_or_else(|_| Err(format!("no answer within {REQUEST_TIMEOUT:?}").into()))
+            .map_err(|cause| AdminError { url: format!("{address}{target}"), cause })
+    }
+
+    async fn get_json<T: DeserializeOwned>(
+        &self,
+        address: &AdminAddress,
+        target: &str,
+    ) -> Result<T, AdminError> {
+        serde_json::from_slice(&self.get_body(address, target).await?)
+            .map_err(|error| AdminError { url: format!("{address}{target}"), cause: error.into() })
+    }
+
+    async fn send_request(&self, address: &AdminAddress, target: &str) -> Result<Bytes, BoxError> {
+        let mut request = Request::get(target).header(header::HOST, &address.authority);
+        if !address.is_tls {
+            return exchange_messages(dial_plaintext(&address.authority).await?, request.body(Empty::new())?)
+                .await;
+        }
+        let tls =
+            self.tls.as_ref().ok_or("HTTPS requires the mesh's CA certificate, and none is configured")?;
+        if let Some(token) = &self.token {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        exchange_messages(dial_tls(&address.authority, tls).await?, request.body(Empty::new())?).await
+    }
+}
+
+async fn exchange_messages(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    request: Request<Empty<Bytes>>,
+) -> Result<Bytes, BoxError> {
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    // The task ends when `sender` and the response are dropped.
+    tokio::spawn(connection);
+    let (head, body) = sender.send_request(request).await?.into_parts();
+    let body = Limited::new(body, MAX_BODY_BYTES).collect().await?.to_bytes();
+    if !head.status.is_success() {
+        let message = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
+        return Err(format!("{}: {:?}", head.status, message.trim()).into());
+    }
+    Ok(body)
+}
+
+fn encode_prefix(prefix: &Prefix) -> String {
+    serde_urlencoded::to_string([("prefix", prefix.as_str())]).expect("a pair of strings is a valid query")
+}
