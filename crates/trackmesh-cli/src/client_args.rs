@@ -1,19 +1,34 @@
-//! The flags of every command that connects to a relay as a client.
+//! The flags and set-up of every command that connects to a relay as a client.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use trackmesh::{ClientOptions, TlsConfig};
+use trackmesh::transport::{AddressError, validate_address};
+use trackmesh::{ClientOptions, CloseReason, Error, TlsConfig};
 
 use crate::error::CliError;
+
+const TOKEN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args, Clone)]
 pub struct ClientArgs {
     /// Relay addresses, separated by commas; later addresses are fallbacks
     #[arg(long = "relay", env = "TRACKMESH_RELAY", value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(required = true)]
+    #[arg(required = true, value_parser = parse_address)]
     pub relays: Vec<String>,
 
+    #[command(flatten)]
+    pub credentials: CredentialArgs,
+
+    /// Client name in the relay's logs and admin API [default: COMMAND-PID]
+    #[arg(long, env = "TRACKMESH_NAME")]
+    name: Option<String>,
+}
+
+#[derive(clap::Args, Clone)]
+pub struct CredentialArgs {
     /// PEM file with the mesh's CA certificate; enables TLS
     #[arg(long, env = "TRACKMESH_CA", value_name = "FILE")]
     pub ca: Option<PathBuf>,
@@ -22,13 +37,9 @@ pub struct ClientArgs {
     #[arg(long, env = "TRACKMESH_TOKEN", hide_env_values = true)]
     token: Option<String>,
 
-    /// File that contains the access token
+    /// File that contains the access token; a running client renews its token when the file changes
     #[arg(long, env = "TRACKMESH_TOKEN_FILE", value_name = "FILE", conflicts_with = "token")]
     token_file: Option<PathBuf>,
-
-    /// Client name in the relay's logs and admin API [default: COMMAND-PID]
-    #[arg(long, env = "TRACKMESH_NAME")]
-    name: Option<String>,
 }
 
 impl ClientArgs {
@@ -36,13 +47,40 @@ impl ClientArgs {
     pub fn build_options(&self, command_name: &str) -> Result<ClientOptions, CliError> {
         Ok(ClientOptions {
             name: self.name.clone().unwrap_or_else(|| format!("{command_name}-{}", std::process::id())),
-            token: self.read_token().map_err(CliError::Usage)?,
-            tls: self.ca.as_ref().map(TlsConfig::from_ca_file).transpose().map_err(CliError::usage)?,
+            token: self.credentials.read_token().map_err(CliError::Usage)?,
+            tls: self.credentials.load_tls()?,
             ..ClientOptions::default()
         })
     }
+}
 
-    fn read_token(&self) -> anyhow::Result<Option<String>> {
+impl CredentialArgs {
+    pub fn load_tls(&self) -> Result<Option<TlsConfig>, CliError> {
+        self.ca.as_ref().map(TlsConfig::from_ca_file).transpose().map_err(CliError::usage)
+    }
+
+    /// Calls `renew_token` whenever the content of `--token-file` differs from `token`, the last value.
+    pub async fn follow_token_file(
+        &self,
+        mut token: Option<String>,
+        renew_token: impl Fn(&str),
+    ) -> Infallible {
+        // A pipe can be read only once.
+        if !self.token_file.as_ref().is_some_and(|path| path.is_file()) {
+            return std::future::pending().await;
+        }
+        loop {
+            tokio::time::sleep(TOKEN_POLL_INTERVAL).await;
+            // The file may be missing or empty while it is being replaced.
+            if let Ok(Some(new_token)) = self.read_token()
+                && token.as_ref() != Some(&new_token)
+            {
+                renew_token(token.insert(new_token));
+            }
+        }
+    }
+
+    pub fn read_token(&self) -> anyhow::Result<Option<String>> {
         let Some(path) = &self.token_file else { return Ok(self.token.clone()) };
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read token file {path:?}"))?;
@@ -50,4 +88,30 @@ impl ClientArgs {
         ensure!(!token.is_empty(), "token file {path:?} is empty");
         Ok(Some(token.to_owned()))
     }
+}
+
+fn parse_address(text: &str) -> Result<String, AddressError> {
+    validate_address(text.trim()).map(|()| text.trim().to_owned())
+}
+
+/// Runs `command` on this thread, and its connection on another. `command` may therefore block on
+/// stdout without delaying heartbeats.
+pub fn run_client(command: impl Future<Output = Result<(), CliError>>) -> Result<(), CliError> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for a blocked name resolution.
+    runtime.shutdown_background();
+    result
+}
+
+/// Gives a client's error its exit status.
+pub fn convert_error(error: Error) -> CliError {
+    match error {
+        Error::InvalidOptions(_) | Error::Publish(_) => CliError::usage(error),
+        _ => error.into(),
+    }
+}
+
+pub fn log_reconnect(reason: &CloseReason) {
+    tracing::warn!(reason = %reason.code, detail = reason.detail, "session closed; reconnecting");
 }

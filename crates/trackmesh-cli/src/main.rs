@@ -1,11 +1,11 @@
 //! The `trackmesh` command. Data goes to stdout; logs and errors go to stderr.
 
-#[allow(dead_code)]
 mod client_args;
 mod commands;
-#[allow(dead_code)]
 mod error;
+mod json_lines;
 mod logging;
+mod stdout_buffer;
 
 use std::process::ExitCode;
 

@@ -60,4 +60,4 @@ pub use trackmesh_proto::{
     CloseCode, CloseReason, EndReason, Epoch, Event, Frame, Gap, GapReason, Limits, ListingEvent, Path,
     PathError, Prefix, PrefixSet, PublishError, Timers, TrackHandle, limits,
 };
-pub use watcher::Watcher;
+pub use watcher::{Watcher, WatcherHandle};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use trackmesh_proto::{Endpoint, PublisherCore, Timestamp};
 
-use crate::driver::{Dialler, Driver, Role, generate_seed};
+use crate::driver::{Driver, Role, generate_seed};
 use crate::transport::read_clock;
 use crate::{ClientOptions, CloseReason, Error, Metrics, Path, SessionStatus, TrackHandle};
 
@@ -43,6 +43,8 @@ pub struct BatchWriter<'a> {
 struct PublisherRole {
     core: PublisherCore,
     unread_close: Option<CloseReason>,
+    /// `finish` has ended every track, so clones may not start another.
+    is_finishing: bool,
 }
 
 impl Publisher {
@@ -54,8 +56,9 @@ impl Publisher {
         let create_role = |now, config| PublisherRole {
             core: PublisherCore::new(now, config, generate_seed()),
             unread_close: None,
+            is_finishing: false,
         };
-        let driver = Driver::start(Dialler::from_addresses(relays, &options)?, options, create_role).await?;
+        let driver = Driver::start(relays, options, create_role).await?;
         Ok(Self { driver: Arc::new(driver) })
     }
 
@@ -81,6 +84,7 @@ impl Publisher {
     ) -> Result<T, Error> {
         self.driver.shared.update(|state, now| match &state.terminal_error {
             Some(error) => Err(error.clone()),
+            None if state.role.is_finishing => Err(Error::Closed),
             None => write(&mut BatchWriter { core: &mut state.role.core, now }),
         })
     }
@@ -100,7 +104,10 @@ impl Publisher {
 
     /// Ends every track, waits as [`flush`](Self::flush) does, and closes the session.
     pub async fn finish(&self) -> Result<(), Error> {
-        self.driver.shared.update(|state, now| state.role.core.end_all_tracks(now));
+        self.driver.shared.update(|state, now| {
+            state.role.is_finishing = true;
+            state.role.core.end_all_tracks(now);
+        });
         self.flush().await?;
         self.driver.close().await;
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trackmesh_proto::{SubscriberCore, Timestamp};
 
-use crate::driver::{Dialler, Driver, Shared};
+use crate::driver::{Driver, Shared};
 use crate::event_queue::{EventQueue, EventReceiver, EventSource};
 use crate::transport::read_clock;
 use crate::{ClientOptions, Error, Event, Metrics, Notification, Prefix, PrefixSet, SessionStatus};
@@ -33,7 +33,7 @@ impl Subscriber {
         options: ClientOptions,
     ) -> Result<Self, Error> {
         let create_role = |now, config| EventQueue::new(SubscriberCore::new(now, config));
-        let driver = Driver::start(Dialler::from_addresses(relays, &options)?, options, create_role).await?;
+        let driver = Driver::start(relays, options, create_role).await?;
         Ok(Self {
             handle: SubscriberHandle { shared: driver.shared.clone() },
             receiver: EventReceiver::new(driver),

@@ -1,9 +1,11 @@
 //! The client that lists tracks.
 
-use tokio::io::{AsyncRead, AsyncWrite};
+use std::ops::Deref;
+use std::sync::Arc;
+
 use trackmesh_proto::{Timestamp, WatcherCore};
 
-use crate::driver::{Dialler, Driver};
+use crate::driver::{Driver, Shared};
 use crate::event_queue::{EventQueue, EventReceiver, EventSource};
 use crate::{ClientOptions, Error, ListingEvent, Notification, PrefixSet};
 
@@ -26,6 +28,13 @@ use crate::{ClientOptions, Error, ListingEvent, Notification, PrefixSet};
 /// ```
 pub struct Watcher {
     receiver: EventReceiver<WatcherCore>,
+    handle: WatcherHandle,
+}
+
+/// Changes the prefixes and the token of a [`Watcher`] from any task or thread. No method waits.
+#[derive(Clone)]
+pub struct WatcherHandle {
+    shared: Arc<Shared<EventQueue<WatcherCore>>>,
 }
 
 impl Watcher {
@@ -34,36 +43,17 @@ impl Watcher {
         relays: impl IntoIterator<Item = impl Into<String>>,
         options: ClientOptions,
     ) -> Result<Self, Error> {
-        Self::start(Dialler::from_addresses(relays, &options)?, options).await
-    }
-
-    /// Like [`connect`](Self::connect), with a stream from `open_stream` for each session. The caller
-    /// secures the stream: `options.tls` is unused.
-    pub async fn connect_with<S, F>(
-        open_stream: impl Fn() -> F + Send + Sync + 'static,
-        options: ClientOptions,
-    ) -> Result<Self, Error>
-    where
-        S: AsyncRead + AsyncWrite + Send + 'static,
-        F: Future<Output = std::io::Result<S>> + Send + 'static,
-    {
-        Self::start(vec![Dialler::new("`open_stream`".into(), open_stream)], options).await
-    }
-
-    async fn start(relays: Vec<Dialler>, options: ClientOptions) -> Result<Self, Error> {
         let create_role = |now, config| EventQueue::new(WatcherCore::new(now, config));
         let driver = Driver::start(relays, options, create_role).await?;
-        Ok(Self { receiver: EventReceiver::new(driver) })
+        Ok(Self {
+            handle: WatcherHandle { shared: driver.shared.clone() },
+            receiver: EventReceiver::new(driver),
+        })
     }
 
-    /// Replaces the set of watched prefixes.
-    pub fn set_interest(&self, prefixes: PrefixSet) {
-        self.receiver.driver.shared.update_source(|core, now| core.set_interest(now, prefixes));
-    }
-
-    /// Replaces the token, on this session and on later ones.
-    pub fn renew_token(&self, token: impl Into<String>) {
-        self.receiver.driver.shared.update_source(|core, now| core.renew_token(now, token.into()));
+    /// Returns a handle for other tasks. It does not keep the session open.
+    pub fn handle(&self) -> WatcherHandle {
+        self.handle.clone()
     }
 
     /// Waits for the next event. Cancel-safe. An error is terminal, and follows the last event.
@@ -84,6 +74,26 @@ impl Watcher {
     /// Closes the session and waits for the close to be sent, which dropping does not.
     pub async fn close(self) {
         self.receiver.driver.close().await;
+    }
+}
+
+impl Deref for Watcher {
+    type Target = WatcherHandle;
+
+    fn deref(&self) -> &WatcherHandle {
+        &self.handle
+    }
+}
+
+impl WatcherHandle {
+    /// Replaces the set of watched prefixes.
+    pub fn set_interest(&self, prefixes: PrefixSet) {
+        self.shared.update_source(|core, now| core.set_interest(now, prefixes));
+    }
+
+    /// Replaces the token, on this session and on later ones.
+    pub fn renew_token(&self, token: impl Into<String>) {
+        self.shared.update_source(|core, now| core.renew_token(now, token.into()));
     }
 }
 

@@ -1,9 +1,90 @@
+//! `trackmesh ls`
+
+use std::collections::BTreeSet;
+use std::io::Write;
+
+use trackmesh::{ListingEvent, Notification, Path, Prefix, PrefixSet, Watcher};
+
+use crate::client_args::{ClientArgs, convert_error, log_reconnect, run_client};
 use crate::error::CliError;
+use crate::stdout_buffer::StdoutBuffer;
 
-/// List live tracks
+/// List the live tracks below a prefix, without receiving frames
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    client: ClientArgs,
 
-pub fn run(_args: Args) -> Result<(), CliError> {
-    Err(anyhow::anyhow!("this command is not implemented").into())
+    /// Keep running, and print `+ PATH` when a track appears and `- PATH` when it ends
+    #[arg(long)]
+    watch: bool,
+
+    /// Matches whole segments: /league/match-1 does not select /league/match-17
+    #[arg(default_value = "/")]
+    prefix: Prefix,
+}
+
+pub fn run(args: Args) -> Result<(), CliError> {
+    let options = args.client.build_options("ls")?;
+    run_client(async {
+        let mut watcher =
+            Watcher::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
+        watcher.set_interest(PrefixSet::from_iter([args.prefix]));
+        let result = if args.watch {
+            let handle = watcher.handle();
+            tokio::select! {
+                result = print_changes(&mut watcher) => result,
+                never = args.client.credentials.follow_token_file(options.token, |token| handle.renew_token(token)) => match never {},
+            }
+        } else {
+            print_listing(&mut watcher).await
+        };
+        watcher.close().await;
+        result
+    })
+}
+
+/// Prints the sorted listing once it is complete.
+async fn print_listing(watcher: &mut Watcher) -> Result<(), CliError> {
+    let mut tracks = BTreeSet::new();
+    loop {
+        match receive_event(watcher).await? {
+            ListingEvent::Added { track } => tracks.insert(track),
+            ListingEvent::Removed { track } => tracks.remove(&track),
+            ListingEvent::Synced { .. } => break,
+        };
+    }
+    let mut paths: Vec<_> = tracks.iter().map(Path::as_str).collect();
+    paths.sort();
+    let mut stdout = StdoutBuffer::default();
+    for path in paths {
+        writeln!(stdout.bytes, "{path}")?;
+    }
+    stdout.flush().await
+}
+
+async fn print_changes(watcher: &mut Watcher) -> Result<(), CliError> {
+    let mut stdout = StdoutBuffer::default();
+    loop {
+        let mut next = Some(receive_event(watcher).await?);
+        while let Some(event) = next {
+            match event {
+                ListingEvent::Added { track } => writeln!(stdout.bytes, "+ {track}")?,
+                ListingEvent::Removed { track } => writeln!(stdout.bytes, "- {track}")?,
+                ListingEvent::Synced { .. } => {}
+            }
+            // An error is terminal, so `receive_event` returns it again after the flush.
+            next = if stdout.is_full() { None } else { watcher.try_receive_event().unwrap_or(None) };
+        }
+        stdout.flush().await?;
+    }
+}
+
+async fn receive_event(watcher: &mut Watcher) -> Result<ListingEvent, trackmesh::Error> {
+    loop {
+        match watcher.receive_notification().await? {
+            Notification::Event(event) => return Ok(event),
+            Notification::SessionClosed(reason) => log_reconnect(&reason),
+        }
+    }
 }

@@ -11,7 +11,7 @@ mod shared;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-pub(crate) use dialler::Dialler;
+use dialler::Dialler;
 pub(crate) use shared::Shared;
 use trackmesh_proto::{ClientConfig, CloseReason, Endpoint, Timestamp};
 
@@ -40,10 +40,15 @@ pub(crate) struct Driver<R: Role> {
 impl<R: Role> Driver<R> {
     /// Spawns the task, and waits until a relay has accepted the first session.
     pub async fn start(
-        relays: Vec<Dialler>,
+        relays: impl IntoIterator<Item = impl Into<String>>,
         options: ClientOptions,
         create_role: impl FnOnce(Timestamp, ClientConfig) -> R,
     ) -> Result<Self, Error> {
+        let create_dialler = |address| Dialler::new(address, options.tls.clone());
+        let relays = relays.into_iter().map(Into::into).map(create_dialler).collect::<Result<Vec<_>, _>>()?;
+        if relays.is_empty() {
+            return Err(Error::InvalidOptions("`relays` is empty".into()));
+        }
         let driver =
             Self { shared: Arc::new(Shared::new(create_role(read_clock(), options.build_config()?))) };
         tokio::spawn(

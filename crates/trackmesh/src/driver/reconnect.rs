@@ -56,7 +56,9 @@ impl<R: Role> Reconnector<R> {
     async fn run_next_session(&mut self) -> Result<Duration, Error> {
         let mut errors = Vec::new();
         // Boxing frees the dial's state for the duration of the session.
-        while let Some((index, stream)) = Box::pin(self.run_timers_during(self.dial(&mut errors))).await? {
+        while let Some((index, stream)) =
+            Box::pin(self.run_timers_during(self.dial_relays(&mut errors))).await?
+        {
             let start = read_clock();
             let mut session = Session::open(&self.shared, stream);
             let reason = poll_fn(|context| session.poll_closed(context, &self.shared)).await;
@@ -85,10 +87,11 @@ impl<R: Role> Reconnector<R> {
     }
 
     /// Connects to a relay that has no entry in `errors`. Returns its index and the stream.
-    async fn dial(&self, errors: &mut Vec<(usize, io::Error)>) -> Option<(usize, Stream)> {
+    async fn dial_relays(&self, errors: &mut Vec<(usize, io::Error)>) -> Option<(usize, Stream)> {
         let is_untried = |index: &usize| errors.iter().all(|(failed_index, _)| failed_index != index);
         let indexes = (0..self.relays.len()).filter(is_untried).collect();
-        race_attempts(indexes, self.fallback_delay, |index| self.relays[index].dial(), errors).await
+        race_attempts(indexes, self.fallback_delay, |index| self.relays[index].clone().open_stream(), errors)
+            .await
     }
 
     /// Awaits `future` while there is no session. Timers still interrupt tracks and evict records.

@@ -1,0 +1,116 @@
+//! Publishes the records on stdin.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use anyhow::{Context, anyhow};
+use base64::Engine;
+use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use serde::Deserialize;
+use tokio::runtime::Handle;
+use trackmesh::limits::{MAX_BATCH_BYTES, MAX_FRAME_BYTES};
+use trackmesh::{Path, PublishError, Publisher, TrackHandle};
+
+use crate::client_args::convert_error;
+use crate::error::CliError;
+use crate::json_lines::{parse_record, spawn_stdin_reader};
+
+const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::STANDARD,
+    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+);
+
+/// One input line. It is a struct because serde buffers the fields of an internally tagged enum.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Record<'a> {
+    #[serde(rename = "type")]
+    record_type: RecordType,
+    #[serde(borrow)]
+    track: Cow<'a, str>,
+    #[serde(default)]
+    group_start: bool,
+    #[serde(borrow)]
+    payload: Option<Base64Text<'a>>,
+}
+
+/// serde borrows a `Cow` only when it is a field's outermost type.
+#[derive(Deserialize)]
+struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum RecordType {
+    Frame,
+    End,
+}
+
+/// Publishes each line of stdin, no faster than the relay reads.
+pub async fn publish_stdin(publisher: Publisher) -> Result<(), CliError> {
+    let runtime = Handle::current();
+    let mut writer = RecordWriter { publisher, live_tracks: HashMap::new(), payload: Vec::new() };
+    let mut bytes_since_wait = 0;
+    spawn_stdin_reader(move |line| {
+        bytes_since_wait += line.len();
+        if bytes_since_wait >= MAX_BATCH_BYTES {
+            bytes_since_wait = 0;
+            runtime.block_on(writer.publisher.wait_for_capacity())?;
+        }
+        writer.write_record(parse_record(line)?)
+    })
+    .await
+}
+
+struct RecordWriter {
+    publisher: Publisher,
+    /// Keyed by canonical path.
+    live_tracks: HashMap<String, TrackHandle>,
+    payload: Vec<u8>,
+}
+
+impl RecordWriter {
+    fn write_record(&mut self, record: Record<'_>) -> Result<(), CliError> {
+        match (record.record_type, record.payload) {
+            (RecordType::Frame, Some(Base64Text(text))) => {
+                self.decode_payload(&text).map_err(CliError::Usage)?;
+                let track = self.find_or_create_track(&record.track, record.group_start)?;
+                self.publisher.write_frame(track, record.group_start, &self.payload).map_err(convert_error)
+            }
+            (RecordType::End, None) => {
+                let path: Path = record.track.parse().map_err(CliError::usage)?;
+                let track = self.live_tracks.remove(path.as_str());
+                let track = track.ok_or_else(|| CliError::Usage(anyhow!("track {path} is not live")))?;
+                self.publisher.end_track(track).map_err(convert_error)
+            }
+            (RecordType::Frame, None) => Err(CliError::Usage(anyhow!("missing field `payload`"))),
+            (RecordType::End, Some(_)) => Err(CliError::Usage(anyhow!("an `end` record takes no `payload`"))),
+        }
+    }
+
+    fn decode_payload(&mut self, text: &str) -> anyhow::Result<()> {
+        self.payload.clear();
+        BASE64.decode_vec(text, &mut self.payload).context("`payload` is not base64")?;
+        let byte_count = self.payload.len();
+        anyhow::ensure!(byte_count <= MAX_FRAME_BYTES, PublishError::FrameTooLarge { byte_count });
+        Ok(())
+    }
+
+    /// Creates a track only for a valid frame, because a new epoch supersedes another publisher's.
+    fn find_or_create_track(&mut self, text: &str, is_group_start: bool) -> Result<TrackHandle, CliError> {
+        if let Some(track) = self.live_tracks.get(text) {
+            return Ok(*track);
+        }
+        let path: Path = text.parse().map_err(CliError::usage)?;
+        if let Some(track) = self.live_tracks.get(path.as_str()) {
+            return Ok(*track);
+        }
+        if !is_group_start {
+            return Err(CliError::Usage(anyhow!(
+                "the first frame of track {path} must have `\"group_start\":true`"
+            )));
+        }
+        let track = self.publisher.create_track(path.clone()).map_err(convert_error)?;
+        self.live_tracks.insert(path.to_string(), track);
+        Ok(track)
+    }
+}

@@ -1,0 +1,111 @@
+//! `trackmesh pub`
+
+mod json;
+mod synthetic;
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use trackmesh::Publisher;
+
+use crate::client_args::{ClientArgs, convert_error, log_reconnect, run_client};
+use crate::error::CliError;
+
+/// How long a relay has to confirm the last records after SIGINT or SIGTERM.
+const SIGNAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Publish frames from stdin, or synthetic tracks
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  trackmesh pub --relay 127.0.0.1:4443 /league/match-17/cam-4/720p
+  echo '{"type":"frame","track":"/league/score","group_start":true,"payload":"MS0w"}' |
+    trackmesh pub --relay 127.0.0.1:4443 --json"#)]
+pub struct Args {
+    #[command(flatten)]
+    client: ClientArgs,
+
+    /// Read `frame` and `end` records from stdin as JSON Lines
+    #[arg(long, conflicts_with = "SyntheticArgs")]
+    json: bool,
+
+    #[command(flatten)]
+    synthetic: synthetic::SyntheticArgs,
+}
+
+pub fn run(args: Args) -> Result<(), CliError> {
+    let options = args.client.build_options("pub")?;
+    let synthetic_paths =
+        args.synthetic.list_paths(options.limits.max_client_routes).map_err(CliError::Usage)?;
+    run_client(async {
+        let publisher =
+            Publisher::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
+        let mut signals = StopSignals::register()?;
+        let write_tracks = async {
+            if args.json {
+                json::publish_stdin(publisher.clone()).await
+            } else {
+                args.synthetic.publish_tracks(&publisher, synthetic_paths).await.map_err(convert_error)
+            }
+        };
+        tokio::select! {
+            result = publish_and_finish(&publisher, write_tracks, &mut signals) => result,
+            error @ trackmesh::Error::Refused(_) = log_session_closes(&publisher) => Err(error.into()),
+            never = args.client.credentials.follow_token_file(options.token, |token| publisher.renew_token(token)) => match never {},
+        }
+    })
+}
+
+/// Runs `write_tracks` until it returns or a signal arrives. Then it delivers all accepted records,
+/// even after invalid input.
+async fn publish_and_finish(
+    publisher: &Publisher,
+    write_tracks: impl Future<Output = Result<(), CliError>>,
+    signals: &mut StopSignals,
+) -> Result<(), CliError> {
+    let write_result = tokio::select! {
+        biased;
+        () = signals.receive_signal() => None,
+        result = write_tracks => Some(result),
+    };
+    let cancellation = async {
+        if write_result.is_some() {
+            signals.receive_signal().await;
+        }
+        // A second signal skips the timeout.
+        let _ = tokio::time::timeout(SIGNAL_FLUSH_TIMEOUT, signals.receive_signal()).await;
+    };
+    tokio::select! {
+        result = publisher.finish() => result?,
+        () = cancellation => return Err(anyhow!("stopped before a relay confirmed every record").into()),
+    }
+    write_result.unwrap_or(Ok(()))
+}
+
+/// Logs each closed session, and returns the terminal error.
+async fn log_session_closes(publisher: &Publisher) -> trackmesh::Error {
+    loop {
+        match publisher.receive_session_close().await {
+            Ok(reason) => log_reconnect(&reason),
+            Err(error) => return error,
+        }
+    }
+}
+
+struct StopSignals {
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl StopSignals {
+    fn register() -> std::io::Result<Self> {
+        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+    }
+
+    async fn receive_signal(&mut self) {
+        tokio::select! {
+            _ = self.interrupt.recv() => {}
+            _ = self.terminate.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Prints events as JSON Lines.
+
+use std::convert::Infallible;
+use std::io::{self, Write};
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::Serialize;
+use trackmesh::{CloseReason, Error, Event, Frame, Notification, Path, Subscriber};
+
+use super::edits::EditReader;
+use crate::error::CliError;
+use crate::stdout_buffer::StdoutBuffer;
+
+/// Every output line except `frame`.
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Record<'a> {
+    EditApplied { prefixes: Vec<&'a str>, edit_id: Option<u64> },
+    Synced { prefix: &'a str },
+    TrackStarted { track: &'a str, epoch: String, group: u64 },
+    Gap { track: &'a str, epoch: String, first_group: u64, last_group: u64, reason: &'a str },
+    TrackInterrupted { track: &'a str, epoch: String },
+    TrackEnded { track: &'a str, epoch: String, reason: &'a str },
+    SessionClosed { reason: &'a str, detail: &'a str },
+}
+
+/// Prints events until an error. Output is flushed whenever no further event is ready.
+pub async fn print_events(
+    subscriber: &mut Subscriber,
+    mut edits: EditReader,
+) -> Result<Infallible, CliError> {
+    let mut stdout = StdoutBuffer::default();
+    loop {
+        let mut next = tokio::select! {
+            biased;
+            error = edits.wait_for_error() => return Err(error),
+            notification = subscriber.receive_notification() => notification.map(Some),
+        };
+        while let Ok(Some(notification)) = next {
+            if let Notification::Event(Event::EditApplied { edit_id: Some(_), .. }) = notification {
+                edits.record_applied_edit();
+            }
+            match &notification {
+                Notification::Event(event) => encode_event(&mut stdout.bytes, event)?,
+                Notification::SessionClosed(reason) => encode_close(&mut stdout.bytes, reason)?,
+            }
+            next = if stdout.is_full() { Ok(None) } else { subscriber.try_receive_notification() };
+        }
+        if let Err(Error::Refused(reason)) = &next {
+            encode_close(&mut stdout.bytes, reason)?;
+        }
+        stdout.flush().await?;
+        next?;
+    }
+}
+
+fn encode_event(output: &mut Vec<u8>, event: &Event) -> io::Result<()> {
+    let record = match event {
+        Event::Frame(frame) => return encode_frame(output, frame),
+        Event::EditApplied { edit_id, prefixes } => {
+            let mut prefixes: Vec<_> = prefixes.iter().map(Path::as_str).collect();
+            prefixes.sort();
+            Record::EditApplied { prefixes, edit_id: *edit_id }
+        }
+        Event::Synced { prefix } => Record::Synced { prefix: prefix.as_str() },
+        Event::TrackStarted { track, epoch, group } => {
+            Record::TrackStarted { track: track.as_str(), epoch: epoch.to_string(), group: *group }
+        }
+        Event::Gap(gap) => Record::Gap {
+            track: gap.track.as_str(),
+            epoch: gap.epoch.to_string(),
+            first_group: gap.first_group,
+            last_group: gap.last_group,
+            reason: gap.reason.into(),
+        },
+        Event::TrackInterrupted { track, epoch } => {
+            Record::TrackInterrupted { track: track.as_str(), epoch: epoch.to_string() }
+        }
+        Event::TrackEnded { track, epoch, reason } => {
+            Record::TrackEnded { track: track.as_str(), epoch: epoch.to_string(), reason: reason.into() }
+        }
+    };
+    encode_record(output, &record)
+}
+
+fn encode_close(output: &mut Vec<u8>, reason: &CloseReason) -> io::Result<()> {
+    encode_record(output, &Record::SessionClosed { reason: reason.code.into(), detail: &reason.detail })
+}
+
+fn encode_record(output: &mut Vec<u8>, record: &Record<'_>) -> io::Result<()> {
+    serde_json::to_writer(&mut *output, record)?;
+    output.write_all(b"\n")
+}
+
+/// Encodes the payload in place. As a serde field it would be copied, and scanned for escapes.
+fn encode_frame(output: &mut Vec<u8>, frame: &Frame) -> io::Result<()> {
+    let Frame { track, epoch, group, index, payload } = frame;
+    output.write_all(br#"{"event":"frame","track":"#)?;
+    serde_json::to_writer(&mut *output, track.as_str())?;
+    write!(output, r#","epoch":"{epoch}","group":{group},"frame":{index},"payload":""#)?;
+    let payload_offset = output.len();
+    output.resize(payload_offset + payload.len().div_ceil(3) * 4, 0);
+    BASE64_STANDARD.encode_slice(payload, &mut output[payload_offset..]).map_err(io::Error::other)?;
+    output.write_all(b"\"}\n")
+}

@@ -1,0 +1,59 @@
+//! `trackmesh sub`
+
+mod edits;
+mod json;
+mod text;
+
+use std::time::Duration;
+
+use trackmesh::{ClientOptions, Prefix, Subscriber};
+
+use crate::client_args::{ClientArgs, convert_error, run_client};
+use crate::error::CliError;
+
+/// Subscribe to the tracks below prefixes
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  trackmesh sub --relay 127.0.0.1:4443 /league/match-17
+  echo '{"type":"interest","prefixes":["/league"]}' | trackmesh sub --relay 127.0.0.1:4443 --json"#)]
+pub struct Args {
+    #[command(flatten)]
+    client: ClientArgs,
+
+    /// Print every event as JSON Lines, and read `interest` and `raw_edit` records from stdin
+    #[arg(long)]
+    json: bool,
+
+    /// Lag at which the relay skips to the newest group, such as 500ms [default: just under retention]
+    #[arg(long, env = "TRACKMESH_MAX_LAG", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    max_lag: Option<Duration>,
+
+    /// The initial interest set; `/` selects every track
+    #[arg(value_name = "PREFIX", required_unless_present = "json")]
+    prefixes: Vec<Prefix>,
+}
+
+pub fn run(args: Args) -> Result<(), CliError> {
+    let options = ClientOptions { max_lag: args.max_lag, ..args.client.build_options("sub")? };
+    run_client(async {
+        let mut subscriber =
+            Subscriber::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
+        let handle = subscriber.handle();
+        let print_events = async {
+            let prefixes = args.prefixes.into_iter().collect();
+            if args.json {
+                let edits = edits::EditReader::spawn(subscriber.handle(), prefixes);
+                json::print_events(&mut subscriber, edits).await
+            } else {
+                subscriber.set_interest(prefixes);
+                text::print_events(&mut subscriber).await
+            }
+        };
+        let Err(error) = tokio::select! {
+            result = print_events => result,
+            never = args.client.credentials.follow_token_file(options.token, |token| handle.renew_token(token)) => Ok(never),
+        };
+        subscriber.close().await;
+        Err(error)
+    })
+}
