@@ -1,1 +1,271 @@
-//! Origin paths and claims (R1 to R5, R7).
+//! Paths to origins, their claims, and the next hop for interest (R1 to R7 in `docs/routing.md`).
+//!
+//! A path enters in `input`, is stored in its `neighbour`'s table, competes in `selection` and
+//! leaves through `output`. `upstream` moves interest after the selection. Claims are derived in
+//! `cover`, stored in `claims` and replicated by `replication`.
+
+mod claims;
+mod clash;
+mod cover;
+mod hops;
+mod input;
+mod message;
+mod metrics;
+mod neighbour;
+mod origin;
+mod output;
+mod replication;
+mod selection;
+mod upstream;
+
+use std::collections::VecDeque;
+
+use self::claims::ClaimIndex;
+use self::clash::ClashDetector;
+use self::cover::Cover;
+use self::hops::{HopTable, HopTag};
+use self::metrics::Counters;
+use self::neighbour::{Neighbour, NeighbourIndex, NeighbourTable};
+use self::origin::{OriginIndex, OriginTable};
+use self::upstream::UpstreamState;
+use crate::status::OriginStatus;
+use crate::{OriginId, Path, Prefix, PrefixSet, RelayConfig, RelayId, SessionId, Timers, Timestamp};
+
+/// Where interest in an origin goes.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Upstream {
+    /// This relay is the origin.
+    Local,
+    Session(SessionId),
+    /// There is no session to put interest on, and the grace period has not ended (E7).
+    Pending,
+    /// The grace period has ended, or the origin is unknown.
+    Unreachable,
+}
+
+/// A change that the owner of a [`Router`] acts on.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum RoutingEvent {
+    /// The result of [`Router::get_upstream`] changed.
+    UpstreamChanged { origin: OriginId },
+    /// The result of [`Router::get_claims`] changed.
+    ClaimsChanged { origin: OriginId },
+    /// An unreachable origin was removed, together with its claims.
+    OriginForgotten { origin: OriginId },
+    /// Two live relays have the same `id`. Routing is unaffected: it uses incarnations.
+    RelayIdClash { id: RelayId },
+}
+
+/// One relay's routing state.
+///
+/// After any call that takes `now`, drain [`Self::poll_event`] and [`Self::poll_writable`], and
+/// read [`Self::poll_timeout`]. A call that names a session that is not a neighbour does nothing.
+pub struct Router {
+    id: RelayId,
+    tag: HopTag,
+    timers: Timers,
+    transit_cost: u32,
+    is_transit_enabled: bool,
+    neighbours: NeighbourTable,
+    origins: OriginTable,
+    hop_table: HopTable,
+    cover: Cover,
+    claim_index: ClaimIndex,
+    /// Origins with an unanswered `CLAIMS_REQUEST`.
+    claims_request_count: usize,
+    clash_detector: ClashDetector,
+    events: VecDeque<RoutingEvent>,
+    counters: Counters,
+}
+
+/// The capacity that a drained queue keeps. A queue grows to the table size after a failure.
+const IDLE_QUEUE_CAPACITY: usize = 16;
+
+impl Router {
+    /// Creates the router of the relay process `origin`.
+    pub fn new(_now: Timestamp, config: &RelayConfig, origin: OriginId) -> Self {
+        Self {
+            id: config.id.clone(),
+            tag: HopTag::new(&config.id, origin),
+            timers: config.timers.clone(),
+            transit_cost: config.transit_cost,
+            is_transit_enabled: false,
+            neighbours: NeighbourTable::default(),
+            origins: OriginTable::new(origin, config.id.clone()),
+            hop_table: HopTable::default(),
+            cover: Cover::new(),
+            claim_index: ClaimIndex::default(),
+            claims_request_count: 0,
+            clash_detector: ClashDetector::new(),
+            events: VecDeque::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Applies `transit_cost` and `timers`. Running timers keep their deadlines.
+    pub fn update_config(&mut self, now: Timestamp, config: &RelayConfig) {
+        self.timers = config.timers.clone();
+        if self.transit_cost != config.transit_cost {
+            self.transit_cost = config.transit_cost;
+            self.advertise_transit_paths(now);
+        }
+    }
+
+    /// Starts advertising paths to other origins (L3).
+    pub fn enable_transit(&mut self, now: Timestamp) {
+        if !self.is_transit_enabled {
+            self.is_transit_enabled = true;
+            self.advertise_transit_paths(now);
+        }
+    }
+
+    /// Adds an established session with the relay process `origin`, and queues the initial table.
+    pub fn add_neighbour(
+        &mut self,
+        now: Timestamp,
+        session: SessionId,
+        id: RelayId,
+        origin: OriginId,
+        link_cost: u32,
+    ) {
+        let neighbour = self.neighbours.insert(Neighbour::new(now, session, id, origin, link_cost));
+        for origin in self.origins.list_indexes() {
+            self.reconcile_advertisement(origin, neighbour);
+        }
+        self.neighbours.queue_table_end(neighbour);
+        self.check_neighbour_id(now, neighbour);
+    }
+
+    /// Discards the neighbour's paths. No upstream names `session` afterwards.
+    pub fn remove_neighbour(&mut self, now: Timestamp, session: SessionId) {
+        let Some(neighbour) = self.neighbours.find(session) else { return };
+        self.set_neighbour_usable(now, session, false);
+        for origin in self.origins.list_indexes() {
+            if self.origins[origin].upstream == UpstreamState::Neighbour(neighbour) {
+                self.set_upstream(origin, UpstreamState::Pending);
+            }
+        }
+        for (_, path) in self.neighbours.remove(neighbour).iter_paths() {
+            self.hop_table.release(path.hops);
+        }
+    }
+
+    /// Excludes the neighbour's paths from selection, or includes them again (L1).
+    pub fn set_neighbour_usable(&mut self, now: Timestamp, session: SessionId, is_usable: bool) {
+        let Some(neighbour) = self.neighbours.find(session) else { return };
+        if self.neighbours[neighbour].is_usable == is_usable {
+            return;
+        }
+        self.neighbours[neighbour].is_usable = is_usable;
+        if is_usable {
+            self.neighbours[neighbour].usable_since = now;
+            self.check_neighbour_id(now, neighbour);
+        }
+        self.reselect_paths_of(now, neighbour, !is_usable);
+        for origin in self.origins.list_indexes() {
+            self.update_claims_request(origin, neighbour);
+        }
+        self.update_synced_neighbours();
+    }
+
+    /// Changes the cost of the link. A `link_cost` of 0 counts as 1 (R1).
+    pub fn set_link_cost(&mut self, now: Timestamp, session: SessionId, link_cost: u32) {
+        let Some(neighbour) = self.neighbours.find(session) else { return };
+        let previous_cost = std::mem::replace(&mut self.neighbours[neighbour].link_cost, link_cost);
+        if previous_cost != link_cost {
+            self.reselect_paths_of(now, neighbour, link_cost > previous_cost);
+        }
+    }
+
+    /// Counts the neighbours whose initial table has arrived, with the claims that it refers to.
+    pub fn count_synced_neighbours(&self) -> usize {
+        self.neighbours.count_synced()
+    }
+
+    /// Adds one occurrence of `path` to the tracks that the local claims cover (R5).
+    pub fn add_local_track(&mut self, _now: Timestamp, path: &Path) {
+        if let Some(change) = self.cover.add_track(path, &self.origins[OriginIndex::LOCAL].claims) {
+            self.change_local_claims(change);
+        }
+    }
+
+    /// Removes one occurrence of `path`. Its claim expires later.
+    pub fn remove_local_track(&mut self, now: Timestamp, path: &Path) {
+        self.cover.remove_track(now, path, &self.origins[OriginIndex::LOCAL].claims);
+    }
+
+    /// Processes every timer whose deadline is at or before `now`.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        while let Some((origin, timer)) = self.origins.pop_expired_timer(now) {
+            self.handle_origin_timer(now, origin, timer);
+        }
+        if let Some(change) = self.cover.handle_timeout(now, &self.origins[OriginIndex::LOCAL].claims) {
+            self.change_local_claims(change);
+        }
+        if self.clash_detector.deadline <= now {
+            self.detect_clashes(now);
+        }
+    }
+
+    /// Returns the deadline for [`Self::handle_timeout`], or [`Timestamp::MAX`] if there is none.
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.origins.get_next_deadline().min(self.cover.deadline).min(self.clash_detector.deadline)
+    }
+
+    /// Returns the oldest unread event.
+    pub fn poll_event(&mut self) -> Option<RoutingEvent> {
+        let event = self.events.pop_front()?;
+        if self.events.is_empty() {
+            self.events.shrink_to(IDLE_QUEUE_CAPACITY);
+        }
+        Some(event)
+    }
+
+    /// Returns where interest in `origin` goes, which lags behind the selected path (R7).
+    pub fn get_upstream(&self, origin: OriginId) -> Upstream {
+        match self.origins.find(origin).map(|origin| self.origins[origin].upstream) {
+            Some(UpstreamState::Local) => Upstream::Local,
+            Some(UpstreamState::Neighbour(neighbour)) => Upstream::Session(self.get_session(neighbour)),
+            Some(UpstreamState::Pending) => Upstream::Pending,
+            Some(UpstreamState::Unreachable) | None => Upstream::Unreachable,
+        }
+    }
+
+    /// Returns the claims of a known origin. The local origin is always known.
+    pub fn get_claims(&self, origin: OriginId) -> Option<&PrefixSet> {
+        Some(self.origins[self.origins.find(origin)?].claims.get_set())
+    }
+
+    /// Returns the origins, reachable or not, with a claim that overlaps `prefix`, in ascending order.
+    pub fn find_origins(&self, prefix: &Prefix) -> Vec<OriginId> {
+        let indexes = self.claim_index.find_overlapping(prefix);
+        let mut origins: Vec<_> = indexes.map(|origin| self.origins[origin].id).collect();
+        origins.sort_unstable();
+        origins.dedup();
+        origins
+    }
+
+    /// Returns a snapshot of a known origin.
+    pub fn get_origin_status(&self, origin: OriginId) -> Option<OriginStatus> {
+        let index = self.origins.find(origin)?;
+        let (state, is_local) = (&self.origins[index], index == OriginIndex::LOCAL);
+        let path = state.next_hop.and_then(|neighbour| self.neighbours[neighbour].get_path(index));
+        let claims: PrefixSet = state.claims.get_prefixes().iter().cloned().collect();
+        Some(OriginStatus {
+            origin: origin.to_string(),
+            relay_id: state.relay_id.as_ref().map(RelayId::to_string).unwrap_or_default(),
+            is_local,
+            upstream_session: match state.upstream {
+                UpstreamState::Neighbour(neighbour) => Some(self.get_session(neighbour).0),
+                _ => None,
+            },
+            cost: (is_local || path.is_some()).then_some(state.distance),
+            hop_count: path.map_or(0, |path| u64::from(self.hop_table.get(path.hops).link_count) + 1),
+            claims: claims.iter().map(Prefix::to_string).collect(),
+        })
+    }
+
+    fn get_session(&self, neighbour: NeighbourIndex) -> SessionId {
+        self.neighbours[neighbour].session
+    }
+}

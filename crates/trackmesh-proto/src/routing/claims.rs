@@ -1,0 +1,98 @@
+//! Each origin's versioned claim list, and the index from prefixes to origins (R5).
+
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
+
+use smallvec::SmallVec;
+
+use super::origin::OriginIndex;
+use crate::{Prefix, PrefixSet};
+
+/// Keeps one claim per match for 300,000 tracks on 20 origins, at 15 or more tracks per match.
+pub const MAX_CLAIMS: usize = 1024;
+/// Bounds the encoded claim list of one origin, so that it fits in one message.
+pub const MAX_CLAIM_BYTES: usize = 30 * 1024;
+/// Bounds the claims of all origins. It allows a claim for each of 1,000,000 tracks, twice over.
+pub const MAX_TOTAL_CLAIMS: usize = 1 << 21;
+
+/// An append-only list of prefixes, in which a later prefix may contain earlier ones.
+///
+/// Its version is `base` plus its length, so the difference between two versions is a suffix.
+/// A removal starts a new list, whose `base` is the previous version.
+#[derive(Default)]
+pub struct ClaimList {
+    base: u64,
+    prefixes: SmallVec<[Prefix; 1]>,
+    /// Built on first use: a relay typically has interest in few of the origins that it knows.
+    set: OnceLock<Box<PrefixSet>>,
+}
+
+impl ClaimList {
+    pub fn get_base(&self) -> u64 {
+        self.base
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.base + self.prefixes.len() as u64
+    }
+
+    pub fn get_prefixes(&self) -> &[Prefix] {
+        &self.prefixes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.prefixes.is_empty()
+    }
+
+    pub fn get_set(&self) -> &PrefixSet {
+        self.set.get_or_init(|| Box::new(self.prefixes.iter().cloned().collect()))
+    }
+
+    /// Returns the prefixes that a relay with `version` lacks.
+    pub fn get_suffix(&self, version: u64) -> &[Prefix] {
+        &self.prefixes[(version.clamp(self.base, self.get_version()) - self.base) as usize..]
+    }
+
+    pub fn extend(&mut self, origin: OriginIndex, index: &mut ClaimIndex, prefixes: Vec<Prefix>) {
+        self.prefixes.reserve_exact(prefixes.len());
+        for prefix in prefixes {
+            if let Some(set) = self.set.get_mut() {
+                set.insert(prefix.clone());
+            }
+            index.0.insert((prefix.clone(), origin));
+            self.prefixes.push(prefix);
+        }
+    }
+
+    /// Starts an empty list at version `base`.
+    pub fn clear(&mut self, origin: OriginIndex, index: &mut ClaimIndex, base: u64) {
+        for prefix in std::mem::replace(self, Self { base, ..Self::default() }).prefixes {
+            index.0.remove(&(prefix, origin));
+        }
+    }
+}
+
+/// Returns an upper bound of the encoded size of `prefixes`: a length takes at most two bytes.
+pub fn count_claim_bytes<'a>(prefixes: impl IntoIterator<Item = &'a Prefix>) -> usize {
+    prefixes.into_iter().map(|prefix| prefix.as_str().len() + 2).sum()
+}
+
+/// The claims of all origins, in prefix order.
+#[derive(Default)]
+pub struct ClaimIndex(BTreeSet<(Prefix, OriginIndex)>);
+
+impl ClaimIndex {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Yields the origin of each claim that contains `prefix` or lies within it.
+    pub fn find_overlapping(&self, prefix: &Prefix) -> impl Iterator<Item = OriginIndex> {
+        let iter_from = |start: &Prefix| self.0.range((start.clone(), OriginIndex::LOCAL)..);
+        let ancestors = (0..prefix.segments().count()).map(|depth| prefix.truncate(depth));
+        let containing = ancestors
+            .flat_map(move |ancestor| iter_from(&ancestor).take_while(move |(claim, _)| *claim == ancestor));
+        let within = iter_from(prefix).take_while(|(claim, _)| prefix.contains(claim));
+        containing.chain(within).map(|(_, origin)| *origin)
+    }
+}

@@ -1,0 +1,152 @@
+//! The wire format of a routing message body: a sequence of entries.
+
+use std::borrow::Cow;
+
+use super::claims::MAX_CLAIM_BYTES;
+use super::hops::{HopList, HopTag, MAX_LISTED_HOPS};
+use crate::OriginId;
+use crate::limits::MAX_RELAY_ID_BYTES;
+use crate::wire::{Reader, WireError, Writer};
+
+/// Costs saturate here, which takes 2^23 hops at the highest link and transit costs.
+pub const MAX_COST: u64 = (1 << 56) - 1;
+/// Leaves room in a varint for `base` plus the length of a claim list.
+const MAX_CLAIMS_BASE: u64 = 1 << 62;
+
+const HOPS: u8 = 0;
+const PATH: u8 = 1;
+const RETRACT: u8 = 2;
+const SEQNO_REQUEST: u8 = 3;
+const CLAIMS: u8 = 4;
+const CLAIMS_REQUEST: u8 = 5;
+const TABLE_END: u8 = 6;
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Entry<'a> {
+    /// Defines the next `hops_index` of this message, counting from 0.
+    Hops(HopList),
+    /// Replaces the sender's path to `origin`.
+    Path { origin: OriginId, seqno: u32, cost: u64, hops_index: u64, claims_version: u64 },
+    /// Withdraws the sender's path to `origin`.
+    Retract { origin: OriginId },
+    /// Asks for a path whose seqno is at least `seqno` (R3).
+    SeqnoRequest { origin: OriginId, seqno: u32 },
+    /// Extends or replaces the claim list of `origin` (R5).
+    Claims { origin: OriginId, suffix: ClaimSuffix<'a> },
+    /// Asks for the claims that follow `claims_version`.
+    ClaimsRequest { origin: OriginId, claims_version: u64 },
+    /// Follows the last path of the initial table (L3).
+    TableEnd,
+}
+
+/// An origin's claim list from `start_index` to its end.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct ClaimSuffix<'a> {
+    pub relay_id: &'a str,
+    pub base: u64,
+    pub start_index: u16,
+    pub prefix_count: u16,
+    /// Left encoded, because most receivers already have the claims from another neighbour.
+    pub encoded_prefixes: Cow<'a, [u8]>,
+}
+
+impl ClaimSuffix<'_> {
+    pub fn get_version(&self) -> u64 {
+        self.base + u64::from(self.start_index) + u64::from(self.prefix_count)
+    }
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    pub fn decode(reader: &mut Reader<'a>) -> Result<Self, WireError> {
+        Ok(match reader.read_u8()? {
+            HOPS => {
+                let link_count = read_u16(reader, "link_count")?;
+                let tag_count = reader.read_bounded("tag_count", MAX_LISTED_HOPS as u64)?;
+                let tags = (0..tag_count).map(|_| reader.read_u64().map(HopTag));
+                Self::Hops(HopList { link_count, tags: tags.collect::<Result<_, _>>()? })
+            }
+            PATH => Self::Path {
+                origin: read_origin(reader)?,
+                seqno: read_seqno(reader)?,
+                cost: reader.read_bounded("cost", MAX_COST)?,
+                hops_index: reader.read_varint()?,
+                claims_version: reader.read_varint()?,
+            },
+            RETRACT => Self::Retract { origin: read_origin(reader)? },
+            SEQNO_REQUEST => Self::SeqnoRequest { origin: read_origin(reader)?, seqno: read_seqno(reader)? },
+            CLAIMS => Self::Claims {
+                origin: read_origin(reader)?,
+                suffix: ClaimSuffix {
+                    relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?,
+                    base: reader.read_bounded("base", MAX_CLAIMS_BASE)?,
+                    start_index: read_u16(reader, "start_index")?,
+                    prefix_count: read_u16(reader, "prefix_count")?,
+                    encoded_prefixes: {
+                        let byte_count = reader.read_bounded("byte_count", MAX_CLAIM_BYTES as u64)?;
+                        reader.read_bytes(byte_count as usize)?.into()
+                    },
+                },
+            },
+            CLAIMS_REQUEST => {
+                Self::ClaimsRequest { origin: read_origin(reader)?, claims_version: reader.read_varint()? }
+            }
+            TABLE_END => Self::TableEnd,
+            value => return Err(WireError::InvalidValue { field: "entry type", value: value.into() }),
+        })
+    }
+
+    #[inline]
+    pub fn encode(&self, body: &mut Vec<u8>) {
+        match self {
+            Self::Hops(list) => {
+                body.push(HOPS);
+                body.write_varint(list.link_count.into());
+                body.write_varint(list.tags.len() as u64);
+                list.tags.iter().for_each(|tag| body.write_u64(tag.0));
+            }
+            &Self::Path { origin, seqno, cost, hops_index, claims_version } => {
+                write_fields(body, PATH, origin, &[seqno.into(), cost, hops_index, claims_version]);
+            }
+            &Self::Retract { origin } => write_fields(body, RETRACT, origin, &[]),
+            &Self::SeqnoRequest { origin, seqno } => {
+                write_fields(body, SEQNO_REQUEST, origin, &[seqno.into()])
+            }
+            Self::Claims { origin, suffix } => {
+                write_fields(body, CLAIMS, *origin, &[]);
+                body.write_text(suffix.relay_id);
+                body.write_varint(suffix.base);
+                body.write_varint(suffix.start_index.into());
+                body.write_varint(suffix.prefix_count.into());
+                body.write_varint(suffix.encoded_prefixes.len() as u64);
+                body.extend_from_slice(&suffix.encoded_prefixes);
+            }
+            &Self::ClaimsRequest { origin, claims_version } => {
+                write_fields(body, CLAIMS_REQUEST, origin, &[claims_version]);
+            }
+            Self::TableEnd => body.push(TABLE_END),
+        }
+    }
+}
+
+fn read_origin(reader: &mut Reader<'_>) -> Result<OriginId, WireError> {
+    match OriginId(reader.read_u64()?) {
+        OriginId::ANY => Err(WireError::InvalidValue { field: "origin", value: OriginId::ANY.0 }),
+        origin => Ok(origin),
+    }
+}
+
+fn read_seqno(reader: &mut Reader<'_>) -> Result<u32, WireError> {
+    Ok(reader.read_bounded("seqno", u32::MAX.into())? as u32)
+}
+
+fn read_u16(reader: &mut Reader<'_>, field: &'static str) -> Result<u16, WireError> {
+    Ok(reader.read_bounded(field, u16::MAX.into())? as u16)
+}
+
+#[inline]
+fn write_fields(body: &mut Vec<u8>, entry_type: u8, origin: OriginId, varints: &[u64]) {
+    body.push(entry_type);
+    body.write_u64(origin.0);
+    varints.iter().for_each(|value| body.write_varint(*value));
+}

@@ -1,0 +1,180 @@
+//! The table of known origins, with one timer for each.
+
+use std::collections::BTreeSet;
+use std::ops::{Index, IndexMut};
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::claims::ClaimList;
+use super::neighbour::NeighbourIndex;
+use super::upstream::{OriginTimer, UpstreamState};
+use crate::{CloseCode, CloseReason, OriginId, RelayId, Timestamp};
+
+/// Allows 10,000 origins to restart five times each before the first incarnations are forgotten.
+pub const MAX_ORIGINS: usize = 65_536;
+
+pub struct Origin {
+    pub id: OriginId,
+    /// Arrives with the first claims.
+    pub relay_id: Option<RelayId>,
+    pub claims: ClaimList,
+    /// The neighbour that has been asked for newer claims.
+    pub claims_source: Option<NeighbourIndex>,
+    /// The neighbour whose path is selected.
+    pub next_hop: Option<NeighbourIndex>,
+    /// The cost of the selected path, without this relay's `transit_cost`.
+    pub distance: u64,
+    /// The seqno that this relay advertises. It never exceeds that of the selected path.
+    pub seqno: u32,
+    /// The lowest cost that this relay has had at `seqno`, with its `transit_cost` (R3).
+    pub feasible_cost: u64,
+    /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
+    pub cheapest: Option<NeighbourIndex>,
+    /// The highest seqno that a neighbour has requested from this relay.
+    pub inbound_request_seqno: u32,
+    /// The highest seqno that this relay has requested from `cheapest`.
+    pub outbound_request_seqno: u32,
+    pub upstream: UpstreamState,
+    timer: Option<OriginTimer>,
+    deadline: Timestamp,
+}
+
+impl Origin {
+    fn new(id: OriginId) -> Self {
+        Self {
+            id,
+            relay_id: None,
+            claims: ClaimList::default(),
+            claims_source: None,
+            next_hop: None,
+            distance: 0,
+            seqno: 0,
+            feasible_cost: u64::MAX,
+            cheapest: None,
+            inbound_request_seqno: 0,
+            outbound_request_seqno: 0,
+            upstream: UpstreamState::Unreachable,
+            timer: None,
+            deadline: Timestamp::MAX,
+        }
+    }
+
+    pub fn get_timer(&self) -> Option<OriginTimer> {
+        self.timer
+    }
+}
+
+/// A key of the [`OriginTable`] and of each neighbour's columns. It is reused.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub struct OriginIndex(u32);
+
+impl OriginIndex {
+    /// This relay's own origin, which is also the lowest index.
+    pub const LOCAL: Self = Self(0);
+
+    pub fn from_key(key: usize) -> Self {
+        Self(key as u32)
+    }
+
+    pub fn to_key(self) -> usize {
+        self.0 as usize
+    }
+}
+
+pub struct OriginTable {
+    origins: Slab<Origin>,
+    indexes: FxHashMap<OriginId, OriginIndex>,
+    deadlines: BTreeSet<(Timestamp, OriginIndex)>,
+    next_deadline: Timestamp,
+}
+
+impl OriginTable {
+    pub fn new(local_id: OriginId, relay_id: RelayId) -> Self {
+        let local =
+            Origin { relay_id: Some(relay_id), upstream: UpstreamState::Local, ..Origin::new(local_id) };
+        Self {
+            origins: Slab::from_iter([(OriginIndex::LOCAL.to_key(), local)]),
+            indexes: FxHashMap::from_iter([(local_id, OriginIndex::LOCAL)]),
+            deadlines: BTreeSet::new(),
+            next_deadline: Timestamp::MAX,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.origins.len()
+    }
+
+    pub fn find(&self, id: OriginId) -> Option<OriginIndex> {
+        self.indexes.get(&id).copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Origin> {
+        self.origins.iter().map(|(_, origin)| origin)
+    }
+
+    pub fn list_indexes(&self) -> Vec<OriginIndex> {
+        self.origins.iter().map(|(key, _)| OriginIndex::from_key(key)).collect()
+    }
+
+    pub fn find_or_insert(&mut self, id: OriginId) -> Result<OriginIndex, CloseReason> {
+        if let Some(index) = self.find(id) {
+            return Ok(index);
+        }
+        if self.len() == MAX_ORIGINS {
+            let detail = format!("origin {id} exceeds the limit of {MAX_ORIGINS} origins");
+            return Err(CloseReason::new(CloseCode::TooManyRoutes, detail));
+        }
+        let index = OriginIndex::from_key(self.origins.insert(Origin::new(id)));
+        self.indexes.insert(id, index);
+        Ok(index)
+    }
+
+    pub fn remove(&mut self, index: OriginIndex) -> Origin {
+        self.stop_timer(index);
+        let origin = self.origins.remove(index.to_key());
+        self.indexes.remove(&origin.id);
+        origin
+    }
+
+    pub fn get_next_deadline(&self) -> Timestamp {
+        self.next_deadline
+    }
+
+    /// Replaces the origin's timer. If `timer` is already running, it keeps its deadline.
+    pub fn start_timer(&mut self, index: OriginIndex, timer: OriginTimer, deadline: Timestamp) {
+        if self[index].timer != Some(timer) {
+            self.stop_timer(index);
+            (self[index].timer, self[index].deadline) = (Some(timer), deadline);
+            self.deadlines.insert((deadline, index));
+            self.next_deadline = self.next_deadline.min(deadline);
+        }
+    }
+
+    /// Returns the timer that was running.
+    pub fn stop_timer(&mut self, index: OriginIndex) -> Option<OriginTimer> {
+        let timer = self[index].timer.take()?;
+        self.deadlines.remove(&(self[index].deadline, index));
+        self.next_deadline = self.deadlines.first().map_or(Timestamp::MAX, |(deadline, _)| *deadline);
+        Some(timer)
+    }
+
+    pub fn pop_expired_timer(&mut self, now: Timestamp) -> Option<(OriginIndex, OriginTimer)> {
+        let &(_, index) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now)?;
+        Some((index, self.stop_timer(index).expect("each deadline belongs to a running timer")))
+    }
+}
+
+impl Index<OriginIndex> for OriginTable {
+    type Output = Origin;
+
+    fn index(&self, index: OriginIndex) -> &Origin {
+        &self.origins[index.to_key()]
+    }
+}
+
+impl IndexMut<OriginIndex> for OriginTable {
+    fn index_mut(&mut self, index: OriginIndex) -> &mut Origin {
+        &mut self.origins[index.to_key()]
+    }
+}

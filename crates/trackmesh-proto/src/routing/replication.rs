@@ -1,0 +1,120 @@
+//! Replicates claims (R5): changes are pushed along advertised paths, and a relay that lacks the
+//! start of a list requests it from one neighbour.
+
+use super::claims::{MAX_CLAIM_BYTES, MAX_CLAIMS, MAX_TOTAL_CLAIMS, count_claim_bytes};
+use super::cover::ClaimChange;
+use super::message::ClaimSuffix;
+use super::metrics::Counter;
+use super::neighbour::{Flag, Neighbour, NeighbourIndex};
+use super::origin::OriginIndex;
+use super::{Router, RoutingEvent};
+use crate::wire::{Reader, WireError};
+use crate::{CloseCode, CloseReason, Prefix, RelayIdError, Timestamp};
+
+impl Router {
+    pub(super) fn change_local_claims(&mut self, change: ClaimChange) {
+        let origin = OriginIndex::LOCAL;
+        let claims = &mut self.origins[origin].claims;
+        if matches!(change, ClaimChange::Compact(_)) {
+            self.counters.increment(Counter::ClaimCompactions);
+        }
+        let prefixes = match change {
+            ClaimChange::Append(prefix) => vec![prefix],
+            ClaimChange::Compact(set) | ClaimChange::Expire(set) => {
+                claims.clear(origin, &mut self.claim_index, claims.get_version());
+                set.iter().cloned().collect()
+            }
+        };
+        claims.extend(origin, &mut self.claim_index, prefixes);
+        self.propagate_claims(origin);
+    }
+
+    /// Applies `suffix` if it is newer than the stored list and leaves no hole in it.
+    pub(super) fn apply_claims(
+        &mut self,
+        now: Timestamp,
+        origin: OriginIndex,
+        suffix: &ClaimSuffix<'_>,
+    ) -> Result<(), CloseReason> {
+        let state = &mut self.origins[origin];
+        if suffix.get_version() <= state.claims.get_version() {
+            self.counters.increment(Counter::ClaimUpdatesRedundant);
+            return Ok(());
+        }
+        let is_same_list = suffix.base == state.claims.get_base();
+        let retained = if is_same_list { state.claims.get_prefixes() } else { &[] };
+        let Some(known_count) = retained.len().checked_sub(suffix.start_index.into()) else {
+            self.counters.increment(Counter::ClaimUpdatesOutOfOrder);
+            return Ok(());
+        };
+        let mut prefixes = decode_prefixes(suffix)?;
+        prefixes.drain(..known_count);
+        let sizes = [
+            ("claims", retained.len() + prefixes.len(), MAX_CLAIMS),
+            ("bytes of claims", count_claim_bytes(retained.iter().chain(&prefixes)), MAX_CLAIM_BYTES),
+            ("claims of all origins", self.claim_index.len() + prefixes.len(), MAX_TOTAL_CLAIMS),
+        ];
+        if let Some((unit, size, limit)) = sizes.into_iter().find(|(_, size, limit)| size > limit) {
+            let detail = format!("origin {} results in {size} {unit}, the limit is {limit}", state.id);
+            return Err(CloseReason::new(CloseCode::TooManyPrefixes, detail));
+        }
+        if state.relay_id.is_none() {
+            let to_reason =
+                |error: RelayIdError| CloseReason::new(CloseCode::MalformedMessage, error.to_string());
+            state.relay_id = Some(suffix.relay_id.parse().map_err(to_reason)?);
+        }
+        if !is_same_list {
+            state.claims.clear(origin, &mut self.claim_index, suffix.base);
+        }
+        let is_first_update = state.claims.is_empty();
+        state.claims.extend(origin, &mut self.claim_index, prefixes);
+        if is_first_update {
+            self.check_origin_id(now, origin);
+        }
+        self.propagate_claims(origin);
+        Ok(())
+    }
+
+    /// Keeps one request outstanding while a usable neighbour has newer claims. Call it when the
+    /// stored claims change, or the version or usability of `neighbour`.
+    pub(super) fn update_claims_request(&mut self, origin: OriginIndex, neighbour: NeighbourIndex) {
+        let state = &mut self.origins[origin];
+        let version = state.claims.get_version();
+        let is_ahead =
+            |neighbour: &Neighbour| neighbour.is_usable && neighbour.get_claims_version(origin) > version;
+        state.claims_source = match state.claims_source {
+            None => is_ahead(&self.neighbours[neighbour]).then_some(neighbour),
+            Some(source) if is_ahead(&self.neighbours[source]) => return,
+            Some(_) => {
+                self.claims_request_count -= 1;
+                let source = self.neighbours.iter().find(|(_, other)| is_ahead(other));
+                source
+                    .map(|(index, _)| index)
+                    .inspect(|_| self.counters.increment(Counter::ClaimRequestRetries))
+            }
+        };
+        if let Some(source) = state.claims_source {
+            self.claims_request_count += 1;
+            self.neighbours.queue_output(source, origin, Flag::ClaimsRequestDue);
+        }
+    }
+
+    /// L3: an initial table counts once no claims are outstanding.
+    pub(super) fn update_synced_neighbours(&mut self) {
+        if self.claims_request_count == 0 {
+            self.neighbours.mark_synced();
+        }
+    }
+
+    fn propagate_claims(&mut self, origin: OriginIndex) {
+        self.events.push_back(RoutingEvent::ClaimsChanged { origin: self.origins[origin].id });
+        self.advertise_claims(origin);
+    }
+}
+
+fn decode_prefixes(suffix: &ClaimSuffix<'_>) -> Result<Vec<Prefix>, WireError> {
+    let mut reader = Reader::new(&suffix.encoded_prefixes);
+    let prefixes = (0..suffix.prefix_count).map(|_| reader.read_path()).collect::<Result<_, _>>()?;
+    reader.finish()?;
+    Ok(prefixes)
+}

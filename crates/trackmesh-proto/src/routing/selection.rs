@@ -1,0 +1,159 @@
+//! Path selection, the feasibility condition and seqno requests (R1, R3).
+
+use super::Router;
+use super::metrics::Counter;
+use super::neighbour::{Flag, NeighbourIndex, ReceivedPath};
+use super::origin::{Origin, OriginIndex};
+use crate::Timestamp;
+
+/// How one neighbour's path to one origin changed.
+#[derive(Clone, Copy)]
+pub struct PathChange {
+    pub neighbour: NeighbourIndex,
+    /// The path is gone, unusable or more expensive.
+    pub is_worse: bool,
+    pub has_new_hops: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    neighbour: NeighbourIndex,
+    path: ReceivedPath,
+    distance: u64,
+    is_feasible: bool,
+}
+
+impl Origin {
+    /// Returns the lowest seqno at which a path with the advertised `cost` is feasible (R3).
+    fn compute_feasible_seqno(&self, cost: u64) -> u32 {
+        self.seqno.saturating_add((cost >= self.feasible_cost).into())
+    }
+}
+
+impl Router {
+    /// Selects again for every origin to which `neighbour` has a path.
+    pub(super) fn reselect_paths_of(&mut self, now: Timestamp, neighbour: NeighbourIndex, is_worse: bool) {
+        let origins: Vec<_> = self.neighbours[neighbour].iter_paths().map(|(origin, _)| origin).collect();
+        for origin in origins {
+            self.select_path(now, origin, Some(PathChange { neighbour, is_worse, has_new_hops: false }));
+        }
+    }
+
+    /// Selects the path to a remote origin, and updates everything that depends on it.
+    pub(super) fn select_path(&mut self, now: Timestamp, origin: OriginIndex, change: Option<PathChange>) {
+        let state = &self.origins[origin];
+        let best_neighbours = [state.next_hop, state.cheapest];
+        let changed_neighbour = change.map(|change| change.neighbour);
+        // Every other path ranks below these two, so it matters only if one of them became worse.
+        let needs_scan =
+            change.is_some_and(|change| change.is_worse) && best_neighbours.contains(&changed_neighbour);
+        let (selected, cheapest) = if needs_scan {
+            self.rank_paths(origin, self.neighbours.iter().map(|(index, _)| index))
+        } else {
+            self.rank_paths(origin, [state.next_hop, state.cheapest, changed_neighbour].into_iter().flatten())
+        };
+
+        let state = &mut self.origins[origin];
+        let (previous_path, previous_seqno) = ((state.next_hop, state.distance), state.seqno);
+        state.next_hop = selected.map(|candidate| candidate.neighbour);
+        if let Some(Candidate { path, distance, .. }) = selected {
+            let cost = distance + u64::from(self.transit_cost);
+            // A newer seqno makes backups that have the older one infeasible, so it is adopted on demand.
+            let needs_seqno = state.inbound_request_seqno > state.seqno || cost > state.feasible_cost;
+            if path.seqno > state.seqno && needs_seqno {
+                (state.seqno, state.feasible_cost) = (path.seqno, cost);
+            }
+            state.feasible_cost = state.feasible_cost.min(cost);
+            state.distance = distance;
+        }
+        let has_new_hops =
+            change.is_some_and(|change| change.has_new_hops) && changed_neighbour == state.next_hop;
+        if has_new_hops || previous_path != (state.next_hop, state.distance) {
+            self.advertise_path(origin);
+        } else if previous_seqno != state.seqno {
+            self.advertise_seqno(origin);
+        }
+        self.update_seqno_request(origin, cheapest);
+        self.update_upstream(now, origin);
+    }
+
+    /// Answers a neighbour's `SEQNO_REQUEST`, or forwards it toward the origin.
+    pub(super) fn handle_seqno_request(
+        &mut self,
+        now: Timestamp,
+        origin: OriginIndex,
+        neighbour: NeighbourIndex,
+        seqno: u32,
+    ) {
+        let state = &mut self.origins[origin];
+        state.inbound_request_seqno = state.inbound_request_seqno.max(seqno);
+        if origin != OriginIndex::LOCAL {
+            self.select_path(now, origin, None);
+        } else if seqno > state.seqno {
+            state.seqno += 1;
+            self.counters.increment(Counter::SeqnoIncrements);
+        }
+        if self.origins[origin].seqno >= seqno {
+            self.neighbours.queue_output(neighbour, origin, Flag::PathDue);
+        } else {
+            self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsSeqno, true);
+        }
+    }
+
+    /// Returns a hash of (origin, this relay, neighbour), which spreads equal-cost choices (R1).
+    pub(super) fn compute_tie_hash(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> u64 {
+        let inputs = [self.origins[origin].id.0, self.tag.0, self.neighbours[neighbour].tag.0];
+        inputs.into_iter().fold(0, |hash, input| fastrand::Rng::with_seed(hash ^ input).u64(..))
+    }
+
+    /// Returns the best feasible path and the best path among those of `neighbours`.
+    fn rank_paths(
+        &self,
+        origin: OriginIndex,
+        neighbours: impl Iterator<Item = NeighbourIndex>,
+    ) -> (Option<Candidate>, Option<Candidate>) {
+        let is_better = |candidate: Candidate, best: Option<Candidate>| {
+            let Some(best) = best else { return true };
+            let get_rank = |candidate: Candidate| (candidate.distance, !candidate.is_feasible);
+            let get_tie_rank = |neighbour| (self.compute_tie_hash(origin, neighbour), neighbour);
+            let break_tie = || get_tie_rank(candidate.neighbour).cmp(&get_tie_rank(best.neighbour));
+            candidate.neighbour != best.neighbour
+                && get_rank(candidate).cmp(&get_rank(best)).then_with(break_tie).is_lt()
+        };
+        let (mut selected, mut cheapest) = (None, None);
+        for candidate in neighbours.filter_map(|neighbour| self.get_candidate(origin, neighbour)) {
+            if candidate.is_feasible && is_better(candidate, selected) {
+                selected = Some(candidate);
+            }
+            if is_better(candidate, cheapest) {
+                cheapest = Some(candidate);
+            }
+        }
+        (selected, cheapest)
+    }
+
+    fn get_candidate(&self, origin: OriginIndex, index: NeighbourIndex) -> Option<Candidate> {
+        let (state, neighbour) = (&self.origins[origin], &self.neighbours[index]);
+        let path = neighbour.get_path(origin).filter(|_| neighbour.is_usable)?;
+        // Only a change of next hop can close a loop, so the current one is feasible at any cost.
+        let is_feasible =
+            state.next_hop == Some(index) || path.seqno >= state.compute_feasible_seqno(path.cost);
+        Some(Candidate { neighbour: index, path, distance: neighbour.compute_distance(path), is_feasible })
+    }
+
+    /// Asks the cheapest neighbour for the seqno that makes its path feasible and satisfies requests.
+    fn update_seqno_request(&mut self, origin: OriginIndex, cheapest: Option<Candidate>) {
+        let state = &mut self.origins[origin];
+        let target = cheapest.map(|candidate| candidate.neighbour);
+        if state.cheapest != target {
+            (state.cheapest, state.outbound_request_seqno) = (target, 0);
+        }
+        let Some(Candidate { neighbour, path, is_feasible, .. }) = cheapest else { return };
+        let feasible_seqno = if is_feasible { 0 } else { state.compute_feasible_seqno(path.cost) };
+        let seqno = feasible_seqno.max(state.inbound_request_seqno);
+        if seqno > path.seqno.max(state.outbound_request_seqno) {
+            state.outbound_request_seqno = seqno;
+            self.neighbours.queue_output(neighbour, origin, Flag::SeqnoRequestDue);
+        }
+    }
+}

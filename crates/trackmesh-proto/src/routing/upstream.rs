@@ -1,0 +1,124 @@
+//! When interest follows the selected path (R7), and when an unreachable origin is forgotten.
+
+use std::time::Duration;
+
+use super::metrics::Counter;
+use super::neighbour::{Flag, NeighbourIndex};
+use super::origin::OriginIndex;
+use super::{Router, RoutingEvent};
+use crate::Timestamp;
+
+/// Lets a neighbour that lost its path find another before interest leaves it.
+pub const SETTLE_DELAY: Duration = Duration::from_millis(40);
+/// How long a neighbour must have been usable before it takes interest from a working upstream.
+pub const MIN_NEIGHBOUR_UPTIME: Duration = Duration::from_secs(3);
+/// Moves away from a working upstream are spread over this many batches.
+const REBALANCE_BATCH_COUNT: u64 = 8;
+const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(125);
+/// Outlasts every stale path, which could form a loop once the feasible cost is forgotten (R3).
+pub const FORGET_DELAY: Duration = Duration::from_secs(60);
+
+/// [`super::Upstream`], with a neighbour's index instead of its session.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum UpstreamState {
+    Local,
+    Neighbour(NeighbourIndex),
+    Pending,
+    Unreachable,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum OriginTimer {
+    /// Moves interest away from a usable neighbour that is no longer closer to the origin.
+    Settle,
+    /// Moves interest away from a working upstream.
+    Rebalance,
+    /// Declares the origin unreachable.
+    Grace,
+    /// Removes the origin.
+    Forget,
+}
+
+impl Router {
+    /// Moves the upstream of a remote origin to its next hop, or starts the timer that applies.
+    pub(super) fn update_upstream(&mut self, now: Timestamp, origin: OriginIndex) {
+        let state = &self.origins[origin];
+        let (timer, deadline) = match (state.next_hop, state.upstream) {
+            (None, UpstreamState::Unreachable) => (OriginTimer::Forget, now + FORGET_DELAY),
+            (None, _) => (OriginTimer::Grace, now + self.timers.grace_period),
+            (Some(next_hop), UpstreamState::Neighbour(current))
+                if current != next_hop && self.neighbours[current].is_usable =>
+            {
+                // Costs fall strictly along working upstreams, so keeping one forms no lasting loop.
+                let path = self.neighbours[current].get_path(origin);
+                let is_working = path.is_some_and(|path| path.cost < state.distance);
+                if is_working && state.get_timer() != Some(OriginTimer::Settle) {
+                    let batch = self.compute_tie_hash(origin, next_hop) % REBALANCE_BATCH_COUNT;
+                    let start = self.compute_stable_time(next_hop).max(now + SETTLE_DELAY);
+                    (OriginTimer::Rebalance, start + REBALANCE_BATCH_INTERVAL * batch as u32)
+                } else {
+                    (OriginTimer::Settle, now + SETTLE_DELAY)
+                }
+            }
+            (Some(next_hop), previous) => {
+                if previous == UpstreamState::Unreachable {
+                    self.check_origin_id(now, origin);
+                }
+                self.origins.stop_timer(origin);
+                return self.set_upstream(origin, UpstreamState::Neighbour(next_hop));
+            }
+        };
+        self.origins.start_timer(origin, timer, deadline);
+    }
+
+    pub(super) fn set_upstream(&mut self, origin: OriginIndex, upstream: UpstreamState) {
+        let state = &mut self.origins[origin];
+        if std::mem::replace(&mut state.upstream, upstream) != upstream {
+            self.events.push_back(RoutingEvent::UpstreamChanged { origin: state.id });
+            self.counters.increment(Counter::UpstreamChanges);
+        }
+    }
+
+    pub(super) fn handle_origin_timer(&mut self, now: Timestamp, origin: OriginIndex, timer: OriginTimer) {
+        match (timer, self.origins[origin].next_hop) {
+            (OriginTimer::Forget, _) if self.is_origin_referenced(origin) => {}
+            (OriginTimer::Forget, _) => return self.forget_origin(origin),
+            // The next hop changed to a more recent neighbour while the timer ran.
+            (OriginTimer::Rebalance, Some(next_hop)) if now < self.compute_stable_time(next_hop) => {}
+            (_, Some(next_hop)) => {
+                let is_rebalance = timer == OriginTimer::Rebalance;
+                self.counters.increment(if is_rebalance {
+                    Counter::UpstreamRebalances
+                } else {
+                    Counter::UpstreamSettles
+                });
+                self.set_upstream(origin, UpstreamState::Neighbour(next_hop));
+            }
+            (_, None) => {
+                self.counters.increment(Counter::OriginsLost);
+                self.set_upstream(origin, UpstreamState::Unreachable);
+            }
+        }
+        self.update_upstream(now, origin);
+    }
+
+    /// Returns the time from which `neighbour` may take interest from a working upstream.
+    fn compute_stable_time(&self, neighbour: NeighbourIndex) -> Timestamp {
+        self.neighbours[neighbour].usable_since + MIN_NEIGHBOUR_UPTIME
+    }
+
+    fn is_origin_referenced(&self, origin: OriginIndex) -> bool {
+        self.origins[origin].claims_source.is_some()
+            || self.neighbours.iter().any(|(_, neighbour)| {
+                neighbour.get_path(origin).is_some() || neighbour.has_flag(origin, Flag::Queued)
+            })
+    }
+
+    fn forget_origin(&mut self, origin: OriginIndex) {
+        self.neighbours.clear_origin(origin);
+        let mut state = self.origins.remove(origin);
+        state.claims.clear(origin, &mut self.claim_index, 0);
+        self.events.push_back(RoutingEvent::OriginForgotten { origin: state.id });
+        self.counters.increment(Counter::OriginsForgotten);
+    }
+}
