@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use trackmesh_proto::Prefix;
 use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
 
-use crate::{Relay, listing, metrics};
+use crate::{Relay, listing, metrics, page};
 
 /// The number of tracks or listing entries in an answer, unless the request sets `limit`.
 const DEFAULT_LIMIT: usize = 1_000;
@@ -53,7 +53,7 @@ pub(crate) type RelayState = State<Arc<dyn Relay>>;
 
 /// Returns every endpoint that needs a token on a listener that is not loopback.
 pub(crate) fn build_router() -> Router<Arc<dyn Relay>> {
-    Router::new()
+    page::build_page_router(page::RELAY_ASSETS)
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/relay", get(get_relay))
         .route("/v1/sessions", get(list_sessions))

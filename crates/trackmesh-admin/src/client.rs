@@ -1,6 +1,7 @@
 //! A client of the admin API. It sends its token only over TLS, to a relay of the configured CA.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use trackmesh::TlsConfig;
 use trackmesh::transport::{AddressError, dial_plaintext, dial_tls, validate_address};
-use trackmesh_proto::Prefix;
 use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
+use trackmesh_proto::{Path, Prefix};
 
 use crate::api::RelayStatus;
 use crate::http::is_loopback_authority;
@@ -23,6 +24,8 @@ use crate::http::is_loopback_authority;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds a body. Four million interest entries take about 300 MiB.
 const MAX_BODY_BYTES: usize = 512 << 20;
+/// Bounds the epochs of one path that are compared. A path sorts before its descendants.
+const MAX_EPOCHS: usize = 64;
 /// Bounds the part of a refusal's body that an error quotes.
 const MAX_QUOTED_BYTES: usize = 300;
 
@@ -45,6 +48,12 @@ impl FromStr for AdminAddress {
         };
         validate_address(authority)?;
         Ok(Self { authority: authority.into(), is_tls })
+    }
+}
+
+impl From<SocketAddr> for AdminAddress {
+    fn from(address: SocketAddr) -> Self {
+        address.to_string().parse().expect("a socket address is HOST:PORT")
     }
 }
 
@@ -78,13 +87,18 @@ impl AdminClient {
         self.get_json(address, "/v1/sessions").await
     }
 
-    pub async fn list_tracks(
+    /// Returns the epoch of `path` that a subscriber would get, if the relay has a route for any:
+    /// the youngest, preferring one that has not ended (D10).
+    pub async fn find_track(
         &self,
         address: &AdminAddress,
-        prefix: &Prefix,
-        limit: usize,
-    ) -> Result<Vec<TrackStatus>, AdminError> {
-        self.get_json(address, &format!("/v1/tracks?limit={limit}&{}", encode_prefix(prefix))).await
+        path: &Path,
+    ) -> Result<Option<TrackStatus>, AdminError> {
+        let target = format!("/v1/tracks?limit={MAX_EPOCHS}&{}", encode_prefix(path));
+        let tracks: Vec<TrackStatus> = self.get_json(address, &target).await?;
+        let epochs =
+            tracks.into_iter().filter(|track| track.path == path.as_str() && !track.upstreams.is_empty());
+        Ok(epochs.min_by_key(|track| (track.is_ended, track.age_ms)))
     }
 
     pub async fn list_origins(

@@ -9,6 +9,7 @@ pub mod client;
 pub mod http;
 mod listing;
 mod metrics;
+pub mod page;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -7,10 +7,11 @@ use rcgen::{
     KeyUsagePurpose, SanType,
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
+use trackmesh::RELAY_SERVER_NAME;
 use trackmesh_proto::RelayId;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
-use crate::{AuthError, Pem, RELAY_SERVER_NAME, compute_expiry};
+use crate::{AuthError, Pem, compute_expiry};
 
 /// Precedes the relay id in a URI name. Unlike a DNS name, a URI preserves case and allows `_`.
 const RELAY_URI_PREFIX: &str = "urn:trackmesh:relay:";

@@ -30,11 +30,8 @@ use std::time::{Duration, SystemTime};
 pub use certificate::{CertificateAuthority, CertificatePair, parse_relay_id};
 pub use error::AuthError;
 pub use pem::Pem;
-pub use tls::{RelayTls, build_client_config, get_server_name};
+pub use tls::{RelayTls, get_server_name};
 pub use token::{Permissions, TokenSigner, TokenVerifier, VerifiedToken};
-
-/// The DNS name in every relay certificate. Diallers verify it whatever address they dial.
-pub const RELAY_SERVER_NAME: &str = "relay.trackmesh";
 
 /// Bounds the lifetime of a certificate or token at 100 years, so that its expiry is a valid date.
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 31_557_600);

@@ -4,18 +4,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{Resumption, WebPkiServerVerifier};
-use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
-use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use rustls::{CertificateError, ClientConfig, ServerConfig};
+use trackmesh::RELAY_SERVER_NAME;
+use trackmesh::transport::{build_client_config, create_crypto_provider, parse_ca_roots};
 use trackmesh_proto::RelayId;
 
 use crate::certificate::parse_expiry;
-use crate::{AuthError, Pem, RELAY_SERVER_NAME, parse_relay_id};
+use crate::{AuthError, Pem, parse_relay_id};
 
 /// A relay's TLS material, checked as its peers will check it.
 #[derive(Clone, Debug)]
@@ -40,8 +41,9 @@ impl RelayTls {
     /// Fails unless `certificate` matches `private_key`, names a relay id, is valid now, and was
     /// issued by one of `authorities`.
     pub fn new(authorities: &Pem, certificate: &Pem, private_key: &Pem) -> Result<Self, AuthError> {
-        let provider = build_provider();
-        let roots = parse_roots(authorities)?;
+        let provider = create_crypto_provider();
+        let roots = parse_ca_roots(authorities.as_str().as_bytes());
+        let roots = Arc::new(roots.map_err(|error| authorities.build_error(error))?);
         let chain: Vec<CertificateDer> = certificate.parse_sections("CERTIFICATE")?;
         let (id, expires_at) = parse_relay_id(&chain[0]).zip(parse_expiry(&chain[0])).ok_or_else(|| {
             certificate.build_error("the certificate names no relay id; use `trackmesh cert issue`")
@@ -76,7 +78,7 @@ impl RelayTls {
             .with_cert_resolver(resolver.clone());
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;
-        let mut client_config = build_anonymous_config(roots);
+        let mut client_config = build_client_config(roots);
         client_config.client_auth_cert_resolver = resolver;
 
         let (server_config, client_config) = (server_config.into(), client_config.into());
@@ -93,37 +95,9 @@ impl RelayTls {
     }
 }
 
-/// Returns the configuration of a client that trusts `authorities` and presents no certificate.
-pub fn build_client_config(authorities: &Pem) -> Result<Arc<ClientConfig>, AuthError> {
-    Ok(build_anonymous_config(parse_roots(authorities)?).into())
-}
-
 /// Returns [`RELAY_SERVER_NAME`] in the form that rustls takes.
 pub fn get_server_name() -> ServerName<'static> {
     ServerName::try_from(RELAY_SERVER_NAME).expect("`RELAY_SERVER_NAME` is a DNS name")
-}
-
-#[allow(deprecated, reason = "aws-lc-rs, the post-quantum provider, costs 51 ms at each process start")]
-fn build_provider() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
-}
-
-fn build_anonymous_config(roots: Arc<RootCertStore>) -> ClientConfig {
-    let mut config = ClientConfig::builder_with_provider(build_provider())
-        .with_protocol_versions(&[&TLS13])
-        .expect("ring supports TLS 1.3")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.resumption = Resumption::disabled();
-    config
-}
-
-fn parse_roots(authorities: &Pem) -> Result<Arc<RootCertStore>, AuthError> {
-    let mut roots = RootCertStore::empty();
-    for der in authorities.parse_sections("CERTIFICATE")? {
-        roots.add(der).map_err(|error| authorities.build_error(error))?;
-    }
-    Ok(roots.into())
 }
 
 fn describe_rejection(error: &rustls::Error, authorities: &Pem, expires_at: SystemTime) -> String {
