@@ -6,7 +6,7 @@ use std::pin::Pin;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::transport::{dial_plaintext, dial_tls, validate_address};
-use crate::{ClientOptions, Error, TlsConfig};
+use crate::{Error, TlsConfig};
 
 pub(super) trait Transport: AsyncRead + AsyncWrite + Send {}
 impl<T: AsyncRead + AsyncWrite + Send> Transport for T {}

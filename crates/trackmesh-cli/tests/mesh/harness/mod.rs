@@ -1,0 +1,35 @@
+//! Starts and observes `trackmesh` processes. Dropping a value kills its process.
+
+mod client;
+mod history;
+mod process;
+mod relay;
+
+use std::time::{Duration, Instant};
+
+pub use client::{JsonPublisher, JsonSubscriber, spawn_synthetic_publisher};
+pub use process::{Process, run_command};
+pub use relay::{Relay, ReservedAddress, start_chain, wait_for_agreement};
+
+/// Bounds every wait. Only a failing test reaches it.
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Polls `condition` until it holds. Panics with `description` after [`TIMEOUT`].
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    wait_for_value(description, || condition().then_some(()));
+}
+
+/// Polls until `poll` returns a value. Panics with `description` after [`TIMEOUT`].
+#[track_caller]
+pub fn wait_for_value<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(start.elapsed() < TIMEOUT, "timeout after {TIMEOUT:?}: {description}");
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

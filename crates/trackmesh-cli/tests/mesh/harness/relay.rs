@@ -1,0 +1,120 @@
+//! A relay process and its admin API.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use socket2::{Domain, Socket, Type};
+use trackmesh_proto::status::{DirectionStatus, SessionStatus};
+
+use super::{Process, TIMEOUT, wait_for_value, wait_until};
+
+/// A loopback port that refuses connections until a relay listens on it.
+///
+/// The socket is bound and does not listen. Linux then lets a relay bind the port, and never picks
+/// it for another socket, so a killed relay's address cannot lead to the relay of another test.
+pub struct ReservedAddress {
+    pub address: String,
+    _socket: Socket,
+}
+
+impl ReservedAddress {
+    pub fn reserve() -> Self {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        socket.set_reuse_address(true).unwrap();
+        Self { address: socket.local_addr().unwrap().as_socket().unwrap().to_string(), _socket: socket }
+    }
+}
+
+pub struct Relay {
+    pub id: String,
+    pub address: String,
+    pub admin_address: String,
+    pub process: Process,
+    arguments: Vec<String>,
+    _reservations: [ReservedAddress; 2],
+}
+
+impl Relay {
+    /// Starts a relay that dials `peers`, and waits until it is ready and has those sessions.
+    pub fn start(id: &str, peers: &[&Relay]) -> Self {
+        Self::start_with_flags(id, peers, &[])
+    }
+
+    pub fn start_with_flags(id: &str, peers: &[&Relay], flags: &[&str]) -> Self {
+        let peer_flags: Vec<_> = peers.iter().flat_map(|peer| ["--peer", &peer.address]).collect();
+        let mut relay = Self::spawn(id, ReservedAddress::reserve(), &[&peer_flags, flags].concat());
+        relay.wait_until_ready();
+        for peer in peers {
+            relay.wait_for_session(&peer.id);
+        }
+        relay
+    }
+
+    /// Starts a relay on `listen` without waiting for it.
+    pub fn spawn(id: &str, listen: ReservedAddress, flags: &[&str]) -> Self {
+        let admin = ReservedAddress::reserve();
+        let (address, admin_address) = (listen.address.clone(), admin.address.clone());
+        let arguments = ["relay", "--id", id, "--listen", &address, "--admin", &admin_address];
+        let arguments: Vec<_> = arguments.iter().chain(flags).map(ToString::to_string).collect();
+        let process = Process::spawn(&arguments);
+        Self { id: id.into(), address, admin_address, process, arguments, _reservations: [listen, admin] }
+    }
+
+    /// Kills the process if it is running, and starts another with the same arguments.
+    pub fn restart(&mut self) {
+        self.process.kill();
+        self.process = Process::spawn(&self.arguments);
+        self.wait_until_ready();
+    }
+
+    #[track_caller]
+    pub fn wait_until_ready(&mut self) {
+        wait_until(&format!("relay {} is ready", self.id), || {
+            assert!(self.process.is_running(), "relay {} has exited", self.id);
+            matches!(self.request_admin("/readyz"), Ok((200, _)))
+        });
+    }
+
+    /// Returns the status code and the body of `GET path`.
+    pub fn request_admin(&self, path: &str) -> Result<(u16, String), ureq::Error> {
+        let request = ureq::get(format!("http://{}{path}", self.admin_address)).config();
+        let mut response =
+            request.proxy(None).http_status_as_error(false).timeout_global(Some(TIMEOUT)).build().call()?;
+        Ok((response.status().as_u16(), response.body_mut().read_to_string()?))
+    }
+
+    pub fn list_sessions(&self) -> Vec<SessionStatus> {
+        serde_json::from_str(&self.request_admin("/v1/sessions").unwrap().1).unwrap()
+    }
+
+    pub fn find_session(&self, peer: &str) -> Option<SessionStatus> {
+        self.list_sessions().into_iter().find(|session| session.peer == peer)
+    }
+
+    #[track_caller]
+    pub fn wait_for_session(&self, peer: &str) -> SessionStatus {
+        wait_for_value(&format!("relay {} has a session with {peer}", self.id), || self.find_session(peer))
+    }
+}
+
+/// Starts relays `r0`, `r1` and so on. Each dials the previous one.
+pub fn start_chain<const LENGTH: usize>() -> [Relay; LENGTH] {
+    let mut relays: Vec<Relay> = Vec::new();
+    for index in 0..LENGTH {
+        relays.push(Relay::start(&format!("r{index}"), relays.last().as_slice()));
+    }
+    relays.try_into().ok().unwrap()
+}
+
+/// Waits until both ends of a link agree on interest and routes, in both directions (P3).
+#[track_caller]
+pub fn wait_for_agreement(first: &Relay, second: &Relay) {
+    let get_state =
+        |direction: DirectionStatus| (direction.interest, direction.route_count, direction.route_digest);
+    wait_until(&format!("relays {} and {} agree", first.id, second.id), || {
+        let (first_end, second_end) =
+            (first.wait_for_session(&second.id), second.wait_for_session(&first.id));
+        [first_end.inbound, first_end.outbound].map(get_state)
+            == [second_end.outbound, second_end.inbound].map(get_state)
+    });
+}

@@ -1,0 +1,14 @@
+//! Tests that run the `trackmesh` binary as real processes on loopback sockets.
+//!
+//! A test waits for conditions, never for a fixed time, so it also passes on a loaded machine. The
+//! test runner starts one test for each core.
+
+mod delivery;
+mod edits;
+mod failover;
+mod harness;
+mod input;
+mod listing;
+mod operations;
+mod runtime;
+mod usage;

@@ -1,0 +1,1 @@
+//! Certificates, tokens, the admin API and the diagnostic commands.

@@ -1,0 +1,1 @@
+//! The relay process: configuration, dialling, signals and resource limits.
