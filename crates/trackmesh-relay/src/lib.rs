@@ -1,1 +1,22 @@
-//! The trackmesh relay runtime, configuration and admin API.
+//! The relay process: it drives a [`trackmesh_proto::RelayCore`] and makes no protocol decision.
+//!
+//! The calling thread accepts, dials, handles signals and serves the admin API on a single-threaded
+//! tokio runtime. After its TLS handshake, a connection moves to the I/O threads of the `io` module.
+//!
+//! ```no_run
+//! # fn example(flags: trackmesh_relay::Flags) -> anyhow::Result<()> {
+//! trackmesh_relay::run_relay(trackmesh_relay::Config::load(flags)?)
+//! # }
+//! ```
+
+mod acceptor;
+mod config;
+mod dialler;
+mod io;
+mod lifecycle;
+mod rate_limit;
+mod relay;
+mod session;
+
+pub use config::{Config, Flags};
+pub use lifecycle::run_relay;

@@ -1,0 +1,188 @@
+//! A relay's configuration: flags override environment variables, which override the file.
+
+mod file;
+mod flags;
+mod values;
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+pub(crate) use file::PeerConfig;
+use file::{ConfigFile, Settings, TlsSettings};
+pub use flags::Flags;
+use rustc_hash::FxHashSet;
+use trackmesh_auth::{RelayTls, TokenVerifier};
+use trackmesh_proto::RelayConfig;
+pub(crate) use values::RemoteAddress;
+use values::{CongestionControl, ListenAddress};
+
+const DEFAULT_PORT: u16 = 4443;
+const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Validated settings, with the certificates and keys loaded. `Display` gives a one-line summary.
+pub struct Config {
+    flags: Flags,
+    /// `admin_address` is empty unless `admin_advertise` is set.
+    pub(crate) protocol: RelayConfig,
+    pub(crate) listen: SocketAddr,
+    pub(crate) admin: SocketAddr,
+    pub(crate) threads: Option<NonZeroUsize>,
+    pub(crate) congestion_control: Option<CongestionControl>,
+    pub(crate) drain_timeout: Duration,
+    pub(crate) peers: Vec<PeerConfig>,
+    pub(crate) tls: Option<RelayTls>,
+    pub(crate) token_verifier: Option<Arc<TokenVerifier>>,
+}
+
+/// An error about the setting with the dotted name `key`.
+struct SettingError {
+    key: String,
+    error: anyhow::Error,
+}
+
+impl SettingError {
+    fn new(key: impl Into<String>, error: impl Into<anyhow::Error>) -> Self {
+        Self { key: key.into(), error: error.into() }
+    }
+}
+
+impl Config {
+    /// Reads the file that `flags` names, applies `flags`, and loads the credentials. An error about
+    /// a value from the file names its line.
+    pub fn load(flags: Flags) -> anyhow::Result<Self> {
+        let file = flags.config.as_deref().map(ConfigFile::read).transpose()?;
+        let mut settings = file.as_ref().map(ConfigFile::parse_settings).transpose()?.unwrap_or_default();
+        let overridden_keys = flags.clone().override_settings(&mut settings);
+        Self::from_settings(settings, flags.clone()).map_err(|SettingError { key, error }| {
+            let is_from_file = !overridden_keys.iter().any(|overridden| key.starts_with(overridden));
+            match file.filter(|_| is_from_file).and_then(|file| file.locate_key(&key)) {
+                Some(location) => error.context(location),
+                None => error,
+            }
+        })
+    }
+
+    /// Loads the same sources again. Fails if a setting that requires a restart has changed.
+    pub(crate) fn reload(&self) -> anyhow::Result<Self> {
+        let config = Self::load(self.flags.clone())?;
+        let changes = [
+            ("`id`", config.protocol.id != self.protocol.id),
+            ("`listen`", config.listen != self.listen),
+            ("`admin`", config.admin != self.admin),
+            ("`threads`", config.threads != self.threads),
+            ("whether TLS is in use", config.tls.is_some() != self.tls.is_some()),
+        ];
+        match changes.into_iter().find(|(_, has_changed)| *has_changed) {
+            Some((setting, _)) => Err(anyhow!("changing {setting} requires a restart")),
+            None => Ok(config),
+        }
+    }
+
+    fn from_settings(settings: Settings, flags: Flags) -> Result<Self, SettingError> {
+        let tls = load_tls(&settings.tls)?;
+        let token_keys = Some(settings.auth.token_keys).filter(|paths| !paths.is_empty());
+        let token_verifier = token_keys.map(|paths| TokenVerifier::load_files(&paths).map(Arc::new));
+        let id = settings.id.or_else(|| Some(tls.as_ref()?.id.clone()));
+        let id = id.ok_or_else(|| {
+            SettingError::new("id", anyhow!("`id` is missing; set --id, TRACKMESH_ID or `id` in the file"))
+        })?;
+        let get_address = |address: Option<ListenAddress>, default_port| {
+            address.map_or((Ipv4Addr::LOCALHOST, default_port).into(), |address| address.0)
+        };
+        let config = Self {
+            flags,
+            protocol: RelayConfig {
+                transit_cost: settings.transit_cost.unwrap_or_default(),
+                peer_count: settings.peers.len(),
+                admin_address: settings.admin_advertise.map(|address| address.0).unwrap_or_default(),
+                timers: settings.timers,
+                limits: settings.limits,
+                ..RelayConfig::new(id)
+            },
+            listen: get_address(settings.listen, DEFAULT_PORT),
+            admin: get_address(settings.admin, 0),
+            threads: settings.threads,
+            congestion_control: settings.congestion_control,
+            drain_timeout: settings.drain_timeout.unwrap_or(DEFAULT_DRAIN_TIMEOUT),
+            peers: settings.peers,
+            tls,
+            token_verifier: token_verifier
+                .transpose()
+                .map_err(|error| SettingError::new("auth.token_keys", error))?,
+        };
+        config
+            .protocol
+            .timers
+            .validate()
+            .map_err(|error| SettingError::new(format!("timers.{}", error.name), error))?;
+        config.check_credentials()?;
+        config.check_peers()?;
+        Ok(config)
+    }
+
+    fn check_credentials(&self) -> Result<(), SettingError> {
+        let Self { listen, admin, .. } = self;
+        if let Some(tls) = &self.tls {
+            tls.check_id(&self.protocol.id).map_err(|error| SettingError::new("id", error))?;
+        } else if !is_loopback(*listen) {
+            return Err(require_tls("listen", &format!("the non-loopback `listen` address {listen}")));
+        } else if self.token_verifier.is_some() {
+            return Err(require_tls("auth.token_keys", "a token key"));
+        }
+        if !is_loopback(*admin) && self.token_verifier.is_none() {
+            let error = anyhow!("the non-loopback `admin` address {admin} requires TLS and a token key");
+            return Err(SettingError::new("admin", error));
+        }
+        Ok(())
+    }
+
+    fn check_peers(&self) -> Result<(), SettingError> {
+        let mut addresses = FxHashSet::default();
+        for (index, PeerConfig { address: RemoteAddress(address), .. }) in self.peers.iter().enumerate() {
+            let key = format!("peers.{index}.address");
+            if !addresses.insert(address) {
+                return Err(SettingError::new(key, anyhow!("peer {address} is listed twice")));
+            }
+            if self.tls.is_none() && address.parse().is_ok_and(|address| !is_loopback(address)) {
+                return Err(require_tls(&key, &format!("the non-loopback peer {address}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Config {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let access = match (&self.tls, &self.token_verifier) {
+            (None, _) => "plaintext on loopback, no authentication",
+            (Some(_), None) => "TLS, relays only (no token key)",
+            (Some(_), Some(_)) => "TLS, relays and clients with a token",
+        };
+        let Self { protocol: RelayConfig { id, peer_count, .. }, listen, admin, .. } = self;
+        write!(formatter, "id {id}, listen {listen}, admin {admin}, peers {peer_count}, {access}")
+    }
+}
+
+fn load_tls(settings: &TlsSettings) -> Result<Option<RelayTls>, SettingError> {
+    let result = match (&settings.ca, &settings.cert, &settings.key) {
+        (None, None, None) => return Ok(None),
+        (Some(ca), Some(cert), Some(key)) => RelayTls::load_files(ca, cert, key).map_err(Into::into),
+        (None, ..) => Err(anyhow!("TLS also requires `tls.ca` (--tls-ca)")),
+        (_, None, _) => Err(anyhow!("TLS also requires `tls.cert` (--tls-cert)")),
+        (.., None) => Err(anyhow!("TLS also requires `tls.key` (--tls-key)")),
+    };
+    result.map(Some).map_err(|error| SettingError::new("tls", error))
+}
+
+fn require_tls(key: &str, subject: &str) -> SettingError {
+    let error = anyhow!("{subject} requires TLS: set --tls-ca, --tls-cert and --tls-key, or `[tls]`");
+    SettingError::new(key, error)
+}
+
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}

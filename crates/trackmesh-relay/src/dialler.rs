@@ -1,0 +1,133 @@
+//! Keeping a session with each configured peer.
+
+use std::io;
+use std::num::NonZeroU32;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use trackmesh::transport::{dial_plaintext, dial_tls};
+use trackmesh_proto::{Backoff, CloseCode, CloseReason, SessionId, SessionOptions};
+
+use crate::config::{PeerConfig, RemoteAddress};
+use crate::rate_limit::log_limited;
+use crate::relay::Relay;
+use crate::session::{Session, close_session};
+
+/// How long the link to a removed peer stays, so that a peer added by the same reload connects first.
+const REMOVAL_DELAY: Duration = Duration::from_secs(2);
+
+/// One task for each peer. Dropping a sender ends its task.
+#[derive(Default)]
+pub(crate) struct Diallers(FxHashMap<RemoteAddress, watch::Sender<PeerConfig>>);
+
+impl Diallers {
+    /// Starts, updates and stops tasks to match the configuration of `relay`.
+    pub fn update_peers(&mut self, relay: &Arc<Relay>) {
+        let mut previous = std::mem::take(&mut self.0);
+        for peer in &relay.get_config().peers {
+            let sender = previous.remove(&peer.address).unwrap_or_else(|| {
+                let (sender, receiver) = watch::channel(peer.clone());
+                tokio::spawn(Dialler { relay: relay.clone(), peer: receiver }.run());
+                sender
+            });
+            sender.send_if_modified(|current| std::mem::replace(current, peer.clone()) != *peer);
+            self.0.insert(peer.address.clone(), sender);
+        }
+    }
+}
+
+struct Dialler {
+    relay: Arc<Relay>,
+    peer: watch::Receiver<PeerConfig>,
+}
+
+impl Dialler {
+    async fn run(mut self) {
+        let address = self.peer.borrow().address.0.clone();
+        let mut backoff = Backoff::new(fastrand::u64(..));
+        let mut logged_error = None;
+        while self.peer.has_changed().is_ok() {
+            let result = Box::pin(self.dial_peer()).await;
+            let start = Instant::now();
+            let (mut error, mut linked_peer) = (None, None);
+            match result {
+                Ok(session) => match self.supervise_session(session).await {
+                    (_, reason) if reason.code == CloseCode::SelfDial => {
+                        return tracing::info!(
+                            address,
+                            "the peer is this relay itself; not dialling it again"
+                        );
+                    }
+                    (peer, reason) if reason.code == CloseCode::DuplicateSession => linked_peer = Some(peer),
+                    (peer, reason) => error = peer.is_empty().then(|| reason.to_string()),
+                },
+                Err(dial_error) => error = Some(dial_error.to_string()),
+            }
+            if error.is_some() && error != logged_error {
+                log_limited!(warn, 20, address, error, "cannot connect to peer; redialling");
+            }
+            logged_error = error;
+            sleep(backoff.next_delay(start.elapsed())).await;
+            if let Some(peer) = linked_peer {
+                self.wait_for_unlink(&peer).await;
+            }
+        }
+    }
+
+    async fn dial_peer(&mut self) -> io::Result<Session> {
+        let PeerConfig { address: RemoteAddress(address), cost, max_lag } =
+            self.peer.borrow_and_update().clone();
+        let (connection, credential) = match &self.relay.get_config().tls {
+            Some(tls) => {
+                let (stream, tls) = dial_tls(&address, &tls.client_config.clone().into()).await?.into_inner();
+                self.relay.prepare_connection(stream, Some(tls.into()))?
+            }
+            None => self.relay.prepare_connection(dial_plaintext(&address).await?, None)?,
+        };
+        let options =
+            SessionOptions { is_dialler: true, credential, link_cost: cost.map(NonZeroU32::get), max_lag };
+        Ok(Session::open(&self.relay, connection, options, address))
+    }
+
+    /// Waits until `session` closes, and closes it if the peer is removed.
+    async fn supervise_session(&mut self, session: Session) -> (String, CloseReason) {
+        let id = session.get_id();
+        let mut closed = pin!(session.wait_for_close());
+        tokio::select! {
+            outcome = &mut closed => return outcome,
+            () = self.apply_cost_changes(id) => {}
+        }
+        if let Ok(outcome) = timeout(REMOVAL_DELAY, &mut closed).await {
+            return outcome;
+        }
+        close_session(&self.relay, id, CloseCode::Shutdown, "the peer was removed from the configuration");
+        closed.await
+    }
+
+    /// Waits while another session links this relay to `peer`, and gives it the configured cost.
+    async fn wait_for_unlink(&mut self, peer: &str) {
+        let mut neighbours = self.relay.neighbours.subscribe();
+        while let Some(id) = { neighbours.borrow().get(peer).copied() } {
+            self.peer.mark_changed();
+            tokio::select! {
+                _ = neighbours.wait_for(|neighbours| neighbours.get(peer) != Some(&id)) => {}
+                () = self.apply_cost_changes(id) => return self.set_link_cost(id, None),
+            }
+        }
+    }
+
+    /// Returns when the peer is removed from the configuration.
+    async fn apply_cost_changes(&mut self, id: SessionId) {
+        while self.peer.changed().await.is_ok() {
+            self.set_link_cost(id, self.peer.borrow().cost);
+        }
+    }
+
+    fn set_link_cost(&self, id: SessionId, cost: Option<NonZeroU32>) {
+        self.relay.pool.update_core(|core, now| core.set_link_cost(now, id, cost.map(NonZeroU32::get)));
+    }
+}

@@ -1,0 +1,27 @@
+//! The data path: threads that move bytes between sockets and the protocol state machine.
+
+mod connection;
+mod pool;
+mod worker;
+
+pub(crate) use connection::Connection;
+pub(crate) use pool::IoPool;
+use tokio::sync::oneshot;
+use trackmesh_proto::{CloseReason, PeerKind, SessionId};
+
+/// A session that the pool drives, and the notifications of its two state changes.
+pub(crate) struct OpenSession {
+    pub id: SessionId,
+    /// The peer's name and kind. The sender is dropped if the session closes first.
+    pub established: oneshot::Receiver<(String, PeerKind)>,
+    pub closed: oneshot::Receiver<ClosedSession>,
+}
+
+/// A [`trackmesh_proto::SessionEvent::Closed`] with the connection that the pool has released.
+pub(crate) struct ClosedSession {
+    pub connection: Connection,
+    pub peer: String,
+    pub reason: CloseReason,
+    pub is_remote: bool,
+    pub final_output: Vec<u8>,
+}

@@ -1,0 +1,97 @@
+//! Start-up, reload on SIGHUP, and shutdown on SIGTERM or SIGINT.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use trackmesh_proto::{CloseCode, CloseReason};
+
+use crate::Config;
+use crate::acceptor::{accept_connections, bind_listener};
+use crate::dialler::Diallers;
+use crate::relay::Relay;
+use crate::session::LINGER_TIMEOUT;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Runs a relay until SIGTERM or SIGINT. The caller then exits the process, which ends the I/O threads.
+pub fn run_relay(config: Config) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(serve_until_signal(config));
+    // Dropping the runtime would wait for name resolutions.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let descriptor_limit =
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the descriptor limit")?;
+    let bind = |name, address| {
+        bind_listener(address).with_context(|| format!("cannot bind `{name}` address {address}"))
+    };
+    let (listener, admin_listener) = (bind("listen", config.listen)?, bind("admin", config.admin)?);
+    let (listen, admin) = (listener.local_addr()?, admin_listener.local_addr()?);
+    tracing::info!(id = %config.protocol.id, %listen, %admin, tls = config.tls.is_some(), descriptor_limit, "listening");
+    if config.tls.is_some() && config.token_verifier.is_none() {
+        tracing::info!("no token key is configured, so only relays can connect");
+    }
+
+    let relay = Relay::start(config, listen, admin)?;
+    tokio::spawn(trackmesh_admin::serve(admin_listener, relay.clone()));
+    let acceptor = tokio::spawn(accept_connections(relay.clone(), listener, descriptor_limit));
+    let mut diallers = Diallers::default();
+    let should_drain = loop {
+        diallers.update_peers(&relay);
+        tokio::select! {
+            _ = hangup.recv() => reload_config(&relay),
+            _ = terminate.recv() => break true,
+            _ = interrupt.recv() => break false,
+        }
+    };
+
+    acceptor.abort();
+    if should_drain {
+        tokio::select! {
+            () = drain_traffic(&relay) => {}
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+    drop(diallers);
+    relay.pool.close_all_sessions(&CloseReason::new(CloseCode::Draining, "the relay is shutting down"));
+    let _ = timeout(LINGER_TIMEOUT, relay.open_connections.closed()).await;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn reload_config(relay: &Relay) {
+    match relay.get_config().reload() {
+        Ok(config) => {
+            let peer_count = config.peers.len();
+            relay.set_config(config);
+            tracing::info!(peer_count, "configuration reloaded");
+        }
+        Err(error) => tracing::error!(
+            error = format!("{error:#}"),
+            "reload failed; keeping the last good configuration"
+        ),
+    }
+}
+
+async fn drain_traffic(relay: &Relay) {
+    let drain_timeout = relay.get_config().drain_timeout;
+    relay.pool.update_core(|core, now| core.start_drain(now));
+    tracing::info!(?drain_timeout, "draining");
+    let wait_until_drained = async {
+        while !relay.pool.read_core(|core, _| core.is_drained()) {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    };
+    if timeout(drain_timeout, wait_until_drained).await.is_err() {
+        tracing::warn!(?drain_timeout, "traffic remains at the drain deadline; closing every session");
+    }
+}

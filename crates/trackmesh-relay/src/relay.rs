@@ -1,0 +1,136 @@
+//! The state that the tasks of the main thread share.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::{io, thread};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, watch};
+use trackmesh::transport::read_clock;
+use trackmesh_auth::{RelayTls, TokenVerifier, parse_relay_id};
+use trackmesh_proto::{
+    Authorizer, CloseCode, CloseReason, Credential, Grant, RelayConfig, RelayCore, RelayId, SessionId,
+    Timestamp,
+};
+
+use crate::Config;
+use crate::io::{Connection, IoPool};
+use crate::rate_limit::log_limited;
+
+const MAX_QUEUED_CLASHES: usize = 16;
+
+pub(crate) struct Relay {
+    pub pool: Arc<IoPool>,
+    /// The newest established session with each neighbouring relay, by relay id.
+    pub neighbours: watch::Sender<FxHashMap<String, SessionId>>,
+    /// Has one receiver for each session's connection, until that connection is closed.
+    pub open_connections: watch::Sender<()>,
+    config: Arc<CurrentConfig>,
+    bound_listen_address: SocketAddr,
+    bound_admin_address: SocketAddr,
+}
+
+struct CurrentConfig(Mutex<Arc<Config>>);
+
+impl Relay {
+    pub fn start(
+        config: Config,
+        bound_listen_address: SocketAddr,
+        bound_admin_address: SocketAddr,
+    ) -> io::Result<Arc<Self>> {
+        let max_threads =
+            config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+        let protocol_config = build_protocol_config(&config, bound_admin_address);
+        let config = Arc::new(CurrentConfig(Mutex::new(Arc::new(config))));
+        let mut core = RelayCore::new(read_clock(), protocol_config, getrandom::u64()?);
+        core.set_authorizer(config.clone());
+        let (clash_sender, clashes) = mpsc::channel(MAX_QUEUED_CLASHES);
+        tokio::spawn(log_clashes(clashes));
+        let pool = IoPool::new(core, max_threads, clash_sender)?;
+        let (neighbours, open_connections) = Default::default();
+        Ok(Arc::new(Self {
+            pool,
+            neighbours,
+            open_connections,
+            config,
+            bound_listen_address,
+            bound_admin_address,
+        }))
+    }
+
+    pub fn get_config(&self) -> Arc<Config> {
+        self.config.0.lock().clone()
+    }
+
+    /// Applies `config` to the protocol at once, and to connections from their next handshake.
+    pub fn set_config(&self, config: Config) {
+        let protocol_config = build_protocol_config(&config, self.bound_admin_address);
+        *self.config.0.lock() = Arc::new(config);
+        self.pool.update_core(|core, now| core.update_config(now, protocol_config));
+    }
+
+    /// Takes `stream` out of the tokio runtime, and returns it with what it proves about the peer.
+    /// `tls` is `None` only on a relay without credentials, whose every connection is on loopback.
+    pub fn prepare_connection(
+        &self,
+        stream: TcpStream,
+        tls: Option<rustls::Connection>,
+    ) -> io::Result<(Connection, Credential)> {
+        if let Some(algorithm) = &self.get_config().congestion_control {
+            algorithm.configure_socket((&stream).into())?;
+        }
+        let credential = tls.as_ref().map_or(Credential::Trusted, |tls| {
+            let certificate = tls.peer_certificates().and_then(<[_]>::first);
+            certificate.and_then(parse_relay_id).map_or(Credential::Anonymous, Credential::Relay)
+        });
+        Ok((Connection::new(stream.into_std()?, tls), credential))
+    }
+}
+
+impl trackmesh_admin::Relay for Relay {
+    fn get_id(&self) -> RelayId {
+        self.get_config().protocol.id.clone()
+    }
+
+    fn get_listen_address(&self) -> SocketAddr {
+        self.bound_listen_address
+    }
+
+    fn get_tls(&self) -> Option<RelayTls> {
+        self.get_config().tls.clone()
+    }
+
+    fn get_token_verifier(&self) -> Option<Arc<TokenVerifier>> {
+        self.get_config().token_verifier.clone()
+    }
+
+    fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp)) {
+        self.pool.read_core(inspect);
+    }
+}
+
+impl Authorizer for CurrentConfig {
+    fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
+        match &self.0.lock().token_verifier {
+            Some(verifier) => verifier.authorize(token),
+            None => Err(CloseReason::new(CloseCode::Unauthenticated, "the relay has no token key")),
+        }
+    }
+}
+
+fn build_protocol_config(config: &Config, bound_admin_address: SocketAddr) -> RelayConfig {
+    let mut protocol_config = config.protocol.clone();
+    if protocol_config.admin_address.is_empty() {
+        protocol_config.admin_address = bound_admin_address.to_string();
+    }
+    protocol_config
+}
+
+async fn log_clashes(mut clashes: mpsc::Receiver<RelayId>) {
+    while let Some(id) = clashes.recv().await {
+        log_limited!(error, 3, id = id.as_str(), "two live relays have the same id; rename one of them");
+    }
+}

@@ -1,0 +1,104 @@
+//! A session as the main thread sees it: its log lines, and the closing of its connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::timeout;
+use trackmesh_proto::{CloseCode, CloseReason, Endpoint, PeerKind, SessionId, SessionOptions};
+
+use crate::io::{ClosedSession, Connection, OpenSession};
+use crate::rate_limit::log_limited;
+use crate::relay::Relay;
+
+/// How long a peer has to read the last bytes of a closed session.
+pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Session {
+    relay: Arc<Relay>,
+    open: OpenSession,
+    address: String,
+    /// `None` until the session is established.
+    peer_kind: Option<PeerKind>,
+    connection_guard: watch::Receiver<()>,
+}
+
+impl Session {
+    /// Passes `connection` to the I/O threads. `address` names it in the log.
+    pub fn open(
+        relay: &Arc<Relay>,
+        connection: Connection,
+        options: SessionOptions,
+        address: String,
+    ) -> Self {
+        let open = relay.pool.open_session(connection, options);
+        let connection_guard = relay.open_connections.subscribe();
+        Self { relay: relay.clone(), open, address, peer_kind: None, connection_guard }
+    }
+
+    pub fn get_id(&self) -> SessionId {
+        self.open.id
+    }
+
+    /// Returns once the peer's `HELLO` is accepted or the session has closed. Cancel safe.
+    pub async fn wait_for_hello(&mut self) {
+        if self.open.established.is_terminated() {
+            return;
+        }
+        let Ok((peer, kind)) = (&mut self.open.established).await else { return };
+        self.peer_kind = Some(kind);
+        let (session, address) = (self.open.id.0, &self.address);
+        if kind == PeerKind::Relay {
+            log_limited!(info, 500, session, peer, address, "link established");
+            self.relay.neighbours.send_modify(|neighbours| _ = neighbours.insert(peer, self.open.id));
+        } else {
+            tracing::debug!(session, peer, address, %kind, "client connected");
+        }
+    }
+
+    /// Returns the peer's name, which is empty without a `HELLO`, and the reason once the session has closed.
+    pub async fn wait_for_close(mut self) -> (String, CloseReason) {
+        self.wait_for_hello().await;
+        let closed = (&mut self.open.closed).await.expect("the pool reports the close of every session");
+        self.log_close(&closed);
+        let ClosedSession { connection, peer, reason, final_output, .. } = closed;
+        self.relay.neighbours.send_if_modified(|neighbours| {
+            neighbours.get(&peer) == Some(&self.open.id) && neighbours.remove(&peer).is_some()
+        });
+        // A stalled handshake must release its descriptor at once.
+        let is_read_expected = !final_output.is_empty() && reason.code != CloseCode::HandshakeTimeout;
+        let linger_timeout = if is_read_expected { LINGER_TIMEOUT } else { Duration::ZERO };
+        tokio::spawn(async move {
+            // The session is already closed, so a failure changes nothing.
+            let _ = timeout(linger_timeout, connection.close(&final_output)).await;
+            drop(self.connection_guard);
+        });
+        (peer, reason)
+    }
+
+    fn log_close(&self, closed: &ClosedSession) {
+        use CloseCode::{ConnectionLost, Draining, DuplicateSession, SelfDial, Shutdown};
+        let ClosedSession { peer, is_remote, reason: CloseReason { code, detail }, .. } = closed;
+        let (session, address, reason) = (self.open.id.0, &self.address, <&str>::from(code));
+        macro_rules! log_close {
+            ($level:ident, $max_count:expr, $message:literal) => {
+                log_limited!($level, $max_count, session, peer, address, reason, detail, is_remote, $message)
+            };
+        }
+        match (self.peer_kind, code) {
+            (Some(PeerKind::Relay), Shutdown | Draining | DuplicateSession) => {
+                log_close!(info, 500, "link closed")
+            }
+            (Some(PeerKind::Relay), _) => log_close!(warn, 500, "link closed"),
+            (_, Shutdown | Draining | DuplicateSession | SelfDial | ConnectionLost) => {
+                log_close!(debug, u32::MAX, "session closed");
+            }
+            (Some(_), _) => log_close!(warn, 20, "client closed"),
+            (None, _) => log_close!(warn, 10, "session refused"),
+        }
+    }
+}
+
+pub(crate) fn close_session(relay: &Relay, id: SessionId, code: CloseCode, detail: &str) {
+    relay.pool.update_core(|core, now| core.close_session(now, id, CloseReason::new(code, detail)));
+}
