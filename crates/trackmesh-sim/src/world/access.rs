@@ -96,6 +96,16 @@ impl World {
         process.map(|process| process.core.list_sessions(process.read_clock(self.now))).unwrap_or_default()
     }
 
+    /// Lists the sessions of `node` with `peer`. The list is empty unless `node` is running.
+    pub fn list_session_ids(&self, node: NodeId, peer: NodeId) -> Vec<SessionId> {
+        let links = self.list_links(node, peer).into_iter().filter(|_| self.is_running(node));
+        let list_sessions = |(link, side): (usize, usize)| {
+            let connections = self.links[link].connections.iter();
+            connections.filter_map(move |index| self.connections[*index as usize].sockets[side].session)
+        };
+        links.flat_map(list_sessions).collect()
+    }
+
     /// Iterates over the connections with a session at both ends, the dialler's first.
     pub fn iter_connections(&self) -> impl Iterator<Item = [(NodeId, SessionId); 2]> {
         self.connections.iter().filter_map(|(_, connection)| {

@@ -108,6 +108,20 @@ impl World {
         }
     }
 
+    /// Fails the connections of a running `node` to `peer`. The peer sees them end.
+    pub fn reset_connections(&mut self, node: NodeId, peer: NodeId) {
+        let now = self.now;
+        for session in self.list_session_ids(node, peer) {
+            let socket = self.get_process_mut(node).driver.sockets[&session];
+            self.get_socket_mut(socket).output.discard_unsent();
+            self.update_process(node, "loses a connection", |process| {
+                let clock = process.read_clock(now);
+                let reason = CloseReason::new(CloseCode::ConnectionLost, "connection reset");
+                process.core.as_endpoint().close_session(clock, session, reason);
+            });
+        }
+    }
+
     /// Changes the links between two nodes, for bytes that have not been transmitted yet.
     pub fn update_link(&mut self, first: NodeId, second: NodeId, update: impl Fn(&mut LinkConfig)) {
         for (link, _) in self.list_links(first, second) {

@@ -194,7 +194,7 @@ impl World {
         }
     }
 
-    fn start_added_nodes(&mut self) {
+    pub(crate) fn start_added_nodes(&mut self) {
         for node in std::mem::take(&mut self.unstarted) {
             self.start_process(node);
         }

@@ -63,6 +63,8 @@ pub(super) struct Pipe {
     unread_bytes: usize,
     /// When the link finishes serialising the last segment.
     busy_until: Timestamp,
+    /// Whether bytes were discarded, after which only the end of the stream may follow.
+    is_truncated: bool,
 }
 
 impl Pipe {
@@ -71,13 +73,16 @@ impl Pipe {
     }
 
     pub fn write(&mut self, bytes: Bytes) {
-        self.unsent_bytes += bytes.len();
-        self.unsent.push_back(bytes);
+        if !self.is_truncated || bytes.is_empty() {
+            self.unsent_bytes += bytes.len();
+            self.unsent.push_back(bytes);
+        }
     }
 
     pub fn discard_unsent(&mut self) {
         self.unsent.clear();
         self.unsent_bytes = 0;
+        self.is_truncated = true;
     }
 
     /// Transmits one segment if possible. Returns when the link is free again and when it arrives.

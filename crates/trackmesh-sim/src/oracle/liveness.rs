@@ -1,0 +1,85 @@
+//! What a subscriber must have received on a stable mesh (P1, E2, E5, D6, D8).
+
+use trackmesh_proto::{EndReason, Timestamp};
+
+use super::{CheckResult, Context, Publication, SubscriberModel};
+
+impl SubscriberModel {
+    /// Checks that every edit and every record from before `horizon` has taken effect.
+    pub fn check_progress(&self, context: &Context, horizon: Timestamp) -> CheckResult {
+        self.check_uncovered_tracks_ended()?;
+        let edit = self.pending_edits.front().filter(|(requested_at, _)| *requested_at <= horizon);
+        ensure!(edit.is_none(), "edit is not applied", "{edit:?}");
+        for (prefix, added_at) in &self.prefixes {
+            ensure!(added_at.is_none_or(|time| time > horizon), "prefix is not synced", "{prefix}");
+        }
+        for path in context.history.iter_paths() {
+            let Some(covered_since) = self.coverage.get_start(path).filter(|time| *time <= horizon) else {
+                continue;
+            };
+            let mut epochs = context.history.iter_epochs(path);
+            if epochs.clone().any(|epoch| epoch.stopped_at.unwrap_or(epoch.created_at) > horizon) {
+                continue;
+            }
+            let active = epochs.clone().find(|epoch| self.active_epochs.get(path) == Some(&epoch.epoch));
+            let mut live_epochs = epochs.clone().filter(|epoch| epoch.is_live()).peekable();
+            if live_epochs.peek().is_none() {
+                let newest = epochs.next_back().expect("a path has a publication");
+                self.check_stopped_path(context, horizon, active)?;
+                self.check_owed_track(context, covered_since, newest)?;
+            } else if live_epochs.all(|epoch| epoch.find_head(horizon).is_some()) {
+                self.check_live_path(horizon, path, active)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_live_path(&self, horizon: Timestamp, path: &str, active: Option<&Publication>) -> CheckResult {
+        let active = active.filter(|publication| publication.is_live());
+        ensure!(active.is_some(), "live track is not started", "{path}");
+        let active = active.expect("checked above");
+        let delivery = &self.deliveries[&active.epoch];
+        // A change of epoch can happen at any time, and the new one then needs time to catch up.
+        let is_catching_up = active.is_overlapped && delivery.started_at > horizon;
+        let is_current = active.find_frame(delivery.cursor).is_none_or(|frame| frame.written_at > horizon);
+        ensure!(is_current || is_catching_up, "track is stalled", "{path} {:?} {delivery:?}", active.epoch);
+        Ok(())
+    }
+
+    /// A track without a publisher has ended, or was interrupted less than one retention ago.
+    fn check_stopped_path(
+        &self,
+        context: &Context,
+        horizon: Timestamp,
+        active: Option<&Publication>,
+    ) -> CheckResult {
+        let Some(Publication { path, epoch, .. }) = active else { return Ok(()) };
+        let delivery = &self.deliveries[epoch];
+        let is_waiting =
+            delivery.interrupted_at.is_some_and(|time| time + context.conditions.retention > horizon);
+        ensure!(is_waiting, "stopped track does not end", "{path} {epoch:?} {delivery:?}");
+        Ok(())
+    }
+
+    /// A track that was covered for its whole life arrives, however short it was (D6, D7).
+    fn check_owed_track(
+        &self,
+        context: &Context,
+        covered_since: Timestamp,
+        track: &Publication,
+    ) -> CheckResult {
+        let is_owed = covered_since < track.created_at
+            && track.is_finished
+            && !(track.is_overlapped || track.frames.is_empty() || context.conditions.allows_loss);
+        let delivery = self.deliveries.get(&track.epoch);
+        let is_delivered = delivery.is_some_and(|delivery| delivery.end_reason == Some(EndReason::Finished));
+        ensure!(
+            !is_owed || is_delivered,
+            "owed track is missed",
+            "{} {:?} {delivery:?}",
+            track.path,
+            track.epoch
+        );
+        Ok(())
+    }
+}

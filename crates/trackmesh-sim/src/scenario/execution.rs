@@ -1,0 +1,173 @@
+//! The phases of a random run: start, actions, recovery, final edits and teardown.
+
+use std::time::Duration;
+
+use super::{Action, ActionKind, Profile, Scenario};
+use crate::oracle::ensure;
+use crate::oracle::mesh::{self, Gauges};
+use crate::{CheckResult, NodeConfig, NodeId, Simulation, millis, seconds};
+
+/// Time for relays to connect and to close duplicate sessions.
+const STARTUP_TIME: Duration = seconds(2);
+/// Time from the last repair until the mesh must be stable: a close timeout, a dial timeout, a
+/// redial delay, readiness and convergence.
+const RECOVERY_TIME: Duration = seconds(6);
+/// Sends for a removed prefix stop within this time (P3).
+const STOP_BOUND: Duration = seconds(2);
+/// Exceeds the lifetime of any state: retention, claims and the distance of a lost origin.
+const RELEASE_TIMEOUT: Duration = seconds(200);
+
+impl Scenario {
+    /// Runs the scenario on a new `simulation`, up to the first violation.
+    pub fn run(&self, simulation: &mut Simulation) -> CheckResult {
+        simulation.oracle.conditions.allows_loss = self.profile == Profile::Lossy;
+        simulation.oracle.conditions.propagation_bound = self.topology.get_propagation_bound();
+        let relay_gauges = self.start_relays(simulation)?;
+        self.add_nodes(simulation, self.topology.relay_count..self.topology.nodes.len());
+        run_actions(simulation, &self.actions)?;
+
+        simulation.world.log_line(format_args!("== recovery"));
+        let is_stable = simulation.oracle.conditions.stable_since.is_some();
+        simulation.end_faults(if is_stable { Duration::ZERO } else { RECOVERY_TIME })?;
+        check_mesh_at_rest(simulation)?;
+
+        simulation.world.log_line(format_args!("== final edits"));
+        run_actions(simulation, &self.final_edits)?;
+        simulation.run_for(STOP_BOUND)?;
+        mesh::check_interest_is_minimal(&simulation.world)?;
+        simulation.run_for(self.topology.get_propagation_bound().saturating_sub(millis(1500)))?;
+        check_mesh_at_rest(simulation)?;
+
+        simulation.world.log_line(format_args!("== teardown"));
+        self.stop_traffic(simulation)?;
+        self.check_duplicate_bytes(simulation)?;
+        self.check_state_is_released(simulation, &relay_gauges)
+    }
+
+    /// Starts the relays, and returns their gauges when they are connected and idle.
+    fn start_relays(&self, simulation: &mut Simulation) -> Result<Gauges, crate::Violation> {
+        simulation.world.log_line(format_args!("== seed {}, profile {}", self.seed, self.profile));
+        self.add_nodes(simulation, 0..self.topology.relay_count);
+        simulation.run_for(STARTUP_TIME)?;
+        let gauges = mesh::read_gauges(&simulation.world, simulation.world.iter_nodes());
+        if self.is_cold_start {
+            simulation.begin_faults();
+            simulation.world.iter_nodes().for_each(|relay| simulation.world.restart_node(relay));
+        }
+        Ok(gauges)
+    }
+
+    fn add_nodes(&self, simulation: &mut Simulation, indices: std::ops::Range<usize>) {
+        let world = &mut simulation.world;
+        for config in &self.topology.nodes[indices.clone()] {
+            world.add_node(config.clone());
+            match config {
+                NodeConfig::Relay(relay) => {
+                    world.log_line(format_args!("{} has {:?}", relay.id, relay.limits))
+                }
+                NodeConfig::Subscriber(client) => {
+                    world.log_line(format_args!("{} has max_lag {:?}", client.name, client.max_lag));
+                }
+                _ => {}
+            }
+        }
+        for link in self.topology.links.iter().filter(|link| indices.contains(&link.nodes[0].0)) {
+            world.add_link(link.nodes[0], link.nodes[1], link.config);
+            let [dialler, listener] = link.nodes.map(|node| world.get_name(node));
+            world.log_line(format_args!("{dialler} dials {listener} {:?}", link.config));
+        }
+    }
+
+    /// Ends the tracks and removes all interest, in an order that depends on the seed.
+    fn stop_traffic(&self, simulation: &mut Simulation) -> CheckResult {
+        let bound = self.topology.get_propagation_bound();
+        if self.seed.is_multiple_of(2) {
+            simulation.stop_sources();
+            simulation.run_for(bound)?;
+            simulation.end_all_tracks();
+            simulation.run_for(bound)?;
+        }
+        let is_requester =
+            |node: &NodeConfig| matches!(node, NodeConfig::Subscriber(_) | NodeConfig::Watcher(_));
+        for client in self.topology.list_nodes(is_requester) {
+            simulation.set_interest(client, &[]);
+        }
+        simulation.run_for(STOP_BOUND)?;
+        mesh::check_interest_is_minimal(&simulation.world)?;
+        let frame_count = simulation.world.sum_relay_counter("frames_sent");
+        simulation.run_for(millis(500))?;
+        let late_count = simulation.world.sum_relay_counter("frames_sent") - frame_count;
+        ensure!(late_count == 0, "sends do not stop", "relays sent {late_count} frames without a subscriber");
+        simulation.end_all_tracks();
+        Ok(())
+    }
+
+    /// P6.
+    fn check_duplicate_bytes(&self, simulation: &Simulation) -> CheckResult {
+        if self.profile == Profile::NoFaults && simulation.world.sum_relay_counter("upstream_changes") == 0 {
+            let byte_count = simulation.world.sum_relay_counter("duplicate_bytes_received");
+            ensure!(byte_count == 0, "duplicate bytes", "relays received {byte_count} bytes twice");
+        }
+        Ok(())
+    }
+
+    fn check_state_is_released(&self, simulation: &mut Simulation, relay_gauges: &Gauges) -> CheckResult {
+        for client in (self.topology.relay_count..self.topology.nodes.len()).map(NodeId) {
+            simulation.world.shut_down_node(client);
+        }
+        simulation.wait_until(seconds(5), RELEASE_TIMEOUT, |world| mesh::check_gauges(world, relay_gauges))
+    }
+}
+
+/// Ended routes expire and upstreams move to cheaper paths for some time after the last action, so
+/// a message may be in flight at any one instant. Disagreement that lasts is a violation.
+fn check_mesh_at_rest(simulation: &mut Simulation) -> CheckResult {
+    simulation.wait_until(millis(50), seconds(3), mesh::check_agreement)
+}
+
+fn run_actions(simulation: &mut Simulation, actions: &[Action]) -> CheckResult {
+    let origin_time = simulation.world.now();
+    let mut steps = Vec::new();
+    for (index, action) in actions.iter().enumerate() {
+        steps.push((origin_time + action.start, index, false));
+        steps.extend(action.duration.map(|duration| (origin_time + action.start + duration, index, true)));
+    }
+    steps.sort();
+    let mut tracks = vec![None; actions.len()];
+    // A paused publisher ends its tracks when it resumes.
+    let mut ending_tracks = Vec::new();
+    for (time, index, is_end) in steps {
+        if time > simulation.world.now() {
+            simulation.run_until(time)?;
+        }
+        let world = &mut simulation.world;
+        world.start_added_nodes();
+        match &actions[index].kind {
+            ActionKind::Fault(fault) if is_end => fault.repair(world),
+            ActionKind::Fault(fault) => {
+                world.log_line(format_args!("== {fault:?} for {:?}", actions[index].duration));
+                fault.inject(world, actions[index].duration.unwrap_or_default());
+                simulation.begin_faults();
+            }
+            ActionKind::Publish { publisher, .. } if is_end => {
+                ending_tracks.extend(tracks[index].map(|track| (*publisher, track)));
+            }
+            ActionKind::Publish { publisher, path, pattern } if world.is_running(*publisher) => {
+                tracks[index] = Some(simulation.publish_track(*publisher, path, *pattern));
+            }
+            ActionKind::Edit { client, prefixes } if world.is_running(*client) => {
+                simulation.set_interest(*client, &Vec::from_iter(prefixes.iter().map(String::as_str)));
+            }
+            ActionKind::Publish { .. } | ActionKind::Edit { .. } => {}
+        }
+        simulation.check_observations()?;
+        ending_tracks.retain(|(publisher, track)| {
+            let is_running = simulation.world.is_running(*publisher);
+            if is_running {
+                simulation.end_track(*track);
+            }
+            !is_running
+        });
+    }
+    Ok(())
+}

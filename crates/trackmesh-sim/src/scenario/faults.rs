@@ -1,0 +1,155 @@
+//! The faults of random scenarios: how they are drawn, injected and repaired.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::{Action, ActionKind, Profile, Topology, choose_item, draw_duration, draw_scaled_duration};
+use crate::{LinkConfig, NodeConfig, NodeId, World, millis};
+
+/// The longest burst of [`Profile::ShortFaults`]. With a dial timeout, a redial delay and
+/// convergence added, an outage stays well below the default `max_lag`.
+const BURST_DURATION: Duration = millis(3_000);
+/// The time between the starts of two bursts, in which delivery must catch up.
+const BURST_PERIOD: Duration = millis(9_000);
+
+#[derive(Clone, Debug, PartialEq, strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum Fault {
+    Crash(NodeId),
+    PowerLoss(NodeId),
+    Drain(NodeId),
+    Pause(NodeId),
+    ConnectionReset([NodeId; 2]),
+    Cut([NodeId; 2]),
+    OneWayCut([NodeId; 2]),
+    /// Cuts all these links.
+    Partition(Vec<[NodeId; 2]>),
+    CostChange([NodeId; 2], u32),
+    /// Limits a link to this many bytes per second.
+    Throttle([NodeId; 2], u64),
+    /// Limits a subscriber's reading to this many bytes per second.
+    SlowReader(NodeId, u64),
+}
+
+impl Fault {
+    pub(super) fn inject(&self, world: &mut World, duration: Duration) {
+        match *self {
+            Self::Crash(node) => world.crash_node(node),
+            Self::PowerLoss(node) => world.power_off_node(node),
+            Self::Drain(relay) => world.drain_relay(relay, duration / 2),
+            Self::Pause(node) => world.pause_node(node),
+            Self::ConnectionReset([node, peer]) => world.reset_connections(node, peer),
+            Self::Cut([first, second]) => world.cut_link(first, second),
+            Self::OneWayCut([sender, receiver]) => world.cut_direction(sender, receiver),
+            Self::Partition(ref links) => links.iter().for_each(|ends| world.cut_link(ends[0], ends[1])),
+            Self::CostChange([relay, peer], cost) => {
+                for session in world.list_session_ids(relay, peer) {
+                    world.update_relay(relay, |core, now| core.set_link_cost(now, session, Some(cost)));
+                }
+            }
+            Self::Throttle([first, second], rate) => {
+                world.update_link(first, second, |link| link.bytes_per_second = Some(rate));
+            }
+            Self::SlowReader(subscriber, rate) => {
+                // A small window makes the backlog build up in the relay instead of the socket.
+                set_client_window(world, subscriber, 2_000);
+                world.set_read_rate(subscriber, Some(rate));
+            }
+        }
+    }
+
+    pub(super) fn repair(&self, world: &mut World) {
+        match *self {
+            Self::Crash(node) | Self::PowerLoss(node) | Self::Drain(node) => world.restart_node(node),
+            Self::Pause(node) => world.resume_node(node),
+            Self::ConnectionReset(_) | Self::CostChange(..) => {}
+            Self::Cut([first, second]) => world.heal_link(first, second),
+            Self::OneWayCut([sender, receiver]) => world.heal_direction(sender, receiver),
+            Self::Partition(ref links) => links.iter().for_each(|ends| world.heal_link(ends[0], ends[1])),
+            Self::Throttle([first, second], _) => {
+                world.update_link(first, second, |link| link.bytes_per_second = None)
+            }
+            Self::SlowReader(subscriber, _) => {
+                set_client_window(world, subscriber, LinkConfig::default().window_bytes);
+                world.set_read_rate(subscriber, None);
+            }
+        }
+    }
+}
+
+fn set_client_window(world: &mut World, client: NodeId, window_bytes: usize) {
+    for relay in world.iter_nodes() {
+        world.update_link(client, relay, |link| link.window_bytes = window_bytes);
+    }
+}
+
+pub(super) fn generate_faults(
+    rng: &mut Rng,
+    profile: Profile,
+    topology: &Topology,
+    duration: Duration,
+) -> Vec<Action> {
+    let fault_count = if profile == Profile::NoFaults { 0 } else { choose_item(rng, &[1, 2, 4, 10]) };
+    let mut actions: Vec<Action> = Vec::new();
+    while actions.len() < fault_count {
+        let Some(fault) = draw_fault(rng, profile, topology) else { continue };
+        let mut start = match actions.last() {
+            // A second fault often hits the recovery from the first.
+            Some(previous) if rng.u8(..3) == 0 => {
+                previous.start + draw_scaled_duration(rng, &[0, 100, 1_200])
+            }
+            _ => draw_duration(rng, duration),
+        };
+        let mut fault_duration = draw_scaled_duration(rng, &[20, 1_000, 3_000, 3_000, 16_000]);
+        if profile == Profile::ShortFaults {
+            let burst_start = BURST_PERIOD * start.div_duration_f64(BURST_PERIOD) as u32;
+            if start >= burst_start + BURST_DURATION {
+                start = burst_start + draw_duration(rng, BURST_DURATION);
+            }
+            fault_duration = fault_duration.min(burst_start + BURST_DURATION - start);
+        } else if rng.u8(..6) == 0 {
+            fault_duration += millis(9_000);
+        }
+        actions.push(Action { start, duration: Some(fault_duration), kind: ActionKind::Fault(fault) });
+    }
+    actions.sort_by_key(|action| action.start);
+    actions
+}
+
+/// Draws a fault, or `None` if `profile` does not allow the one drawn.
+fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fault> {
+    let relay = NodeId(rng.usize(..topology.relay_count));
+    let node = if rng.u8(..3) == 0 { NodeId(rng.usize(..topology.nodes.len())) } else { relay };
+    let link = choose_item(rng, &topology.links);
+    let mut ends = link.nodes;
+    rng.shuffle(&mut ends);
+    let may_disconnect = profile != Profile::LivePath;
+    let is_node_allowed =
+        |node: NodeId| may_disconnect || (topology.backbone_count..topology.relay_count).contains(&node.0);
+    let is_link_allowed = may_disconnect || !link.is_backbone;
+    match rng.u8(..13) {
+        0 | 1 => is_node_allowed(node).then_some(Fault::Crash(node)),
+        2 => is_node_allowed(node).then_some(Fault::PowerLoss(node)),
+        3 => is_node_allowed(relay).then_some(Fault::Drain(relay)),
+        4 => is_node_allowed(node).then_some(Fault::Pause(node)),
+        5 => is_link_allowed.then_some(Fault::ConnectionReset(ends)),
+        6 | 7 => is_link_allowed.then_some(Fault::Cut(ends)),
+        8 => is_link_allowed.then_some(Fault::OneWayCut(ends)),
+        9 => {
+            let sides: Vec<bool> = topology.nodes.iter().map(|_| rng.bool()).collect();
+            let links = topology.links.iter().map(|link| link.nodes);
+            may_disconnect.then(|| {
+                Fault::Partition(links.filter(|ends| sides[ends[0].0] != sides[ends[1].0]).collect())
+            })
+        }
+        10 => (link.nodes[0].0 < topology.relay_count).then(|| Fault::CostChange(ends, rng.u32(1..100))),
+        11 => (profile == Profile::Lossy)
+            .then(|| Fault::Throttle(ends, choose_item(rng, &[3_000, 10_000, 50_000]))),
+        _ => {
+            let subscriber =
+                choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_))));
+            may_disconnect.then(|| Fault::SlowReader(subscriber, choose_item(rng, &[0, 3_000, 20_000])))
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A whole run as data, drawn from one seed.
+
+mod execution;
+mod faults;
+mod topology;
+mod workload;
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::{NodeId, TrackPattern, millis};
+pub use faults::Fault;
+pub use topology::Topology;
+
+/// The class of faults in a scenario.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Profile {
+    NoFaults,
+    /// Faults of any length that spare a connected backbone, which every client can reach.
+    LivePath,
+    /// Any faults, in bursts that end well within retention.
+    ShortFaults,
+    /// Any faults of any length, overload and tight limits. Only here may frames be lost.
+    Lossy,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ActionKind {
+    Publish { publisher: NodeId, path: String, pattern: TrackPattern },
+    Edit { client: NodeId, prefixes: Vec<String> },
+    Fault(Fault),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Action {
+    /// The time from the start of the clients.
+    pub start: Duration,
+    /// The time until the track ends or the fault is repaired. `None` is the end of the run.
+    pub duration: Option<Duration>,
+    pub kind: ActionKind,
+}
+
+/// Any subset of the actions is also a valid scenario, which is what shrinking relies on.
+#[derive(Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub profile: Profile,
+    pub topology: Topology,
+    /// Whether the relays start together with the clients.
+    pub is_cold_start: bool,
+    pub actions: Vec<Action>,
+    /// Edits made after the mesh has recovered.
+    pub final_edits: Vec<Action>,
+}
+
+impl Scenario {
+    pub fn generate(seed: u64) -> Self {
+        use Profile::*;
+        let rng = &mut Rng::with_seed(seed).fork();
+        let profile = choose_item(rng, &[NoFaults, LivePath, ShortFaults, Lossy, Lossy]);
+        let duration = millis(choose_item(rng, &[2_000, 5_000, 12_000, 25_000]));
+        let topology = Topology::generate(rng, profile);
+        let mut actions = faults::generate_faults(rng, profile, &topology, duration);
+        let tracks = workload::generate_tracks(rng, &topology, duration, &actions);
+        actions.extend(tracks);
+        actions.extend(workload::generate_edits(rng, &topology, duration, &actions));
+        actions.sort_by_key(|action| action.start);
+        let final_edits = workload::generate_edits(rng, &topology, millis(300), &[]);
+        Self { seed, profile, topology, is_cold_start: rng.u8(..4) == 0, actions, final_edits }
+    }
+
+    /// Returns a measure by which the failure that is easiest to read sorts first.
+    pub fn get_size(&self) -> usize {
+        self.topology.links.len() * (self.actions.len() + self.final_edits.len())
+    }
+}
+
+fn choose_item<T: Clone>(rng: &mut Rng, items: &[T]) -> T {
+    items[rng.usize(..items.len())].clone()
+}
+
+/// Returns a uniformly distributed duration of at most `max`.
+fn draw_duration(rng: &mut Rng, max: Duration) -> Duration {
+    Duration::from_micros(rng.u64(..=max.as_micros() as u64))
+}
+
+/// Returns a duration of at most one of `max_millis`, so that each order of magnitude is likely.
+fn draw_scaled_duration(rng: &mut Rng, max_millis: &[u64]) -> Duration {
+    let max = millis(choose_item(rng, max_millis));
+    draw_duration(rng, max)
+}

@@ -1,0 +1,138 @@
+//! Random meshes with cycles, their clients and their settings.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use trackmesh_proto::{ClientConfig, Limits, RelayConfig};
+
+use super::{Profile, choose_item, draw_duration};
+use crate::{LinkConfig, NodeConfig, NodeId, millis};
+
+/// Bounds the one-way delay between any two clients. The round trip then stays below the grace
+/// period, after which `SYNCED` no longer waits (E5).
+const MAX_PATH_DELAY: Duration = millis(330);
+
+#[derive(Clone, Debug)]
+pub struct LinkPlan {
+    /// The dialler, then the listener.
+    pub nodes: [NodeId; 2],
+    pub config: LinkConfig,
+    /// Whether [`Profile::LivePath`] spares the link.
+    pub is_backbone: bool,
+}
+
+#[derive(Clone)]
+pub struct Topology {
+    /// Indexed by [`NodeId`]. Relays come first, and backbone relays first among them.
+    pub nodes: Vec<NodeConfig>,
+    pub links: Vec<LinkPlan>,
+    pub relay_count: usize,
+    pub backbone_count: usize,
+    max_link_delay: Duration,
+    has_small_max_lag: bool,
+}
+
+impl Topology {
+    pub(super) fn generate(rng: &mut Rng, profile: Profile) -> Self {
+        let relay_count = rng.usize(if profile == Profile::LivePath { 3 } else { 1 }..=8);
+        let max_link_delay = millis(choose_item(rng, &[1, 10, 40, 150]));
+        let mut topology = Self {
+            nodes: Vec::new(),
+            links: Vec::new(),
+            relay_count,
+            backbone_count: rng.usize(1..=relay_count.div_ceil(2)),
+            max_link_delay: max_link_delay.min(MAX_PATH_DELAY / (relay_count as u32 + 1)),
+            has_small_max_lag: profile == Profile::Lossy && rng.u8(..3) == 0,
+        };
+        topology.add_relays(rng, profile);
+        topology.add_clients(rng, NodeConfig::Publisher, "p", 1..=3);
+        topology.add_clients(rng, NodeConfig::Subscriber, "s", 1..=4);
+        topology.add_clients(rng, NodeConfig::Watcher, "w", 0..=1);
+        topology
+    }
+
+    /// Returns the time in which a new track reaches a subscriber: the claim is advertised and
+    /// pulled on each hop, the edit travels back, and the records follow, perhaps after a fetch.
+    pub fn get_propagation_bound(&self) -> Duration {
+        millis(1000) + 7 * self.max_link_delay * (self.relay_count as u32 + 1)
+    }
+
+    pub fn list_nodes(&self, is_selected: impl Fn(&NodeConfig) -> bool) -> Vec<NodeId> {
+        (0..self.nodes.len()).filter(|index| is_selected(&self.nodes[*index])).map(NodeId).collect()
+    }
+
+    fn add_relays(&mut self, rng: &mut Rng, profile: Profile) {
+        let extra_link_probability = choose_item(rng, &[0.1, 0.3, 0.6]);
+        // A relay fetches what it has evicted (D2), so a tiny cache is no reason for a loss.
+        let has_tiny_caches = profile != Profile::NoFaults && rng.u8(..4) == 0;
+        let has_small_groups = profile == Profile::Lossy && rng.u8(..4) == 0;
+        for index in 0..self.relay_count {
+            let mut limits = Limits::default();
+            if has_tiny_caches && rng.bool() {
+                limits.cache_bytes = choose_item(rng, &[64 << 10, 128 << 10, 512 << 10]);
+            }
+            if has_small_groups && rng.bool() {
+                limits.max_group_bytes = choose_item(rng, &[500, 4_000, 30_000]);
+            }
+            let id = format!("r{index}").parse().expect("the id is valid");
+            let transit_cost = choose_item(rng, &[0, 0, 0, 100]);
+            self.nodes.push(NodeConfig::Relay(RelayConfig { transit_cost, limits, ..RelayConfig::new(id) }));
+            // The parent links form a spanning tree, whose first `backbone_count` relays are connected.
+            let parent = rng.usize(..index.max(1));
+            for other in 0..index {
+                if other == parent || rng.f64() < extra_link_probability {
+                    let mut ends = [index, other];
+                    rng.shuffle(&mut ends);
+                    let is_backbone = other == parent && index < self.backbone_count;
+                    self.add_link(rng, ends, is_backbone);
+                    if rng.u8(..10) == 0 {
+                        self.add_link(rng, [ends[1], ends[0]], is_backbone);
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_clients(
+        &mut self,
+        rng: &mut Rng,
+        role: fn(ClientConfig) -> NodeConfig,
+        name_prefix: &str,
+        counts: std::ops::RangeInclusive<usize>,
+    ) {
+        for index in 0..rng.usize(counts) {
+            let (name, max_lag) = (format!("{name_prefix}{index}"), self.draw_max_lag(rng));
+            let backbone_relay = rng.usize(..self.backbone_count);
+            let mut relays: Vec<usize> =
+                (0..self.relay_count).filter(|relay| *relay != backbone_relay).collect();
+            rng.shuffle(&mut relays);
+            relays.truncate(rng.usize(..=2));
+            relays.push(backbone_relay);
+            for relay in relays {
+                self.add_link(rng, [self.nodes.len(), relay], relay == backbone_relay);
+            }
+            self.nodes.push(role(ClientConfig { name, max_lag, ..ClientConfig::default() }));
+        }
+    }
+
+    /// Adds a link whose capacity exceeds any workload. Only a fault overloads it.
+    fn add_link(&mut self, rng: &mut Rng, ends: [usize; 2], is_backbone: bool) {
+        let total_delay = draw_duration(rng, self.max_link_delay) + Duration::from_micros(20);
+        let jitter = if rng.bool() { total_delay / 4 } else { Duration::ZERO };
+        let config = LinkConfig {
+            delay: total_delay - jitter,
+            jitter,
+            bytes_per_second: choose_item(rng, &[None, None, None, Some(10_000_000)]),
+            send_buffer_bytes: choose_item(rng, &[1, 300, 4 << 10, 64 << 10, 64 << 10]),
+            window_bytes: choose_item(rng, &[512 << 10, 4 << 20]),
+            split_probability: choose_item(rng, &[0.0, 0.0, 0.1, 0.5]),
+            cost: choose_item(rng, &[None, None, Some(1), Some(10), Some(25)]),
+            max_lag: self.draw_max_lag(rng).filter(|_| ends[0] < self.relay_count),
+        };
+        self.links.push(LinkPlan { nodes: ends.map(NodeId), config, is_backbone });
+    }
+
+    fn draw_max_lag(&self, rng: &mut Rng) -> Option<Duration> {
+        (self.has_small_max_lag && rng.bool()).then(|| millis(choose_item(rng, &[100, 500, 2_000])))
+    }
+}

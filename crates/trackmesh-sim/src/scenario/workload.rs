@@ -1,0 +1,156 @@
+//! Random tracks and edits, on a tree of paths that is small enough for them to collide.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::{Action, ActionKind, Fault, Topology, choose_item, draw_duration, draw_scaled_duration};
+use crate::oracle::remove_nested;
+use crate::{NodeConfig, TrackPattern, millis};
+
+/// The segments at each depth. `m1` is a byte prefix of `m17`, and not its ancestor.
+const SEGMENTS: [[&str; 2]; 4] = [["a", "b"], ["m1", "m17"], ["c1", "c2"], ["hd", "sd"]];
+
+pub(super) fn generate_tracks(
+    rng: &mut Rng,
+    topology: &Topology,
+    duration: Duration,
+    faults: &[Action],
+) -> Vec<Action> {
+    let publishers = topology.list_nodes(|node| matches!(node, NodeConfig::Publisher(_)));
+    let reuses_paths = rng.u8(..3) == 0;
+    let mut paths: Vec<String> = Vec::new();
+    let mut actions = Vec::new();
+    for _ in 0..choose_item(rng, &[1, 3, 6, 12]) {
+        let depth = choose_item(rng, &[2, 3, 4, 4, 4, 4]);
+        let is_reuse = reuses_paths && !paths.is_empty() && rng.bool();
+        let path = if is_reuse { choose_item(rng, &paths) } else { draw_path(rng, depth) };
+        if paths.contains(&path) && !reuses_paths {
+            continue;
+        }
+        paths.push(path.clone());
+        let mut start = if rng.bool() { Duration::ZERO } else { draw_start(rng, duration, faults) };
+        let mut publisher = choose_item(rng, &publishers);
+        loop {
+            let lifetime = rng.bool().then(|| draw_scaled_duration(rng, &[0, 50, 1_000, 8_000]));
+            let kind = ActionKind::Publish { publisher, path: path.clone(), pattern: draw_pattern(rng) };
+            actions.push(Action { start, duration: lifetime, kind });
+            // An encoder publishes its path again after a restart, and sometimes after an end.
+            let crash = faults.iter().find(|fault| match fault.kind {
+                ActionKind::Fault(Fault::Crash(node) | Fault::PowerLoss(node)) => {
+                    node == publisher && fault.start > start
+                }
+                _ => false,
+            });
+            start = match (crash, lifetime) {
+                (Some(crash), _) => crash.start + crash.duration.unwrap_or_default() + millis(1),
+                (None, Some(lifetime)) if reuses_paths && rng.bool() => start + lifetime,
+                _ => break,
+            };
+            if rng.u8(..4) == 0 {
+                publisher = choose_item(rng, &publishers);
+            }
+        }
+    }
+    actions
+}
+
+fn draw_pattern(rng: &mut Rng) -> TrackPattern {
+    let frame_bytes = choose_item(rng, &[0, 20, 20, 200, 1_000]);
+    let pattern = TrackPattern {
+        frame_interval: millis(choose_item(rng, &[37, 100, 230, 1_700])),
+        group_frames: choose_item(rng, &[1, 3, 8, 25, 1_000]),
+        frame_bytes,
+        keyframe_bytes: frame_bytes,
+        max_frame_count: if rng.u8(..5) == 0 { rng.usize(..12) } else { usize::MAX },
+    };
+    if rng.u8(..6) > 0 {
+        return pattern;
+    }
+    // Frames of exactly one fragment, and of several.
+    TrackPattern {
+        frame_interval: pattern.frame_interval.max(millis(230)),
+        group_frames: choose_item(rng, &[2, 5]),
+        frame_bytes: choose_item(rng, &[100, 100, 17_000]),
+        keyframe_bytes: choose_item(rng, &[16_384, 16_385, 32_768, 50_000]),
+        ..pattern
+    }
+}
+
+/// Draws sparse edits, storms and flapping. Some coincide with `other_actions`.
+pub(super) fn generate_edits(
+    rng: &mut Rng,
+    topology: &Topology,
+    duration: Duration,
+    other_actions: &[Action],
+) -> Vec<Action> {
+    let mut actions = Vec::new();
+    for client in
+        topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_) | NodeConfig::Watcher(_)))
+    {
+        let burst_count = rng.u64(..=duration.as_secs().min(8));
+        let mut starts: Vec<Duration> =
+            (0..burst_count).map(|_| draw_start(rng, duration, other_actions)).collect();
+        starts.push(if rng.bool() { Duration::ZERO } else { draw_duration(rng, duration) });
+        starts.sort();
+        let (mut prefixes, mut previous_prefixes) = (Vec::new(), Vec::new());
+        let mut time = Duration::ZERO;
+        for start in starts {
+            time = time.max(start);
+            let (is_flapping, max_interval) = (rng.bool(), millis(choose_item(rng, &[0, 5, 40, 300])));
+            for index in 0..choose_item(rng, &[1, 1, 1, 2, 3, 6, 25]) {
+                let next =
+                    if is_flapping && index > 0 { previous_prefixes } else { edit_prefixes(rng, &prefixes) };
+                previous_prefixes = std::mem::replace(&mut prefixes, next);
+                let kind = ActionKind::Edit { client, prefixes: prefixes.clone() };
+                actions.push(Action { start: time.min(duration), duration: None, kind });
+                time += draw_duration(rng, max_interval);
+            }
+        }
+    }
+    actions
+}
+
+/// Returns `prefixes` after one addition, removal, swap, widening or merge, narrowing or split.
+fn edit_prefixes(rng: &mut Rng, prefixes: &[String]) -> Vec<String> {
+    let mut prefixes = prefixes.to_vec();
+    if prefixes.is_empty() {
+        let depth = choose_item(rng, &[0, 0, 1, 2]);
+        return vec![draw_path(rng, depth)];
+    }
+    let prefix = prefixes.swap_remove(rng.usize(..prefixes.len()));
+    let stem = prefix.trim_end_matches('/');
+    let children = match SEGMENTS.get(stem.matches('/').count()) {
+        Some(segments) => segments.map(|segment| format!("{stem}/{segment}")).to_vec(),
+        None => vec![prefix.clone()],
+    };
+    let depth = rng.usize(1..=SEGMENTS.len());
+    match rng.u8(..9) {
+        0 => prefixes.extend([prefix, draw_path(rng, depth)]),
+        1 => {}
+        2 => prefixes.clear(),
+        3 => prefixes.push(draw_path(rng, depth)),
+        4 | 5 => prefixes.push(prefix[..prefix.rfind('/').unwrap_or(0).max(1)].into()),
+        6 => prefixes.push(choose_item(rng, &children)),
+        _ => prefixes.extend(children),
+    }
+    remove_nested(&prefixes).into_iter().collect()
+}
+
+fn draw_path(rng: &mut Rng, depth: usize) -> String {
+    // The bias makes tracks and prefixes meet more often.
+    let segments: Vec<&str> =
+        SEGMENTS[..depth].iter().map(|names| names[usize::from(rng.u8(..3) == 0)]).collect();
+    format!("/{}", segments.join("/"))
+}
+
+/// Returns a time that is uniform within `duration`, or close to the start or end of an action.
+fn draw_start(rng: &mut Rng, duration: Duration, actions: &[Action]) -> Duration {
+    if actions.is_empty() || rng.bool() {
+        return draw_duration(rng, duration);
+    }
+    let action = &actions[rng.usize(..actions.len())];
+    let time = action.start + action.duration.filter(|_| rng.bool()).unwrap_or_default();
+    let offset = draw_scaled_duration(rng, &[2, 30, 300]);
+    if rng.bool() { time + offset } else { time.saturating_sub(offset) }
+}
