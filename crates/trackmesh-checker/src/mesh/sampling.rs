@@ -1,0 +1,97 @@
+//! Which admin endpoints to read while the trace plays. Each request costs the relay time, so the
+//! schedule is sparse.
+
+use std::cmp::Reverse;
+
+use trackmesh_trace::{Fault, MILLISECOND, Micros, SECOND};
+
+use crate::Checker;
+use crate::checker::Oracle;
+
+/// How long, and how often, the sessions around a restarted relay are sampled.
+pub(super) const RESTART_WINDOW: Micros = 4 * SECOND;
+const RESTART_SAMPLE_INTERVAL: Micros = 250 * MILLISECOND;
+/// Bounds the sampling load during a rolling restart.
+const MAX_SAMPLED_RESTARTS: usize = 3;
+/// A process's counters are read this long before it is stopped.
+const EXIT_SAMPLE_LEAD: Micros = 100 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Endpoint {
+    /// `GET /v1/sessions`, for [`crate::MeshChecker::record_sessions`].
+    Sessions,
+    /// `GET /metrics`, for [`crate::MeshChecker::record_metrics`].
+    Metrics,
+}
+
+/// One request to a relay's admin API.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Sample {
+    pub at: Micros,
+    pub relay: usize,
+    pub endpoint: Endpoint,
+}
+
+impl Checker {
+    /// Returns the requests to make before the mesh is at rest, in ascending time. A request to a
+    /// relay that is not running may fail.
+    pub fn list_samples(&self) -> Vec<Sample> {
+        let (oracle, trace) = (&*self.0, &*self.0.trace);
+        let mut samples = Vec::new();
+        for link in trace.links.iter().filter(|link| link.is_monitored) {
+            for at in (0..trace.end).step_by(SECOND as usize) {
+                samples.extend([link.from, link.to].map(|relay| Sample {
+                    at,
+                    relay,
+                    endpoint: Endpoint::Sessions,
+                }));
+            }
+        }
+        for (restarted_at, restarted_relay) in list_sampled_restarts(oracle) {
+            for relay in oracle.topology.edges[restarted_relay]
+                .iter()
+                .map(|edge| edge.neighbour)
+                .chain([restarted_relay])
+            {
+                let times =
+                    (restarted_at..restarted_at + RESTART_WINDOW).step_by(RESTART_SAMPLE_INTERVAL as usize);
+                samples.extend(times.skip(1).map(|at| Sample { at, relay, endpoint: Endpoint::Sessions }));
+            }
+        }
+        let outages = oracle.read_outages();
+        // Duplicates before the first fault violate P6. The requests are spread over one second.
+        if let Some(start) = outages.faults.first().and_then(|(at, _)| at.checked_sub(3 * SECOND / 2)) {
+            let get_time = |relay| start + relay as u64 * SECOND / trace.relays.len() as u64;
+            samples.extend((0..trace.relays.len()).map(|relay| Sample {
+                at: get_time(relay),
+                relay,
+                endpoint: Endpoint::Metrics,
+            }));
+        }
+        for (at, fault) in &outages.faults {
+            if let Fault::Kill { relay } | Fault::Drain { relay } | Fault::Pause { relay } = *fault {
+                samples.push(Sample {
+                    at: at.saturating_sub(EXIT_SAMPLE_LEAD),
+                    relay,
+                    endpoint: Endpoint::Metrics,
+                });
+            }
+        }
+        samples.sort_unstable();
+        samples.dedup();
+        samples
+    }
+}
+
+/// Returns the time and the relay of the restarts with the most neighbours.
+pub(super) fn list_sampled_restarts(oracle: &Oracle) -> Vec<(Micros, usize)> {
+    let get_restart = |(at, fault): &(Micros, Fault)| match fault {
+        Fault::Restart { relay } => Some((*at, *relay)),
+        _ => None,
+    };
+    let mut restarts: Vec<_> = oracle.read_outages().faults.iter().filter_map(get_restart).collect();
+    restarts.sort_by_key(|(_, relay)| Reverse(oracle.topology.edges[*relay].len()));
+    restarts.truncate(MAX_SAMPLED_RESTARTS);
+    restarts.sort_unstable();
+    restarts
+}

@@ -1,0 +1,142 @@
+//! The trace's track paths, numbered so that each prefix covers one range of track indices.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use trackmesh_trace::path::{compare_paths, covers_path};
+use trackmesh_trace::{Action, Micros, Publication, Trace};
+
+use super::Interval;
+
+/// The tracks that an interest set covers, as ascending, disjoint, non-empty ranges.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TrackRanges(pub Vec<Range<usize>>);
+
+impl TrackRanges {
+    pub fn contains(&self, track: usize) -> bool {
+        self.0
+            .get(self.0.partition_point(|range| range.end <= track))
+            .is_some_and(|range| range.start <= track)
+    }
+}
+
+/// An interval in which one publication is the epoch that subscribers of its path must receive.
+pub(crate) struct OwedInterval {
+    pub interval: Interval,
+    /// When another epoch may supersede this one and cut off its tail; `Micros::MAX` if never.
+    pub superseded_at: Micros,
+}
+
+pub(crate) struct PublicationFacts {
+    pub track: usize,
+    /// Indices of the trace events that are issued while the publication is live.
+    pub live_events: Range<usize>,
+    pub owed_intervals: Box<[OwedInterval]>,
+}
+
+pub(crate) struct Catalog {
+    paths: Vec<Arc<str>>,
+    /// Publication indices, by track and then by start.
+    publications: Vec<usize>,
+    /// Each track's first index in `publications`, followed by its length.
+    offsets: Vec<usize>,
+    /// Indexed by publication.
+    pub facts: Vec<PublicationFacts>,
+    age_tolerance: Micros,
+}
+
+impl Catalog {
+    /// Either of two epochs that start within `age_tolerance` may appear to be the younger one.
+    pub fn new(trace: &Trace, age_tolerance: Micros) -> Self {
+        let mut sorted: Vec<&Publication> = trace.publications.iter().collect();
+        sorted.sort_by(|left, right| compare_paths(&left.track, &right.track));
+        let facts = sorted.iter().map(|_| PublicationFacts {
+            track: 0,
+            live_events: 0..usize::MAX,
+            owed_intervals: [].into(),
+        });
+        let publications = sorted.iter().map(|publication| publication.index).collect();
+        let mut catalog =
+            Self { paths: Vec::new(), publications, offsets: vec![0], facts: facts.collect(), age_tolerance };
+        for (track, epochs) in sorted.chunk_by(|left, right| left.track == right.track).enumerate() {
+            catalog.paths.push(epochs[0].track.clone());
+            catalog.offsets.push(catalog.offsets[track] + epochs.len());
+            let mut older_epochs: Vec<&Publication> = Vec::new();
+            for (index, &publication) in epochs.iter().enumerate() {
+                older_epochs.retain(|older| older.end >= publication.start);
+                let others = older_epochs.iter().chain(&epochs[index + 1..]).copied();
+                catalog.facts[publication.index].owed_intervals =
+                    catalog.list_owed_intervals(publication, others);
+                catalog.facts[publication.index].track = track;
+                older_epochs.push(publication);
+            }
+        }
+        for (index, event) in trace.events.iter().enumerate() {
+            match event.action {
+                Action::Publish { publication } => catalog.facts[publication].live_events.start = index + 1,
+                Action::Unpublish { publication } => catalog.facts[publication].live_events.end = index + 1,
+                _ => {}
+            }
+        }
+        catalog
+    }
+
+    pub fn get_path(&self, track: usize) -> &str {
+        &self.paths[track]
+    }
+
+    pub fn find_track(&self, path: &str) -> Option<usize> {
+        self.paths.binary_search_by(|other| compare_paths(other, path)).ok()
+    }
+
+    pub fn find_covered_tracks(&self, prefix: &str) -> Range<usize> {
+        let start = self.paths.partition_point(|path| compare_paths(path, prefix).is_lt());
+        start..start + self.paths[start..].partition_point(|path| covers_path(prefix, path))
+    }
+
+    pub fn find_covered_ranges(&self, prefixes: &[Arc<str>]) -> TrackRanges {
+        TrackRanges(
+            prefixes
+                .iter()
+                .map(|prefix| self.find_covered_tracks(prefix))
+                .filter(|range| !range.is_empty())
+                .collect(),
+        )
+    }
+
+    /// Returns the publications of `tracks`. Those of one track are in the order of their starts.
+    pub fn get_publications(&self, tracks: Range<usize>) -> &[usize] {
+        &self.publications[self.offsets[tracks.start]..self.offsets[tracks.end]]
+    }
+
+    /// Returns whether a subscriber may prefer `other` to `publication` without any fault (D10):
+    /// it is younger, or its groups are shorter than the frame interval of `publication`.
+    pub fn can_supersede(&self, other: &Publication, publication: &Publication) -> bool {
+        other.index != publication.index
+            && (other.start + self.age_tolerance > publication.start
+                || other.format.fps >= publication.format.fps * other.format.group_frames as f64)
+    }
+
+    /// Subtracts from the lifetime of `publication` those of the `others` that can supersede it.
+    fn list_owed_intervals<'a>(
+        &self,
+        publication: &Publication,
+        others: impl Iterator<Item = &'a Publication>,
+    ) -> Box<[OwedInterval]> {
+        let get_lifetime = |epoch: &Publication| epoch.start..epoch.end.max(epoch.start + 1);
+        let Range { mut start, end } = get_lifetime(publication);
+        let lifetimes = others.filter(|other| self.can_supersede(other, publication)).map(get_lifetime);
+        let mut intervals = Vec::new();
+        for other in lifetimes.chain(std::iter::once(Micros::MAX..Micros::MAX)) {
+            if start < other.start {
+                intervals
+                    .push(OwedInterval { interval: start..end.min(other.start), superseded_at: other.start });
+            }
+            start = start.max(other.end);
+            if start >= end {
+                break;
+            }
+        }
+        intervals.into()
+    }
+}

@@ -1,0 +1,230 @@
+//! The replay report. `docs/replay.md` describes each field.
+
+mod partial;
+mod summary;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use strum::VariantArray;
+use trackmesh_trace::{Fault, Micros, SECOND, to_milliseconds};
+
+pub use self::partial::{PartialReport, SecondSummary};
+use crate::checker::Oracle;
+use crate::tolerance::{ORDER_TOLERANCE, RECOVERY_TIMEOUT};
+use crate::{Checker, Distribution, MonitoredLink, Promise, RestartSummary, ViolationKind};
+
+/// A second with fewer black-screen samples has no meaningful p99.
+const MIN_SAMPLES_PER_SECOND: u64 = 100;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub violations: BTreeMap<Promise, u64>,
+    pub violation_kinds: BTreeMap<ViolationKind, ViolationSummary>,
+    pub relay_count: usize,
+    /// Counts each epoch of a path.
+    pub track_count: usize,
+    pub subscriber_count: usize,
+    pub duration_ms: f64,
+    pub frames_published: u64,
+    pub frames_delivered: u64,
+    pub gap_count: u64,
+    pub gap_reasons: BTreeMap<String, u64>,
+    pub invalid_edit_count: u64,
+    pub black_screen_ms: BlackScreen,
+    pub marker_ms: Distribution,
+    pub stop_ms: Distribution,
+    pub delivery_ms: Distribution,
+    pub schedule_lag_ms: Distribution,
+    /// The largest `stall_ms` in `faults`.
+    pub failover_stall_ms: f64,
+    pub duplicate_byte_ratio: f64,
+    /// Record header bytes over frames that relays sent. A large frame has several records.
+    pub header_bytes_per_frame: f64,
+    pub control_bytes: u64,
+    pub upstream_change_count: u64,
+    pub relay_cpu_s: f64,
+    pub relay_rss_max_bytes: u64,
+    /// The relay that used the most CPU time.
+    pub busiest_relay: RelayUsage,
+    pub faults: Vec<FaultSummary>,
+    pub restarts: Vec<RestartSummary>,
+    pub monitored_links: Vec<MonitoredLink>,
+    pub seconds: Vec<SecondSummary>,
+}
+
+impl Report {
+    pub fn has_violations(&self) -> bool {
+        !self.violation_kinds.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ViolationSummary {
+    pub promises: &'static [Promise],
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BlackScreen {
+    #[serde(flatten)]
+    pub all: Distribution,
+    /// Joins that were uncovered before their frame came.
+    pub censored: u64,
+    /// Joins whose frame had not come when the track or the replay ended.
+    pub incomplete: u64,
+    /// 0 if no second has 100 samples.
+    pub worst_second_p99: f64,
+    /// Joins of a track that the subscriber's relay already had.
+    pub cached: Distribution,
+    pub cold: Distribution,
+    /// Cold joins, less the round trip to the origin.
+    pub cold_excess: Distribution,
+}
+
+/// The resources of one relay, over all its processes.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct RelayUsage {
+    pub id: String,
+    pub cpu_s: f64,
+    pub rss_max_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultSummary {
+    pub at_ms: f64,
+    /// The fields of the fault's trace record.
+    #[serde(flatten)]
+    pub record: serde_json::Value,
+    /// The longest delivery time of a frame published between this fault and the next, or recovery.
+    pub stall_ms: f64,
+}
+
+impl Checker {
+    /// Runs the checks that span hosts on the merged results of a whole replay.
+    pub fn build_report(&self, mut partial: PartialReport) -> Report {
+        let (oracle, trace) = (&*self.0, &*self.0.trace);
+        partial.violations.remove_excused(|shortfall| oracle.is_excused(shortfall));
+        partial.link_states.check_agreement(oracle, &mut partial.violations);
+        partial.link_states.check_completeness(oracle, &mut partial.violations);
+        check_subscriber_results(oracle, &mut partial);
+        check_duplicate_bytes(oracle, &mut partial);
+
+        let mut violations: BTreeMap<Promise, u64> =
+            Promise::VARIANTS.iter().map(|promise| (*promise, 0)).collect();
+        let mut violation_kinds = BTreeMap::new();
+        for (kind, total) in std::mem::take(&mut partial.violations.totals) {
+            let (promises, examples) =
+                (kind.get_promises(), total.examples.into_iter().map(|(text, _)| text).collect());
+            promises.iter().for_each(|promise| *violations.entry(*promise).or_default() += total.count);
+            violation_kinds.insert(kind, ViolationSummary { promises, count: total.count, examples });
+        }
+        let seconds = partial.list_seconds();
+        let faults = summarize_faults(oracle, &seconds);
+        let (counters, usages) = (partial.counters, &partial.relay_usages);
+        Report {
+            violations,
+            violation_kinds,
+            relay_count: trace.relays.len(),
+            track_count: trace.publications.len(),
+            subscriber_count: trace.subscribers.len(),
+            duration_ms: to_milliseconds(trace.end),
+            frames_published: partial.frames_published,
+            frames_delivered: partial.frames_delivered,
+            gap_count: partial.gap_counts.values().sum(),
+            invalid_edit_count: partial.invalid_edit_count,
+            black_screen_ms: summarize_black_screen(&partial, &seconds),
+            marker_ms: partial.marker_times.summarize(),
+            stop_ms: partial.stop_times.summarize(),
+            delivery_ms: partial.delivery_times.summarize(),
+            schedule_lag_ms: partial.schedule_lags.summarize(),
+            failover_stall_ms: faults.iter().map(|fault| fault.stall_ms).fold(0.0, f64::max),
+            duplicate_byte_ratio: counters.duplicate_bytes_received as f64
+                / counters.payload_bytes_received.max(1) as f64,
+            header_bytes_per_frame: counters.header_bytes_sent as f64 / counters.frames_sent.max(1) as f64,
+            control_bytes: counters.control_bytes_sent,
+            upstream_change_count: counters.upstream_changes,
+            relay_cpu_s: usages.iter().fold(0.0, |sum, usage| sum + usage.cpu_s),
+            relay_rss_max_bytes: usages.iter().map(|usage| usage.rss_max_bytes).max().unwrap_or(0),
+            busiest_relay: usages
+                .iter()
+                .max_by(|left, right| left.cpu_s.total_cmp(&right.cpu_s))
+                .cloned()
+                .unwrap_or_default(),
+            restarts: partial.link_states.summarize_restarts(oracle),
+            gap_reasons: partial.gap_counts,
+            monitored_links: partial.monitored_links,
+            faults,
+            seconds,
+        }
+    }
+}
+
+fn check_subscriber_results(oracle: &Oracle, partial: &mut PartialReport) {
+    let mut result_counts = vec![0; oracle.trace.subscribers.len()];
+    partial.checked_subscribers.iter().for_each(|subscriber| result_counts[*subscriber] += 1);
+    let state = &oracle.read_outages().final_state;
+    for (client, result_count) in oracle.trace.subscribers.iter().zip(result_counts) {
+        if result_count != 1 && !state.has_lost_power[client.relays[0]] {
+            let describe = || format!("{} has {result_count} results, expected 1", client.id);
+            partial.violations.record(ViolationKind::SubscriberNotChecked, describe);
+        }
+    }
+}
+
+/// A relay may receive what it already has only after a fault or a change of its own upstream (P6).
+fn check_duplicate_bytes(oracle: &Oracle, partial: &mut PartialReport) {
+    let outages = oracle.read_outages();
+    for (&relay, &(at, byte_count)) in &partial.first_duplicates {
+        let has_path_change =
+            partial.first_path_changes.get(&relay).is_some_and(|changed_at| *changed_at <= at);
+        if !has_path_change && !outages.has_change_between(0, at + ORDER_TOLERANCE) {
+            let id = &oracle.trace.relays[relay].id;
+            let describe =
+                || format!("{id} had received {byte_count} duplicate bytes by {} ms", to_milliseconds(at));
+            partial.violations.record(ViolationKind::DuplicateBytes, describe);
+        }
+    }
+}
+
+fn summarize_black_screen(partial: &PartialReport, seconds: &[SecondSummary]) -> BlackScreen {
+    let mut join_times = partial.cached_join_times.clone();
+    join_times.merge(partial.cold_join_times.clone());
+    let busy_seconds = seconds.iter().filter(|second| second.black_screen_ms.count >= MIN_SAMPLES_PER_SECOND);
+    BlackScreen {
+        all: join_times.summarize(),
+        censored: partial.censored_join_count,
+        incomplete: partial.incomplete_join_count,
+        worst_second_p99: busy_seconds.map(|second| second.black_screen_ms.p99).fold(0.0, f64::max),
+        cached: partial.cached_join_times.summarize(),
+        cold: partial.cold_join_times.summarize(),
+        cold_excess: partial.cold_excess_times.summarize(),
+    }
+}
+
+fn summarize_faults(oracle: &Oracle, seconds: &[SecondSummary]) -> Vec<FaultSummary> {
+    let faults = &oracle.read_outages().faults;
+    // Frames that were published just before a fault are still in flight.
+    let get_first_second = |at: Micros| at.saturating_sub(ORDER_TOLERANCE) / SECOND;
+    let summarize_fault = |(at, fault): &(Micros, Fault)| {
+        let first_second = get_first_second(*at);
+        let last_second = match fault {
+            Fault::PowerLoss { until, .. } | Fault::Partition { until, .. } => {
+                until.saturating_add(RECOVERY_TIMEOUT) / SECOND
+            }
+            _ => {
+                let next_fault =
+                    faults.get(faults.partition_point(|(at, _)| get_first_second(*at) <= first_second));
+                next_fault
+                    .map_or(u64::MAX, |(at, _)| get_first_second(*at) - 1)
+                    .min((at + RECOVERY_TIMEOUT) / SECOND)
+            }
+        };
+        let affected_seconds =
+            seconds.iter().filter(|summary| (first_second..=last_second).contains(&summary.second));
+        let stall_ms = affected_seconds.map(|summary| summary.delivery_max_ms).fold(0.0, f64::max);
+        FaultSummary { at_ms: to_milliseconds(*at), record: oracle.trace.describe_fault(fault), stall_ms }
+    };
+    faults.iter().map(summarize_fault).collect()
+}

@@ -1,0 +1,130 @@
+//! Results of a part of a replay, which merge in any order.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trackmesh_trace::{Micros, SECOND, to_milliseconds};
+
+use crate::histogram::Histogram;
+use crate::mesh::{Counters, LinkStates};
+use crate::violation::Violations;
+use crate::{Distribution, MonitoredLink, RelayUsage};
+
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub(crate) struct SecondTotals {
+    /// Black-screen times of the edits of this second.
+    pub join_times: Histogram,
+    /// The number of samples of delivery time for frames of this second, and the largest.
+    frame_count: u64,
+    max_delay: Micros,
+}
+
+/// The edits that were requested, and the frames that were published, in one second of the trace.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct SecondSummary {
+    pub second: u64,
+    pub black_screen_ms: Distribution,
+    /// Excludes frames that were published before their track started for the subscriber.
+    pub live_frames_delivered: u64,
+    pub delivery_max_ms: f64,
+}
+
+/// The results of one subscriber, one host or any other part of a replay.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct PartialReport {
+    pub frames_published: u64,
+    pub frames_delivered: u64,
+    pub(crate) invalid_edit_count: u64,
+    pub(crate) censored_join_count: u64,
+    pub(crate) incomplete_join_count: u64,
+    pub(crate) violations: Violations,
+    pub(crate) gap_counts: BTreeMap<String, u64>,
+    pub(crate) cached_join_times: Histogram,
+    pub(crate) cold_join_times: Histogram,
+    pub(crate) cold_excess_times: Histogram,
+    pub(crate) marker_times: Histogram,
+    pub(crate) stop_times: Histogram,
+    pub(crate) delivery_times: Histogram,
+    pub(crate) schedule_lags: Histogram,
+    pub(crate) seconds: BTreeMap<u64, SecondTotals>,
+    pub(crate) checked_subscribers: Vec<usize>,
+    pub(crate) counters: Counters,
+    pub(crate) relay_usages: Vec<RelayUsage>,
+    /// By relay: the time of the first sample that showed duplicate bytes, and their count.
+    pub(crate) first_duplicates: BTreeMap<usize, (Micros, u64)>,
+    /// By relay: the time of the first sample that showed a change of upstream.
+    pub(crate) first_path_changes: BTreeMap<usize, Micros>,
+    pub(crate) link_states: LinkStates,
+    pub(crate) monitored_links: Vec<MonitoredLink>,
+}
+
+impl PartialReport {
+    pub fn merge(&mut self, other: Self) {
+        self.frames_published += other.frames_published;
+        self.frames_delivered += other.frames_delivered;
+        self.invalid_edit_count += other.invalid_edit_count;
+        self.censored_join_count += other.censored_join_count;
+        self.incomplete_join_count += other.incomplete_join_count;
+        self.violations.merge(other.violations);
+        for (reason, count) in other.gap_counts {
+            *self.gap_counts.entry(reason).or_default() += count;
+        }
+        self.cached_join_times.merge(other.cached_join_times);
+        self.cold_join_times.merge(other.cold_join_times);
+        self.cold_excess_times.merge(other.cold_excess_times);
+        self.marker_times.merge(other.marker_times);
+        self.stop_times.merge(other.stop_times);
+        self.delivery_times.merge(other.delivery_times);
+        self.schedule_lags.merge(other.schedule_lags);
+        for (second, other_totals) in other.seconds {
+            let totals = self.seconds.entry(second).or_default();
+            totals.join_times.merge(other_totals.join_times);
+            totals.frame_count += other_totals.frame_count;
+            totals.max_delay = totals.max_delay.max(other_totals.max_delay);
+        }
+        self.checked_subscribers.extend(other.checked_subscribers);
+        self.counters.merge(other.counters);
+        self.relay_usages.extend(other.relay_usages);
+        self.first_duplicates.extend(other.first_duplicates);
+        self.first_path_changes.extend(other.first_path_changes);
+        self.link_states.merge(other.link_states);
+        self.monitored_links.extend(other.monitored_links);
+    }
+
+    /// Records how late the replayer issued one of its own events.
+    pub fn record_schedule_lag(&mut self, lag: Micros) {
+        self.schedule_lags.record(lag);
+    }
+
+    pub fn record_published_frames(&mut self, frame_count: u64) {
+        self.frames_published += frame_count;
+    }
+
+    /// Returns the number of violations so far, without those that only the full report can find.
+    pub fn count_violations(&self) -> u64 {
+        self.violations.totals.values().map(|total| total.count).sum()
+    }
+
+    /// Returns the seconds that have a join or a delivery, in ascending order.
+    pub fn list_seconds(&self) -> Vec<SecondSummary> {
+        let summarize = |(&second, totals): (&u64, &SecondTotals)| SecondSummary {
+            second,
+            black_screen_ms: totals.join_times.summarize(),
+            live_frames_delivered: totals.frame_count,
+            delivery_max_ms: to_milliseconds(totals.max_delay),
+        };
+        self.seconds.iter().map(summarize).collect()
+    }
+
+    pub(crate) fn get_second(&mut self, time: Micros) -> &mut SecondTotals {
+        self.seconds.entry(time / SECOND).or_default()
+    }
+
+    pub(crate) fn record_delivery(&mut self, published_at: Micros, now: Micros) {
+        let delay = now.saturating_sub(published_at);
+        self.delivery_times.record(delay);
+        let totals = self.get_second(published_at);
+        totals.frame_count += 1;
+        totals.max_delay = totals.max_delay.max(delay);
+    }
+}

@@ -1,0 +1,23 @@
+//! Every tolerance of the checker, with its reason. They assume relays with default settings.
+
+use trackmesh_trace::{MILLISECOND, Micros, SECOND};
+
+/// How long a frame, a marker or the stop of a removed prefix may be outstanding without a fault.
+/// It is the bound that P3 states for an edit to reach the origin.
+pub(crate) const DELIVERY_TIMEOUT: Micros = 2 * SECOND;
+/// The same near a fault. L4 bounds close timeout + redial + convergence by half of retention.
+pub(crate) const RECOVERY_TIMEOUT: Micros = RETENTION / 2;
+/// How long a publisher keeps a frame. An outage that ends, recovery included, within this time
+/// excuses no loss.
+pub(crate) const RETENTION: Micros = 10 * SECOND;
+/// Round trips that are added to each timeout on a mesh with link delay: TCP, TLS, edit and fetch.
+pub(crate) const RECOVERY_ROUND_TRIPS: u64 = 4;
+/// Events of different processes that are closer than this have no certain order, because of
+/// clock offsets between hosts and the replayer's schedule lag.
+pub(crate) const ORDER_TOLERANCE: Micros = 100 * MILLISECOND;
+/// The share of a link's capacity that is available to frames; the rest is for TLS and control.
+pub(crate) const USABLE_CAPACITY: f64 = 0.8;
+/// Bytes that a frame may cost beside its payload: a record header and a TLS record of its own.
+pub(crate) const FRAME_OVERHEAD_BYTES: f64 = 32.0;
+/// An open group above this size cannot be joined (D1), so a join may start with a gap.
+pub(crate) const MAX_GROUP_BYTES: f64 = 64e6;
