@@ -78,16 +78,19 @@ impl Router {
         *previous = snapshot;
     }
 
-    /// Compares the neighbours with each other, and this relay with neighbours, origins and hops.
+    /// Compares the usable neighbours with each other, and this relay with them and the selected paths.
     fn take_snapshot(&self) -> Snapshot {
-        let origins = self
-            .origins
-            .iter()
-            .filter(|origin| origin.next_hop.is_some() && origin.relay_id.as_ref() == Some(&self.id));
-        let origin_tags = origins.map(|origin| HopTag::new(&self.id, origin.id));
-        let hop_tags = self.hop_table.iter_tags().filter(|tag| tag.is_other_incarnation(self.tag));
-        let mut snapshot =
-            Snapshot::from([(self.id.clone(), origin_tags.chain(hop_tags).chain([self.tag]).collect())]);
+        let mut own_tags = BTreeSet::from([self.tag]);
+        for origin in self.origins.list_indexes() {
+            let (state, Some((_, path))) = (&self.origins[origin], self.get_selected_path(origin)) else {
+                continue;
+            };
+            let origin_tag =
+                (state.relay_id.as_ref() == Some(&self.id)).then(|| HopTag::new(&self.id, state.id));
+            let tags = self.hop_table.get(path.hops).tags.iter().copied().chain(origin_tag);
+            own_tags.extend(tags.filter(|tag| tag.is_other_incarnation(self.tag)));
+        }
+        let mut snapshot = Snapshot::from([(self.id.clone(), own_tags)]);
         for (_, neighbour) in self.neighbours.iter().filter(|(_, neighbour)| neighbour.is_usable) {
             snapshot.entry(neighbour.id.clone()).or_default().insert(neighbour.tag);
         }

@@ -16,6 +16,8 @@ mod origin;
 mod output;
 mod replication;
 mod selection;
+#[cfg(test)]
+mod tests;
 mod upstream;
 
 use std::collections::VecDeque;
@@ -249,7 +251,7 @@ impl Router {
     pub fn get_origin_status(&self, origin: OriginId) -> Option<OriginStatus> {
         let index = self.origins.find(origin)?;
         let (state, is_local) = (&self.origins[index], index == OriginIndex::LOCAL);
-        let path = state.next_hop.and_then(|neighbour| self.neighbours[neighbour].get_path(index));
+        let path = self.get_selected_path(index).map(|(_, path)| path);
         let claims: PrefixSet = state.claims.get_prefixes().iter().cloned().collect();
         Some(OriginStatus {
             origin: origin.to_string(),

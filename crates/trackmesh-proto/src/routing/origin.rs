@@ -109,10 +109,6 @@ impl OriginTable {
         self.indexes.get(&id).copied()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Origin> {
-        self.origins.iter().map(|(_, origin)| origin)
-    }
-
     pub fn list_indexes(&self) -> Vec<OriginIndex> {
         self.origins.iter().map(|(key, _)| OriginIndex::from_key(key)).collect()
     }

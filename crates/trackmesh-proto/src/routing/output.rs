@@ -169,9 +169,7 @@ impl Router {
 
     /// Returns the `hops_index` of the selected path, and defines it on first use in the message.
     fn encode_hops(&self, origin: OriginIndex, hops_indexes: &mut HopsIndexes, body: &mut Vec<u8>) -> u64 {
-        let source = self.origins[origin].next_hop.map(|next_hop| {
-            (next_hop, self.neighbours[next_hop].get_path(origin).expect("the next hop has a path").hops)
-        });
+        let source = self.get_selected_path(origin).map(|(next_hop, path)| (next_hop, path.hops));
         let next_index = hops_indexes.len() as u64;
         *hops_indexes.entry(source).or_insert_with(|| {
             let list = source.map_or_else(HopList::default, |(next_hop, hops)| {

@@ -100,6 +100,12 @@ impl Router {
         }
     }
 
+    /// Returns the next hop toward `origin`, and the path that it advertised.
+    pub(super) fn get_selected_path(&self, origin: OriginIndex) -> Option<(NeighbourIndex, ReceivedPath)> {
+        let next_hop = self.origins[origin].next_hop?;
+        Some((next_hop, self.neighbours[next_hop].get_path(origin).expect("the next hop has a path")))
+    }
+
     /// Returns a hash of (origin, this relay, neighbour), which spreads equal-cost choices (R1).
     pub(super) fn compute_tie_hash(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> u64 {
         let inputs = [self.origins[origin].id.0, self.tag.0, self.neighbours[neighbour].tag.0];

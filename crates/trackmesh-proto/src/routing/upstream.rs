@@ -16,6 +16,7 @@ pub const MIN_NEIGHBOUR_UPTIME: Duration = Duration::from_secs(3);
 const REBALANCE_BATCH_COUNT: u64 = 8;
 const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(125);
 /// Outlasts every stale path, which could form a loop once the feasible cost is forgotten (R3).
+/// `retention` applies if it is longer, because it exceeds the life of a stalled session (L4).
 pub const FORGET_DELAY: Duration = Duration::from_secs(60);
 
 /// [`super::Upstream`], with a neighbour's index instead of its session.
@@ -44,7 +45,9 @@ impl Router {
     pub(super) fn update_upstream(&mut self, now: Timestamp, origin: OriginIndex) {
         let state = &self.origins[origin];
         let (timer, deadline) = match (state.next_hop, state.upstream) {
-            (None, UpstreamState::Unreachable) => (OriginTimer::Forget, now + FORGET_DELAY),
+            (None, UpstreamState::Unreachable) => {
+                (OriginTimer::Forget, now + FORGET_DELAY.max(self.timers.retention))
+            }
             (None, _) => (OriginTimer::Grace, now + self.timers.grace_period),
             (Some(next_hop), UpstreamState::Neighbour(current))
                 if current != next_hop && self.neighbours[current].is_usable =>

@@ -1,0 +1,91 @@
+//! R1 to R4, and L3.
+
+use super::from_millis;
+use super::network::Network;
+use crate::SessionId;
+use crate::routing::{Router, Upstream};
+
+#[test]
+fn s1_origin_death_in_a_full_mesh_is_reported_once_with_few_messages() {
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut network = Network::with_ids((0..12).map(|index| format!("r{index}")), &[]);
+        for (left, right) in (0..12).flat_map(|left| (0..left).map(move |right| (left, right))) {
+            let cost = if seed % 2 == 0 { 10 } else { rng.u32(1..100) };
+            network.add_link(left, right, cost, from_millis(rng.u64(1..125)));
+        }
+        network.add_track(0, "/track");
+        network.run_for(from_millis(5_000));
+        network.nodes.iter_mut().for_each(|node| node.upstream_history.clear());
+        let initial_count = network.sum_metric("routing_messages_sent");
+
+        network.crash_node(0);
+        network.run_for(from_millis(2_000));
+
+        network.assert_converged();
+        for node in &network.nodes[1..] {
+            let index = node.upstream_history.iter().position(|entry| entry.2 == Upstream::Unreachable);
+            assert_eq!(index, Some(node.upstream_history.len() - 1), "seed {seed}");
+        }
+        let message_count = network.sum_metric("routing_messages_sent") - initial_count;
+        // Unequal costs leave more feasible backups, which are tried one after another.
+        let max_per_direction = if seed % 2 == 0 { 2 } else { 5 };
+        assert!(
+            message_count <= max_per_direction * 2 * network.links.len() as u64,
+            "seed {seed}: {message_count} messages"
+        );
+    }
+}
+
+#[test]
+fn equal_cost_paths_are_spread_over_neighbours() {
+    let links: Vec<_> = (2..103).flat_map(|edge| [(edge, 0, 10), (edge, 1, 10)]).collect();
+    let mut network = Network::with_links(&links);
+    (3..103).for_each(|node| network.add_track(node, &format!("/track-{node}")));
+    network.run_for(from_millis(5_000));
+    network.assert_converged();
+    let count =
+        (3..103).filter(|node| network.get_upstream(2, *node) == Upstream::Session(SessionId(0))).count();
+    assert!((35..=65).contains(&count), "{count} of 100 origins use the first hub");
+}
+
+#[test]
+fn path_may_be_longer_than_its_hop_list() {
+    let links: Vec<_> = (0..300).map(|node| (node, (node + 1) % 300, u32::MAX)).collect();
+    let mut network = Network::with_links(&links);
+    network.add_track(0, "/track");
+    network.run_for(from_millis(5_000));
+    network.close_link(SessionId(0));
+    network.run_for(from_millis(5_000));
+    network.assert_converged();
+    let status = network.nodes[1].router.get_origin_status(network.nodes[0].origin).unwrap();
+    assert_eq!((status.relay_id.as_str(), status.hop_count), ("r0", 299));
+}
+
+#[test]
+fn starting_relay_advertises_only_its_own_origin() {
+    let mut network = Network::with_ids(["left", "right"], &[]);
+    let middle = network.add_starting_node("middle");
+    network.add_link(0, middle, 10, from_millis(1));
+    let session = network.add_link(1, middle, 10, from_millis(1));
+    network.add_track(0, "/left");
+    network.add_track(middle, "/middle");
+    network.run_for(from_millis(100));
+    assert_eq!(network.get_upstream(1, middle), Upstream::Session(session));
+    assert_eq!(network.get_upstream(1, 0), Upstream::Unreachable);
+
+    network.update_router(middle, Router::enable_transit);
+    network.run_for(from_millis(1));
+    network.assert_converged();
+}
+
+#[test]
+fn cost_increase_of_the_only_path_retracts_nothing() {
+    let mut network = Network::with_links(&[(0, 1, 10), (1, 2, 10), (2, 3, 10)]);
+    network.add_track(0, "/track");
+    network.run_for(from_millis(100));
+    network.set_transit_cost(1, u32::MAX);
+    network.run_for(from_millis(100));
+    network.assert_converged();
+    assert_eq!(network.sum_metric("path_retractions_sent") + network.sum_metric("seqno_requests_sent"), 0);
+}

@@ -1,0 +1,106 @@
+//! R7 and the grace period, on a diamond from origin 0 through relay 1 or 2 to relay 3.
+
+use super::from_millis;
+use super::network::Network;
+use crate::routing::upstream::{FORGET_DELAY, MIN_NEIGHBOUR_UPTIME, SETTLE_DELAY};
+use crate::routing::{RoutingEvent, Upstream};
+use crate::{SessionId, Timers, Timestamp};
+
+const PRIMARY: SessionId = SessionId(2);
+const BACKUP: SessionId = SessionId(3);
+
+fn build_diamond(backup_link_cost: u32) -> Network {
+    let mut network =
+        Network::with_links(&[(0, 1, 10), (0, 2, backup_link_cost), (1, 3, 10), (2, 3, backup_link_cost)]);
+    network.add_track(0, "/track");
+    network.run_for(from_millis(5_000));
+    assert_eq!(network.get_upstream(0, 0), Upstream::Local);
+    assert_eq!(network.get_upstream(3, 0), Upstream::Session(PRIMARY));
+    assert!(network.nodes.iter().all(|node| node.router.poll_timeout() == Timestamp::MAX));
+    network.nodes[3].upstream_history.clear();
+    network
+}
+
+/// Runs for 10 s, and returns the upstream changes of relay 3 with their delays in milliseconds.
+fn record_changes(network: &mut Network) -> Vec<(u128, Upstream)> {
+    let start = network.now;
+    network.run_for(from_millis(10_000));
+    let history = network.nodes[3].upstream_history.drain(..);
+    history.map(|(time, _, upstream)| (time.duration_since(start).as_millis(), upstream)).collect()
+}
+
+#[test]
+fn moves_at_once_to_a_feasible_backup() {
+    let mut network = build_diamond(11);
+    network.crash_node(1);
+    assert_eq!(record_changes(&mut network), [(1, Upstream::Session(BACKUP))]);
+}
+
+#[test]
+fn moves_to_an_infeasible_backup_after_a_seqno_request() {
+    let mut network = build_diamond(100);
+    network.crash_node(1);
+    assert_eq!(record_changes(&mut network), [(1, Upstream::Pending), (7, Upstream::Session(BACKUP))]);
+}
+
+#[test]
+fn settles_after_a_remote_failure() {
+    let mut network = build_diamond(11);
+    network.close_link(SessionId(0));
+    assert_eq!(record_changes(&mut network), [(2 + SETTLE_DELAY.as_millis(), Upstream::Session(BACKUP))]);
+}
+
+#[test]
+fn leaves_an_unusable_neighbour_at_once_and_returns_after_its_minimum_uptime() {
+    let mut network = build_diamond(11);
+    network.set_link_usable(PRIMARY, false);
+    assert_eq!(record_changes(&mut network), [(0, Upstream::Session(BACKUP))]);
+
+    network.set_link_usable(PRIMARY, true);
+    network.run_for(MIN_NEIGHBOUR_UPTIME - from_millis(1));
+    assert_eq!(network.get_upstream(3, 0), Upstream::Session(BACKUP));
+    network.run_for(from_millis(1_000));
+    assert_eq!(network.get_upstream(3, 0), Upstream::Session(PRIMARY));
+}
+
+#[test]
+fn leaves_a_draining_relay_for_a_neighbour_that_has_just_restarted() {
+    let mut network = build_diamond(100);
+    network.crash_node(2);
+    let restarted = network.add_node("r2");
+    network.add_link(0, restarted, 100, from_millis(1));
+    let session = network.add_link(3, restarted, 100, from_millis(1));
+    network.set_transit_cost(1, u32::MAX);
+    let changes = record_changes(&mut network);
+    assert!(
+        matches!(changes[..], [(..70, upstream)] if upstream == Upstream::Session(session)),
+        "{changes:?}"
+    );
+}
+
+#[test]
+fn keeps_the_session_for_the_grace_period_then_forgets_the_origin() {
+    let mut network = build_diamond(100);
+    network.crash_node(0);
+    let grace_millis = Timers::default().grace_period.as_millis();
+    assert_eq!(record_changes(&mut network), [(2 + grace_millis, Upstream::Unreachable)]);
+    assert_eq!(network.list_claims(3, 0), ["/track"]);
+
+    network.run_for(FORGET_DELAY);
+    let origin = network.nodes[0].origin;
+    assert_eq!(network.nodes[3].events.last(), Some(&RoutingEvent::OriginForgotten { origin }));
+    assert_eq!(network.nodes[3].router.get_claims(origin), None);
+}
+
+#[test]
+fn closing_the_session_does_not_extend_the_grace_period() {
+    let mut network = build_diamond(100);
+    network.crash_node(0);
+    network.run_for(from_millis(502));
+    network.close_link(PRIMARY);
+    let remaining_millis = Timers::default().grace_period.as_millis() - 500;
+    assert_eq!(
+        record_changes(&mut network),
+        [(1, Upstream::Pending), (remaining_millis, Upstream::Unreachable)]
+    );
+}
