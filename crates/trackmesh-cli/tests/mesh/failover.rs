@@ -3,37 +3,8 @@
 use nix::sys::signal::Signal;
 
 use crate::harness::{
-    JsonPublisher, JsonSubscriber, Process, Relay, spawn_synthetic_publisher, start_chain, wait_until,
+    Clients, JsonPublisher, JsonSubscriber, Relay, TRACKS, spawn_synthetic_publisher, start_chain, wait_until,
 };
-
-const TRACKS: [&str; 2] = ["/league/match-17/cam-1/720p", "/league/match-17/cam-2/720p"];
-
-/// A publisher of `TRACKS`, and a subscriber that is receiving them.
-struct Clients {
-    publisher: Process,
-    subscriber: JsonSubscriber,
-}
-
-impl Clients {
-    fn start(publisher_relays: &[&Relay], subscriber_relays: &[&Relay]) -> Self {
-        let publisher = spawn_synthetic_publisher(publisher_relays, &TRACKS);
-        let mut subscriber = JsonSubscriber::spawn(subscriber_relays, &["/league", "--name", "viewer"]);
-        subscriber.wait_for_frames(&TRACKS);
-        Self { publisher, subscriber }
-    }
-
-    /// Ends the tracks, and asserts that every frame up to each end arrived exactly once.
-    fn assert_lossless_delivery(&mut self) {
-        self.subscriber.apply_interest(&["/league"]);
-        self.subscriber.wait_for_frames(&TRACKS);
-        self.publisher.send_signal(Signal::SIGTERM);
-        self.publisher.wait_for_exit().assert_success();
-        for _ in TRACKS {
-            assert_eq!(self.subscriber.wait_for_event("track_ended")["reason"], "finished");
-        }
-        TRACKS.iter().for_each(|track| self.subscriber.history.assert_continuous(track));
-    }
-}
 
 /// Returns a hub and two relays that dial it.
 fn start_star() -> [Relay; 3] {

@@ -1,6 +1,7 @@
 //! Starts and observes `trackmesh` processes. Dropping a value kills its process.
 
 mod client;
+mod client_pair;
 mod history;
 mod process;
 mod relay;
@@ -8,6 +9,7 @@ mod relay;
 use std::time::{Duration, Instant};
 
 pub use client::{JsonPublisher, JsonSubscriber, spawn_synthetic_publisher};
+pub use client_pair::{Clients, TRACKS};
 pub use process::{Process, run_command};
 pub use relay::{Relay, ReservedAddress, start_chain, wait_for_agreement};
 
