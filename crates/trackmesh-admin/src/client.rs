@@ -83,6 +83,19 @@ impl AdminClient {
         self.get_json(address, "/v1/relay").await
     }
 
+    /// Returns the admin address that the peer of `session` reported, if that relay answers there.
+    pub async fn locate_peer(&self, session: &SessionStatus) -> Result<AdminAddress, AdminError> {
+        let build_error = |cause| AdminError { url: format!("{:?}", session.admin_address), cause };
+        let address =
+            session.admin_address.parse().map_err(|error: AddressError| build_error(error.into()))?;
+        let id = self.get_relay(&address).await?.id;
+        if id != session.peer {
+            let cause = format!("relay {id:?} answers there; set `admin_advertise` on {}", session.peer);
+            return Err(build_error(cause.into()));
+        }
+        Ok(address)
+    }
+
     pub async fn list_sessions(&self, address: &AdminAddress) -> Result<Vec<SessionStatus>, AdminError> {
         self.get_json(address, "/v1/sessions").await
     }
@@ -96,8 +109,8 @@ impl AdminClient {
     ) -> Result<Option<TrackStatus>, AdminError> {
         let target = format!("/v1/tracks?limit={MAX_EPOCHS}&{}", encode_prefix(path));
         let tracks: Vec<TrackStatus> = self.get_json(address, &target).await?;
-        let epochs =
-            tracks.into_iter().filter(|track| track.path == path.as_str() && !track.upstreams.is_empty());
+        let has_route = |track: &TrackStatus| !track.upstreams.is_empty() || !track.downstreams.is_empty();
+        let epochs = tracks.into_iter().filter(|track| track.path == path.as_str() && has_route(track));
         Ok(epochs.min_by_key(|track| (track.is_ended, track.age_ms)))
     }
 

@@ -10,6 +10,8 @@ pub mod http;
 mod listing;
 mod metrics;
 pub mod page;
+pub mod trace;
+pub mod verify;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -1,10 +1,12 @@
 //! The `trackmesh` command. Data goes to stdout; logs and errors go to stderr.
 
+mod admin_args;
 mod client_args;
 mod commands;
 mod error;
 mod json_lines;
 mod logging;
+mod output;
 mod stdout_buffer;
 
 use std::process::ExitCode;

@@ -1,9 +1,79 @@
+//! `trackmesh status`
+
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+
+use trackmesh_admin::api::RelayStatus;
+use trackmesh_proto::status::{DirectionStatus, SessionStatus};
+
+use crate::admin_args::AdminArgs;
+use crate::client_args::run_client;
 use crate::error::CliError;
+use crate::output::{format_optional, print_json, print_line, print_table};
 
-/// Show the state of a relay
+/// Show a relay's sessions
+///
+/// IN is what the relay asked the peer for, and OUT is what the peer asked for.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    admin: AdminArgs,
+}
 
-pub fn run(_args: Args) -> Result<(), CliError> {
-    Err(anyhow::anyhow!("this command is not implemented").into())
+pub fn run(Args { admin }: Args) -> Result<(), CliError> {
+    let client = admin.build_client()?;
+    run_client(async {
+        let relay = client.get_relay(&admin.address).await?;
+        let mut sessions = client.list_sessions(&admin.address).await?;
+        if admin.json {
+            return print_json(&serde_json::json!({ "relay": relay, "sessions": sessions }));
+        }
+        sessions.sort_by_cached_key(|session| (session.kind != "relay", session.peer.clone()));
+        print_line(format_args!("{}\n", format_summary(&relay)))?;
+        let titles = [
+            "PEER",
+            "KIND",
+            "STATE",
+            "UPTIME",
+            "ROUTES IN/OUT",
+            "FRAMES IN/OUT",
+            "INTEREST IN",
+            "INTEREST OUT",
+        ];
+        print_table(titles, sessions.into_iter().map(format_session))
+    })
+}
+
+fn format_summary(relay: &RelayStatus) -> String {
+    let readiness = if relay.is_ready { "ready" } else { "not ready" };
+    let security = relay.certificate_expiry.map_or("no TLS".into(), |seconds| {
+        let expiry = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds));
+        format!("certificate expires {expiry}")
+    });
+    let uptime = format_uptime(relay.uptime_ms);
+    format!("relay {} on {}: {readiness}, up {uptime}, {security}", relay.id, relay.listen_address)
+}
+
+fn format_session(session: SessionStatus) -> [String; 8] {
+    let SessionStatus { inbound, outbound, .. } = session;
+    [
+        session.peer,
+        session.kind,
+        if session.is_usable { "up" } else { "silent" }.into(),
+        format_uptime(session.uptime_ms),
+        format!("{}/{}", inbound.route_count, outbound.route_count),
+        format!("{}/{}", inbound.frame_count, outbound.frame_count),
+        format_interest(&inbound),
+        format_interest(&outbound),
+    ]
+}
+
+fn format_interest(direction: &DirectionStatus) -> String {
+    let prefixes: BTreeSet<_> = direction.interest.iter().map(|entry| &entry.prefix).collect();
+    let first = format_optional(prefixes.first());
+    if prefixes.len() > 1 { format!("{first} (+{})", prefixes.len() - 1) } else { first }
+}
+
+fn format_uptime(uptime_ms: u64) -> String {
+    humantime::format_duration(Duration::from_secs(uptime_ms / 1_000)).to_string()
 }

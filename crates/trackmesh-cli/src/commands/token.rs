@@ -1,9 +1,124 @@
+//! `trackmesh token`
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use tempfile::NamedTempFile;
+use trackmesh::{Prefix, PrefixSet};
+use trackmesh_auth::{Pem, Permissions, TokenSigner, TokenVerifier, VerifiedToken};
+
+use super::cert::write_credentials;
+use crate::client_args::CredentialArgs;
 use crate::error::CliError;
+use crate::output::{print_json, print_line};
 
-/// Issue client tokens
+/// Create signing keys, and tokens for clients and operators
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
 
-pub fn run(_args: Args) -> Result<(), CliError> {
-    Err(anyhow::anyhow!("this command is not implemented").into())
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write token.pub, which every relay needs, and token.key, which only `token issue` needs
+    Keygen {
+        /// Directory for the new files; existing files are never overwritten
+        #[arg(long = "output-dir", default_value = ".", value_name = "DIR")]
+        output_directory: PathBuf,
+    },
+    /// Sign a token
+    Issue {
+        /// The private key
+        #[arg(long, default_value = "token.key", value_name = "FILE")]
+        key: PathBuf,
+
+        #[command(flatten)]
+        grant: GrantArgs,
+
+        #[arg(long, default_value = "12h", value_name = "DURATION")]
+        lifetime: humantime::Duration,
+
+        /// Write the token, for its owner only, to a new file or over an older token [default: stdout]
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// Print what a token grants, or why a relay would refuse it
+    #[command(mut_arg("ca", |arg| arg.hide(true)))]
+    Check {
+        /// The public key
+        #[arg(long, default_value = "token.pub", value_name = "FILE")]
+        key: PathBuf,
+
+        #[command(flatten)]
+        credentials: CredentialArgs,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct GrantArgs {
+    /// Allow publishing within this prefix; repeatable
+    #[arg(long, value_name = "PREFIX")]
+    publish: Vec<Prefix>,
+
+    /// Allow subscribing and listing within this prefix; repeatable
+    #[arg(long, value_name = "PREFIX")]
+    subscribe: Vec<Prefix>,
+
+    /// Allow reading the admin API of every relay
+    #[arg(long)]
+    admin: bool,
+}
+
+pub fn run(args: Args) -> Result<(), CliError> {
+    match args.command {
+        Command::Keygen { output_directory } => {
+            let TokenSigner { public_key, private_key, .. } = TokenSigner::generate()?;
+            write_credentials(
+                &output_directory,
+                [("token.pub".into(), public_key), ("token.key".into(), private_key)],
+            )
+        }
+        Command::Issue { key, grant, lifetime, output } => {
+            let permissions = Permissions {
+                publish: grant.publish.into_iter().collect(),
+                subscribe: grant.subscribe.into_iter().collect(),
+                is_admin: grant.admin,
+            };
+            let signer = Pem::read_file(key).and_then(TokenSigner::from_pem).map_err(CliError::usage)?;
+            let token = signer.issue_token(&permissions, *lifetime).map_err(CliError::usage)?;
+            let Some(path) = output else { return print_line(token) };
+            write_token_file(&path, &token)
+                .with_context(|| format!("cannot write {path:?}"))
+                .map_err(CliError::Usage)
+        }
+        Command::Check { key, credentials } => {
+            let verifier = TokenVerifier::load_files(&[key]).map_err(CliError::usage)?;
+            let token =
+                credentials.read_token().and_then(|token| token.context("pass --token-file or --token"));
+            let token = token.map_err(CliError::Usage)?;
+            let VerifiedToken { permissions, lifetime } = verifier.verify_token(&token)?;
+            let list_prefixes = |set: PrefixSet| set.iter().map(Prefix::to_string).collect::<Vec<_>>();
+            print_json(&serde_json::json!({
+                "publish": list_prefixes(permissions.publish),
+                "subscribe": list_prefixes(permissions.subscribe),
+                "admin": permissions.is_admin,
+                "remaining_seconds": lifetime.as_secs(),
+            }))
+        }
+    }
+}
+
+/// Replaces `path` atomically, because a running client may be reading it. The file has mode 0600.
+fn write_token_file(path: &Path, token: &str) -> anyhow::Result<()> {
+    // `eyJ` is the base64 of the first bytes of a JWT's header.
+    let is_token = |content: Vec<u8>| content.is_empty() || content.starts_with(b"eyJ");
+    let is_replaceable = !path.exists() || path.is_file() && is_token(std::fs::read(path)?);
+    anyhow::ensure!(is_replaceable, "it exists and does not contain a token");
+    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    writeln!(file, "{token}")?;
+    file.persist(path)?;
+    Ok(())
 }

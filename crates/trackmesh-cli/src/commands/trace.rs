@@ -1,9 +1,59 @@
+//! `trackmesh trace`
+
+use trackmesh::Path;
+use trackmesh_admin::trace::{Diagnosis, Hop, trace_track};
+
+use crate::admin_args::AdminArgs;
+use crate::client_args::run_client;
 use crate::error::CliError;
+use crate::output::{format_optional, print_json, print_line, print_table};
 
-/// Follow a track through the mesh
+/// Follow a track from a relay to its publisher, or show where it stops and why
+///
+/// HEAD is the next record that the relay expects, and IDLE is the time since the last one.
+/// CURSOR is the next record for the downstream peer, and LAG is how long that record has waited.
+/// The exit status is 1 unless the track flows.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    admin: AdminArgs,
 
-pub fn run(_args: Args) -> Result<(), CliError> {
-    Err(anyhow::anyhow!("this command is not implemented").into())
+    /// Lag, or time without a frame, that counts as a fault
+    #[arg(long, default_value = "2s", value_name = "DURATION")]
+    max_delay: humantime::Duration,
+
+    /// The whole path of one track
+    path: Path,
+}
+
+pub fn run(Args { admin, max_delay, path }: Args) -> Result<(), CliError> {
+    let client = admin.build_client()?;
+    run_client(async {
+        let trace = trace_track(&client, &admin.address, &path, max_delay.into()).await?;
+        if admin.json {
+            print_json(&trace)?;
+        } else {
+            let titles = ["RELAY", "UPSTREAM", "INTEREST", "HEAD", "IDLE", "DOWNSTREAM", "CURSOR", "LAG"];
+            print_table(titles, trace.hops.into_iter().map(format_hop))?;
+        }
+        match trace.diagnosis {
+            Diagnosis::Flowing { .. } if admin.json => Ok(()),
+            diagnosis @ Diagnosis::Flowing { .. } => print_line(format_args!("{path}: {diagnosis}")),
+            diagnosis => Err(anyhow::anyhow!("{path}: {diagnosis}").into()),
+        }
+    })
+}
+
+fn format_hop(hop: Hop) -> [String; 8] {
+    let (track, route) = (hop.track.as_ref(), hop.downstream.as_ref());
+    [
+        hop.relay,
+        format_optional(hop.upstream),
+        format_optional(hop.interest),
+        format_optional(track.map(|track| track.head_seq)),
+        format_optional(track.map(|track| format!("{} ms", track.idle_ms))),
+        format_optional(route.map(|route| &route.peer)),
+        format_optional(route.map(|route| route.cursor)),
+        format_optional(route.map(|route| format!("{} ms", route.lag_ms))),
+    ]
 }
