@@ -2,6 +2,7 @@
 
 mod client;
 mod client_pair;
+mod credentials;
 mod history;
 mod process;
 mod relay;
@@ -10,7 +11,8 @@ use std::time::{Duration, Instant};
 
 pub use client::{JsonPublisher, JsonSubscriber, spawn_synthetic_publisher};
 pub use client_pair::{Clients, TRACKS};
-pub use process::{Process, run_command};
+pub use credentials::{ConfigDirectory, Issuer, TLS_SETTINGS};
+pub use process::{Output, Process, run_command};
 pub use relay::{Relay, ReservedAddress, start_chain, wait_for_agreement};
 
 /// Bounds every wait. Only a failing test reaches it.

@@ -1,1 +1,0 @@
-//! The relay process: configuration, dialling, signals and resource limits.

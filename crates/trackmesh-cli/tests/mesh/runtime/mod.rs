@@ -1,0 +1,28 @@
+//! The relay process: configuration, dialling, connection floods, reload and shutdown.
+
+mod config;
+mod connections;
+mod dialling;
+mod reload;
+mod shutdown;
+
+use crate::harness::Relay;
+
+/// Returns the `[[peers]]` tables for relays and their link costs.
+fn format_peers(peers: &[(&Relay, u32)]) -> String {
+    let format_peer =
+        |(relay, cost): &(&Relay, u32)| format!("[[peers]]\naddress = {:?}\ncost = {cost}\n", relay.address);
+    peers.iter().map(format_peer).collect()
+}
+
+/// Returns how many sessions of `relay` have closed with `reason`.
+fn count_closes(relay: &Relay, reason: &str) -> u64 {
+    let series = format!("trackmesh_session_closes_total{{reason={reason:?}}} ");
+    let (_, metrics) = relay.request_admin("/metrics").unwrap();
+    metrics.lines().find_map(|line| line.strip_prefix(&series)).unwrap().parse().unwrap()
+}
+
+/// Returns whether `relay` sends any track to `peer`.
+fn is_forwarding(relay: &Relay, peer: &str) -> bool {
+    relay.find_session(peer).is_some_and(|session| session.outbound.route_count > 0)
+}

@@ -1,0 +1,104 @@
+//! SIGHUP.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use super::{format_peers, is_forwarding};
+use crate::harness::{
+    Clients, ConfigDirectory, Issuer, Output, Relay, TLS_SETTINGS, run_command, wait_for_value, wait_until,
+};
+
+/// Sends SIGHUP, and asserts that the log line about the outcome contains `expected_text`.
+#[track_caller]
+fn reload_relay(relay: &Relay, expected_text: &str) {
+    let log_offset = relay.process.get_stderr().len();
+    relay.process.send_signal(Signal::SIGHUP);
+    let line = wait_for_value("the relay logs the reload", || {
+        relay.process.get_stderr()[log_offset..]
+            .lines()
+            .find(|line| line.contains("reload"))
+            .map(String::from)
+    });
+    assert!(line.contains(expected_text), "expected {expected_text:?} in {line}");
+}
+
+fn list_tracks(relay: &Relay, [ca_flag, token_flag]: [&str; 2]) -> Output {
+    run_command(&["ls", "--relay", &relay.address, ca_flag, token_flag])
+}
+
+#[test]
+fn reload_adds_reprices_and_removes_peers_without_a_gap() {
+    let origin = Relay::start("origin", &[]);
+    let [left, right] = ["left", "right"].map(|id| Relay::start(id, &[&origin]));
+    let directory = ConfigDirectory::create(&format_peers(&[(&left, 10)]));
+    let edge = directory.start_relay("edge");
+    let mut clients = Clients::start(&[&origin], &[&edge]);
+    let left_session_id = edge.wait_for_session("left").id;
+    let set_peers = |peers: &[(&Relay, u32)]| {
+        directory.write_settings(&format_peers(peers));
+        reload_relay(&edge, "reloaded");
+    };
+
+    set_peers(&[(&left, 10), (&right, 50)]);
+    assert_eq!(right.wait_for_session("edge").link_cost, 50);
+    set_peers(&[(&left, 100), (&right, 50)]);
+    wait_until("traffic moves to the cheaper link", || {
+        is_forwarding(&right, "edge") && !is_forwarding(&left, "edge")
+    });
+    set_peers(&[(&left, 100)]);
+    wait_until("the removed link closes", || edge.find_session("right").is_none());
+
+    assert_eq!(edge.wait_for_session("left").id, left_session_id);
+    clients.assert_lossless_delivery();
+}
+
+#[test]
+fn reload_applies_limits_and_keeps_them_after_a_bad_file() {
+    let directory = ConfigDirectory::create("");
+    let relay = directory.start_relay("r0");
+    let mut clients = Clients::start(&[&relay], &[&relay]);
+
+    for (settings, expected_text) in [
+        ("limits.max_sessions = 2", "reloaded"),
+        ("limits.max_sesions = 9", "unknown field `max_sesions`"),
+        ("limits.max_sessions = 9\nthreads = 3", "changing `threads` requires a restart"),
+    ] {
+        directory.write_settings(settings);
+        reload_relay(&relay, expected_text);
+        run_command(&["ls", "--relay", &relay.address]).assert_failure(1, &["too_many_sessions"]);
+    }
+
+    clients.assert_lossless_delivery();
+}
+
+#[test]
+fn s25_rotation_applies_to_new_handshakes_and_a_mismatched_pair_is_refused() {
+    let [old_issuer, new_issuer] = [Issuer::generate(), Issuer::generate()];
+    let hub_directory = ConfigDirectory::create_with_tls("hub", &old_issuer, "");
+    let hub = hub_directory.start_relay("hub");
+    let start_relay = |id, issuer, peers: &[_]| {
+        ConfigDirectory::create_with_tls(id, issuer, &format_peers(peers)).start_relay(id)
+    };
+    let edge = start_relay("edge", &old_issuer, &[(&hub, 10)]);
+    let [old_ca, old_token] = hub_directory.get_client_flags();
+    let mut clients = Clients::start_with_flags(&[&hub], &[&edge], &[&old_ca, &old_token]);
+    let old_key = fs::read(hub_directory.get_path("current/relay.key")).unwrap();
+    let dialling = start_relay("dialling", &new_issuer, &[(&hub, 10)]);
+    let dialled = start_relay("dialled", &new_issuer, &[]);
+    dialling.process.wait_for_stderr("invalid peer certificate");
+
+    hub_directory.install_credentials("hub", &new_issuer);
+    hub_directory.write_settings(&format!("{TLS_SETTINGS}{}", format_peers(&[(&dialled, 10)])));
+    reload_relay(&hub, "reloaded");
+    hub.wait_for_session("dialling");
+    hub.wait_for_session("dialled");
+    fs::write(hub_directory.get_path("current/relay.key"), old_key).unwrap();
+    reload_relay(&hub, "keeping the last good configuration");
+
+    let [new_ca, new_token] = hub_directory.get_client_flags();
+    list_tracks(&hub, [&new_ca, &new_token]).assert_success();
+    list_tracks(&hub, [&new_ca, &old_token]).assert_failure(1, &["unauthenticated"]);
+    list_tracks(&hub, [&old_ca, &new_token]).assert_failure(1, &["invalid peer certificate"]);
+    clients.assert_lossless_delivery();
+}
