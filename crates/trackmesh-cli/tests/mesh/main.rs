@@ -8,6 +8,7 @@ mod edits;
 mod failover;
 mod harness;
 mod input;
+mod library;
 mod listing;
 mod operations;
 mod runtime;

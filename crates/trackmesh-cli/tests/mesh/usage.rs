@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use crate::harness::{Process, Relay, ReservedAddress, run_command};
+use crate::harness::{ConfigDirectory, Issuer, Process, Relay, ReservedAddress, run_command};
 
 #[test]
 fn exits_with_one_and_names_each_relay_if_none_answers() {
@@ -68,4 +68,23 @@ fn prints_completions_that_name_the_flags() {
     for shell in ["bash", "zsh", "fish"] {
         assert!(run_command(&["completions", shell]).assert_success().contains("token-file"));
     }
+}
+
+#[test]
+fn names_a_mismatch_between_tls_and_plaintext() {
+    let directory = ConfigDirectory::create_with_tls("tls", &Issuer::generate(), "");
+    let (tls_relay, plaintext_relay) = (directory.start_relay("tls"), Relay::start("plaintext", &[]));
+    let [ca_flag, _] = directory.get_client_flags();
+
+    run_command(&["ls", "--relay", &tls_relay.address]).assert_failure(1, &["the relay requires TLS"]);
+    run_command(&["ls", "--relay", &plaintext_relay.address, &ca_flag]).assert_failure(1, &["not use TLS"]);
+}
+
+/// Linux would deliver a connection to 0.0.0.0 to the relay's loopback listener.
+#[test]
+fn sends_no_token_in_plaintext_to_a_non_loopback_address() {
+    let relay = Relay::start("r0", &[]);
+    let address = relay.address.replace("127.0.0.1", "0.0.0.0");
+
+    run_command(&["ls", "--relay", &address, "--token", "secret"]).assert_failure(1, &["requires TLS"]);
 }
