@@ -1,6 +1,7 @@
 //! Why a trace is invalid.
 
 use std::fmt::Debug;
+use std::ops::RangeInclusive;
 
 /// An invalid record and its line number, from 1.
 #[derive(Debug, thiserror::Error)]
@@ -10,7 +11,7 @@ pub struct TraceError {
     pub cause: RecordError,
 }
 
-/// What is wrong with one record.
+/// What is wrong with one record, or with one option of a generator.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum RecordError {
@@ -36,6 +37,17 @@ impl RecordError {
     pub(crate) fn from_value(field: &'static str, value: impl Debug, expected: impl Into<String>) -> Self {
         Self::InvalidValue { field, value: truncate_text(&format!("{value:?}")), expected: expected.into() }
     }
+}
+
+pub(crate) fn check_range<T: Debug + PartialOrd>(
+    field: &'static str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<T, RecordError> {
+    if range.contains(&value) {
+        return Ok(value);
+    }
+    Err(RecordError::from_value(field, value, format!("{:?} to {:?}", range.start(), range.end())))
 }
 
 /// Shortens `text` for an error message.

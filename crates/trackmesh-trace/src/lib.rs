@@ -17,6 +17,7 @@
 
 mod builder;
 mod error;
+pub mod generate;
 mod model;
 pub mod path;
 mod publication;

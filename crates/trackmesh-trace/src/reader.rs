@@ -1,6 +1,5 @@
 //! Streaming parser and validation of trace files.
 
-use std::fmt::Debug;
 use std::io::{BufRead, Read};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde_json::Number;
 
 use crate::builder::TraceBuilder;
-use crate::error::truncate_text;
+use crate::error::{check_range, truncate_text};
 use crate::path::{build_prefixes, normalize_path};
 use crate::publication::PAYLOAD_HEADER_BYTES;
 use crate::record::{Record, RecordType};
@@ -22,7 +21,7 @@ const FRAME_BYTES_RANGE: RangeInclusive<usize> = PAYLOAD_HEADER_BYTES..=16 << 20
 /// From one frame in about a day to one in 10 µs.
 const FPS_RANGE: RangeInclusive<f64> = 0.00001..=100_000.0;
 /// 30 days. A larger `at_ms` is probably a Unix time.
-pub(crate) const MAX_TIME: Micros = 30 * 86_400 * SECOND;
+const MAX_TIME: Micros = 30 * 86_400 * SECOND;
 
 /// Takes a required field out of a record.
 macro_rules! require {
@@ -329,17 +328,6 @@ fn describe_json_error(text: &str, error: &serde_json::Error) -> RecordError {
             _ => format!("invalid JSON: {description}"),
         };
     RecordError::Json { message, column: error.column(), excerpt: truncate_text(text) }
-}
-
-fn check_range<T: Debug + PartialOrd>(
-    field: &'static str,
-    value: T,
-    range: RangeInclusive<T>,
-) -> Result<T, RecordError> {
-    if range.contains(&value) {
-        return Ok(value);
-    }
-    Err(RecordError::from_value(field, value, format!("{:?} to {:?}", range.start(), range.end())))
 }
 
 fn parse_float(field: &'static str, number: Number, range: RangeInclusive<f64>) -> Result<f64, RecordError> {

@@ -1,0 +1,137 @@
+//! The tiered mesh of every scenario: peered cores, pairs of hubs, and dual-homed edges.
+
+use crate::{Link, LinkKind, MILLISECOND, Relay, Trace};
+
+/// Each region's name, share of the relays, latitude and longitude.
+pub(super) const REGIONS: [(&str, usize, f64, f64); 8] = [
+    ("eu-west", 22, 51.5, -0.1),
+    ("us-east", 18, 39.0, -77.5),
+    ("ap-north", 15, 35.7, 139.7),
+    ("sa-east", 12, -23.6, -46.6),
+    ("eu-central", 10, 50.1, 8.7),
+    ("us-west", 9, 37.3, -121.9),
+    ("ap-south", 8, 1.4, 103.8),
+    ("oceania", 6, -33.9, 151.2),
+];
+const MAX_HUB_NEIGHBOURS: usize = 400;
+/// Two hubs and two edges.
+const MIN_CLUSTER_SIZE: usize = 4;
+/// Two cores and a cluster.
+const MIN_REGION_SIZE: usize = 2 + MIN_CLUSTER_SIZE;
+/// Exceeds the cost of any path that avoids edges.
+const EDGE_TRANSIT_COST: u32 = 1_000;
+pub(super) const LOCAL_LINK_COST: u32 = 10;
+
+#[derive(Clone, Default)]
+pub(super) struct Region {
+    cores: Vec<usize>,
+    /// Pairs of hubs. The first two edges are linked to the first pair.
+    pub hubs: Vec<usize>,
+    /// Never empty.
+    pub edges: Vec<usize>,
+}
+
+impl Region {
+    /// Returns edges, hubs and cores. In each tier, a relay and its partner can replace each other.
+    pub fn list_tiers(&self) -> [&[usize]; 3] {
+        [&self.edges, &self.hubs, &self.cores]
+    }
+}
+
+/// Returns `tier[index]` and, unless it is alone, a partner whose index has the other parity.
+pub(super) fn list_with_partner(tier: &[usize], index: usize) -> Vec<usize> {
+    let partner = tier.get(index ^ 1).or(tier[..index].last());
+    [tier[index]].into_iter().chain(partner.copied()).collect()
+}
+
+/// Adds `relay_count` relays and their links to `trace`. The first region is the largest.
+pub(super) fn build_mesh(
+    trace: &mut Trace,
+    relay_count: usize,
+    region_count: usize,
+    has_delay: bool,
+) -> Vec<Region> {
+    let region_count = region_count.min(relay_count / MIN_REGION_SIZE).max(1);
+    let weights = REGIONS[..region_count].iter().map(|(_, weight, _, _)| weight);
+    let spare_count = relay_count.saturating_sub(region_count * MIN_REGION_SIZE);
+    let total_weight: usize = weights.clone().sum();
+    let mut sizes: Vec<usize> =
+        weights.map(|weight| MIN_REGION_SIZE + spare_count * weight / total_weight).collect();
+    sizes[0] = relay_count - sizes[1..].iter().sum::<usize>();
+
+    let mut regions: Vec<Region> = Vec::new();
+    for (index, size) in sizes.into_iter().enumerate() {
+        let region = build_region(trace, REGIONS[index].0, size, if region_count > 1 { 2 } else { 0 });
+        for (other_index, other_region) in regions.iter().enumerate() {
+            let rtt_ms = estimate_rtt_ms(index, other_index);
+            for (&core, &other_core) in region.cores.iter().zip(&other_region.cores) {
+                let link = add_link(trace, core, other_core, LinkKind::Peer);
+                link.cost = rtt_ms;
+                link.rtt = if has_delay { u64::from(rtt_ms) * MILLISECOND } else { 0 };
+            }
+        }
+        regions.push(region);
+    }
+    regions
+}
+
+fn build_region(trace: &mut Trace, name: &str, size: usize, core_count: usize) -> Region {
+    let mut region = Region::default();
+    // Adds `count` relays to `tier` that dial `upstreams`, and each other if they are peers.
+    let mut add_relays = |tier: &mut Vec<usize>, role: &str, count: usize, upstreams: &[usize]| {
+        let (first_index, is_edge) = (tier.len(), role == "edge");
+        for _ in 0..count {
+            let (relay, id) = (trace.relays.len(), format!("{name}-{role}-{}", tier.len() + 1));
+            trace.relays.push(Relay {
+                id,
+                region: name.into(),
+                transit_cost: if is_edge { EDGE_TRANSIT_COST } else { 0 },
+            });
+            for &upstream in upstreams {
+                add_link(trace, relay, upstream, LinkKind::Upstream);
+            }
+            for &peer in tier[first_index..].iter().filter(|_| !is_edge || upstreams.is_empty()) {
+                add_link(trace, relay, peer, LinkKind::Peer);
+            }
+            tier.push(relay);
+        }
+        tier[first_index..].to_vec()
+    };
+    let cores = add_relays(&mut region.cores, "core", core_count, &[]);
+    let full_cluster_size = MAX_HUB_NEIGHBOURS + 1 - core_count;
+    let mut remaining_count = size - core_count;
+    while remaining_count > 0 {
+        // A remainder that is too small for its own hubs joins the last cluster.
+        let cluster_size = if remaining_count < full_cluster_size + MIN_CLUSTER_SIZE {
+            remaining_count
+        } else {
+            full_cluster_size
+        };
+        let hubs =
+            add_relays(&mut region.hubs, "hub", if cluster_size < MIN_CLUSTER_SIZE { 0 } else { 2 }, &cores);
+        add_relays(&mut region.edges, "edge", cluster_size - hubs.len(), &hubs);
+        remaining_count -= cluster_size;
+    }
+    region
+}
+
+fn add_link(trace: &mut Trace, from: usize, to: usize, kind: LinkKind) -> &mut Link {
+    trace.links.push_mut(Link {
+        from,
+        to,
+        kind,
+        cost: LOCAL_LINK_COST,
+        rtt: 0,
+        mbit_s: None,
+        is_monitored: false,
+    })
+}
+
+/// Returns 20 to 250 ms, in proportion to the great-circle distance between two regions.
+fn estimate_rtt_ms(region: usize, other_region: usize) -> u32 {
+    let [(latitude, longitude), (other_latitude, other_longitude)] =
+        [region, other_region].map(|index| (REGIONS[index].2.to_radians(), REGIONS[index].3.to_radians()));
+    let cosine = latitude.sin() * other_latitude.sin()
+        + latitude.cos() * other_latitude.cos() * (longitude - other_longitude).cos();
+    (12.0 + 82.0 * cosine.acos()).clamp(20.0, 250.0) as u32
+}

@@ -1,0 +1,147 @@
+//! Generator parameters, which are also the arguments of `trackmesh bench generate`.
+
+use std::time::Duration;
+
+use clap::{Args, ValueEnum};
+
+use super::mesh::REGIONS;
+use crate::RecordError;
+use crate::error::check_range;
+
+const DEFAULT_SEED: u64 = 1;
+const DEFAULT_PUBLISH_RATE: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
+pub enum Scenario {
+    /// Viewers flip cameras, goals make a whole region switch, and a hub dies in a surge.
+    MatchNight,
+    /// Crossing edits and bursts of route changes on one link, and a relay that dies mid-edit.
+    EditStorm,
+    /// A prefix with many routes is rekeyed, then flapped, 50 times a second.
+    SnapshotFlood,
+    /// Hubs with up to 400 neighbours are killed and restarted under match-night traffic.
+    RestartCascade,
+    /// The relay on the preferred of two paths fails.
+    Diamond,
+}
+
+/// Equal options give equal traces.
+#[derive(Args, Clone, Debug)]
+pub struct Options {
+    pub scenario: Scenario,
+    /// Number of relays [default: 40 for match-night, 401 for restart-cascade, otherwise 4]
+    #[arg(long, value_name = "N")]
+    pub relays: Option<usize>,
+    /// Number of track paths [default: 10000 for edit-storm and snapshot-flood, 100 for diamond, otherwise 6000]
+    #[arg(long, value_name = "N")]
+    pub tracks: Option<usize>,
+    /// Seed of all random choices
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_SEED)]
+    pub seed: u64,
+    /// Number of relays that publish matches [default: a tenth of the relays]
+    #[arg(long, value_name = "N")]
+    pub origins: Option<usize>,
+    /// Number of viewers [default: 2.5 for each relay, at most 1000]
+    #[arg(long, value_name = "N")]
+    pub subscribers: Option<usize>,
+    /// Largest number of regions, 1 to 8 [default: one for ten relays; 1 for restart-cascade]
+    #[arg(long, value_name = "N")]
+    pub regions: Option<usize>,
+    /// Length of the trace [default: 30s]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub duration: Option<Duration>,
+    /// Factor for every frame rate. Tracks below 25 fps have no black-screen time
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    pub fps_scale: f64,
+    /// Budget of published frames per second. The least popular matches run at 1/25 of their rate to meet it
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_PUBLISH_RATE)]
+    pub publish_rate: u64,
+    /// Give the links between regions round trips of 20 to 250 ms
+    #[arg(long)]
+    pub link_delay: bool,
+    /// match-night: instead of killing a hub, rotate every certificate and restart every relay
+    #[arg(long)]
+    pub rolling_restart: bool,
+    /// match-night: add an edit storm, a snapshot flood and the restart of the killed hub
+    #[arg(long)]
+    pub scale_failures: bool,
+    /// diamond: cut the preferred path silently instead of killing its relay
+    #[arg(long)]
+    pub silent: bool,
+}
+
+impl Options {
+    /// Returns the defaults for `scenario`.
+    pub fn new(scenario: Scenario) -> Self {
+        Self {
+            scenario,
+            relays: None,
+            tracks: None,
+            seed: DEFAULT_SEED,
+            origins: None,
+            subscribers: None,
+            regions: None,
+            duration: None,
+            fps_scale: 1.0,
+            publish_rate: DEFAULT_PUBLISH_RATE,
+            link_delay: false,
+            rolling_restart: false,
+            scale_failures: false,
+            silent: false,
+        }
+    }
+}
+
+/// The sizes in [`Options`], validated and with their defaults applied.
+#[derive(Clone, Copy)]
+pub(super) struct Sizes {
+    pub relay_count: usize,
+    pub track_count: usize,
+    pub origin_count: usize,
+    pub viewer_count: usize,
+    pub region_count: usize,
+    pub duration_ms: u64,
+}
+
+impl Sizes {
+    pub fn new(options: &Options) -> Result<Self, RecordError> {
+        let is_match_night = options.scenario == Scenario::MatchNight;
+        let flags = [
+            ("--silent", options.silent && options.scenario != Scenario::Diamond, "scenario diamond"),
+            ("--rolling-restart", options.rolling_restart && !is_match_night, "scenario match-night"),
+            ("--scale-failures", options.scale_failures && !is_match_night, "scenario match-night"),
+            ("--scale-failures", options.scale_failures && options.rolling_restart, "no --rolling-restart"),
+        ];
+        if let Some((flag, _, expected)) = flags.into_iter().find(|(_, is_misplaced, _)| *is_misplaced) {
+            return Err(RecordError::from_value(flag, format_args!("set"), expected));
+        }
+        let (default_relays, default_tracks) = match options.scenario {
+            Scenario::MatchNight => (40, 6_000),
+            Scenario::EditStorm | Scenario::SnapshotFlood => (4, 10_000),
+            Scenario::RestartCascade => (401, 6_000),
+            Scenario::Diamond => (4, 100),
+        };
+        let relay_count = check_range("--relays", options.relays.unwrap_or(default_relays), 1..=100_000)?;
+        let relays_per_region = if options.scenario == Scenario::RestartCascade { usize::MAX } else { 10 };
+        let region_count =
+            options.regions.unwrap_or((relay_count / relays_per_region).clamp(1, REGIONS.len()));
+        let duration = options.duration.unwrap_or(Duration::from_secs(30));
+        let duration =
+            check_range("--duration", duration, Duration::from_secs(1)..=Duration::from_hours(24))?;
+        // A viewer makes one edit a second, and the trace is built in memory.
+        let max_viewer_count = 30_000_000 / duration.as_secs() as usize;
+        let viewer_count = options.subscribers.unwrap_or((relay_count * 5 / 2).min(1_000));
+        Ok(Self {
+            relay_count,
+            track_count: check_range("--tracks", options.tracks.unwrap_or(default_tracks), 1..=10_000_000)?,
+            origin_count: check_range(
+                "--origins",
+                options.origins.unwrap_or(relay_count.div_ceil(10)),
+                1..=relay_count,
+            )?,
+            viewer_count: check_range("--subscribers", viewer_count, 0..=max_viewer_count)?,
+            region_count: check_range("--regions", region_count, 1..=REGIONS.len())?,
+            duration_ms: duration.as_millis() as u64,
+        })
+    }
+}
