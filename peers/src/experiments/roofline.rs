@@ -1,0 +1,87 @@
+//! The measured roofline: a sender that only encrypts and writes a load's payload bytes, with rustls
+//! on one relay core. It receives nothing, and has no protocol and no cache.
+
+use std::io::{self, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use nix::sched::{CpuSet, sched_setaffinity};
+use nix::time::ClockId;
+use nix::unistd::Pid;
+use rustls::{ClientConnection, ServerConnection, StreamOwned};
+use trackmesh_auth::{RelayTls, get_server_name};
+
+use super::{Metrics, Timing};
+use crate::driver::Workload;
+use crate::environment::Environment;
+use crate::frames::FRAME_RATE;
+
+/// A paced sender writes this often, which is all the delay that the delivery target allows.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(5);
+const UNPACED_WRITE_BYTES: usize = 64 * 1024;
+
+type Sender = StreamOwned<ServerConnection, TcpStream>;
+
+pub fn measure_roofline(environment: &Environment, workload: Workload, timing: Timing) -> Result<Metrics> {
+    let (certificate_path, key_path) = (environment.get_certificate_path(0), environment.get_key_path(0));
+    let tls = RelayTls::load_files(&environment.get_ca_path(), &certificate_path, &key_path)?;
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let (mut senders, mut receivers) = (Vec::new(), Vec::new());
+    for _ in 0..workload.subscriber_count {
+        let connection = ClientConnection::new(tls.client_config.clone(), get_server_name())?;
+        let mut receiver = StreamOwned::new(connection, TcpStream::connect(listener.local_addr()?)?);
+        receivers.push(std::thread::spawn(move || io::copy(&mut receiver, &mut io::sink())));
+        let mut sender =
+            StreamOwned::new(ServerConnection::new(tls.server_config.clone())?, listener.accept()?.0);
+        sender.sock.set_nodelay(true)?;
+        sender.conn.set_buffer_limit(None);
+        sender.conn.complete_io(&mut sender.sock)?;
+        senders.push(sender);
+    }
+    let core = environment.relay_cores[0];
+    let sender_thread = std::thread::spawn(move || send_load(senders, core, workload, timing.duration));
+    let (sent_bytes, cpu_time) = sender_thread.join().map_err(|_| anyhow!("the sender panicked"))??;
+    let mut received_bytes = 0;
+    for receiver in receivers {
+        received_bytes += receiver.join().map_err(|_| anyhow!("a receiver panicked"))??;
+    }
+    ensure!(received_bytes == sent_bytes, "received {received_bytes} bytes, expected {sent_bytes}");
+    let frame_count = sent_bytes as f64 / workload.frame_bytes as f64;
+    Ok(vec![
+        ("cpu_us_per_frame", 1e6 * cpu_time.as_secs_f64() / frame_count),
+        ("kframes_per_s", frame_count / timing.duration.as_secs_f64() / 1e3),
+    ])
+}
+
+/// Returns the bytes sent and the CPU time that sending took.
+fn send_load(
+    mut senders: Vec<Sender>,
+    core: usize,
+    workload: Workload,
+    duration: Duration,
+) -> Result<(u64, Duration)> {
+    let mut cores = CpuSet::new();
+    cores.set(core)?;
+    sched_setaffinity(Pid::from_raw(0), &cores)?;
+    let bytes_per_second = FRAME_RATE as usize * workload.track_count * workload.frame_bytes;
+    let paced_write_bytes = (bytes_per_second as f64 * FLUSH_INTERVAL.as_secs_f64()) as usize;
+    let batch = vec![1; if workload.is_paced { paced_write_bytes } else { UNPACED_WRITE_BYTES }];
+
+    let (start_time, mut flush_count) = (Instant::now(), 0);
+    while start_time.elapsed() < duration {
+        for sender in &mut senders {
+            sender.write_all(&batch)?;
+        }
+        flush_count += 1;
+        if workload.is_paced {
+            std::thread::sleep((FLUSH_INTERVAL * flush_count).saturating_sub(start_time.elapsed()));
+        }
+    }
+    let cpu_time = ClockId::CLOCK_THREAD_CPUTIME_ID.now()?.into();
+    for sender in &mut senders {
+        sender.conn.send_close_notify();
+        sender.flush()?;
+    }
+    Ok((u64::from(flush_count) * (senders.len() * batch.len()) as u64, cpu_time))
+}
