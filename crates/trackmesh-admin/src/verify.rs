@@ -48,24 +48,25 @@ pub async fn verify_mesh(
     let mut checks: BTreeMap<Link, LinkCheck> =
         crawler.list_links().map(|link| (link, LinkCheck::new())).collect();
     let start = Instant::now();
-    loop {
+    let last_reading = loop {
+        let now = Instant::now();
         checks.retain(|link, check| {
             let Some(ends) = crawler.get_sessions(link) else { return false };
-            check.compare_ends(link, ends, Instant::now());
+            check.compare_ends(link, ends, now);
             result.agreed_link_count += usize::from(check.pending.is_empty());
             !check.pending.is_empty()
         });
-        if checks.is_empty() || start.elapsed() >= timeout {
-            break;
+        if checks.is_empty() || now - start >= timeout {
+            break now;
         }
         sleep(REREAD_DELAY).await;
         let ids = checks.keys().flatten();
         crawler.read_sessions(ids.map(|id| (id.clone(), crawler.relays[id].address.clone())).collect()).await;
-    }
+    };
     for (link, check) in checks {
         let oldest = check.pending.into_iter().min_by_key(|direction| direction.changed_at);
         let oldest = oldest.expect("agreed links were removed");
-        let is_at_rest = oldest.changed_at.elapsed() >= timeout / 2;
+        let is_at_rest = last_reading - oldest.changed_at > timeout / 2;
         let list = if is_at_rest { &mut result.disagreements } else { &mut result.changing_links };
         list.push(Difference { link, detail: oldest.detail });
     }

@@ -1,0 +1,139 @@
+//! Loading certificates, and what handshakes with them prove.
+
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::{ClientConfig, ClientConnection, Connection, HandshakeKind, ProtocolVersion, ServerConnection};
+use trackmesh::transport::{build_client_config, parse_ca_roots};
+use trackmesh_auth::{CertificateAuthority, CertificatePair, Pem, RelayTls, parse_relay_id};
+
+const LIFETIME: Duration = Duration::from_secs(3600);
+
+fn generate_authority() -> CertificateAuthority {
+    CertificateAuthority::generate(LIFETIME).unwrap()
+}
+
+fn issue_pair(authority: &CertificateAuthority, id: &str) -> CertificatePair {
+    authority.issue_relay_certificate(&id.parse().unwrap(), &[], LIFETIME).unwrap()
+}
+
+fn load_tls(authorities: &Pem, pair: &CertificatePair) -> Result<RelayTls, String> {
+    RelayTls::new(authorities, &pair.certificate, &pair.private_key).map_err(|error| error.to_string())
+}
+
+/// Concatenates the authorities' files as a Windows editor saves them.
+fn build_bundle(authorities: [&CertificateAuthority; 2]) -> Pem {
+    let files = authorities.map(|authority| format!("\u{feff}{}\n", authority.pem.certificate.as_str()));
+    Pem::new("bundle.pem", &files.concat().replace('\n', "\r\n"))
+}
+
+/// Runs a handshake in memory, and returns the server's end.
+fn run_handshake(client_config: &Arc<ClientConfig>, server: &RelayTls) -> Result<Connection, rustls::Error> {
+    let server_name = trackmesh::RELAY_SERVER_NAME.try_into().unwrap();
+    let mut sender = Connection::from(ClientConnection::new(client_config.clone(), server_name)?);
+    let mut receiver = Connection::from(ServerConnection::new(server.server_config.clone())?);
+    for _ in 0..5 {
+        let mut flight = Vec::new();
+        sender.write_tls(&mut flight).unwrap();
+        let mut input = flight.as_slice();
+        while !input.is_empty() {
+            receiver.read_tls(&mut input).unwrap();
+            receiver.process_new_packets()?;
+        }
+        (sender, receiver) = (receiver, sender);
+    }
+    assert!(!sender.is_handshaking());
+    Ok(sender)
+}
+
+fn get_peer_id(connection: &Connection) -> Option<String> {
+    parse_relay_id(&connection.peer_certificates()?[0]).map(|id| id.to_string())
+}
+
+#[test]
+fn proves_the_exact_relay_id_in_a_full_handshake_every_time() {
+    let authority = generate_authority();
+    for id in ["eu-1", "EU_hub.2", "-", "..", &"x".repeat(63)] {
+        let tls = load_tls(&authority.pem.certificate, &issue_pair(&authority, id)).unwrap();
+        for _ in 0..2 {
+            let server = run_handshake(&tls.client_config, &tls).unwrap();
+            assert_eq!(get_peer_id(&server).as_deref(), Some(id));
+            assert_eq!(server.protocol_version(), Some(ProtocolVersion::TLSv1_3));
+            assert_eq!(server.handshake_kind(), Some(HandshakeKind::Full));
+        }
+    }
+}
+
+#[test]
+fn accepts_a_client_without_a_certificate_and_gives_it_no_id() {
+    let authority = generate_authority();
+    let tls = load_tls(&authority.pem.certificate, &issue_pair(&authority, "eu-1")).unwrap();
+    let client_config =
+        build_client_config(parse_ca_roots(authority.pem.certificate.as_str().as_bytes()).unwrap());
+
+    assert_eq!(get_peer_id(&run_handshake(&client_config.into(), &tls).unwrap()), None);
+}
+
+#[test]
+fn trusts_exactly_the_authorities_in_the_bundle() {
+    let (old, new) = (generate_authority(), generate_authority());
+    let bundle = build_bundle([&old, &new]);
+    let pair = CertificatePair { certificate: bundle.clone(), private_key: new.pem.private_key };
+    let rotated =
+        load_tls(&bundle, &issue_pair(&CertificateAuthority::from_pem(pair).unwrap(), "a")).unwrap();
+    let prepared = load_tls(&bundle, &issue_pair(&old, "b")).unwrap();
+    let stale = load_tls(&old.pem.certificate, &issue_pair(&old, "c")).unwrap();
+
+    assert!(run_handshake(&rotated.client_config, &prepared).is_ok());
+    assert!(run_handshake(&prepared.client_config, &rotated).is_ok());
+    let expected = rustls::CertificateError::UnknownIssuer.into();
+    assert_eq!(run_handshake(&rotated.client_config, &stale).unwrap_err(), expected);
+    assert_eq!(run_handshake(&stale.client_config, &rotated).unwrap_err(), expected);
+}
+
+#[test]
+fn names_the_file_and_the_cause_of_unusable_material() {
+    let authority = generate_authority();
+    let ca = Pem::new("ca.pem", authority.pem.certificate.as_str());
+    let (valid, other) = (issue_pair(&authority, "a"), issue_pair(&authority, "b"));
+    let foreign = issue_pair(&generate_authority(), "a");
+    let expired = authority.issue_relay_certificate(&"a".parse().unwrap(), &[], Duration::ZERO).unwrap();
+    let truncated_key = Pem::new("", &valid.private_key.as_str()[..100]);
+    // A certificate is valid throughout the second of its expiry.
+    std::thread::sleep(Duration::from_millis(1_100));
+    let cases = [
+        (&valid.certificate, &other.private_key, "a.key: the key does not match a.pem"),
+        (
+            &foreign.certificate,
+            &foreign.private_key,
+            "a.pem: the certificate was not issued by a CA in ca.pem",
+        ),
+        (&expired.certificate, &expired.private_key, "a.pem: the certificate expired at 2"),
+        (&ca, &authority.pem.private_key, "a.pem: the certificate names no relay id"),
+        (&valid.private_key, &valid.certificate, "a.pem: no PEM section has the label `CERTIFICATE`"),
+        (&valid.certificate, &truncated_key, "a.key: a PEM section is truncated"),
+    ];
+
+    for (certificate, key, expected) in cases {
+        let pair = CertificatePair {
+            certificate: Pem::new("a.pem", certificate.as_str()),
+            private_key: Pem::new("a.key", key.as_str()),
+        };
+        let message = load_tls(&ca, &pair).unwrap_err();
+        assert!(message.starts_with(expected), "{message}");
+    }
+    let error = load_tls(&ca, &valid).unwrap().check_id(&"A".parse().unwrap()).unwrap_err();
+    assert!(error.to_string().ends_with("the certificate is for relay `a`, but `id` is `A`"), "{error}");
+}
+
+#[test]
+fn keeps_a_private_key_out_of_debug_output_and_shared_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let (key, path) = (generate_authority().pem.private_key, directory.path().join("ca.key"));
+
+    key.write_file(&path).unwrap();
+
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(!format!("{key:?}").contains(key.as_str().lines().nth(1).unwrap()));
+}

@@ -1,0 +1,111 @@
+//! Which tokens a verifier accepts.
+
+use std::time::Duration;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use jsonwebtoken::get_current_timestamp;
+use rcgen::{KeyPair, SigningKey};
+use serde_json::{Value, json};
+use trackmesh_auth::{CertificateAuthority, Pem, Permissions, TokenSigner, TokenVerifier};
+use trackmesh_proto::CloseCode::{TokenExpired, Unauthenticated};
+use trackmesh_proto::{Authorizer, PrefixSet};
+
+const LIFETIME: Duration = Duration::from_secs(3600);
+
+fn generate_keys() -> (TokenSigner, TokenVerifier) {
+    let signer = TokenSigner::generate().unwrap();
+    let verifier = TokenVerifier::new(std::slice::from_ref(&signer.public_key)).unwrap();
+    (signer, verifier)
+}
+
+/// Builds a JWT without the JWT library, as another issuer would.
+fn sign_claims(signer: &TokenSigner, algorithm: &str, claims: &Value) -> String {
+    let parts =
+        [&json!({"alg": algorithm}), claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string()));
+    let message = parts.join(".");
+    let signature = KeyPair::from_pem(signer.private_key.as_str()).unwrap().sign(message.as_bytes()).unwrap();
+    format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
+}
+
+/// S9: permissions parse paths as routing does.
+#[test]
+fn grants_the_normalised_prefixes_of_another_issuer() {
+    let (signer, verifier) = generate_keys();
+    let prefixes = ["league/", "/league/match-1", "/cafe\u{301}"];
+    let claims = json!({"exp": get_current_timestamp() + 3600, "sub": "viewer-7", "subscribe": prefixes});
+
+    let grant = verifier.authorize(&sign_claims(&signer, "EdDSA", &claims)).unwrap();
+
+    assert_eq!(
+        grant.subscribe,
+        PrefixSet::from_iter(["/caf\u{e9}", "/league"].map(|text| text.parse().unwrap()))
+    );
+    assert!(grant.publish.is_empty());
+    assert!((LIFETIME / 2..=LIFETIME).contains(&grant.lifetime.unwrap()));
+}
+
+#[test]
+fn accepts_each_listed_key_and_no_other() {
+    let signers = [(); 3].map(|()| TokenSigner::generate().unwrap());
+    let bundle =
+        Pem::new("keys.pub", &[signers[0].public_key.as_str(), signers[1].public_key.as_str()].concat());
+    let verifier = TokenVerifier::new(&[bundle]).unwrap();
+    let permissions = Permissions { is_admin: true, ..Permissions::all_tracks() };
+
+    let results = signers.map(|signer| {
+        let result = verifier.verify_token(&signer.issue_token(&permissions, LIFETIME).unwrap());
+        result.map(|token| token.permissions).map_err(|reason| reason.code)
+    });
+
+    assert_eq!(results, [Ok(permissions.clone()), Ok(permissions), Err(Unauthenticated)]);
+}
+
+#[test]
+fn refuses_invalid_tokens_without_quoting_them() {
+    let (signer, verifier) = generate_keys();
+    let now = get_current_timestamp();
+    let later = now + 3600;
+    let sign_token = |claims| sign_claims(&signer, "EdDSA", &claims);
+    let [narrow, wide] = ["/cup", "/"].map(|prefix| sign_token(json!({"exp": later, "subscribe": [prefix]})));
+    let altered = format!("{}.{}", wide.rsplit_once('.').unwrap().0, narrow.rsplit_once('.').unwrap().1);
+    let cases = [
+        (sign_token(json!({"exp": now})), TokenExpired, "expired"),
+        (sign_token(json!({"subscribe": ["/"]})), Unauthenticated, "`exp`"),
+        (sign_token(json!({"exp": later.to_string()})), Unauthenticated, "`exp`"),
+        (sign_token(json!({"exp": later, "nbf": later})), Unauthenticated, "`nbf`"),
+        (sign_token(json!({"exp": later, "aud": "billing"})), Unauthenticated, "`aud`"),
+        (sign_token(json!({"exp": later, "publish": [""]})), Unauthenticated, "path is empty"),
+        (sign_token(json!({"exp": later, "subscribe": ["/a/.."]})), Unauthenticated, "`..` segment"),
+        (sign_claims(&signer, "HS256", &json!({"exp": later})), Unauthenticated, "`alg`"),
+        (sign_claims(&signer, "none", &json!({"exp": later})), Unauthenticated, "not a JWT"),
+        (altered, Unauthenticated, "signature"),
+        (String::new(), Unauthenticated, "requires a token"),
+    ];
+
+    for (token, expected_code, expected_text) in cases {
+        let reason = verifier.authorize(&token).unwrap_err();
+        assert_eq!(reason.code, expected_code, "{reason}");
+        assert!(reason.detail.contains(expected_text) && !reason.detail.contains("eyJ"), "{reason}");
+    }
+}
+
+#[test]
+fn refuses_keys_of_the_wrong_kind() {
+    let (signer, _) = generate_keys();
+    assert!(!format!("{signer:?}").contains(signer.private_key.as_str().lines().nth(1).unwrap()));
+    let certificate_key = CertificateAuthority::generate(LIFETIME).unwrap().pem.private_key;
+
+    assert!(TokenVerifier::new(&[signer.private_key]).unwrap_err().to_string().contains("`PUBLIC KEY`"));
+    assert!(TokenSigner::from_pem(certificate_key).unwrap_err().to_string().contains("not an Ed25519 key"));
+}
+
+#[test]
+fn refuses_to_issue_a_token_beyond_the_limits() {
+    let (signer, _) = generate_keys();
+    let subscribe = (0..1_000).map(|index| format!("/league/match-{index}").parse().unwrap()).collect();
+    let issue_token =
+        |permissions, lifetime| signer.issue_token(&permissions, lifetime).unwrap_err().to_string();
+
+    assert!(issue_token(Permissions { subscribe, ..Permissions::default() }, LIFETIME).contains("16384"));
+    assert!(issue_token(Permissions::default(), Duration::MAX).contains("100 years"));
+}

@@ -1,1 +1,0 @@
-//! Certificates, tokens, the admin API and the diagnostic commands.

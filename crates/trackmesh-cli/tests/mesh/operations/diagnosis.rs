@@ -1,0 +1,128 @@
+//! `status`, `trace` and `verify`.
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{
+    JsonPublisher, JsonSubscriber, Relay, ReservedAddress, run_command, spawn_synthetic_publisher,
+    start_chain, wait_for_value,
+};
+
+const TRACK: &str = "/league/match-17/cam-4/720p";
+
+/// Traces `track` from `relay` until the diagnosis is `state`, and returns that trace.
+#[track_caller]
+fn wait_for_diagnosis(relay: &Relay, track: &str, state: &str) -> Value {
+    wait_for_value(&format!("the diagnosis is {state}"), || {
+        let output = run_command(&["trace", "--json", "--admin", &relay.admin_address, track]);
+        let trace: Value = serde_json::from_str(&output.stdout).unwrap();
+        assert_eq!(output.exit_code, Some((trace["diagnosis"]["state"] != "flowing").into()));
+        (trace["diagnosis"]["state"] == state).then_some(trace)
+    })
+}
+
+fn list_hop_fields(trace: &Value, pointer: &str) -> Value {
+    trace["hops"].as_array().unwrap().iter().map(|hop| hop.pointer(pointer).cloned()).collect()
+}
+
+#[test]
+fn trace_follows_a_track_to_its_publisher_with_or_without_interest() {
+    let [origin, _hub, edge] = start_chain();
+    let _publisher = spawn_synthetic_publisher(&[&origin], &[TRACK, "--name", "encoder"]);
+    // The edge's own claim covers the track too.
+    let _other_publisher = spawn_synthetic_publisher(&[&edge], &["/league/match-17/cam-4/360p"]);
+    let trace = wait_for_diagnosis(&edge, TRACK, "not_requested");
+    assert_eq!(list_hop_fields(&trace, "/upstream"), json!(["r1", "r0", "encoder"]));
+
+    let mut viewer = JsonSubscriber::spawn(&[&edge], &[TRACK, "--name", "viewer"]);
+    viewer.wait_for_frames(&[TRACK]);
+
+    let trace = wait_for_diagnosis(&edge, TRACK, "flowing");
+    assert_eq!(list_hop_fields(&trace, "/relay"), json!(["r2", "r1", "r0"]));
+    assert_eq!(list_hop_fields(&trace, "/interest"), json!([TRACK, TRACK, "/"]));
+    assert_eq!(list_hop_fields(&trace, "/downstream/peer"), json!(["viewer", "r2", "r1"]));
+    assert!(
+        trace["hops"][0]["downstream"]["cursor"].as_u64().unwrap()
+            >= viewer.history.count_frames(TRACK) as u64
+    );
+}
+
+#[test]
+fn trace_names_an_unknown_idle_or_ended_track() {
+    let [origin, edge] = start_chain();
+    let mut publisher = JsonPublisher::spawn(&[&origin], &["--name", "encoder"]);
+    publisher.write_frame(TRACK, true, b"frame");
+
+    assert_eq!(wait_for_diagnosis(&edge, TRACK, "publisher_idle")["diagnosis"]["publisher"], "encoder");
+    assert_eq!(
+        wait_for_diagnosis(&edge, &format!("{TRACK}/audio"), "not_published")["diagnosis"]["relay"],
+        "r0"
+    );
+    let output = run_command(&["trace", "--admin", &edge.admin_address, "/cup/final"]);
+    output.assert_failure(1, &["/cup/final: r1 knows no origin"]);
+    publisher.end_track(TRACK);
+    wait_for_diagnosis(&edge, TRACK, "ended");
+}
+
+#[test]
+fn trace_names_the_relay_that_has_lost_its_path() {
+    let [origin, mut hub, edge] = start_chain();
+    let _publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+    let mut viewer = JsonSubscriber::spawn(&[&edge], &["/league"]);
+    viewer.wait_for_frames(&[TRACK]);
+
+    hub.process.kill();
+
+    let expected = json!({"state": "origin_unreachable", "relay": "r2", "origin_relay": "r0"});
+    assert_eq!(wait_for_diagnosis(&edge, TRACK, "origin_unreachable")["diagnosis"], expected);
+}
+
+#[test]
+fn trace_and_verify_name_a_relay_whose_admin_api_is_unreachable() {
+    let closed_port = ReservedAddress::reserve();
+    let origin = Relay::start_with_flags("origin", &[], &["--admin-advertise", &closed_port.address]);
+    let edge = Relay::start("edge", &[&origin]);
+    let _publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+
+    assert_eq!(wait_for_diagnosis(&edge, TRACK, "admin_unreachable")["diagnosis"]["relay"], "origin");
+    let output = run_command(&["verify", "--admin", &edge.admin_address]);
+    output.assert_failure(1, &["unreachable"]);
+    assert!(output.stdout.starts_with("unreachable: origin: "), "{output:?}");
+}
+
+#[test]
+fn verify_crawls_a_cyclic_mesh_that_carries_traffic() {
+    let [origin, left, edge] = start_chain();
+    let mut right = Relay::start("right", &[&origin, &edge]);
+    let _publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+    let mut viewer = JsonSubscriber::spawn(&[&edge], &["/league"]);
+    viewer.wait_for_frames(&[TRACK]);
+    for prefix in ["/cup", TRACK].repeat(50) {
+        viewer.request_interest(&[prefix]);
+    }
+
+    let report = run_command(&["verify", "--admin", &left.admin_address]).assert_success();
+    assert!(report.starts_with("relays: 4 read, 0 unreachable\nlinks: 4 agree, 0 disagree"), "{report}");
+
+    right.process.send_signal(Signal::SIGTERM);
+    right.process.wait_for_exit().assert_success();
+    run_command(&["verify", "--admin", &left.admin_address, &right.admin_address])
+        .assert_failure(1, &["unreachable"]);
+}
+
+#[test]
+fn status_shows_sessions_and_escapes_a_client_name() {
+    let [origin, edge] = start_chain();
+    let _publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+    let mut viewer = JsonSubscriber::spawn(&[&edge], &["/league", "/cup", "--name", "viewer\u{1b}[2J"]);
+    viewer.wait_for_frames(&[TRACK]);
+
+    let report = run_command(&["status", "--admin", &edge.admin_address]).assert_success();
+
+    let [summary, _, _, relay_row, client_row] = report.lines().collect::<Vec<_>>()[..] else {
+        panic!("{report}")
+    };
+    assert!(summary.starts_with(&format!("relay r1 on {}: ready", edge.address)), "{report}");
+    assert!(relay_row.starts_with("r0 ") && relay_row.contains(" 1/0 "), "{report}");
+    assert!(client_row.ends_with("/cup (+1)") && !report.contains('\u{1b}'), "{report}");
+}
