@@ -5,8 +5,8 @@ mod tree;
 
 use std::sync::Arc;
 
-use axum::extract::{Path, Query, RawQuery, State};
-use axum::http::{StatusCode, header};
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Json, Router};
@@ -19,7 +19,13 @@ use trackmesh_admin::http::{Transport, serve_router};
 use trackmesh_admin::page::{Asset, build_page_router};
 use trackmesh_proto::status::DirectionStatus;
 
-const ASSETS: &[Asset] = &[("/", include_str!("web/index.html"))];
+const ASSETS: &[Asset] = &[
+    ("/", include_str!("web/index.html")),
+    ("/demo.css", include_str!("web/demo.css")),
+    ("/demo.js", include_str!("web/demo.js")),
+    ("/map-layout.js", include_str!("web/map-layout.js")),
+    ("/mesh-map.js", include_str!("web/mesh-map.js")),
+];
 
 type Refusal = (StatusCode, String);
 
@@ -34,7 +40,8 @@ pub async fn serve(listener: TcpListener, layout: Layout, demo: Arc<dyn Demo>) {
     let router = Router::new()
         .route("/api/layout", get(get_layout))
         .route("/api/progress", get(get_progress))
-        .route("/api/listing", get(get_listing))
+        .route("/v1/listing", get(forward_request))
+        .route("/v1/tracks", get(forward_request))
         .route("/api/tree", get(get_tree))
         .route("/api/relays/{index}", put(update_relay))
         .route("/api/viewers/{index}", get(get_viewer).put(update_viewer))
@@ -69,12 +76,11 @@ async fn get_progress(State(dashboard): State<Arc<Dashboard>>) -> Json<Progress>
 }
 
 /// Forwards the request to a relay, because the page may not read another origin.
-async fn get_listing(
+async fn forward_request(
     State(dashboard): State<Arc<Dashboard>>,
-    RawQuery(query): RawQuery,
+    uri: Uri,
 ) -> Result<impl IntoResponse, Refusal> {
-    let target = format!("/v1/listing?{}", query.unwrap_or_default());
-    let body = dashboard.client.get_body(&dashboard.find_running_relay()?, &target).await;
+    let body = dashboard.client.get_body(&dashboard.find_running_relay()?, &uri.to_string()).await;
     Ok(([(header::CONTENT_TYPE, "application/json")], body.map_err(to_bad_gateway)?))
 }
 
