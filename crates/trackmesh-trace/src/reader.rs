@@ -86,7 +86,7 @@ impl Reader {
         line.clear();
         match input.take(MAX_LINE_BYTES).read_line(line)? as u64 {
             0 if self.has_ended => return Ok(false),
-            0 => return Err(RecordError::MissingEnd),
+            0 => return self.finish_declarations().and(Err(RecordError::MissingEnd)),
             MAX_LINE_BYTES => return Err(RecordError::LineTooLong { limit: MAX_LINE_BYTES }),
             _ => {}
         }

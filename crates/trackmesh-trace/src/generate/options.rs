@@ -32,7 +32,7 @@ pub struct Options {
     /// Number of relays [default: 40 for match-night, 401 for restart-cascade, otherwise 4]
     #[arg(long, value_name = "N")]
     pub relays: Option<usize>,
-    /// Number of track paths [default: 10000 for edit-storm and snapshot-flood, 100 for diamond, otherwise 6000]
+    /// Number of track paths [default: 10020 for edit-storm and snapshot-flood, 100 for diamond, otherwise 6000]
     #[arg(long, value_name = "N")]
     pub tracks: Option<usize>,
     /// Seed of all random choices
@@ -115,9 +115,10 @@ impl Sizes {
         if let Some((flag, _, expected)) = flags.into_iter().find(|(_, is_misplaced, _)| *is_misplaced) {
             return Err(RecordError::from_value(flag, format_args!("set"), expected));
         }
+        check_range("--fps-scale", options.fps_scale, 0.001..=1_000.0)?;
         let (default_relays, default_tracks) = match options.scenario {
             Scenario::MatchNight => (40, 6_000),
-            Scenario::EditStorm | Scenario::SnapshotFlood => (4, 10_000),
+            Scenario::EditStorm | Scenario::SnapshotFlood => (4, 10_020),
             Scenario::RestartCascade => (401, 6_000),
             Scenario::Diamond => (4, 100),
         };

@@ -6,7 +6,7 @@ use super::plan::{EdgePair, Plan};
 use crate::FrameFormat;
 
 const BLOCK_COUNT: usize = 50;
-const STEADY_TRACK_COUNT: usize = 10;
+const MAX_STEADY_TRACKS: usize = 10;
 /// Above 50 edits/s, so that every sampled second reaches that rate.
 const STORM_EDIT_INTERVAL_MS: usize = 16;
 /// A burst begins once in this many edits (3 s).
@@ -26,8 +26,9 @@ pub(super) struct TrackSet {
 }
 
 impl TrackSet {
-    /// Publishes `bulk_count` bulk tracks, and the steady tracks, at `relay`.
-    fn publish(plan: &mut Plan, name: &str, relay: usize, bulk_count: usize) -> Self {
+    /// Publishes `track_count` tracks at `relay`.
+    fn publish(plan: &mut Plan, name: &str, relay: usize, track_count: usize) -> Self {
+        let steady_count = track_count.div_ceil(2).min(MAX_STEADY_TRACKS);
         let publisher = plan.add_publisher(format!("{name}-publisher"), vec![relay]);
         let block_prefixes: Vec<Arc<str>> =
             (0..BLOCK_COUNT).map(|block| format!("/{name}/bulk/block-{block}").into()).collect();
@@ -38,9 +39,10 @@ impl TrackSet {
                 plan.create_format(fps, 2.0, 200),
             )
         };
-        let bulk_tracks: Vec<(Arc<str>, FrameFormat)> = (0..bulk_count).map(create_bulk_track).collect();
+        let bulk_tracks: Vec<(Arc<str>, FrameFormat)> =
+            (0..track_count - steady_count).map(create_bulk_track).collect();
         let steady_tracks: Vec<Arc<str>> =
-            (0..STEADY_TRACK_COUNT).map(|index| format!("/{name}/steady/track-{index}").into()).collect();
+            (0..steady_count).map(|index| format!("/{name}/steady/track-{index}").into()).collect();
         let steady_format = plan.create_format(50.0, 1.0, 200);
         for (track, format) in
             steady_tracks.iter().map(|track| (track.clone(), steady_format)).chain(bulk_tracks.clone())

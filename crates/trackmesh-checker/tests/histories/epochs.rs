@@ -1,0 +1,44 @@
+//! P1 for a path that is published again.
+
+use trackmesh_checker::EndReason::{Finished, Superseded};
+use trackmesh_checker::ViolationKind::*;
+
+use crate::support::*;
+
+#[test]
+fn requires_new_epoch_from_its_first_group() {
+    let create_history = || {
+        History::with_five_groups(create_checker(&[create_publish(5_000, "main", TRACK)])).wait_until(5_001)
+    };
+    create_history().end_track(Finished).start_track(1, 0).receive_remainder(0).assert_kinds(&[]);
+    create_history().end_track(Finished).start_track(1, 1).receive_remainder(1).assert_kinds(&[LateStart]);
+    create_history().end_track(Finished).assert_kinds(&[MissingTrack]);
+    let interleaved = create_history().start_track(1, 0).receive_remainder(0).build_report();
+    assert!(interleaved.violation_kinds.contains_key(&EventOutOfOrder));
+}
+
+#[test]
+fn bounds_tail_that_superseded_epoch_may_lose() {
+    for (publish_ms, expected) in [(6_000, &[][..]), (9_000, &[MissingTail])] {
+        let history =
+            History::with_five_groups(create_checker(&[create_publish(publish_ms, "backup", TRACK)]));
+        history
+            .wait_until(publish_ms)
+            .end_track(Superseded)
+            .start_track(1, 0)
+            .receive_remainder(0)
+            .assert_kinds(expected);
+    }
+}
+
+#[test]
+fn requires_return_to_older_epoch_that_is_still_live() {
+    let events = [create_publish(5_000, "backup", TRACK), create_unpublish(15_000, "backup", TRACK)];
+    let create_history = || {
+        let history = History::with_five_groups(create_checker(&events)).wait_until(5_001);
+        history.end_track(Superseded).start_track(1, 0).receive_remainder(0)
+    };
+    create_history().start_track(0, 14).receive_remainder(14).assert_kinds(&[]);
+    create_history().wait_until(20_000).start_track(0, 20).receive_remainder(20).assert_kinds(&[LateStart]);
+    create_history().assert_kinds(&[MissingTail]);
+}

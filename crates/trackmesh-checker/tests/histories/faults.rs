@@ -1,0 +1,123 @@
+//! P1 and P4: which losses the trace excuses, and that every loss is explicit.
+
+use serde_json::{Value, json};
+use trackmesh_checker::ViolationKind::*;
+use trackmesh_checker::{EndReason, PartialReport, Promise};
+use trackmesh_trace::{Fault, SECOND};
+
+use crate::support::*;
+
+/// Returns a history that loses groups 5 to `last_group`, and says so.
+fn lose_groups(history: History, last_group: u64) -> History {
+    history
+        .interrupt_track()
+        .wait_until((last_group + 1) * 1_000)
+        .receive_gap(5, last_group)
+        .receive_remainder(last_group + 1)
+}
+
+/// Cuts both links of `edge` from 5 s to `heal_ms`.
+fn partition_edge(heal_ms: u64) -> History {
+    let create_events = |(at_ms, name)| {
+        ["left", "right"].map(|to| json!({"at_ms": at_ms, "type": name, "from": "edge", "to": to}))
+    };
+    let events: Vec<Value> = [(5_000, "cut"), (heal_ms, "heal")].map(create_events).concat();
+    History::with_five_groups(create_checker(&events))
+}
+
+#[test]
+fn rejects_gap_while_second_path_exists() {
+    for fault_type in ["kill", "pause", "drain"] {
+        let create_history =
+            || History::with_five_groups(create_checker(&[create_relay_fault(5_000, fault_type, "left")]));
+        lose_groups(create_history(), 5).assert_kinds(&[NeedlessGap]);
+        let report = create_history().wait_until(5_800).receive_remainder(5).assert_kinds(&[]);
+        assert_eq!([report.failover_stall_ms, report.delivery_ms.max], [800.0; 2]);
+    }
+}
+
+#[test]
+fn rejects_gap_after_partition_that_retention_covers() {
+    lose_groups(partition_edge(8_000), 7).assert_kinds(&[NeedlessGap]);
+    partition_edge(8_000).interrupt_track().wait_until(9_000).receive_remainder(5).assert_kinds(&[]);
+}
+
+#[test]
+fn accepts_gap_only_within_long_partition_and_recovery() {
+    lose_groups(partition_edge(20_000), 20).assert_kinds(&[]);
+    lose_groups(partition_edge(20_000), 27).assert_kinds(&[NeedlessGap]);
+    let history = History::with_five_groups(create_checker(&[create_relay_fault(10_000, "kill", "origin")]));
+    lose_groups(history, 12).assert_kinds(&[NeedlessGap]);
+}
+
+#[test]
+fn requires_lost_track_to_return_after_partition() {
+    let create_history =
+        || partition_edge(20_000).interrupt_track().wait_until(16_000).end_track(EndReason::Lost);
+    create_history()
+        .wait_until(21_000)
+        .start_track(0, 5)
+        .receive_gap(5, 20)
+        .receive_remainder(21)
+        .assert_kinds(&[]);
+    create_history().assert_kinds(&[MissingTail]);
+}
+
+#[test]
+fn rejects_loss_without_exact_notice() {
+    let create_history = || partition_edge(20_000).interrupt_track().wait_until(21_000);
+    let reports = [
+        create_history().receive_remainder(20).assert_kinds(&[SkippedFrames]),
+        create_history().receive_gap(5, 18).receive_remainder(20).assert_kinds(&[SkippedFrames]),
+        create_history().receive_gap(6, 19).receive_remainder(20).assert_kinds(&[InexactGap]),
+        create_history().receive_gap(4, 19).receive_remainder(20).assert_kinds(&[InexactGap]),
+        create_history().receive_gap(5, u64::MAX).end_track(EndReason::Finished).assert_kinds(&[InexactGap]),
+    ];
+    assert!(reports.iter().all(|report| report.violations[&Promise::P4] == 1));
+}
+
+#[test]
+fn requires_notice_when_only_relay_of_client_dies() {
+    for relay in ["origin", "edge"] {
+        let create_history =
+            || History::with_five_groups(create_checker(&[create_relay_fault(5_000, "kill", relay)]));
+        create_history().interrupt_track().assert_kinds(&[]);
+        assert_eq!(create_history().assert_kinds(&[SilentStall]).violations[&Promise::P4], 1);
+    }
+}
+
+#[test]
+fn accepts_gap_only_if_cheapest_path_lacks_capacity() {
+    // The track needs 0.04 Mbit/s, and link 2 is not on the cheapest path.
+    for (link_index, mbit_s, expected) in
+        [(0, 0.02, &[][..]), (0, 0.2, &[NeedlessGap]), (2, 0.02, &[NeedlessGap])]
+    {
+        let edit = json!({"at_ms": 0, "type": "interest", "subscriber": "viewer", "prefixes": ["/m/1"]});
+        let setup = create_checker_with_link(link_index, json!({"mbit_s": mbit_s}), &[edit]);
+        lose_groups(History::with_five_groups(setup), 15).assert_kinds(expected);
+    }
+}
+
+#[test]
+fn applies_fault_that_is_added_while_running() {
+    let history = start_history();
+    history.checker.add_fault(5 * SECOND, Fault::Kill { relay: 0 });
+    assert_eq!(history.interrupt_track().finish_partial().count_violations(), 0);
+}
+
+#[test]
+fn applies_fault_that_is_known_only_at_merge() {
+    for (relay, expected) in [(3, &[][..]), (1, &[NeedlessGap])] {
+        let partial = lose_groups(start_history(), 20).finish_partial();
+        assert_eq!(partial.count_violations(), 1);
+        let (_, checker) = create_checker(&[]);
+        checker.add_fault(4 * SECOND, Fault::Partition { relays: [relay].into(), until: 21 * SECOND });
+        assert_kinds(&checker.build_report(partial), expected);
+    }
+}
+
+#[test]
+fn expects_no_results_from_host_without_power() {
+    let power_loss = json!({"at_ms": 5_000, "type": "power_loss", "relays": RELAYS, "until_ms": 7_000});
+    assert!(!create_checker(&[power_loss]).1.build_report(PartialReport::default()).has_violations());
+}

@@ -1,0 +1,9 @@
+//! Correct histories pass, and each way of breaking a promise is reported as that promise.
+
+mod delivery;
+mod edits;
+mod epochs;
+mod faults;
+mod measurements;
+mod sessions;
+mod support;

@@ -1,0 +1,203 @@
+//! P3 and P6 from the admin API.
+
+use serde_json::{Value, json};
+use trackmesh_checker::ViolationKind::*;
+use trackmesh_checker::{Checker, Endpoint, MeshChecker, PartialReport, Promise, Report};
+use trackmesh_trace::{MILLISECOND, SECOND};
+
+use crate::support::*;
+
+/// (requester, responder) pairs that carry interest in `/m`.
+type Requests<'a> = &'a [(&'a str, &'a str)];
+
+const TREE: Requests = &[("viewer", "edge"), ("edge", "left"), ("left", "origin")];
+
+fn create_sessions(relay: &str, requests: Requests) -> Vec<Value> {
+    let create_direction = |requester, responder| {
+        let entry = json!({"origin": if requester == "viewer" { "*" } else { "a1" }, "prefix": "/m"});
+        let interest = Vec::from_iter(requests.contains(&(requester, responder)).then_some(entry));
+        json!({
+            "interest": interest, "route_count": interest.len(), "route_digest": "0", "frame_count": 0,
+            "control_bytes": 0, "edit_count": 0, "crossing_edit_count": 0, "route_change_count": 0,
+        })
+    };
+    let ends = LINKS.iter().flat_map(|&(from, to, _)| [(from, to), (to, from)]).chain([("edge", "viewer")]);
+    let create_session = |(_, peer)| {
+        json!({
+            "peer": peer, "kind": if peer == "viewer" { "client" } else { "relay" }, "uptime_ms": END_MS,
+            "inbound": create_direction(relay, peer), "outbound": create_direction(peer, relay),
+        })
+    };
+    ends.filter(|(end, _)| *end == relay).map(create_session).collect()
+}
+
+fn record_sessions(mesh: &mut MeshChecker, relay: usize, at: u64, sessions: &[Value]) {
+    mesh.record_sessions(relay, at, json!(sessions).to_string().as_bytes()).unwrap();
+}
+
+/// Samples each relay at rest on a host of its own, after `change_sessions` on those of `edge`.
+fn check_mesh(checker: &Checker, requests: Requests, change_sessions: impl Fn(&mut Vec<Value>)) -> Report {
+    let mut merged = PartialReport::default();
+    for (relay, id) in RELAYS.into_iter().enumerate() {
+        let (mut mesh, mut sessions) = (MeshChecker::new(checker), create_sessions(id, requests));
+        if id == "edge" {
+            change_sessions(&mut sessions);
+        }
+        record_sessions(&mut mesh, relay, checker.get_rest_time(), &sessions);
+        merged.merge(serde_json::from_str(&json!(mesh.finish()).to_string()).unwrap());
+    }
+    checker.build_report(merged)
+}
+
+fn create_interested_checker(events: &[Value]) -> Checker {
+    let edit = json!({"at_ms": 0, "type": "interest", "subscriber": "viewer", "prefixes": ["/m"]});
+    create_checker(&[&[edit], events].concat()).1
+}
+
+#[test]
+fn accepts_sessions_that_agree() {
+    let report = check_mesh(&create_interested_checker(&[]), TREE, |_| {});
+    assert_eq!([Promise::P3, Promise::P6].map(|promise| report.violations[&promise]), [0, 0]);
+}
+
+#[test]
+fn rejects_disagreement_between_hosts() {
+    for (field, value) in
+        [("route_digest", json!("1")), ("route_count", json!(0)), ("interest/0/prefix", json!("/m/1"))]
+    {
+        let change = |sessions: &mut Vec<Value>| {
+            *sessions[0].pointer_mut(&format!("/inbound/{field}")).unwrap() = value.clone()
+        };
+        let report = check_mesh(&create_interested_checker(&[]), TREE, change);
+        assert_kinds(&report, &[SessionDisagreement]);
+        assert_eq!(report.violations[&Promise::P3], 1);
+    }
+}
+
+#[test]
+fn accepts_disagreement_that_next_round_resolves() {
+    let checker = create_interested_checker(&[]);
+    let mut mesh = MeshChecker::new(&checker);
+    for (digest, is_agreed) in [("1", false), ("0", true)] {
+        for (relay, id) in RELAYS.into_iter().enumerate() {
+            let mut sessions = create_sessions(id, TREE);
+            sessions[0]["inbound"]["route_digest"] = json!(digest);
+            record_sessions(&mut mesh, relay, checker.get_rest_time(), &sessions);
+        }
+        assert_eq!(mesh.is_agreed(), is_agreed);
+    }
+}
+
+#[test]
+fn requires_one_session_on_exactly_the_working_links() {
+    let checker = create_interested_checker(&[]);
+    assert_kinds(&check_mesh(&checker, TREE, |sessions| _ = sessions.remove(1)), &[WrongSessionState]);
+    assert_kinds(
+        &check_mesh(&checker, TREE, |sessions| sessions.push(sessions[1].clone())),
+        &[WrongSessionState],
+    );
+    let cut = json!({"at_ms": 39_000, "type": "cut", "from": "edge", "to": "right"});
+    let checker = create_interested_checker(&[cut]);
+    assert_eq!(checker.get_rest_time(), 44 * SECOND);
+    assert_kinds(&check_mesh(&checker, TREE, |_| {}), &[WrongSessionState]);
+}
+
+#[test]
+fn rejects_interest_that_outlives_its_subscriber() {
+    let (_, checker) = create_checker(&[]);
+    assert_kinds(&check_mesh(&checker, &[], |_| {}), &[]);
+    assert_kinds(&check_mesh(&checker, &TREE[2..], |_| {}), &[StaleInterest]);
+    assert_kinds(&check_mesh(&checker, TREE, |_| {}), &[WrongInterest, StaleInterest]);
+    let cycle = [("edge", "left"), ("left", "origin"), ("origin", "right"), ("right", "edge")];
+    assert_kinds(&check_mesh(&checker, &cycle, |_| {}), &[StaleInterest]);
+}
+
+#[test]
+fn rejects_request_to_two_upstreams() {
+    let requests = [TREE, &[("edge", "right"), ("right", "origin")]].concat();
+    assert_kinds(&check_mesh(&create_interested_checker(&[]), &requests, |_| {}), &[DuplicateUpstream]);
+}
+
+#[test]
+fn rejects_routes_and_frames_outside_interest() {
+    let (_, checker) = create_checker(&[]);
+    for field in ["/inbound/route_count", "/outbound/frame_count"] {
+        let (mut mesh, mut sessions) = (MeshChecker::new(&checker), create_sessions("origin", &[]));
+        record_sessions(&mut mesh, 0, SECOND, &sessions);
+        *sessions[0].pointer_mut(field).unwrap() = json!(1);
+        record_sessions(&mut mesh, 0, checker.get_rest_time(), &sessions);
+        assert_kinds(&checker.build_report(mesh.finish()), &[OutsideInterest]);
+    }
+}
+
+#[test]
+fn rejects_duplicate_bytes_without_fault_or_path_change() {
+    let (_, checker) = create_checker(&[create_relay_fault(20_000, "kill", "left")]);
+    for (second, change_count, expected_count) in [(19, 0, 1), (19, 1, 0), (21, 0, 0)] {
+        let counters = [
+            ("frames_sent", 10),
+            ("header_bytes_sent", 45),
+            ("control_bytes_sent", 7),
+            ("payload_bytes_received", 2_000),
+            ("duplicate_bytes_received", 200),
+            ("upstream_changes", change_count),
+        ];
+        let text = counters.map(|(name, value)| format!("trackmesh_{name}_total {value}\n")).concat();
+        let mut mesh = MeshChecker::new(&checker);
+        assert!(mesh.record_metrics(3, 0, "").is_err());
+        for peak_rss_bytes in [900, 800] {
+            mesh.record_metrics(3, second * SECOND, &text).unwrap();
+            mesh.record_process_exit(3, 1.5, peak_rss_bytes);
+        }
+        let report = checker.build_report(mesh.finish());
+        assert_eq!(report.violations[&Promise::P6], expected_count);
+        assert_eq!(
+            (report.duplicate_byte_ratio, report.header_bytes_per_frame, report.control_bytes),
+            (0.1, 4.5, 14)
+        );
+        assert_eq!(
+            (&*report.busiest_relay.id, report.relay_cpu_s, report.relay_rss_max_bytes),
+            ("edge", 3.0, 900)
+        );
+    }
+}
+
+#[test]
+fn reports_storm_only_when_all_rates_coincide() {
+    let (_, checker) = create_checker_with_link(0, json!({"monitor": true}), &[]);
+    let (mut mesh, mut sessions) = (MeshChecker::new(&checker), create_sessions("origin", TREE));
+    let running_totals = [
+        [0, 0, 0, 0],
+        [50, 1, 5_000, 700],
+        [99, 2, 10_000, 800],
+        [149, 2, 15_000, 900],
+        [199, 3, 19_999, 999],
+    ];
+    for (totals, second) in running_totals.into_iter().zip(0..) {
+        for (field, total) in ["edit_count", "crossing_edit_count", "route_change_count", "control_bytes"]
+            .into_iter()
+            .zip(totals)
+        {
+            sessions[0]["outbound"][field] = json!(total);
+        }
+        record_sessions(&mut mesh, 0, second * SECOND, &sessions);
+    }
+    let link = checker.build_report(mesh.finish()).monitored_links.remove(0);
+    assert_eq!((link.intervals.len(), link.storm_interval_count, link.control_bytes_per_edit), (4, 1, 14.0));
+}
+
+#[test]
+fn measures_agreement_from_last_reconnect() {
+    let checker = create_interested_checker(&[create_relay_fault(10_000, "restart", "left")]);
+    let mut mesh = MeshChecker::new(&checker);
+    for sample in checker.list_samples().into_iter().filter(|sample| sample.endpoint == Endpoint::Sessions) {
+        let mut sessions = create_sessions(RELAYS[sample.relay], TREE);
+        for session in &mut sessions {
+            session["uptime_ms"] = json!(sample.at / MILLISECOND - 10_100);
+            session["inbound"]["route_digest"] = json!(if sample.at < 11 * SECOND { "1" } else { "0" });
+        }
+        record_sessions(&mut mesh, sample.relay, sample.at, &sessions);
+    }
+    let restart = checker.build_report(mesh.finish()).restarts.remove(0);
+    assert_eq!((restart.agreed_count, restart.reconnect_ms, restart.agreement_ms), (2, 100, Some(900)));
+}
