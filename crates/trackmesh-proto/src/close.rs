@@ -63,8 +63,6 @@ pub enum CloseCode {
     TooManyRoutes = 25,
     TooManyFetches = 26,
     EditRateExceeded = 27,
-    /// Unsent replies exceed their limit.
-    ReplyQueueFull = 28,
 }
 
 impl CloseCode {
@@ -98,6 +96,11 @@ pub struct CloseReason {
 impl CloseReason {
     pub fn new(code: CloseCode, detail: impl Into<String>) -> Self {
         Self { code, detail: detail.into() }
+    }
+
+    #[cold]
+    pub(crate) fn violation(detail: impl Into<String>) -> Self {
+        Self::new(CloseCode::ProtocolViolation, detail)
     }
 }
 

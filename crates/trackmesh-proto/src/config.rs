@@ -104,6 +104,9 @@ pub struct ClientConfig {
     pub token: String,
     /// The lag at which the relay skips to the newest group (D11). `None` is just under retention.
     pub max_lag: Option<Duration>,
+    /// Whether the driver has another relay to dial. The client then leaves a silent relay after
+    /// `unusable_timeout` instead of `close_timeout`, and a draining relay at once.
+    pub has_fallback: bool,
     pub timers: Timers,
     pub limits: Limits,
 }

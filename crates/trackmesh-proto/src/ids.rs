@@ -21,6 +21,11 @@ pub struct OriginId(pub u64);
 impl OriginId {
     /// The origin of an interest that applies to every origin.
     pub const ANY: Self = Self(0);
+
+    /// Returns whether this is `other` or [`Self::ANY`].
+    pub(crate) fn matches(self, other: Self) -> bool {
+        self == Self::ANY || self == other
+    }
 }
 
 /// A relay's configured name: ASCII letters, digits, `-`, `_` and `.`.

@@ -6,16 +6,23 @@
 //! Invalid peer input closes that session with a [`CloseReason`]. A panic is a violated invariant.
 
 mod backoff;
+mod cache;
 mod client;
 mod close;
 mod config;
 mod endpoint;
+mod engine;
 mod ids;
 pub mod limits;
+mod node;
 mod path;
+mod plane;
 mod prefix_set;
 mod relay;
 pub mod routing;
+mod session;
+mod slot;
+mod statistics;
 pub mod status;
 mod time;
 pub mod wire;

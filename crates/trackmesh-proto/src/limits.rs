@@ -18,3 +18,9 @@ pub const MAX_FRAME_BYTES: usize = 16 * 1024 * 1024;
 pub const MAX_MESSAGE_BYTES: usize = 32 * 1024;
 /// Amortises the 11 µs fixed cost of a TLS write. Remaining records stay in the cache.
 pub const MAX_BATCH_BYTES: usize = 64 * 1024;
+/// Bounds a `seq`, a group number and an alias, so that arithmetic on a peer's value cannot overflow.
+pub const MAX_SEQ: u64 = 1 << 62;
+/// Bounds the unanswered fetches for one track on one session. A requester stays far below it.
+pub const MAX_FETCHES_PER_TRACK: usize = 256;
+/// A smaller `cache_bytes` is raised to this, because a cache must hold a record to forward it.
+pub const MIN_CACHE_BYTES: usize = 256 * 1024;

@@ -77,6 +77,12 @@ impl Path {
         &self.0
     }
 
+    /// Returns the least key above this path and its descendants. It is valid only as a range bound.
+    pub(crate) fn to_upper_bound(&self) -> Self {
+        // `0` is the byte after `/`.
+        Self(format!("{}0", &self.0[..self.0.len() - 1]).into())
+    }
+
     /// Iterates over the keys of `/`, each further ancestor, and this path.
     pub(crate) fn ancestor_keys(&self) -> impl Iterator<Item = &str> {
         self.0.bytes().enumerate().filter(|(_, byte)| *byte == b'/').map(|(index, _)| &self.0[..=index])

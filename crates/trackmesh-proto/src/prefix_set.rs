@@ -1,7 +1,7 @@
 //! Sets of prefixes in which no prefix contains another.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use crate::{Path, Prefix};
 
@@ -118,6 +118,20 @@ impl PrefixSet {
     /// Returns the `(remove, add)` lists of the edit that turns this set into `target`.
     pub fn compute_edit(&self, target: &Self) -> (Vec<Prefix>, Vec<Prefix>) {
         (self.0.difference(&target.0).cloned().collect(), target.0.difference(&self.0).cloned().collect())
+    }
+
+    /// Returns the key ranges, in order, of the paths within `prefix` that this set does not cover.
+    pub(crate) fn list_uncovered_ranges(&self, prefix: &Prefix) -> Vec<Range<Path>> {
+        let mut ranges = Vec::new();
+        if !self.covers(prefix) {
+            let mut start = prefix.clone();
+            for member in self.iter_within(prefix) {
+                ranges.push(start..member.clone());
+                start = member.to_upper_bound();
+            }
+            ranges.push(start..prefix.to_upper_bound());
+        }
+        ranges
     }
 
     /// Returns the set that covers exactly the paths that both sets cover.

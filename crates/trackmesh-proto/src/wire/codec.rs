@@ -14,8 +14,8 @@ pub enum WireError {
     TrailingBytes { byte_count: usize },
     #[error("integer exceeds 63 bits")]
     IntegerOverflow,
-    #[error("message declares {byte_count} bytes, the limit is {MAX_MESSAGE_BYTES}")]
-    MessageTooLarge { byte_count: u64 },
+    #[error("message declares {byte_count} bytes, the limit is {max_bytes}")]
+    MessageTooLarge { byte_count: u64, max_bytes: usize },
     #[error("protocol `version` is {version}, expected {VERSION}")]
     UnsupportedVersion { version: u64 },
     #[error("`{field}` has the invalid value {value}")]
@@ -87,6 +87,17 @@ impl<'a> Reader<'a> {
     pub fn read_bounded(&mut self, field: &'static str, max_value: u64) -> Result<u64, WireError> {
         let value = self.read_varint()?;
         if value <= max_value { Ok(value) } else { Err(WireError::InvalidValue { field, value }) }
+    }
+
+    /// Reads the length of a message body or of a payload.
+    #[inline]
+    pub(super) fn read_length(&mut self, max_bytes: usize) -> Result<usize, WireError> {
+        match self.read_varint()? {
+            byte_count if byte_count > max_bytes as u64 => {
+                Err(WireError::MessageTooLarge { byte_count, max_bytes })
+            }
+            byte_count => Ok(byte_count as usize),
+        }
     }
 
     /// Reads a varint length of at most `max_bytes`, then that many bytes of UTF-8.

@@ -1,0 +1,73 @@
+//! A publisher's map from `seq` to group number, which outlives the records.
+
+use std::collections::VecDeque;
+
+use crate::wire::JoinPoint;
+
+/// Bounds an index at 32 KiB. It then spans at least 2,048 groups, whatever their lengths.
+const MAX_RUN_COUNT: usize = 1024;
+
+/// Group starts, run-length encoded, so that a `GAP` names the exact groups of expired records.
+#[derive(Debug, Default)]
+pub(crate) struct GroupIndex {
+    runs: VecDeque<Run>,
+}
+
+/// `count` group starts, `stride` records apart.
+#[derive(Debug)]
+struct Run {
+    first: JoinPoint,
+    stride: u64,
+    count: u64,
+}
+
+impl GroupIndex {
+    pub fn push(&mut self, start: JoinPoint) {
+        if let Some(run) = self.runs.back_mut() {
+            if run.count == 1 {
+                run.stride = start.seq - run.first.seq;
+            }
+            if start.seq == run.first.seq + run.stride * run.count {
+                run.count += 1;
+                return;
+            }
+        }
+        if self.runs.len() == MAX_RUN_COUNT {
+            self.runs.pop_front();
+        }
+        self.runs.push_back(Run { first: start, stride: 1, count: 1 });
+    }
+
+    /// Returns the oldest group start that the index still has.
+    pub fn get_oldest(&self) -> JoinPoint {
+        self.runs.front().map(|run| run.first).unwrap_or_default()
+    }
+
+    pub fn find_group(&self, seq: u64) -> Option<u64> {
+        let run = &self.runs[self.runs.partition_point(|run| run.first.seq <= seq).checked_sub(1)?];
+        Some(run.first.group + ((seq - run.first.seq) / run.stride).min(run.count - 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_group_of_every_record() {
+        let (mut index, mut groups) = (GroupIndex::default(), Vec::new());
+        for (group, length) in (0..).zip([3, 3, 3, 1, 1, 7, 2, 2, 2, 2, 5]) {
+            index.push(JoinPoint { seq: groups.len() as u64, group });
+            groups.extend(std::iter::repeat_n(Some(group), length));
+        }
+        assert_eq!((0..groups.len() as u64).map(|seq| index.find_group(seq)).collect::<Vec<_>>(), groups);
+    }
+
+    #[test]
+    fn forgets_the_oldest_runs() {
+        let mut index = GroupIndex::default();
+        (0..10_000).for_each(|group| index.push(JoinPoint { seq: group * group, group }));
+        assert_eq!(index.find_group(5), None);
+        assert_eq!(index.get_oldest().group, 10_000 - 2 * MAX_RUN_COUNT as u64);
+    }
+}

@@ -1,0 +1,98 @@
+//! A sparse log of one track's records.
+
+use std::collections::VecDeque;
+
+use super::segment::{CachedRecord, Segment};
+use crate::Timestamp;
+use crate::wire::{JoinPoint, Record, RecordKind};
+
+/// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
+#[derive(Debug, Default)]
+pub(crate) struct Log {
+    segments: VecDeque<Segment>,
+}
+
+impl Log {
+    /// Returns the number of segments that start at or before `seq`.
+    #[inline]
+    fn count_segments_through(&self, seq: u64) -> usize {
+        match self.segments.back() {
+            Some(newest) if newest.seqs().start <= seq => self.segments.len(),
+            _ => self.segments.partition_point(|segment| segment.seqs().start <= seq),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, seq: u64) -> Option<CachedRecord<'_>> {
+        self.segments[self.count_segments_through(seq).checked_sub(1)?].get(seq)
+    }
+
+    /// Returns the lowest cached `seq` above `missing_seq`.
+    pub fn find_next_cached(&self, missing_seq: u64) -> Option<u64> {
+        self.segments.get(self.count_segments_through(missing_seq)).map(|segment| segment.seqs().start)
+    }
+
+    /// Returns the first cached group start or end record above `missing_seq`.
+    pub fn find_next_boundary(&self, missing_seq: u64) -> Option<JoinPoint> {
+        let mut seqs =
+            self.segments.range(self.count_segments_through(missing_seq)..).flat_map(Segment::seqs);
+        seqs.find_map(|seq| match self.get(seq)?.decode().kind {
+            RecordKind::Continuation => None,
+            RecordKind::GroupStart { group } | RecordKind::End { group_count: group } => {
+                Some(JoinPoint { seq, group })
+            }
+        })
+    }
+
+    /// Stores `record`. Returns the bytes newly allocated, or `None` if `seq` is already cached.
+    #[inline]
+    pub fn insert(&mut self, now: Timestamp, seq: u64, record: &Record<'_>) -> Option<usize> {
+        let index = self.count_segments_through(seq);
+        // A repaired record is at least as late as the records after it (D11).
+        let arrival = self.segments.get(index).map_or(now, Segment::first_arrival);
+        let previous = match index.checked_sub(1).map(|index| &mut self.segments[index]) {
+            Some(segment) if seq < segment.seqs().end => return None,
+            Some(segment) if segment.can_append(seq, record, arrival) => {
+                let old_bytes = segment.count_allocated_bytes();
+                segment.append(now, record, arrival);
+                return Some(segment.count_allocated_bytes() - old_bytes);
+            }
+            previous => previous,
+        };
+        let mut segment = Segment::allocate(seq, record, arrival, previous.as_deref());
+        segment.append(now, record, arrival);
+        let allocated_bytes = segment.count_allocated_bytes();
+        self.segments.insert(index, segment);
+        Some(allocated_bytes)
+    }
+
+    /// Visits the segments in order, evicts those that `should_keep` rejects, and returns the bytes freed.
+    pub fn retain(&mut self, mut should_keep: impl FnMut(&Segment) -> bool) -> usize {
+        let mut freed_bytes = 0;
+        self.segments.retain(|segment| {
+            let is_kept = should_keep(segment);
+            if !is_kept {
+                freed_bytes += segment.count_allocated_bytes();
+            }
+            is_kept
+        });
+        if self.segments.capacity() > 4 * self.segments.len() {
+            self.segments.shrink_to(2 * self.segments.len());
+        }
+        freed_bytes
+    }
+
+    pub fn count_allocated_bytes(&self) -> usize {
+        self.segments.iter().map(Segment::count_allocated_bytes).sum()
+    }
+
+    /// Returns the first `seq` of the first segment that was written to at or after `since`.
+    pub fn find_first_written(&self, since: Timestamp) -> Option<u64> {
+        self.segments.iter().find(|segment| segment.written_at >= since).map(|segment| segment.seqs().start)
+    }
+
+    /// Returns when the newest cached record was stored.
+    pub fn get_last_write(&self) -> Option<Timestamp> {
+        self.segments.back().map(|segment| segment.written_at)
+    }
+}

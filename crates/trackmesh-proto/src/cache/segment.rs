@@ -1,0 +1,161 @@
+//! A buffer of consecutive encoded records.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::Timestamp;
+use crate::wire::{Reader, Record, RecordKind};
+
+const MAX_SEGMENT_BYTES: usize = 64 * 1024;
+/// A segment is sized for this much of its track, so a track allocates about once a second.
+const TARGET_DURATION: Duration = Duration::from_secs(1);
+/// Bounds how far a record outlives retention, because a segment expires as a whole.
+const MAX_DURATION: Duration = Duration::from_secs(2);
+
+/// The unit of allocation and eviction. It is never empty.
+#[derive(Debug)]
+pub(crate) struct Segment {
+    first_seq: u64,
+    first_arrival: Timestamp,
+    pub written_at: Timestamp,
+    bytes: Vec<u8>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    offset: u16,
+    /// Milliseconds after `Segment::first_arrival`.
+    arrival_ms: u16,
+    payload_bytes: u16,
+    is_boundary: bool,
+    completes_frame: bool,
+}
+
+/// A position in a segment.
+#[derive(Clone, Copy)]
+pub(crate) struct CachedRecord<'a> {
+    segment: &'a Segment,
+    index: usize,
+}
+
+/// Consecutive encoded records.
+pub(crate) struct RecordRun<'a> {
+    pub bytes: &'a [u8],
+    pub record_count: u64,
+    pub frame_count: u64,
+    pub payload_bytes: u64,
+}
+
+impl Segment {
+    /// Allocates a segment with room for `record`, sized from the rate at which `previous` filled.
+    pub(super) fn allocate(
+        seq: u64,
+        record: &Record<'_>,
+        arrival: Timestamp,
+        previous: Option<&Self>,
+    ) -> Self {
+        let record_bytes = Record::MAX_HEADER_BYTES + record.payload.len();
+        let (byte_count, record_count, scale) = previous.map_or((record_bytes, 1, 4.0), |previous| {
+            let duration = arrival.duration_since(previous.first_arrival).max(TARGET_DURATION / 4);
+            (previous.bytes.len(), previous.entries.len(), TARGET_DURATION.div_duration_f32(duration))
+        });
+        // The end record is never evicted, so it has a minimal segment of its own.
+        let scale = if matches!(record.kind, RecordKind::End { .. }) { 0.0 } else { scale };
+        let capacity = ((byte_count as f32 * scale) as usize).clamp(record_bytes, MAX_SEGMENT_BYTES);
+        Self {
+            first_seq: seq,
+            first_arrival: arrival,
+            written_at: arrival,
+            bytes: Vec::with_capacity(capacity),
+            entries: Vec::with_capacity(record_count * capacity / byte_count + 1),
+        }
+    }
+
+    #[inline]
+    pub fn seqs(&self) -> Range<u64> {
+        self.first_seq..self.first_seq + self.entries.len() as u64
+    }
+
+    pub(super) fn first_arrival(&self) -> Timestamp {
+        self.first_arrival
+    }
+
+    /// Returns whether any record starts a group or ends the track.
+    pub fn has_boundary(&self) -> bool {
+        self.entries.iter().any(|entry| entry.is_boundary)
+    }
+
+    #[inline]
+    pub(super) fn count_allocated_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
+    }
+
+    #[inline]
+    pub(super) fn can_append(&self, seq: u64, record: &Record<'_>, arrival: Timestamp) -> bool {
+        self.seqs().end == seq
+            && !matches!(record.kind, RecordKind::End { .. })
+            && self.bytes.len() + Record::MAX_HEADER_BYTES + record.payload.len() <= self.bytes.capacity()
+            && arrival < self.first_arrival + MAX_DURATION
+    }
+
+    #[inline]
+    pub(super) fn append(&mut self, now: Timestamp, record: &Record<'_>, arrival: Timestamp) {
+        self.entries.push(Entry {
+            offset: self.bytes.len() as u16,
+            arrival_ms: (arrival.as_micros().saturating_sub(self.first_arrival.as_micros()) / 1000) as u16,
+            payload_bytes: record.payload.len() as u16,
+            is_boundary: record.kind != RecordKind::Continuation,
+            completes_frame: record.completes_frame(),
+        });
+        record.encode(&mut self.bytes);
+        self.written_at = now;
+    }
+
+    #[inline]
+    pub(super) fn get(&self, seq: u64) -> Option<CachedRecord<'_>> {
+        self.seqs()
+            .contains(&seq)
+            .then(|| CachedRecord { segment: self, index: (seq - self.first_seq) as usize })
+    }
+}
+
+impl<'a> CachedRecord<'a> {
+    #[inline]
+    pub fn decode(self) -> Record<'a> {
+        let bytes = &self.segment.bytes[self.segment.entries[self.index].offset.into()..];
+        Record::decode(&mut Reader::new(bytes)).expect("the segment encoded this record")
+    }
+
+    /// Returns whether the record starts a group or ends the track.
+    #[inline]
+    pub fn is_boundary(self) -> bool {
+        self.segment.entries[self.index].is_boundary
+    }
+
+    #[inline]
+    pub fn get_arrival(self) -> Timestamp {
+        let offset_micros = u64::from(self.segment.entries[self.index].arrival_ms) * 1000;
+        Timestamp::from_micros(self.segment.first_arrival.as_micros() + offset_micros)
+    }
+
+    /// Returns this record and those after it in the same group and segment. The run ends after
+    /// `max_records`, or with the record that brings it to `byte_quota`.
+    #[inline]
+    pub fn get_run(self, max_records: u64, byte_quota: usize) -> RecordRun<'a> {
+        let Segment { bytes, entries, .. } = self.segment;
+        let start = usize::from(entries[self.index].offset);
+        let mut run = RecordRun { bytes: &bytes[start..], record_count: 0, frame_count: 0, payload_bytes: 0 };
+        for entry in &entries[self.index..] {
+            let length = usize::from(entry.offset) - start;
+            if length > 0 && (entry.is_boundary || length >= byte_quota || run.record_count == max_records) {
+                run.bytes = &run.bytes[..length];
+                break;
+            }
+            run.record_count += 1;
+            run.frame_count += u64::from(entry.completes_frame);
+            run.payload_bytes += u64::from(entry.payload_bytes);
+        }
+        run
+    }
+}

@@ -1,0 +1,108 @@
+//! A subscriber's state for each covered track, and the choice between epochs of a path (D10).
+
+use std::time::Duration;
+
+use super::delivery::Delivery;
+use crate::plane::{Availability, Plane, Track, TrackId};
+use crate::{OriginId, Timestamp};
+
+/// How long the tail of a running epoch may take to arrive once a younger epoch is available.
+const TAIL_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(super) enum Progress {
+    /// Not started, and covered since before its first record: it starts at record 0 (D7).
+    Owed,
+    /// Not being delivered. It can start at its newest group.
+    Joinable,
+    Delivering(Delivery),
+    /// Ended as lost, at this cursor.
+    Lost(Delivery),
+    Finished,
+}
+
+#[derive(Debug)]
+pub(super) struct Subscription {
+    pub progress: Progress,
+    /// Since when the delivered track has had no route.
+    pub interrupted_at: Option<Timestamp>,
+    /// Since when another epoch has been preferable to this delivered one.
+    pub outranked_at: Option<Timestamp>,
+    /// When the subscriber next examines the track's path.
+    pub review_at: Timestamp,
+    activity: Activity,
+}
+
+/// Samples of a track's progress, taken while its path has several epochs.
+#[derive(Debug, Default)]
+struct Activity {
+    head_seq: u64,
+    last_record_at: Timestamp,
+    group: u64,
+    /// When the last two groups were completed, the earlier first.
+    group_completions: [Timestamp; 2],
+}
+
+impl Subscription {
+    pub fn new(now: Timestamp, track: &Track, progress: Progress) -> Self {
+        let activity = Activity {
+            head_seq: track.head_seq,
+            last_record_at: now,
+            group: track.join.group,
+            ..Activity::default()
+        };
+        Self { progress, interrupted_at: None, outranked_at: None, review_at: Timestamp::MAX, activity }
+    }
+
+    pub fn is_delivering(&self) -> bool {
+        matches!(self.progress, Progress::Delivering(_))
+    }
+
+    pub fn sample_activity(&mut self, now: Timestamp, track: &Track) {
+        let activity = &mut self.activity;
+        if std::mem::replace(&mut activity.head_seq, track.head_seq) != track.head_seq {
+            activity.last_record_at = now;
+        }
+        for _ in (std::mem::replace(&mut activity.group, track.join.group)..track.join.group).take(2) {
+            activity.group_completions = [activity.group_completions[1], now];
+        }
+    }
+
+    /// Returns whether this delivered epoch, outranked since `outranked_at`, must now give way.
+    pub fn has_tail_timed_out(&self, plane: &Plane, id: TrackId, outranked_at: Timestamp) -> bool {
+        // An ended track is certain to finish, so its repairs get as long as they can succeed.
+        let timeout = if plane.tracks[id].is_ended { plane.timers.retention } else { TAIL_TIMEOUT };
+        self.interrupted_at.is_some() || plane.now >= outranked_at + timeout
+    }
+}
+
+/// Returns the epoch of one path that should be delivered.
+pub(super) fn select_epoch(plane: &Plane, epochs: &[(TrackId, &Subscription)]) -> Option<TrackId> {
+    let is_silent = |subscription: &Subscription| {
+        let last_record_at = subscription.activity.last_record_at;
+        // The minimum lets a failover finish, and a slow track coexist with one of short groups.
+        plane.now >= last_record_at + 2 * plane.timers.unusable_timeout
+            && epochs.iter().any(|(_, other)| other.activity.group_completions[0] > last_record_at)
+    };
+    let candidates = epochs.iter().filter(|(id, subscription)| {
+        let is_ended = plane.tracks[*id].is_ended;
+        let is_deliverable = match subscription.progress {
+            Progress::Finished => false,
+            Progress::Joinable if is_ended => false,
+            Progress::Delivering(_) => subscription.interrupted_at.is_none(),
+            _ => plane.get_availability(*id, OriginId::ANY) == Availability::Live,
+        };
+        is_deliverable && (is_ended || !is_silent(subscription))
+    });
+    // Ended epochs that are still owed take no time to wait for, so they go first, oldest first.
+    let get_start =
+        |(id, _): &&(TrackId, &Subscription)| (plane.tracks[*id].start_micros, plane.tracks[*id].alias);
+    let oldest_ended = candidates.clone().filter(|(id, _)| plane.tracks[*id].is_ended).min_by_key(get_start);
+    let current = candidates.clone().find(|(_, subscription)| subscription.is_delivering());
+    let youngest = candidates.max_by_key(get_start)?;
+    match (current, oldest_ended) {
+        (Some(current), _) if current.0 == youngest.0 => Some(current.0),
+        (None, Some(ended)) => Some(ended.0),
+        _ => Some(youngest.0),
+    }
+}

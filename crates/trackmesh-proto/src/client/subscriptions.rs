@@ -1,0 +1,257 @@
+//! When a subscriber starts, interrupts and ends the delivery of each track (D7, D8, D10).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::coverage::Coverage;
+use super::delivery::{Delivery, EventQueue};
+use super::epochs::{Progress, Subscription, select_epoch};
+use super::event::{EndReason, Event};
+use super::interest::Request;
+use super::role::Application;
+use super::tombstones::Tombstones;
+use crate::node::Node;
+use crate::plane::{Availability, Plane, TrackId};
+use crate::wire::{JoinPoint, PlaneKind};
+use crate::{OriginId, Path, PeerKind, Prefix, PrefixSet, Timestamp};
+
+/// How often a path with several epochs is examined, and how long a gap may grow unreported.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct Subscriber {
+    /// The covered tracks that have a route or are being delivered.
+    subscriptions: FxHashMap<TrackId, Subscription>,
+    coverage: Coverage,
+    tombstones: Tombstones,
+    reviews: BTreeSet<(Timestamp, TrackId)>,
+    pub queue: EventQueue,
+}
+
+impl Application for Subscriber {
+    const KIND: PeerKind = PeerKind::Subscriber;
+    const PLANE: PlaneKind = PlaneKind::Data;
+
+    fn handle_applied(&mut self, plane: &mut Plane, request: &Request, interest: &PrefixSet) {
+        let mut uncovered = plane.tracks.list_difference(OriginId::ANY, &request.edit.remove, interest);
+        uncovered.retain(|id| self.subscriptions.contains_key(id));
+        uncovered.iter().for_each(|id| self.report_gap(plane, *id));
+        self.queue
+            .events
+            .push_back(Event::EditApplied { edit_id: request.edit_id, prefixes: interest.clone() });
+        self.coverage.apply_edit(&request.edit, request.requested_at, interest);
+        for id in uncovered {
+            self.end_delivery(plane, id, EndReason::Uncovered);
+            self.remove_subscription(plane, id);
+        }
+    }
+
+    fn handle_synced(&mut self, prefix: Prefix) {
+        self.queue.events.push_back(Event::Synced { prefix });
+    }
+
+    fn handle_track_changed(&mut self, plane: &mut Plane, id: TrackId, _interest: &PrefixSet) {
+        if self.subscriptions.contains_key(&id) || self.insert_subscription(plane, id) {
+            self.review_path(plane, &plane.tracks[id].path.clone());
+        }
+    }
+
+    #[inline]
+    fn handle_track_readable(&mut self, plane: &mut Plane, id: TrackId) {
+        if self.advance_delivery(plane, id) {
+            self.review_path(plane, &plane.tracks[id].path.clone());
+        }
+    }
+
+    fn handle_timeout(&mut self, node: &mut Node) {
+        let plane = &mut node.data;
+        while let Some((_, id)) = self.reviews.first().copied().filter(|entry| entry.0 <= plane.now) {
+            self.reviews.pop_first();
+            self.get_subscription(id).review_at = Timestamp::MAX;
+            self.report_gap(plane, id);
+            self.review_path(plane, &plane.tracks[id].path.clone());
+        }
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        self.reviews.first().map_or(Timestamp::MAX, |entry| entry.0)
+    }
+}
+
+impl Subscriber {
+    fn get_subscription(&mut self, id: TrackId) -> &mut Subscription {
+        self.subscriptions.get_mut(&id).expect("the caller found the subscription")
+    }
+
+    /// Returns false if the track is not live or not covered.
+    fn insert_subscription(&mut self, plane: &mut Plane, id: TrackId) -> bool {
+        let is_live = plane.get_availability(id, OriginId::ANY) == Availability::Live;
+        let track = &mut plane.tracks[id];
+        let Some(covered_since) = self.coverage.get_start(&track.path).filter(|_| is_live) else {
+            return false;
+        };
+        let is_owed = plane.now.duration_since(covered_since) >= track.get_age(plane.now);
+        let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
+        let progress = progress.unwrap_or(if is_owed { Progress::Owed } else { Progress::Joinable });
+        track.is_retained = true;
+        self.subscriptions.insert(id, Subscription::new(plane.now, track, progress));
+        true
+    }
+
+    fn remove_subscription(&mut self, plane: &mut Plane, id: TrackId) -> Progress {
+        let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
+        self.reviews.remove(&(subscription.review_at, id));
+        plane.tracks[id].is_retained = false;
+        subscription.progress
+    }
+
+    fn schedule_review(&mut self, id: TrackId, deadline: Timestamp) {
+        let review_at = &mut self.get_subscription(id).review_at;
+        if deadline < *review_at {
+            let old_deadline = std::mem::replace(review_at, deadline);
+            self.reviews.remove(&(old_deadline, id));
+            self.reviews.insert((deadline, id));
+        }
+    }
+
+    /// Delivers a track's new records. Returns whether its path needs a review.
+    #[inline]
+    fn advance_delivery(&mut self, plane: &mut Plane, id: TrackId) -> bool {
+        match self.subscriptions.get_mut(&id).map(|subscription| &mut subscription.progress) {
+            Some(Progress::Delivering(delivery)) => {
+                let is_finished = delivery.advance(plane, id, &mut self.queue);
+                if is_finished {
+                    self.end_delivery(plane, id, EndReason::Finished);
+                } else if delivery.has_pending_gap() {
+                    self.schedule_review(id, plane.now + REVIEW_INTERVAL);
+                }
+                is_finished
+            }
+            progress => matches!(progress, Some(Progress::Lost(_))),
+        }
+    }
+
+    fn report_gap(&mut self, plane: &Plane, id: TrackId) {
+        if let Some(Subscription { progress: Progress::Delivering(delivery), .. }) =
+            self.subscriptions.get_mut(&id)
+        {
+            delivery.report_gap(&plane.tracks[id], &mut self.queue);
+        }
+    }
+
+    /// Emits `TrackEnded` if the track is being delivered.
+    fn end_delivery(&mut self, plane: &Plane, id: TrackId, reason: EndReason) {
+        let (track, subscription) =
+            (&plane.tracks[id], self.subscriptions.get_mut(&id).expect("the caller found it"));
+        let Progress::Delivering(delivery) = &mut subscription.progress else { return };
+        delivery.report_gap(track, &mut self.queue);
+        subscription.progress = match reason {
+            EndReason::Finished => Progress::Finished,
+            EndReason::Lost => Progress::Lost(std::mem::take(delivery)),
+            EndReason::Uncovered | EndReason::Superseded => Progress::Joinable,
+        };
+        (subscription.interrupted_at, subscription.outranked_at) = (None, None);
+        self.queue.events.push_back(Event::TrackEnded {
+            track: track.path.clone(),
+            epoch: track.epoch,
+            reason,
+        });
+    }
+
+    /// Brings delivery into line with the routes and epochs of `path`.
+    fn review_path(&mut self, plane: &mut Plane, path: &Path) {
+        let mut ids: SmallVec<[TrackId; 2]> = plane.tracks.iter_epochs(path).collect();
+        ids.retain(|id| self.subscriptions.contains_key(id) && self.review_routes(plane, *id));
+        while self.switch_epoch(plane, &ids) {}
+        ids.retain(|id| !matches!(self.subscriptions[id].progress, Progress::Finished));
+        if ids.len() > 1 {
+            self.schedule_review(ids[0], plane.now + REVIEW_INTERVAL);
+        }
+    }
+
+    /// Handles interruption and loss. Returns false if the subscription is removed.
+    fn review_routes(&mut self, plane: &mut Plane, id: TrackId) -> bool {
+        self.advance_delivery(plane, id);
+        let (now, retention, track) = (plane.now, plane.timers.retention, &plane.tracks[id]);
+        let subscription = self.subscriptions.get_mut(&id).expect("the caller found the subscription");
+        subscription.sample_activity(now, track);
+        match plane.get_availability(id, OriginId::ANY) {
+            Availability::Live => subscription.interrupted_at = None,
+            Availability::Gone if subscription.interrupted_at.is_none() => {
+                if let Progress::Delivering(delivery) = &mut subscription.progress {
+                    delivery.report_gap(track, &mut self.queue);
+                    subscription.interrupted_at = Some(now);
+                    self.queue
+                        .events
+                        .push_back(Event::TrackInterrupted { track: track.path.clone(), epoch: track.epoch });
+                }
+            }
+            Availability::Gone | Availability::Held => {}
+        }
+        match subscription.interrupted_at.map(|interrupted_at| interrupted_at + retention) {
+            Some(deadline) if now >= deadline => self.end_delivery(plane, id, EndReason::Lost),
+            Some(deadline) => self.schedule_review(id, deadline),
+            None => {}
+        }
+        if plane.is_available(id) || self.subscriptions[&id].is_delivering() {
+            return true;
+        }
+        let (progress, track) = (self.remove_subscription(plane, id), &plane.tracks[id]);
+        // A publisher, and then its origin, each announce an ended track for one retention.
+        self.tombstones.insert(now, 3 * retention, &track.path, track.epoch, progress);
+        false
+    }
+
+    /// Ends or starts one delivery among the epochs `ids`. Returns whether another step may follow.
+    fn switch_epoch(&mut self, plane: &mut Plane, ids: &[TrackId]) -> bool {
+        let epochs: SmallVec<[_; 2]> = ids.iter().map(|id| (*id, &self.subscriptions[id])).collect();
+        let current =
+            epochs.iter().find(|(_, subscription)| subscription.is_delivering()).map(|entry| entry.0);
+        let selected = select_epoch(plane, &epochs).filter(|id| Some(*id) != current);
+        drop(epochs);
+        match (current, selected) {
+            (None, None) => false,
+            (None, Some(id)) => self.start_delivery(plane, id),
+            (Some(current), None) => {
+                self.get_subscription(current).outranked_at = None;
+                // A running epoch that was passed over must not be replayed from its start later.
+                for id in ids.iter().filter(|id| !plane.tracks[**id].is_ended) {
+                    let is_older = plane.tracks[*id].start_micros <= plane.tracks[current].start_micros;
+                    if let progress @ Progress::Owed = &mut self.get_subscription(*id).progress
+                        && is_older
+                    {
+                        *progress = Progress::Joinable;
+                    }
+                }
+                false
+            }
+            (Some(current), Some(_)) => {
+                let subscription = self.get_subscription(current);
+                let outranked_at = *subscription.outranked_at.get_or_insert(plane.now);
+                let is_superseded = subscription.has_tail_timed_out(plane, current, outranked_at);
+                if is_superseded {
+                    self.end_delivery(plane, current, EndReason::Superseded);
+                }
+                is_superseded
+            }
+        }
+    }
+
+    /// Returns false if the start has to wait.
+    fn start_delivery(&mut self, plane: &mut Plane, id: TrackId) -> bool {
+        let (track, subscription) =
+            (&plane.tracks[id], self.subscriptions.get_mut(&id).expect("it was selected"));
+        let delivery = match &subscription.progress {
+            Progress::Owed => Some(Delivery::start(track, JoinPoint::default(), &mut self.queue)),
+            Progress::Lost(delivery) => delivery.restart(plane, id, &mut self.queue),
+            _ => Some(Delivery::start(track, track.join, &mut self.queue)),
+        };
+        let Some(delivery) = delivery else { return false };
+        subscription.progress = Progress::Delivering(delivery);
+        self.advance_delivery(plane, id);
+        true
+    }
+}

@@ -1,0 +1,45 @@
+//! What a subscriber remembers of covered tracks that no longer have a route.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::epochs::Progress;
+use crate::{Epoch, Path, Timestamp};
+
+/// Beyond this many tombstones, those older than the minimum lifetime are dropped.
+const MAX_OLD_TOMBSTONES: usize = 16_384;
+
+/// Keeps a track that returns from being delivered twice, or without notice of the gap (D8).
+#[derive(Debug, Default)]
+pub(super) struct Tombstones {
+    by_track: BTreeMap<(Epoch, Path), (Timestamp, Progress)>,
+    by_age: BTreeMap<(Timestamp, Epoch), Path>,
+}
+
+impl Tombstones {
+    pub fn insert(
+        &mut self,
+        now: Timestamp,
+        min_lifetime: Duration,
+        path: &Path,
+        epoch: Epoch,
+        progress: Progress,
+    ) {
+        self.by_track.insert((epoch, path.clone()), (now, progress));
+        self.by_age.insert((now, epoch), path.clone());
+        while self.by_age.len() > MAX_OLD_TOMBSTONES
+            && let Some(oldest) =
+                self.by_age.first_entry().filter(|entry| now >= entry.key().0 + min_lifetime)
+        {
+            let ((_, epoch), path) = oldest.remove_entry();
+            self.by_track.remove(&(epoch, path));
+        }
+    }
+
+    /// Removes a track's tombstone. It counts only if the path has been covered ever since.
+    pub fn remove(&mut self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> Option<Progress> {
+        let (created_at, progress) = self.by_track.remove(&(epoch, path.clone()))?;
+        self.by_age.remove(&(created_at, epoch));
+        (covered_since <= created_at).then_some(progress)
+    }
+}

@@ -1,0 +1,77 @@
+//! The watcher, which follows the live paths within its prefixes (E8).
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::event::ListingEvent;
+use super::interest::Request;
+use super::role::{Application, Client};
+use crate::engine::{Engine, implement_endpoint};
+use crate::plane::{Availability, Plane, TrackId};
+use crate::wire::PlaneKind;
+use crate::{ClientConfig, OriginId, Path, PeerKind, Prefix, PrefixSet, Timestamp};
+
+/// The state machine of a watcher.
+pub struct WatcherCore(Engine<Client<Watcher>>);
+
+implement_endpoint!(WatcherCore);
+
+impl WatcherCore {
+    pub fn new(now: Timestamp, config: ClientConfig) -> Self {
+        Self(Client::build_engine(now, config, Watcher::default()))
+    }
+
+    /// Replaces the watched prefixes.
+    pub fn set_interest(&mut self, now: Timestamp, prefixes: PrefixSet) {
+        self.0.update(now, |client, node| client.set_interest(node, &prefixes));
+    }
+
+    /// Presents a new token on the current session and on later ones.
+    pub fn renew_token(&mut self, now: Timestamp, token: String) {
+        self.0.update(now, |client, node| client.renew_token(node, token));
+    }
+
+    /// Returns the oldest unread event.
+    pub fn poll_event(&mut self) -> Option<ListingEvent> {
+        self.0.role.application.events.pop_front()
+    }
+
+    /// See [`crate::SubscriberCore::set_input_paused`].
+    pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
+        self.0.set_input_paused(now, is_paused);
+    }
+}
+
+#[derive(Debug, Default)]
+struct Watcher {
+    /// The paths that the application has been told are live.
+    paths: BTreeSet<Path>,
+    events: VecDeque<ListingEvent>,
+}
+
+impl Application for Watcher {
+    const KIND: PeerKind = PeerKind::Subscriber;
+    const PLANE: PlaneKind = PlaneKind::Watch;
+
+    fn handle_applied(&mut self, _plane: &mut Plane, request: &Request, interest: &PrefixSet) {
+        for range in request.edit.remove.iter().flat_map(|prefix| interest.list_uncovered_ranges(prefix)) {
+            self.events
+                .extend(self.paths.extract_if(range, |_| true).map(|track| ListingEvent::Removed { track }));
+        }
+    }
+
+    fn handle_synced(&mut self, prefix: Prefix) {
+        self.events.push_back(ListingEvent::Synced { prefix });
+    }
+
+    fn handle_track_changed(&mut self, plane: &mut Plane, id: TrackId, interest: &PrefixSet) {
+        let path = &plane.tracks[id].path;
+        if plane.get_availability(id, OriginId::ANY) == Availability::Live {
+            if interest.covers(path) && self.paths.insert(path.clone()) {
+                self.events.push_back(ListingEvent::Added { track: path.clone() });
+            }
+        } else if !plane.tracks.iter_epochs(path).any(|id| plane.is_available(id)) && self.paths.remove(path)
+        {
+            self.events.push_back(ListingEvent::Removed { track: path.clone() });
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Splitting input into messages, and passing each to its handler.
+
+use super::{Engine, Role};
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::wire::{Hello, Message, SessionMessage};
+use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
+
+/// A partial message is extended in steps that start at this size and double.
+const MIN_EXTENSION_BYTES: usize = 512;
+
+/// Why input processing stopped.
+enum Close {
+    Local(CloseReason),
+    Remote(CloseReason),
+}
+
+impl<E: Into<CloseReason>> From<E> for Close {
+    fn from(error: E) -> Self {
+        Self::Local(error.into())
+    }
+}
+
+impl<R: Role> Engine<R> {
+    pub fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
+        self.advance_clock(now);
+        let Some(slot) = self.node.find_slot(id).filter(|_| !input.is_empty()) else { return };
+        self.node.sessions[slot.index()].count_input(now, input.len());
+        match self.decode_input(id, input) {
+            Ok(()) => {}
+            Err(Close::Local(reason)) => self.node.pending_closes.push((id, reason)),
+            Err(Close::Remote(reason)) => self.release_session(id, reason, true),
+        }
+        self.dispatch_events();
+        if self.node.sessions.get(slot.index()).is_some_and(|session| !session.is_usable) {
+            self.next_liveness_check_at =
+                self.next_liveness_check_at.min(now + self.node.timers().flush_interval);
+        }
+        self.node.data.enforce_budget();
+    }
+
+    /// Decodes in place, and copies only a message that spans two inputs.
+    fn decode_input(&mut self, id: SessionId, mut input: &[u8]) -> Result<(), Close> {
+        let slot = Slot::from(id);
+        let mut partial = std::mem::take(&mut self.node.sessions[slot.index()].partial_input);
+        while !partial.is_empty() && !input.is_empty() {
+            let old_length = partial.len();
+            let extension_bytes = old_length.max(MIN_EXTENSION_BYTES).min(input.len());
+            partial.extend_from_slice(&input[..extension_bytes]);
+            if let Some((message, length)) = Message::decode(&partial)? {
+                self.handle_message(id, message, length)?;
+                (partial, input) = (Vec::new(), &input[length - old_length..]);
+            } else {
+                input = &input[extension_bytes..];
+            }
+        }
+        while self.node.find_slot(id).is_some() {
+            let Some((message, length)) = Message::decode(input)? else {
+                partial.extend_from_slice(input);
+                self.node.sessions[slot.index()].partial_input = partial;
+                break;
+            };
+            self.handle_message(id, message, length)?;
+            input = &input[length..];
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn handle_message(&mut self, id: SessionId, message: Message<'_>, length: usize) -> Result<(), Close> {
+        match message {
+            // Before `HELLO` there is no route, so the plane rejects a record.
+            Message::Record(record) => self.node.data.handle_record(id.into(), record, length)?,
+            message => {
+                self.node.data.statistics.add(Counter::ControlBytesReceived, length as u64);
+                self.handle_control(id, message)?;
+            }
+        }
+        self.dispatch_events();
+        Ok(())
+    }
+
+    fn handle_control(&mut self, id: SessionId, message: Message<'_>) -> Result<(), Close> {
+        let (slot, now) = (Slot::from(id), self.node.now());
+        let session = &mut self.node.sessions[slot.index()];
+        match (message, session.peer.is_some()) {
+            (Message::Session(SessionMessage::Close(reason)), _) => return Err(Close::Remote(reason)),
+            (Message::Session(SessionMessage::Hello(hello)), false) => self.handle_hello(id, hello)?,
+            (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
+                session.handle_ack(now, bytes_read)?
+            }
+            (Message::Session(SessionMessage::Ping), true) => {
+                session.is_ack_due = true;
+                self.node.writable.push(slot);
+            }
+            (Message::Session(message), true) => self.role.handle_message(&mut self.node, id, message)?,
+            (Message::Plane(plane, message), true) => {
+                self.node.get_plane_mut(plane).handle_message(slot, message)?
+            }
+            _ => return Err(CloseReason::violation("the first message must be HELLO").into()),
+        }
+        Ok(())
+    }
+
+    fn handle_hello(&mut self, id: SessionId, mut hello: Box<Hello>) -> Result<(), CloseReason> {
+        if hello.kind != PeerKind::Relay && self.node.sessions[Slot::from(id).index()].options.is_dialler {
+            return Err(CloseReason::violation(format!(
+                "the dialled peer is a {}, expected a relay",
+                hello.kind
+            )));
+        }
+        self.role.accept_hello(&mut self.node, id, &hello)?;
+        hello.token = Default::default();
+        if hello.kind != PeerKind::Relay {
+            hello.admin_address = String::new();
+        }
+        self.node.events.push_back(SessionEvent::Established {
+            session: id,
+            peer: hello.name.clone(),
+            kind: hello.kind,
+        });
+        let session = &mut self.node.sessions[Slot::from(id).index()];
+        (session.peer, session.is_ack_due) = (Some(hello), true);
+        self.node.writable.push(id.into());
+        self.role.handle_established(&mut self.node, id)
+    }
+}

@@ -1,0 +1,90 @@
+//! When a session's output is due, and the order of its parts. Output is built from state, so
+//! nothing queues up behind a full socket.
+
+use super::{Engine, Role};
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::wire::SessionMessage;
+use crate::{OutputStatus, SessionId, Timestamp};
+
+impl<R: Role> Engine<R> {
+    pub(super) fn has_deferred_output(&self) -> bool {
+        !(self.node.data.deferred.is_empty() && self.node.watch.deferred.is_empty())
+    }
+
+    pub fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {
+        self.advance_clock(now);
+        // One timer serves all sessions. After a quiet interval the first record does not wait.
+        if now >= self.next_flush_at && self.has_deferred_output() {
+            self.next_flush_at = now + self.node.timers().flush_interval;
+            while let Some(slot) = self.node.data.deferred.pop().or_else(|| self.node.watch.deferred.pop()) {
+                self.node.writable.push(slot);
+            }
+        }
+        let node = &mut self.node;
+        loop {
+            let slot =
+                node.data.urgent.pop().or_else(|| node.watch.urgent.pop()).or_else(|| node.writable.pop())?;
+            if let Some(session) = node.sessions.get_mut(slot.index()).filter(|session| !session.is_writable)
+            {
+                session.is_writable = true;
+                return Some(session.id);
+            }
+        }
+    }
+
+    /// Each step writes only while the batch has room, so a later part never overtakes an earlier one.
+    pub fn poll_output(
+        &mut self,
+        now: Timestamp,
+        id: SessionId,
+        batch: &mut Vec<u8>,
+        max_bytes: usize,
+    ) -> OutputStatus {
+        self.advance_clock(now);
+        let Some(slot) = self.node.find_slot(id) else { return OutputStatus::Idle };
+        let (start, old_record_bytes) =
+            (batch.len(), self.node.data.get_channel(slot).outbound.state.record_bytes);
+        self.write_replies(slot, batch, max_bytes);
+        let node = &mut self.node;
+        if batch.len() < max_bytes {
+            self.role.write_control(node, id, batch, max_bytes);
+        }
+        node.data.write_edits(slot, batch, max_bytes);
+        node.watch.write_edits(slot, batch, max_bytes);
+        node.data.write_fetches(slot, batch, max_bytes);
+        // A watch listing gets a quarter of a batch, and whatever the data plane leaves.
+        node.watch.write_tracks(slot, batch, batch.len() + max_bytes.saturating_sub(batch.len()) / 4);
+        node.data.write_tracks(slot, batch, max_bytes);
+        node.watch.write_tracks(slot, batch, max_bytes);
+
+        let has_more = batch.len() >= max_bytes;
+        if !has_more {
+            let stream_bytes = node.sessions[slot.index()].bytes_sent + (batch.len() - start) as u64;
+            self.role.handle_idle(node, stream_bytes, batch);
+        }
+        let record_bytes = node.data.get_channel(slot).outbound.state.record_bytes - old_record_bytes;
+        node.data.statistics.add(Counter::ControlBytesSent, (batch.len() - start) as u64 - record_bytes);
+        let session = &mut node.sessions[slot.index()];
+        session.count_output(now, batch.len() - start);
+        session.is_writable = has_more;
+        if has_more { OutputStatus::More } else { OutputStatus::Idle }
+    }
+
+    /// Writes `HELLO`, `ACK` and markers, where they are due.
+    pub(super) fn write_replies(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+        let session = &mut self.node.sessions[slot.index()];
+        if !session.has_sent_hello {
+            if session.peer.is_none() && !session.options.is_dialler {
+                return;
+            }
+            session.has_sent_hello = true;
+            SessionMessage::Hello(Box::new(self.role.build_hello(session))).encode(batch);
+        }
+        if std::mem::take(&mut session.is_ack_due) {
+            SessionMessage::Ack { bytes_read: session.bytes_read }.encode(batch);
+        }
+        self.node.data.write_markers(slot, batch, max_bytes);
+        self.node.watch.write_markers(slot, batch, max_bytes);
+    }
+}

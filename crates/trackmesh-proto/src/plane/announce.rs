@@ -1,0 +1,170 @@
+//! Outbound routes: announcements, unparking and withdrawals (E6, E7, D3).
+
+use smallvec::SmallVec;
+
+use super::direction::RouteKey;
+use super::schedule::Class;
+use super::track::RouteState;
+use super::{Availability, Plane, TrackId};
+use crate::OriginId;
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::wire::{Announce, PlaneKind, PlaneMessage, UnparkRun};
+
+impl Plane {
+    /// Writes the route changes of one slice of tracks, then `SYNCED` if that completes a listing.
+    pub(super) fn write_routes(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+        self.channels[slot.index()].outbound.listings.fill_slice(&self.tracks);
+        let mut unparked = Vec::new();
+        while batch.len() < max_bytes
+            && let Some(id) = self.channels[slot.index()].outbound.listings.pop_track()
+        {
+            self.reconcile_routes(slot, id, batch, &mut unparked);
+        }
+        write_unparks(self.kind, unparked, batch);
+        let outbound = &mut self.channels[slot.index()].outbound;
+        if let Some((origin, prefix)) = outbound.listings.finish_slice() {
+            outbound.state.synced.update(origin, |synced| synced.insert(prefix.clone()));
+            PlaneMessage::Synced { origin, prefix }.encode(self.kind, batch);
+        }
+    }
+
+    /// Brings a track's routes on one session into line with its availability. It is idempotent.
+    fn reconcile_routes(
+        &mut self,
+        slot: Slot,
+        id: TrackId,
+        batch: &mut Vec<u8>,
+        unparked: &mut Vec<(OriginId, UnparkRun)>,
+    ) {
+        let Some(track) = self.tracks.get(id) else { return };
+        let is_between_relays = self.get_channel(slot).is_between_relays();
+        let origins: SmallVec<[OriginId; 2]> =
+            SmallVec::from_slice(if is_between_relays { &track.origins } else { &[OriginId::ANY] });
+        // Announcements come first, so that the cursor runs on when a track changes origin (D9).
+        let mut remaining: SmallVec<[(OriginId, Availability); 2]> = SmallVec::new();
+        for origin in origins.iter().copied() {
+            let (track, availability) = (&self.tracks[id], self.get_availability(id, origin));
+            if availability == Availability::Live
+                && track.get_outbound_route(slot, origin) != Some(RouteState::Active)
+                && self.get_channel(slot).outbound.state.interest.get(origin).covers(&track.path)
+            {
+                // `UNPARK` is written later, so it must be the track's only message in this slice.
+                self.activate_route(slot, id, origin, batch, (origins.len() == 1).then_some(unparked));
+            } else {
+                remaining.push((origin, availability));
+            }
+        }
+        for (origin, availability) in remaining {
+            self.withdraw_route_if_due(slot, id, origin, availability, batch);
+        }
+    }
+
+    fn activate_route(
+        &mut self,
+        slot: Slot,
+        id: TrackId,
+        origin: OriginId,
+        batch: &mut Vec<u8>,
+        unparked: Option<&mut Vec<(OriginId, UnparkRun)>>,
+    ) {
+        let (track, outbound) = (&mut self.tracks[id], &mut self.channels[slot.index()].outbound);
+        let index = track.find_output(slot).unwrap_or_else(|index| {
+            track.insert_output(index, slot);
+            outbound.tracks.insert(id);
+            index
+        });
+        let resume_seq = outbound.resume_cursors.remove(&track.path, track.epoch).unwrap_or(0);
+        let replay_seq = self.replay_since.and_then(|since| track.log.find_first_written(since));
+        let output = &mut track.outputs[index];
+        let (old_cursor, join) = (output.cursor, track.join);
+        if !output.routes.has_any(RouteState::Active) {
+            let start_seq = old_cursor.max(join.seq.min(replay_seq.unwrap_or(u64::MAX)));
+            self.statistics.add(Counter::ResumeCursorsUsed, (resume_seq > start_seq).into());
+            output.cursor = start_seq.max(resume_seq);
+            output.is_joining = output.cursor == join.seq;
+        }
+        let can_unpark = output.routes.get(origin) == Some(RouteState::Parked)
+            && output.cursor == old_cursor.max(join.seq)
+            && !track.is_ended;
+        let (alias, next_seq) = (track.alias, output.cursor);
+        if let Some(unparked) = unparked.filter(|_| can_unpark) {
+            let join = (join.seq >= old_cursor.max(1)).then_some(join);
+            unparked.push((origin, UnparkRun { alias, count: 1, join }));
+            self.statistics.increment(Counter::RoutesUnparked);
+        } else {
+            let (path, epoch, age, is_ended) =
+                (track.path.clone(), track.epoch, track.get_age(self.now), track.is_ended);
+            let announce = Announce { origin, alias, path, epoch, age, join, is_ended, next_seq };
+            PlaneMessage::Announce(announce).encode(self.kind, batch);
+            self.statistics.increment(Counter::RoutesAnnounced);
+        }
+        if next_seq < track.get_known_end() {
+            self.enqueue_output(id, index, Class::Join);
+        }
+        self.set_outbound_route(id, index, origin, Some(RouteState::Active));
+    }
+
+    fn withdraw_route_if_due(
+        &mut self,
+        slot: Slot,
+        id: TrackId,
+        origin: OriginId,
+        availability: Availability,
+        batch: &mut Vec<u8>,
+    ) {
+        let Ok(index) = self.tracks[id].find_output(slot) else { return };
+        let output = &self.tracks[id].outputs[index];
+        let counter = match output.routes.get(origin) {
+            Some(RouteState::Parked) if self.now >= output.changed_at + self.timers.park_duration => {
+                Counter::RoutesForgotten
+            }
+            Some(RouteState::Active) if availability == Availability::Gone => {
+                // Cached records may exist nowhere else, so they go before the withdrawal.
+                if output.is_queued && self.get_availability(id, OriginId::ANY) != Availability::Live {
+                    self.tracks[id].outputs[index].is_withdrawal_deferred = true;
+                    return self.statistics.increment(Counter::WithdrawalsDeferred);
+                }
+                Counter::RoutesWithdrawn
+            }
+            _ => return,
+        };
+        if output.has_fetches {
+            self.enqueue_output(id, index, Class::Backlog);
+        }
+        self.statistics.increment(counter);
+        self.set_outbound_route(id, index, origin, None);
+        PlaneMessage::Withdraw { origin, alias: self.tracks[id].alias }.encode(self.kind, batch);
+    }
+
+    pub(super) fn set_outbound_route(
+        &mut self,
+        id: TrackId,
+        index: usize,
+        origin: OriginId,
+        state: Option<RouteState>,
+    ) {
+        let track = &mut self.tracks[id];
+        let (key, output) =
+            (RouteKey { origin, alias: track.alias, epoch: track.epoch }, &mut track.outputs[index]);
+        output.changed_at = self.now;
+        self.channels[output.slot.index()].outbound.state.set_route(&mut output.routes, key, state);
+    }
+}
+
+/// Writes one `UNPARK` for each origin, with consecutive aliases merged into runs.
+fn write_unparks(plane: PlaneKind, mut unparked: Vec<(OriginId, UnparkRun)>, batch: &mut Vec<u8>) {
+    unparked.sort_unstable_by_key(|(origin, run)| (*origin, run.alias));
+    for routes in unparked.chunk_by(|left, right| left.0 == right.0) {
+        let mut runs: Vec<UnparkRun> = Vec::new();
+        for (_, run) in routes {
+            match runs.last_mut() {
+                Some(last) if last.alias + last.count == run.alias && last.join.or(run.join).is_none() => {
+                    last.count += 1
+                }
+                _ => runs.push(*run),
+            }
+        }
+        PlaneMessage::Unpark { origin: routes[0].0, runs }.encode(plane, batch);
+    }
+}

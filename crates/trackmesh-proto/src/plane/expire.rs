@@ -1,0 +1,132 @@
+//! Timers of a plane: one incremental sweep expires records, parked routes and unused tracks.
+
+use std::time::Duration;
+
+use super::evict::Protection;
+use super::track::RouteState;
+use super::{Availability, Plane, TrackId};
+use crate::slot::Slot;
+use crate::{OriginId, Timestamp};
+
+/// Every track is visited once in this time.
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// Bounds one step of the sweep to about half a millisecond.
+const SWEEP_STEP_TRACK_COUNT: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(super) struct Sweep {
+    next_index: usize,
+    deadline: Timestamp,
+}
+
+impl Plane {
+    pub fn poll_timeout(&self) -> Timestamp {
+        if self.tracks.len() == 0 {
+            return Timestamp::MAX;
+        }
+        self.local_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0).min(self.sweep.deadline)
+    }
+
+    pub fn handle_timeout(&mut self) {
+        while let Some((_, id)) = self.local_deadlines.first().filter(|entry| entry.0 <= self.now) {
+            self.remove_local_track(*id);
+        }
+        if self.now < self.sweep.deadline {
+            return;
+        }
+        let capacity = self.tracks.capacity();
+        let end = capacity.min(self.sweep.next_index + SWEEP_STEP_TRACK_COUNT);
+        for id in (self.sweep.next_index..end).map(|index| TrackId(index as u32)) {
+            if self.tracks.get(id).is_some() {
+                self.sweep_track(id);
+            }
+        }
+        self.sweep.next_index = if end == capacity { 0 } else { end };
+        self.sweep.deadline =
+            self.now + SWEEP_PERIOD / capacity.div_ceil(SWEEP_STEP_TRACK_COUNT).max(1) as u32;
+        if end == capacity {
+            self.evictor.relax(self.timers.retention);
+        }
+    }
+
+    /// Drops the resume cursors of a session that has sent none for one retention.
+    pub fn expire_resume_cursors(&mut self, slot: Slot) {
+        let cursors = &mut self.channels[slot.index()].outbound.resume_cursors;
+        if self.now >= cursors.last_insert_at + self.timers.retention {
+            *cursors = Default::default();
+        }
+    }
+
+    fn sweep_track(&mut self, id: TrackId) {
+        let (now, retention) = (self.now, self.timers.retention);
+        self.expire_outputs(id);
+        self.evict_segments(id, retention, Protection::OpenAndCurrentGroups);
+        let track = &mut self.tracks[id];
+        for source in &mut track.sources {
+            let is_awaited =
+                |seq| track.outputs.iter().any(|output| output.is_queued && output.cursor <= seq);
+            let is_expired = |arrival, gap: &crate::wire::GapRange| {
+                now >= arrival + retention && !is_awaited(gap.seqs.start)
+            };
+            source.repairs.take_if(|repairs| repairs.expire_gaps(is_expired));
+        }
+        if track.origins.len() > 1 {
+            for origin in track.origins.clone() {
+                self.remove_origin_if_unused(id, origin);
+            }
+        }
+        self.free_track_if_unused(id);
+    }
+
+    /// Schedules the withdrawal of parked routes, and later drops the cursor (E6).
+    fn expire_outputs(&mut self, id: TrackId) {
+        let outputs = &mut self.tracks[id].outputs;
+        outputs.retain(|output| {
+            let is_parked = output.routes.has_any(RouteState::Parked);
+            let is_unused = output.routes.is_empty() && !output.is_queued;
+            if !(is_parked || is_unused) || self.now < output.changed_at + self.timers.park_duration {
+                return true;
+            }
+            let outbound = &mut self.channels[output.slot.index()].outbound;
+            if is_parked {
+                outbound.listings.insert_changed_track(id);
+                self.deferred.push(output.slot);
+            } else {
+                outbound.tracks.remove(&id);
+            }
+            is_parked
+        });
+        if outputs.capacity() > 2 * outputs.len() {
+            outputs.shrink_to_fit();
+        }
+    }
+
+    fn remove_origin_if_unused(&mut self, id: TrackId, origin: OriginId) {
+        let track = &self.tracks[id];
+        let mut routes = track
+            .sources
+            .iter()
+            .map(|source| &source.routes)
+            .chain(track.outputs.iter().map(|output| &output.routes));
+        if routes.all(|routes| routes.get(origin).is_none())
+            && self.get_availability(id, origin) == Availability::Gone
+        {
+            self.tracks.remove_origin(id, origin);
+        }
+    }
+
+    /// Frees a track one retention after its last inbound route has gone (D1).
+    fn free_track_if_unused(&mut self, id: TrackId) {
+        let track = &mut self.tracks[id];
+        if track.local != Availability::Gone {
+            return;
+        }
+        let is_unused = track.sources.is_empty();
+        track.deadline =
+            if is_unused { track.deadline.min(self.now + self.timers.retention) } else { Timestamp::MAX };
+        if self.now >= track.deadline && track.outputs.is_empty() && !track.is_retained {
+            self.cache_bytes -= self.tracks.remove(id).log.count_allocated_bytes();
+            self.group_indexes.remove(&id);
+        }
+    }
+}

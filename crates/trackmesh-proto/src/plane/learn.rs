@@ -1,0 +1,165 @@
+//! Inbound routes: `ANNOUNCE`, `UNPARK` and `WITHDRAW`.
+
+use super::channel::Inbound;
+use super::direction::RouteKey;
+use super::track::{RouteState, Routes, Source};
+use super::{Plane, TrackId};
+use crate::slot::Slot;
+use crate::wire::{Announce, UnparkRun};
+use crate::{CloseCode, CloseReason, OriginId, PeerKind};
+
+impl Plane {
+    pub(super) fn handle_announce(&mut self, slot: Slot, announce: Announce) -> Result<(), CloseReason> {
+        self.check_announce(slot, &announce)?;
+        let Announce { origin, alias, path, epoch, age, join, is_ended, next_seq } = announce;
+        let channel = &mut self.channels[slot.index()];
+        let is_publisher = channel.policy.peer_kind == Some(PeerKind::Publisher);
+        let id = self.tracks.insert(if is_publisher { self.local_origin } else { origin }, path, epoch);
+        let track = &mut self.tracks[id];
+        let is_consistent = match track.get_source(slot) {
+            Some(source) => {
+                source.alias == alias && !source.routes.is_active(origin) && source.next_seq <= next_seq
+            }
+            None => !channel.inbound.aliases.contains_key(&alias),
+        };
+        if !is_consistent {
+            let detail = format!(
+                "ANNOUNCE of track {} with `alias` {alias} conflicts with an earlier one",
+                track.path
+            );
+            return Err(CloseReason::violation(detail));
+        }
+        if channel.inbound.aliases.insert(alias, id).is_none() {
+            track.sources.push(Source {
+                slot,
+                is_publisher,
+                alias,
+                next_seq,
+                routes: Routes::default(),
+                repairs: None,
+            });
+        }
+        track.observe_age(self.now, age);
+        track.observe_join_point(join);
+        track.is_ended |= is_ended;
+        self.activate_inbound_route(slot, id, origin, next_seq);
+        Ok(())
+    }
+
+    fn check_announce(&self, slot: Slot, announce: &Announce) -> Result<(), CloseReason> {
+        let (channel, path) = (&self.channels[slot.index()], &announce.path);
+        let (policy, state) = (&channel.policy, &channel.inbound.state);
+        let (code, detail) = if path.is_root() {
+            (CloseCode::MalformedPath, "`/` is not a track path".into())
+        } else if !state.interest.get(announce.origin).covers(path) {
+            (CloseCode::ProtocolViolation, format!("ANNOUNCE of track {path} is outside the interest set"))
+        } else if !policy.publish.covers(path) {
+            (CloseCode::Unauthorized, format!("track {path} is outside the publish grant"))
+        } else if state.route_count + state.parked_route_count >= policy.max_routes {
+            (
+                CloseCode::TooManyRoutes,
+                format!("track {path} exceeds the limit of {} routes", policy.max_routes),
+            )
+        } else {
+            return Ok(());
+        };
+        Err(CloseReason::new(code, detail))
+    }
+
+    pub(super) fn handle_unpark(
+        &mut self,
+        slot: Slot,
+        origin: OriginId,
+        runs: &[UnparkRun],
+    ) -> Result<(), CloseReason> {
+        for run in runs {
+            for alias in run.alias..run.alias + run.count {
+                let (id, state) = self.find_inbound_route(slot, origin, alias)?;
+                let (track, interest) =
+                    (&mut self.tracks[id], &self.channels[slot.index()].inbound.state.interest);
+                if state != RouteState::Parked || !interest.get(origin).covers(&track.path) {
+                    return Err(CloseReason::violation(format!(
+                        "UNPARK of track {}, which is active or uncovered",
+                        track.path
+                    )));
+                }
+                let join = run.join.unwrap_or_default();
+                track.observe_join_point(join);
+                self.activate_inbound_route(slot, id, origin, join.seq);
+            }
+        }
+        Ok(())
+    }
+
+    fn activate_inbound_route(&mut self, slot: Slot, id: TrackId, origin: OriginId, min_next_seq: u64) {
+        let source = self.set_inbound_route(slot, id, origin, Some(RouteState::Active));
+        source.next_seq = source.next_seq.max(min_next_seq);
+        self.refresh_track(id);
+    }
+
+    pub(super) fn handle_withdraw(
+        &mut self,
+        slot: Slot,
+        origin: OriginId,
+        alias: u64,
+    ) -> Result<(), CloseReason> {
+        let (id, state) = self.find_inbound_route(slot, origin, alias)?;
+        if self.set_inbound_route(slot, id, origin, None).routes.is_empty() {
+            let source = self.remove_source(slot, id);
+            let inbound = &mut self.channels[slot.index()].inbound;
+            inbound.aliases.remove(&alias);
+            for fetch_id in source.repairs.iter().flat_map(|repairs| repairs.iter_fetch_ids()) {
+                inbound.fetches.remove(&fetch_id);
+            }
+        }
+        if state == RouteState::Active {
+            self.refresh_track(id);
+        }
+        Ok(())
+    }
+
+    fn find_inbound_route(
+        &self,
+        slot: Slot,
+        origin: OriginId,
+        alias: u64,
+    ) -> Result<(TrackId, RouteState), CloseReason> {
+        let id = self.channels[slot.index()].inbound.aliases.get(&alias);
+        let route = id.and_then(|id| Some((*id, self.tracks[*id].get_source(slot)?.routes.get(origin)?)));
+        route.ok_or_else(|| {
+            CloseReason::violation(format!("no route has `origin` {origin} and `alias` {alias}"))
+        })
+    }
+
+    fn set_inbound_route(
+        &mut self,
+        slot: Slot,
+        id: TrackId,
+        origin: OriginId,
+        state: Option<RouteState>,
+    ) -> &mut Source {
+        let epoch = self.tracks[id].epoch;
+        let source = self.tracks[id].get_source_mut(slot).expect("`Inbound::aliases` lists the sources");
+        let key = RouteKey { origin, alias: source.alias, epoch };
+        self.channels[slot.index()].inbound.state.set_route(&mut source.routes, key, state);
+        source
+    }
+
+    fn remove_source(&mut self, slot: Slot, id: TrackId) -> Source {
+        let sources = &mut self.tracks[id].sources;
+        let index = sources.iter().position(|source| source.slot == slot);
+        let source = sources.remove(index.expect("`Inbound::aliases` lists the sources"));
+        sources.shrink_to_fit();
+        source
+    }
+
+    pub(super) fn remove_inbound(&mut self, slot: Slot, inbound: Inbound) {
+        for id in inbound.iter_tracks() {
+            if self.remove_source(slot, id).is_publisher {
+                self.adopt_orphaned_track(id);
+            } else {
+                self.refresh_track(id);
+            }
+        }
+    }
+}

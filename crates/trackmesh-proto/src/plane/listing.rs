@@ -1,0 +1,147 @@
+//! Which tracks a session must next be told about, in bounded slices (E5).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Bound, Range};
+
+use super::track_table::{TrackKey, TrackTable, to_key_range};
+use super::{Plane, TrackId};
+use crate::slot::Slot;
+use crate::wire::Edit;
+use crate::{OriginId, Prefix, PrefixSet};
+
+/// Tracks examined in one turn of a listing: about 16 KiB of announcements.
+const SLICE_TRACK_COUNT: usize = 256;
+
+type Scope = (OriginId, Prefix);
+
+/// The pending route changes of one session. Each prefix that awaits `SYNCED` has a listing, and
+/// they take turns, so that a small listing does not wait behind a large one.
+#[derive(Debug, Default)]
+pub(super) struct Listings {
+    by_scope: BTreeMap<Scope, Listing>,
+    /// The listings that have output.
+    runnable: BTreeSet<Scope>,
+    last_served: Option<Scope>,
+    /// Tracks that may need a withdrawal, or an announcement within a synced prefix.
+    changed_tracks: BTreeSet<TrackId>,
+    /// The tracks of the current turn.
+    slice: VecDeque<TrackId>,
+}
+
+#[derive(Debug)]
+struct Listing {
+    /// The parts of the track index still to examine, the next one last.
+    ranges: Vec<Range<TrackKey>>,
+    /// Tracks that became live after the listing began.
+    new_tracks: BTreeSet<TrackId>,
+    /// Whether part of the prefix was already synced, and so uses `Listings::changed_tracks`.
+    is_partly_synced: bool,
+    is_upstream_synced: bool,
+}
+
+impl Listings {
+    pub fn len(&self) -> usize {
+        self.by_scope.len()
+    }
+
+    /// `synced` is the synced set after the cut.
+    pub fn apply_edit(&mut self, edit: &Edit, synced: &PrefixSet) {
+        for prefix in &edit.remove {
+            let scope = (edit.origin, prefix.clone());
+            self.by_scope.remove(&scope);
+            self.runnable.remove(&scope);
+        }
+        for prefix in &edit.add {
+            let ranges: Vec<_> =
+                synced.list_uncovered_ranges(prefix).into_iter().rev().map(to_key_range).collect();
+            if !ranges.is_empty() {
+                let is_partly_synced = ranges.len() > 1;
+                let listing = Listing {
+                    ranges,
+                    new_tracks: BTreeSet::new(),
+                    is_partly_synced,
+                    is_upstream_synced: false,
+                };
+                self.by_scope.insert((edit.origin, prefix.clone()), listing);
+                self.runnable.insert((edit.origin, prefix.clone()));
+            }
+        }
+    }
+
+    pub fn has_output(&self) -> bool {
+        !(self.slice.is_empty() && self.changed_tracks.is_empty() && self.runnable.is_empty())
+    }
+
+    pub fn insert_changed_track(&mut self, id: TrackId) {
+        self.changed_tracks.insert(id);
+    }
+
+    /// Adds a newly live track to the listing of the unsynced `prefix`.
+    pub fn insert_listed_track(&mut self, origin: OriginId, prefix: &Prefix, id: TrackId) {
+        let scope = (origin, prefix.clone());
+        self.by_scope.get_mut(&scope).expect("an unsynced prefix has a listing").new_tracks.insert(id);
+        self.runnable.insert(scope);
+    }
+
+    /// Starts a turn unless one is in progress: some changed tracks, and some of the next listing.
+    pub fn fill_slice(&mut self, tracks: &TrackTable) {
+        let slice = &mut self.slice;
+        if !slice.is_empty() {
+            return;
+        }
+        let start = self.last_served.take().map_or(Bound::Unbounded, Bound::Excluded);
+        self.last_served =
+            self.runnable.range((start, Bound::Unbounded)).next().or(self.runnable.first()).cloned();
+        if let Some(scope) = &self.last_served {
+            let listing = self.by_scope.get_mut(scope).expect("a runnable listing exists");
+            while let Some(range) = listing.ranges.pop() {
+                let mut keys = tracks.iter_keys(scope.0, range.clone());
+                slice.extend(keys.by_ref().take(SLICE_TRACK_COUNT - slice.len()).map(|key| key.1));
+                if let Some(next_key) = keys.next() {
+                    listing.ranges.push(next_key.clone()..range.end);
+                    break;
+                }
+            }
+            slice.extend(
+                std::iter::from_fn(|| listing.new_tracks.pop_first()).take(SLICE_TRACK_COUNT - slice.len()),
+            );
+        }
+        slice.extend(std::iter::from_fn(|| self.changed_tracks.pop_first()).take(SLICE_TRACK_COUNT));
+    }
+
+    pub fn pop_track(&mut self) -> Option<TrackId> {
+        self.slice.pop_front()
+    }
+
+    /// Ends the turn if its slice is empty. Returns the scope of the listing that this completes.
+    pub fn finish_slice(&mut self) -> Option<Scope> {
+        let scope = self.last_served.as_ref().filter(|_| self.slice.is_empty())?;
+        let listing = self.by_scope.get(scope)?;
+        let awaits_changes = listing.is_partly_synced && !self.changed_tracks.is_empty();
+        if awaits_changes || !listing.ranges.is_empty() || !listing.new_tracks.is_empty() {
+            return None;
+        }
+        self.runnable.remove(scope);
+        if !listing.is_upstream_synced {
+            return None;
+        }
+        self.by_scope.remove_entry(scope).map(|(scope, _)| scope)
+    }
+}
+
+impl Plane {
+    /// Returns whether the peer's `prefix` still awaits `SYNCED`.
+    pub fn has_listing(&self, slot: Slot, origin: OriginId, prefix: &Prefix) -> bool {
+        self.get_channel(slot).outbound.listings.by_scope.contains_key(&(origin, prefix.clone()))
+    }
+
+    /// Lets the listing of the peer's `prefix` end with `SYNCED`, because no more routes are expected.
+    pub fn finish_listing(&mut self, slot: Slot, origin: OriginId, prefix: Prefix) {
+        let (listings, scope) = (&mut self.channels[slot.index()].outbound.listings, (origin, prefix));
+        if let Some(listing) = listings.by_scope.get_mut(&scope) {
+            listing.is_upstream_synced = true;
+            listings.runnable.insert(scope);
+            self.urgent.push(slot);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Interest sets, routes and delivery for all the sessions of one endpoint (E1 to E7, D1 to D6).
+//!
+//! Relays and clients run the same code. On each session an endpoint is a *requester* for the
+//! inbound direction and a *responder* for the outbound one:
+//!
+//! | | Requester | Responder |
+//! |---|---|---|
+//! | Edits | `request` | `respond` |
+//! | Routes | `learn` | `announce` |
+//! | Records | `ingest`, `repair` | `schedule`, `send` |
+
+mod announce;
+mod channel;
+mod direction;
+mod evict;
+mod expire;
+mod ingest;
+mod learn;
+mod listing;
+mod local;
+mod repair;
+mod request;
+mod respond;
+mod schedule;
+mod send;
+mod track;
+mod track_table;
+mod upstream;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::channel::{Channel, Policy};
+use self::evict::Evictor;
+use self::expire::Sweep;
+use self::respond::InterestIndex;
+pub(crate) use self::track::{Availability, Routes, Track, TrackId};
+use self::track_table::TrackTable;
+use self::upstream::Upstreams;
+use crate::cache::GroupIndex;
+use crate::slot::{Slot, SlotQueue};
+use crate::statistics::Statistics;
+use crate::wire::{Edit, PlaneKind, PlaneMessage};
+use crate::{CloseReason, Limits, OriginId, Prefix, Timers, Timestamp};
+
+/// One instance of the interest protocol. An endpoint has one for data and one for watches.
+pub(crate) struct Plane {
+    kind: PlaneKind,
+    pub now: Timestamp,
+    pub timers: Timers,
+    pub limits: Limits,
+    /// The origin of local tracks and of publishers' routes; [`OriginId::ANY`] on a client.
+    pub local_origin: OriginId,
+    pub tracks: TrackTable,
+    /// Indexed by slot. A vacant slot has a default channel.
+    channels: Vec<Channel>,
+    interest_index: InterestIndex,
+    upstreams: Upstreams,
+    sweep: Sweep,
+    evictor: Evictor,
+    /// Deadlines at which `Track::local` becomes `Gone`.
+    local_deadlines: BTreeSet<(Timestamp, TrackId)>,
+    /// The group starts of the tracks that this endpoint publishes.
+    group_indexes: FxHashMap<TrackId, GroupIndex>,
+    /// On a publisher: new routes start with the records written since this time (D9).
+    pub replay_since: Option<Timestamp>,
+    /// Whether to emit [`PlaneEvent::TrackReadable`].
+    pub has_local_reader: bool,
+    pub cache_bytes: usize,
+    pub events: VecDeque<PlaneEvent>,
+    /// Sessions with output that is due now.
+    pub urgent: SlotQueue,
+    /// Sessions with output that waits for the flush timer.
+    pub deferred: SlotQueue,
+    pub statistics: Statistics,
+}
+
+/// What a plane reports to the endpoint's role.
+#[derive(Debug)]
+pub(crate) enum PlaneEvent {
+    /// A peer's interest set changed, by its edit or because its session closed.
+    InterestChanged {
+        slot: Slot,
+        edit: Edit,
+    },
+    /// The marker of this endpoint's oldest outstanding edit arrived.
+    MarkerReceived,
+    SyncedReceived {
+        origin: OriginId,
+        prefix: Prefix,
+    },
+    /// The track's availability may have changed, or it has ended.
+    TrackChanged(TrackId),
+    /// A record or gap of the track arrived, or a fetch for it ended.
+    TrackReadable(TrackId),
+}
+
+impl Plane {
+    pub fn new(
+        now: Timestamp,
+        kind: PlaneKind,
+        local_origin: OriginId,
+        timers: Timers,
+        limits: Limits,
+    ) -> Self {
+        Self {
+            kind,
+            now,
+            sweep: Sweep::default(),
+            evictor: Evictor::new(timers.retention),
+            timers,
+            limits,
+            local_origin,
+            tracks: TrackTable::default(),
+            channels: Vec::new(),
+            interest_index: InterestIndex::default(),
+            upstreams: Upstreams::default(),
+            local_deadlines: BTreeSet::new(),
+            group_indexes: FxHashMap::default(),
+            replay_since: None,
+            has_local_reader: false,
+            cache_bytes: 0,
+            events: VecDeque::new(),
+            urgent: SlotQueue::default(),
+            deferred: SlotQueue::default(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Creates the channel of a new session, with a policy that permits nothing.
+    pub fn open_channel(&mut self, slot: Slot) {
+        if slot.index() >= self.channels.len() {
+            reserve_tightly(&mut self.channels);
+            self.channels.resize_with(slot.index() + 1, Channel::default);
+        }
+    }
+
+    pub fn get_channel(&self, slot: Slot) -> &Channel {
+        &self.channels[slot.index()]
+    }
+
+    pub fn set_policy(&mut self, slot: Slot, policy: Policy) {
+        self.channels[slot.index()].policy = policy;
+    }
+
+    /// Removes all that refers to a closed session. It must no longer be any origin's upstream.
+    pub fn close_channel(&mut self, slot: Slot) {
+        let channel = std::mem::take(&mut self.channels[slot.index()]);
+        self.remove_outbound(slot, channel.outbound);
+        self.remove_inbound(slot, channel.inbound);
+    }
+
+    pub fn handle_message(&mut self, slot: Slot, message: PlaneMessage) -> Result<(), CloseReason> {
+        if let Some(repair) = &self.channels[slot.index()].inbound.repair {
+            return Err(CloseReason::violation(format!("REPAIR lacks the records {:?}", repair.seqs)));
+        }
+        match message {
+            PlaneMessage::Edit { edit_id, is_last, edit } => self.handle_edit(slot, edit_id, is_last, edit),
+            PlaneMessage::Marker { edit_id } => self.handle_marker(slot, edit_id),
+            PlaneMessage::Synced { origin, prefix } => self.handle_synced(slot, origin, prefix),
+            PlaneMessage::Announce(announce) => self.handle_announce(slot, announce),
+            PlaneMessage::Unpark { origin, runs } => self.handle_unpark(slot, origin, &runs),
+            PlaneMessage::Withdraw { origin, alias } => self.handle_withdraw(slot, origin, alias),
+            _ if self.kind == PlaneKind::Watch => Err(CloseReason::violation("a watch carries no records")),
+            PlaneMessage::Fetch(fetch) => self.handle_fetch(slot, fetch),
+            PlaneMessage::Repair { fetch_id, alias, seqs } => self.handle_repair(slot, fetch_id, alias, seqs),
+            PlaneMessage::Gap { fetch_id, alias, gap } => self.handle_gap(slot, fetch_id, alias, gap),
+            PlaneMessage::Resume { path, epoch, seq } => {
+                self.channels[slot.index()].outbound.resume_cursors.insert(self.now, path, epoch, seq);
+                Ok(())
+            }
+            PlaneMessage::Cancelled { fetch_id } => {
+                self.advance_fetch(slot, fetch_id, u64::MAX);
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns the sizes of the tables, by gauge name.
+    pub fn count_entries(&self) -> [(&'static str, usize); 9] {
+        let sum = |count: fn(&Channel) -> usize| self.channels.iter().map(count).sum();
+        [
+            ("tracks", self.tracks.len()),
+            ("cache_bytes", self.cache_bytes),
+            ("inbound_routes", sum(|channel| channel.inbound.state.route_count)),
+            ("outbound_routes", sum(|channel| channel.outbound.state.route_count)),
+            ("inbound_prefixes", sum(|channel| channel.inbound.state.interest.len())),
+            ("outbound_prefixes", sum(|channel| channel.outbound.state.interest.len())),
+            ("cursors", sum(|channel| channel.outbound.tracks.len())),
+            ("open_listings", sum(|channel| channel.outbound.listings.len())),
+            ("open_fetches", sum(|channel| channel.inbound.fetches.len() + channel.outbound.fetch_count)),
+        ]
+    }
+}
+
+/// Makes room for one more item, with at most an eighth to spare instead of `Vec`'s half.
+fn reserve_tightly<T>(items: &mut Vec<T>) {
+    if items.len() == items.capacity() {
+        items.reserve_exact(1 + items.len() / 8);
+    }
+}

@@ -1,0 +1,187 @@
+//! The requester's side of edits: sending them, and applying their markers (E1 to E3, E5, D4).
+
+use super::channel::Inbound;
+use super::direction::RouteKey;
+use super::track::RouteState;
+use super::{Availability, Plane, PlaneEvent, TrackId};
+use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::wire::{Edit, PlaneMessage};
+use crate::{CloseCode, CloseReason, OriginId, PeerKind, Prefix, PrefixSet};
+
+/// Bounds the edits that await markers. Further changes merge until a marker arrives.
+const MAX_SENT_EDITS: usize = 65_536;
+/// A part of an edit is closed at this size, which leaves room for one more prefix and the fields.
+const EDIT_PART_BYTES: usize = MAX_MESSAGE_BYTES - 2 * MAX_PATH_BYTES;
+
+/// An edit whose resume cursors and parts are being written.
+#[derive(Debug)]
+pub(super) struct OutgoingEdit {
+    edit: Edit,
+    resumed_tracks: Vec<TrackId>,
+    /// The number of prefixes written, counting `remove` and then `add`.
+    written_count: usize,
+}
+
+impl OutgoingEdit {
+    /// Returns the next part, and whether it is the last.
+    fn take_part(&mut self) -> (Edit, bool) {
+        let Edit { origin, remove, add } = &self.edit;
+        let mut part = Edit { origin: *origin, remove: Vec::new(), add: Vec::new() };
+        let mut byte_count = 0;
+        while self.written_count < remove.len() + add.len() && byte_count < EDIT_PART_BYTES {
+            let (prefixes, prefix) = match remove.get(self.written_count) {
+                Some(prefix) => (&mut part.remove, prefix),
+                None => (&mut part.add, &add[self.written_count - remove.len()]),
+            };
+            prefixes.push(prefix.clone());
+            byte_count += 2 + prefix.as_str().len();
+            self.written_count += 1;
+        }
+        (part, self.written_count == remove.len() + add.len())
+    }
+}
+
+impl Inbound {
+    fn take_unsent_edit(&mut self) -> Option<Edit> {
+        if self.sent_edits.len() >= MAX_SENT_EDITS {
+            return None;
+        }
+        self.unsent_edits.pop_front().or_else(|| {
+            let origin = self.unsent_changes.first_key_value()?.0.0;
+            let mut edit = Edit { origin, remove: Vec::new(), add: Vec::new() };
+            while let Some(entry) = self.unsent_changes.first_entry().filter(|entry| entry.key().0 == origin)
+            {
+                let ((_, prefix), is_added) = entry.remove_entry();
+                if is_added { edit.add.push(prefix) } else { edit.remove.push(prefix) }
+            }
+            Some(edit)
+        })
+    }
+}
+
+impl Plane {
+    /// Queues an edit that gets a marker of its own. It is not validated.
+    pub fn request_edit(&mut self, slot: Slot, edit: Edit) {
+        self.channels[slot.index()].inbound.unsent_edits.push_back(edit);
+        self.urgent.push(slot);
+    }
+
+    /// Queues a change that merges with the other unsent changes for `origin`.
+    pub(super) fn request_change(&mut self, slot: Slot, origin: OriginId, prefix: Prefix, is_added: bool) {
+        let changes = &mut self.channels[slot.index()].inbound.unsent_changes;
+        let key = (origin, prefix);
+        if changes.remove(&key).is_none() {
+            changes.insert(key, is_added);
+            self.urgent.push(slot);
+        }
+    }
+
+    /// Writes unsent edits, each after its resume cursors, until `batch` holds `max_bytes`.
+    pub fn write_edits(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+        while batch.len() < max_bytes {
+            let outgoing = self.channels[slot.index()].inbound.outgoing_edit.take();
+            let Some(mut outgoing) = outgoing.or_else(|| self.prepare_edit(slot)) else { return };
+            let inbound = &mut self.channels[slot.index()].inbound;
+            if let Some(id) = outgoing.resumed_tracks.pop() {
+                if let Some(track) = self.tracks.get(id) {
+                    let resume = PlaneMessage::Resume {
+                        path: track.path.clone(),
+                        epoch: track.epoch,
+                        seq: track.head_seq,
+                    };
+                    resume.encode(self.kind, batch);
+                    self.statistics.increment(Counter::ResumeCursorsSent);
+                }
+            } else {
+                let edit_id = inbound.state.edit_count + inbound.sent_edits.len() as u64 + 1;
+                let (edit, is_last) = outgoing.take_part();
+                PlaneMessage::Edit { edit_id, is_last, edit }.encode(self.kind, batch);
+                if is_last {
+                    inbound.sent_edits.push_back((outgoing.edit, self.now));
+                    self.statistics.increment(Counter::EditsSent);
+                    continue;
+                }
+            }
+            inbound.outgoing_edit = Some(outgoing);
+        }
+    }
+
+    /// Takes the next edit, and selects the newly covered tracks whose cache is ahead of the peer's cursor.
+    fn prepare_edit(&mut self, slot: Slot) -> Option<OutgoingEdit> {
+        let channel = &mut self.channels[slot.index()];
+        let edit = channel.inbound.take_unsent_edit()?;
+        let mut resumed_tracks = Vec::new();
+        // Resume cursors would reveal other publishers' paths.
+        if channel.policy.peer_kind != Some(PeerKind::Publisher) {
+            let removed: PrefixSet = edit.remove.iter().cloned().collect();
+            resumed_tracks = self.tracks.list_difference(edit.origin, &edit.add, &removed);
+            resumed_tracks.retain(|id| {
+                let track = &self.tracks[*id];
+                track.head_seq > track.get_source(slot).map_or(0, |source| source.next_seq)
+            });
+        }
+        Some(OutgoingEdit { edit, resumed_tracks, written_count: 0 })
+    }
+
+    pub(super) fn handle_marker(&mut self, slot: Slot, edit_id: u64) -> Result<(), CloseReason> {
+        let inbound = &mut self.channels[slot.index()].inbound;
+        let (expected, outstanding_count) = (inbound.state.edit_count + 1, inbound.sent_edits.len());
+        let Some((edit, sent_at)) = inbound.sent_edits.pop_front().filter(|_| edit_id == expected) else {
+            let detail = format!(
+                "`edit_id` is {edit_id}, expected {expected} with {outstanding_count} edits outstanding"
+            );
+            return Err(CloseReason::new(CloseCode::MarkerOutOfOrder, detail));
+        };
+        inbound.state.edit_count = edit_id;
+        self.statistics.marker_time.record(self.now.duration_since(sent_at));
+        self.cut_inbound(slot, &edit)?;
+        self.events.push_back(PlaneEvent::MarkerReceived);
+        Ok(())
+    }
+
+    /// Applies the cut at the requester. Routes that it parks are held downstream (E7).
+    pub fn cut_inbound(&mut self, slot: Slot, edit: &Edit) -> Result<(), CloseReason> {
+        let (state, origin) = (&mut self.channels[slot.index()].inbound.state, edit.origin);
+        state.apply_cut(edit)?;
+        for id in self.tracks.list_difference(origin, &edit.remove, state.interest.get(origin)) {
+            let track = &mut self.tracks[id];
+            let epoch = track.epoch;
+            if let Some(source) = track.get_source_mut(slot).filter(|source| source.routes.is_active(origin))
+            {
+                let key = RouteKey { origin, alias: source.alias, epoch };
+                state.set_route(&mut source.routes, key, Some(RouteState::Parked));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_synced(
+        &mut self,
+        slot: Slot,
+        origin: OriginId,
+        prefix: Prefix,
+    ) -> Result<(), CloseReason> {
+        let channel = &mut self.channels[slot.index()];
+        let state = &mut channel.inbound.state;
+        if !state.interest.get(origin).contains(&prefix) {
+            return Err(CloseReason::violation(format!(
+                "SYNCED names prefix {prefix}, which is not in the interest set"
+            )));
+        }
+        // No route is held for a publisher's listing.
+        let listed_tracks = match channel.policy.peer_kind {
+            Some(PeerKind::Publisher) => Vec::new(),
+            _ => self.tracks.list_difference(origin, std::slice::from_ref(&prefix), state.synced.get(origin)),
+        };
+        state.synced.update(origin, |synced| synced.insert(prefix.clone()));
+        for id in listed_tracks {
+            if self.get_availability(id, origin) == Availability::Gone {
+                self.refresh_track(id);
+            }
+        }
+        self.events.push_back(PlaneEvent::SyncedReceived { origin, prefix });
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! One track, with its cache and its routes on every session.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::repair::Repairs;
+use super::reserve_tightly;
+use crate::cache::Log;
+use crate::slot::Slot;
+use crate::wire::JoinPoint;
+use crate::{Epoch, OriginId, Path, Timestamp};
+
+/// The index of a track in its plane. It is reused after the track is freed.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(crate) struct TrackId(pub u32);
+
+/// Whether a route can be offered downstream (E7).
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Availability {
+    /// It is withdrawn wherever it is announced.
+    Gone,
+    /// It stays announced, and is not announced anew.
+    Held,
+    Live,
+}
+
+#[derive(Debug)]
+pub(crate) struct Track {
+    pub path: Path,
+    pub epoch: Epoch,
+    /// This endpoint's number for the track, on all its sessions.
+    pub alias: u64,
+    /// When the publication began, in microseconds on the local clock; negative if before its zero.
+    pub start_micros: i64,
+    pub join: JoinPoint,
+    pub is_ended: bool,
+    /// One more than the highest `seq` ever cached.
+    pub head_seq: u64,
+    /// Payload received at or after `join`.
+    pub(super) open_group_bytes: u32,
+    pub log: Log,
+    /// The availability that this endpoint provides itself, without a session.
+    pub(super) local: Availability,
+    /// When `local` lapses or, once it has, when the track is freed if nothing refers to it.
+    pub(super) deadline: Timestamp,
+    /// Whether the role refers to the track by id, which keeps it from being freed.
+    pub is_retained: bool,
+    /// The origins that have offered the track.
+    pub(super) origins: SmallVec<[OriginId; 2]>,
+    pub sources: SmallVec<[Source; 1]>,
+    /// Sorted by slot.
+    pub outputs: Vec<Output>,
+}
+
+/// A track's inbound state on one session. It exists while it has a route.
+#[derive(Debug)]
+pub(crate) struct Source {
+    pub slot: Slot,
+    /// Whether the peer is a publisher, whose routes belong to the local origin.
+    pub(super) is_publisher: bool,
+    /// The peer's number for the track.
+    pub(super) alias: u64,
+    /// The `seq` of the next live record.
+    pub next_seq: u64,
+    pub routes: Routes,
+    pub(super) repairs: Option<Box<Repairs>>,
+}
+
+/// A track's outbound state on one session. The cursor outlives the routes by `park_duration`,
+/// so that an edit that crosses a withdrawal causes no duplicate.
+#[derive(Debug)]
+pub(crate) struct Output {
+    pub slot: Slot,
+    /// The `seq` of the next live record.
+    pub cursor: u64,
+    pub routes: Routes,
+    /// When `routes` last changed.
+    pub(super) changed_at: Timestamp,
+    /// Whether the track is in one of the session's send queues.
+    pub(super) is_queued: bool,
+    /// Whether the first frame since activation is still to be sent.
+    pub(super) is_joining: bool,
+    pub(super) has_fetches: bool,
+    /// Whether a withdrawal waits for cached records to be sent.
+    pub(super) is_withdrawal_deferred: bool,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum RouteState {
+    Active,
+    /// Dropped by a cut, with its cursor kept (E6).
+    Parked,
+}
+
+/// The routes of one track in one direction of a session. There are several only while a
+/// publisher moves between origins (D9).
+#[derive(Debug, Default)]
+pub(crate) struct Routes(SmallVec<[(OriginId, RouteState); 1]>);
+
+impl Routes {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn get(&self, origin: OriginId) -> Option<RouteState> {
+        self.0.iter().find(|route| route.0 == origin).map(|route| route.1)
+    }
+
+    pub(super) fn is_active(&self, origin: OriginId) -> bool {
+        self.get(origin) == Some(RouteState::Active)
+    }
+
+    #[inline]
+    pub(super) fn has_any(&self, state: RouteState) -> bool {
+        self.0.iter().any(|route| route.1 == state)
+    }
+
+    /// Iterates over the origins of the active routes, the most recently activated last.
+    pub fn iter_active(&self) -> impl Iterator<Item = OriginId> {
+        self.0.iter().filter(|route| route.1 == RouteState::Active).map(|route| route.0)
+    }
+
+    /// Sets or removes the route of `origin`, and returns its previous state.
+    pub(super) fn replace(&mut self, origin: OriginId, state: Option<RouteState>) -> Option<RouteState> {
+        let index = self.0.iter().position(|route| route.0 == origin);
+        let previous = index.map(|index| self.0.remove(index).1);
+        if let Some(state) = state {
+            self.0.push((origin, state));
+        }
+        previous
+    }
+}
+
+impl Track {
+    pub(super) fn new(path: Path, epoch: Epoch, alias: u64) -> Self {
+        Self {
+            path,
+            epoch,
+            alias,
+            start_micros: i64::MAX,
+            join: JoinPoint::default(),
+            is_ended: false,
+            head_seq: 0,
+            open_group_bytes: 0,
+            log: Log::default(),
+            local: Availability::Gone,
+            deadline: Timestamp::MAX,
+            is_retained: false,
+            origins: SmallVec::new(),
+            sources: SmallVec::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    pub fn get_age(&self, now: Timestamp) -> Duration {
+        Duration::from_micros((now.as_micros() as i64).saturating_sub(self.start_micros).max(0) as u64)
+    }
+
+    /// Transit delay only ever shortens a reported age, so the earliest start is the best estimate.
+    pub(super) fn observe_age(&mut self, now: Timestamp, age: Duration) {
+        self.start_micros = self.start_micros.min(now.as_micros() as i64 - age.as_micros() as i64);
+    }
+
+    #[inline]
+    pub(super) fn observe_join_point(&mut self, join: JoinPoint) {
+        if join.seq > self.join.seq {
+            self.join = join;
+            self.open_group_bytes = 0;
+        }
+    }
+
+    /// Returns a `seq` below which every record is known to exist.
+    #[inline]
+    pub fn get_known_end(&self) -> u64 {
+        self.sources.iter().fold(self.head_seq, |end, source| end.max(source.next_seq))
+    }
+
+    pub(super) fn get_source(&self, slot: Slot) -> Option<&Source> {
+        self.sources.iter().find(|source| source.slot == slot)
+    }
+
+    #[inline]
+    pub(super) fn get_source_mut(&mut self, slot: Slot) -> Option<&mut Source> {
+        self.sources.iter_mut().find(|source| source.slot == slot)
+    }
+
+    /// Returns the index in `outputs` of the session's output, or the index at which to insert it.
+    pub(super) fn find_output(&self, slot: Slot) -> Result<usize, usize> {
+        self.outputs.binary_search_by_key(&slot, |output| output.slot)
+    }
+
+    pub(super) fn get_outbound_route(&self, slot: Slot, origin: OriginId) -> Option<RouteState> {
+        self.outputs[self.find_output(slot).ok()?].routes.get(origin)
+    }
+
+    pub(super) fn insert_output(&mut self, index: usize, slot: Slot) {
+        let output = Output {
+            slot,
+            cursor: 0,
+            routes: Routes::default(),
+            changed_at: Timestamp::ZERO,
+            is_queued: false,
+            is_joining: false,
+            has_fetches: false,
+            is_withdrawal_deferred: false,
+        };
+        reserve_tightly(&mut self.outputs);
+        self.outputs.insert(index, output);
+    }
+}

@@ -1,0 +1,57 @@
+//! Dense session indexes.
+
+use std::collections::VecDeque;
+
+use crate::SessionId;
+
+/// The low bits of a [`SessionId`] are its slot, and the high bits count sessions.
+const SLOT_BITS: u32 = 22;
+
+/// The index of a session in an endpoint's tables. It is reused after the session closes.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(crate) struct Slot(pub u32);
+
+impl Slot {
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+
+    pub fn to_session_id(self, session_count: u64) -> SessionId {
+        assert!(self.0 < 1 << SLOT_BITS, "a process has fewer than 2^{SLOT_BITS} descriptors");
+        SessionId(session_count << SLOT_BITS | u64::from(self.0))
+    }
+}
+
+impl From<SessionId> for Slot {
+    fn from(session: SessionId) -> Self {
+        Self((session.0 & ((1 << SLOT_BITS) - 1)) as u32)
+    }
+}
+
+/// A FIFO queue that holds each slot at most once.
+#[derive(Debug, Default)]
+pub(crate) struct SlotQueue {
+    slots: VecDeque<Slot>,
+    is_queued: Vec<bool>,
+}
+
+impl SlotQueue {
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    #[inline]
+    pub fn push(&mut self, slot: Slot) {
+        if slot.index() >= self.is_queued.len() {
+            self.is_queued.resize(slot.index() + 1, false);
+        }
+        if !std::mem::replace(&mut self.is_queued[slot.index()], true) {
+            self.slots.push_back(slot);
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Slot> {
+        self.slots.pop_front().inspect(|slot| self.is_queued[slot.index()] = false)
+    }
+}

@@ -1,0 +1,81 @@
+//! Running totals behind [`crate::status::Metrics`].
+
+use strum::VariantArray;
+
+use crate::status::{Histogram, Metrics};
+use crate::{CloseCode, GapReason};
+
+/// An event that is counted. The rare ones show which branches a test has reached.
+#[derive(Clone, Copy, Debug, strum::IntoStaticStr, strum::VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Counter {
+    FramesReceived,
+    FramesSent,
+    PayloadBytesReceived,
+    PayloadBytesSent,
+    DuplicateBytesReceived,
+    HeaderBytesSent,
+    ControlBytesReceived,
+    ControlBytesSent,
+    EditsReceived,
+    EditsSent,
+    RoutesAnnounced,
+    RoutesParked,
+    RoutesUnparked,
+    RoutesForgotten,
+    RoutesWithdrawn,
+    WithdrawalsDeferred,
+    ResumeCursorsSent,
+    ResumeCursorsUsed,
+    FetchesSent,
+    FetchesReceived,
+    FetchesCancelled,
+    GapsForwarded,
+    /// Bytes evicted before their retention because the cache was over budget.
+    CacheBytesEvicted,
+    TracksOrphaned,
+    SessionsUnusable,
+    LocalStalls,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Statistics {
+    counters: [u64; Counter::VARIANTS.len()],
+    gaps: [u64; GapReason::VARIANTS.len()],
+    closes: [u64; CloseCode::VARIANTS.len()],
+    pub join_time: Histogram,
+    pub marker_time: Histogram,
+    pub lag: Histogram,
+}
+
+impl Statistics {
+    #[inline]
+    pub fn add(&mut self, counter: Counter, amount: u64) {
+        self.counters[counter as usize] += amount;
+    }
+
+    #[inline]
+    pub fn increment(&mut self, counter: Counter) {
+        self.add(counter, 1);
+    }
+
+    pub fn count_gap(&mut self, reason: GapReason) {
+        self.gaps[reason as usize] += 1;
+    }
+
+    pub fn count_close(&mut self, code: CloseCode) {
+        self.closes[code as usize] += 1;
+    }
+
+    pub fn to_metrics(&self) -> Metrics {
+        Metrics {
+            counters: Counter::VARIANTS.iter().map(Into::into).zip(self.counters).collect(),
+            gauges: Default::default(),
+            gaps: GapReason::VARIANTS.iter().map(Into::into).zip(self.gaps).collect(),
+            closes: CloseCode::VARIANTS.iter().map(Into::into).zip(self.closes).collect(),
+            join_time: self.join_time.clone(),
+            marker_time: self.marker_time.clone(),
+            lag: self.lag.clone(),
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Message encoding.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::message::{MessageType, WATCH_FLAG};
+use super::{JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage, UnparkRun, VERSION, Writer};
+use crate::Prefix;
+use crate::limits::{MAX_NAME_BYTES, MAX_SEQ};
+use crate::time::to_micros;
+
+/// Holds a close description that names two paths of the maximum length.
+pub(super) const MAX_DETAIL_BYTES: usize = 4096;
+
+impl Message<'_> {
+    /// Appends the message to `output`.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Record(record) => record.encode(output),
+            Self::Session(message) => message.encode(output),
+            Self::Plane(plane, message) => message.encode(*plane, output),
+        }
+    }
+}
+
+impl SessionMessage<'_> {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        write_framed(output, 0, |body| self.encode_body(body));
+    }
+
+    fn encode_body(&self, body: &mut Vec<u8>) -> MessageType {
+        match self {
+            Self::Hello(hello) => {
+                body.write_varint(VERSION);
+                body.push(hello.kind as u8);
+                write_truncated(body, &hello.name, MAX_NAME_BYTES);
+                body.write_u64(hello.origin.0);
+                body.write_u64(hello.session_number);
+                body.write_varint(hello.link_cost.map_or(0, u64::from));
+                write_duration(
+                    body,
+                    hello.max_lag.map_or(Duration::ZERO, |lag| lag.max(Duration::from_micros(1))),
+                );
+                body.push(hello.has_fallback.into());
+                write_truncated(body, &hello.admin_address, MAX_NAME_BYTES);
+                body.write_text(&hello.token.0);
+                MessageType::Hello
+            }
+            Self::Close(reason) => {
+                body.push(reason.code as u8);
+                write_truncated(body, &reason.detail, MAX_DETAIL_BYTES);
+                MessageType::Close
+            }
+            Self::Ack { bytes_read } => {
+                body.write_varint(*bytes_read);
+                MessageType::Ack
+            }
+            Self::Ping => MessageType::Ping,
+            Self::Token(token) => {
+                body.write_text(&token.0);
+                MessageType::Token
+            }
+            Self::Grant(prefixes) => {
+                write_prefixes(body, prefixes.len(), prefixes.iter());
+                MessageType::Grant
+            }
+            Self::LinkCost(cost) => {
+                body.write_varint(cost.map_or(0, u64::from));
+                MessageType::LinkCost
+            }
+            Self::Routing(bytes) => {
+                body.extend_from_slice(bytes);
+                MessageType::Routing
+            }
+        }
+    }
+}
+
+impl PlaneMessage {
+    pub fn encode(&self, plane: PlaneKind, output: &mut Vec<u8>) {
+        let flags = if plane == PlaneKind::Watch { WATCH_FLAG } else { 0 };
+        write_framed(output, flags, |body| self.encode_body(body));
+    }
+
+    fn encode_body(&self, body: &mut Vec<u8>) -> MessageType {
+        match self {
+            Self::Edit { edit_id, is_last, edit } => {
+                body.write_varint(*edit_id);
+                body.push((*is_last).into());
+                body.write_u64(edit.origin.0);
+                write_prefixes(body, edit.remove.len(), edit.remove.iter());
+                write_prefixes(body, edit.add.len(), edit.add.iter());
+                MessageType::Edit
+            }
+            Self::Marker { edit_id } => {
+                body.write_varint(*edit_id);
+                MessageType::Marker
+            }
+            Self::Synced { origin, prefix } => {
+                body.write_u64(origin.0);
+                body.write_text(prefix.as_str());
+                MessageType::Synced
+            }
+            Self::Resume { path, epoch, seq } => {
+                body.write_text(path.as_str());
+                body.write_u64(epoch.0);
+                body.write_varint(*seq);
+                MessageType::Resume
+            }
+            Self::Announce(announce) => {
+                body.write_u64(announce.origin.0);
+                body.write_varint(announce.alias);
+                body.write_text(announce.path.as_str());
+                body.write_u64(announce.epoch.0);
+                write_duration(body, announce.age);
+                write_join_point(body, announce.join);
+                body.push(announce.is_ended.into());
+                body.write_varint(announce.next_seq);
+                MessageType::Announce
+            }
+            Self::Unpark { origin, runs } => {
+                body.write_u64(origin.0);
+                write_unpark_runs(body, runs);
+                MessageType::Unpark
+            }
+            Self::Withdraw { origin, alias } => {
+                body.write_u64(origin.0);
+                body.write_varint(*alias);
+                MessageType::Withdraw
+            }
+            Self::Fetch(fetch) => {
+                body.write_varint(fetch.fetch_id);
+                body.write_u64(fetch.origin.0);
+                body.write_text(fetch.path.as_str());
+                body.write_u64(fetch.epoch.0);
+                write_seqs(body, &fetch.seqs);
+                MessageType::Fetch
+            }
+            Self::Repair { fetch_id, alias, seqs } => {
+                body.write_varint(*fetch_id);
+                body.write_varint(*alias);
+                write_seqs(body, seqs);
+                MessageType::Repair
+            }
+            Self::Gap { fetch_id, alias, gap } => {
+                body.write_varint(*fetch_id);
+                body.write_varint(*alias);
+                write_seqs(body, &gap.seqs);
+                body.write_varint(gap.first_group);
+                body.write_varint(gap.last_group);
+                body.push(gap.reason as u8);
+                MessageType::Gap
+            }
+            Self::Cancelled { fetch_id } => {
+                body.write_varint(*fetch_id);
+                MessageType::Cancelled
+            }
+        }
+    }
+}
+
+/// Writes a type byte, a length and the body that `encode_body` appends.
+fn write_framed(output: &mut Vec<u8>, flags: u8, encode_body: impl FnOnce(&mut Vec<u8>) -> MessageType) {
+    let start = output.len();
+    output.extend_from_slice(&[0, 0]);
+    output[start] = encode_body(output) as u8 | flags;
+    let body_length = output.len() - start - 2;
+    if body_length < 0x80 {
+        output[start + 1] = body_length as u8;
+    } else {
+        let mut length_bytes = Vec::new();
+        length_bytes.write_varint(body_length as u64);
+        output.splice(start + 1..start + 2, length_bytes);
+    }
+}
+
+fn write_truncated(body: &mut Vec<u8>, text: &str, max_bytes: usize) {
+    body.write_text(&text[..text.floor_char_boundary(max_bytes)]);
+}
+
+fn write_duration(body: &mut Vec<u8>, duration: Duration) {
+    body.write_varint(to_micros(duration).min(MAX_SEQ));
+}
+
+fn write_prefixes<'a>(body: &mut Vec<u8>, count: usize, prefixes: impl Iterator<Item = &'a Prefix>) {
+    body.write_varint(count as u64);
+    prefixes.for_each(|prefix| body.write_text(prefix.as_str()));
+}
+
+fn write_join_point(body: &mut Vec<u8>, join: JoinPoint) {
+    body.write_varint(join.seq);
+    body.write_varint(join.group);
+}
+
+fn write_seqs(body: &mut Vec<u8>, seqs: &Range<u64>) {
+    body.write_varint(seqs.start);
+    body.write_varint(seqs.end - seqs.start);
+}
+
+fn write_unpark_runs(body: &mut Vec<u8>, runs: &[UnparkRun]) {
+    let mut next_alias = 0;
+    for run in runs {
+        let is_single = run.count == 1 && run.join.is_none();
+        body.write_varint((run.alias - next_alias) << 1 | u64::from(!is_single));
+        if let Some(join) = run.join {
+            body.push(0);
+            write_join_point(body, join);
+        } else if !is_single {
+            body.write_varint(run.count);
+        }
+        next_alias = run.alias + run.count;
+    }
+}
