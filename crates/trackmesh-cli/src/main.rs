@@ -30,6 +30,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    if let Err(error) = trackmesh_bench::bind_lifetime_to_replayer() {
+        return CliError::from(error).report();
+    }
     let cli = Cli::parse();
     cli.logging.install_subscriber();
     cli.command.run().map_or_else(CliError::report, |()| ExitCode::SUCCESS)

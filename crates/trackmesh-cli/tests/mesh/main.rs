@@ -11,5 +11,6 @@ mod input;
 mod library;
 mod listing;
 mod operations;
+mod replay;
 mod runtime;
 mod usage;

@@ -1,0 +1,128 @@
+//! One publisher of the trace: writes every frame at its scheduled time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc::UnboundedReceiver;
+use trackmesh::{BatchWriter, Error, Publisher, TrackHandle};
+use trackmesh_checker::PartialReport;
+use trackmesh_trace::{MILLISECOND, Micros, Publication, Trace};
+
+use crate::clock::TraceClock;
+
+/// The connection's task runs after this many payload bytes, which is about one write.
+const MAX_BATCH_BYTES: usize = 48 * 1024;
+
+pub(super) enum PublisherCommand {
+    Publish { publication: usize },
+    Unpublish { publication: usize },
+    EndAllTracks,
+}
+
+pub(super) struct PublisherTask {
+    publisher: Publisher,
+    trace: Arc<Trace>,
+    clock: TraceClock,
+    tracks: FxHashMap<usize, LiveTrack>,
+    /// Publications by the time of their next frame, rounded up to the timer's resolution.
+    schedule: BTreeMap<Micros, Vec<usize>>,
+    payload: Vec<u8>,
+    report: PartialReport,
+}
+
+struct LiveTrack {
+    publication: Publication,
+    handle: TrackHandle,
+    next_frame: u64,
+}
+
+impl PublisherTask {
+    pub fn new(publisher: Publisher, trace: Arc<Trace>, clock: TraceClock) -> Self {
+        let (tracks, schedule, payload, report) = Default::default();
+        Self { publisher, trace, clock, tracks, schedule, payload, report }
+    }
+
+    /// Runs until `commands` closes.
+    pub async fn run(mut self, mut commands: UnboundedReceiver<PublisherCommand>) -> Result<PartialReport> {
+        loop {
+            let due_time = self.schedule.first_key_value().map(|(time, _)| *time);
+            tokio::select! {
+                command = commands.recv() => match command {
+                    Some(PublisherCommand::Publish { publication }) => self.start_track(publication)?,
+                    Some(PublisherCommand::Unpublish { publication }) => self.end_track(publication)?,
+                    Some(PublisherCommand::EndAllTracks) => {
+                        for publication in Vec::from_iter(self.tracks.keys().copied()) {
+                            self.end_track(publication)?;
+                            tokio::task::coop::consume_budget().await;
+                        }
+                    }
+                    None => return Ok(self.report),
+                },
+                () = self.clock.sleep_until(due_time.unwrap_or(0)), if due_time.is_some() => {
+                    self.write_due_frames()?;
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+
+    fn start_track(&mut self, index: usize) -> Result<()> {
+        let publication = self.trace.publications[index].clone();
+        let handle = self.publisher.create_track(publication.track.parse()?)?;
+        self.schedule.entry(publication.start).or_default().push(index);
+        self.tracks.insert(index, LiveTrack { publication, handle, next_frame: 0 });
+        Ok(())
+    }
+
+    fn end_track(&mut self, index: usize) -> Result<(), Error> {
+        let mut track = self.tracks.remove(&index).expect("a trace ends only live publications");
+        self.report.record_published_frames(track.publication.frame_count);
+        self.publisher.write_batch(|writer| {
+            while track.get_next_frame_time().is_some() {
+                track.write_next_frame(writer, &mut self.payload)?;
+            }
+            writer.end_track(track.handle)
+        })
+    }
+
+    /// Writes up to `MAX_BATCH_BYTES` of the frames that are due, and records the lag of the oldest.
+    fn write_due_frames(&mut self) -> Result<(), Error> {
+        let now = self.clock.now();
+        self.publisher.write_batch(|writer| {
+            let (mut byte_count, mut oldest_time) = (0, now);
+            while byte_count < MAX_BATCH_BYTES
+                && let Some(mut entry) = self.schedule.first_entry().filter(|entry| *entry.key() <= now)
+            {
+                let Some(index) = entry.get_mut().pop() else {
+                    entry.remove();
+                    continue;
+                };
+                let Some(track) = self.tracks.get_mut(&index) else { continue };
+                oldest_time = oldest_time.min(track.get_next_frame_time().unwrap_or(now));
+                track.write_next_frame(writer, &mut self.payload)?;
+                byte_count += self.payload.len();
+                if let Some(time) = track.get_next_frame_time() {
+                    self.schedule.entry(time.next_multiple_of(MILLISECOND)).or_default().push(index);
+                }
+            }
+            self.report.record_schedule_lag(now - oldest_time);
+            Ok(())
+        })
+    }
+}
+
+impl LiveTrack {
+    fn get_next_frame_time(&self) -> Option<Micros> {
+        (self.next_frame < self.publication.frame_count)
+            .then(|| self.publication.get_frame_time(self.next_frame))
+    }
+
+    fn write_next_frame(&mut self, writer: &mut BatchWriter<'_>, payload: &mut Vec<u8>) -> Result<(), Error> {
+        self.publication.write_payload(self.next_frame, payload);
+        writer.write_frame(self.handle, self.publication.is_group_start(self.next_frame), payload)?;
+        self.next_frame += 1;
+        Ok(())
+    }
+}

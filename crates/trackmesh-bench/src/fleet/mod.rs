@@ -1,0 +1,187 @@
+//! The relay processes and link proxies of one shard, and the faults imposed on them.
+
+mod files;
+
+use std::collections::BTreeMap;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use files::RelayFiles;
+use nix::sys::signal::Signal;
+use nix::sys::wait::WaitStatus;
+use trackmesh_trace::Fault;
+
+use crate::process::{ChildProcess, create_bound_command};
+use crate::proxy::LinkProxy;
+use crate::shard::Shard;
+
+/// Must stay on one thread, because the kernel kills a relay when its spawning thread exits.
+pub(crate) struct Fleet<'a> {
+    shard: &'a Shard,
+    processes: BTreeMap<usize, RelayProcess>,
+    proxies: Vec<Option<LinkProxy>>,
+    usages: Vec<ProcessUsage>,
+    files: RelayFiles<'a>,
+}
+
+/// The resources that one relay process used.
+pub(crate) struct ProcessUsage {
+    pub relay: usize,
+    pub cpu_time: Duration,
+    pub peak_rss_bytes: u64,
+}
+
+struct RelayProcess {
+    child: ChildProcess,
+    state: ProcessState,
+    /// A new process starts as soon as this one has exited and released its addresses.
+    is_restart_pending: bool,
+    peak_rss_bytes: u64,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum ProcessState {
+    Running,
+    Paused,
+    Draining,
+    Killed,
+}
+
+impl<'a> Fleet<'a> {
+    /// Starts the shard's relays. `proxies` has an entry for each link of the trace.
+    pub async fn start(shard: &'a Shard, proxies: Vec<Option<LinkProxy>>) -> Result<Self> {
+        let mut peers = vec![Vec::new(); shard.locations.len()];
+        for (link, proxy) in shard.trace.links.iter().zip(&proxies) {
+            let address = proxy.as_ref().map_or(shard.locations[link.to].address, LinkProxy::address);
+            peers[link.from].push((address, link.cost));
+        }
+        let files = RelayFiles::create(shard)?;
+        let mut fleet = Self { shard, processes: BTreeMap::new(), proxies, usages: Vec::new(), files };
+        for relay in (0..peers.len()).filter(|relay| shard.has_relay(*relay)) {
+            fleet.files.write_certificate(relay)?;
+            fleet.files.write_config(relay, &peers[relay])?;
+            fleet.spawn_relay(relay)?;
+            // Lets a signal cancel the start of a large mesh.
+            tokio::task::yield_now().await;
+        }
+        Ok(fleet)
+    }
+
+    /// Lists the relays that can answer a request.
+    pub fn list_running_relays(&self) -> Vec<usize> {
+        let running = self.processes.iter().filter(|(_, process)| process.state == ProcessState::Running);
+        running.map(|(relay, _)| *relay).collect()
+    }
+
+    /// Imposes `fault` if its relay or link belongs to this shard.
+    pub fn impose_fault(&mut self, fault: &Fault) -> Result<()> {
+        match *fault {
+            Fault::Kill { relay } => self.change_state(relay, ProcessState::Killed)?,
+            Fault::Drain { relay } => self.change_state(relay, ProcessState::Draining)?,
+            Fault::Pause { relay } => self.change_state(relay, ProcessState::Paused)?,
+            Fault::Resume { relay } => self.change_state(relay, ProcessState::Running)?,
+            Fault::Restart { relay } => match self.processes.get_mut(&relay) {
+                Some(process) => process.is_restart_pending = process.is_stopping(),
+                None if self.shard.has_relay(relay) => self.spawn_relay(relay)?,
+                None => {}
+            },
+            Fault::Cut { link } | Fault::Heal { link } => {
+                if let Some(proxy) = &self.proxies[link] {
+                    proxy.set_cut(matches!(fault, Fault::Cut { .. }));
+                }
+            }
+            Fault::PowerLoss { .. } | Fault::Partition { .. } => {}
+        }
+        Ok(())
+    }
+
+    pub fn rotate_certificate(&self, relay: usize) -> Result<()> {
+        let Some(process) = self.processes.get(&relay) else { return Ok(()) };
+        self.files.write_certificate(relay)?;
+        process.child.send_signal(Signal::SIGHUP)
+    }
+
+    /// Reaps exited relays and performs pending restarts. An exit that no fault asked for is an error.
+    pub fn reap_exited_relays(&mut self) -> Result<()> {
+        let mut exits = Vec::new();
+        for (relay, process) in &self.processes {
+            exits.extend(process.child.peek_exit_status()?.map(|status| (*relay, status)));
+        }
+        for (relay, status) in exits {
+            let process = self.processes.remove(&relay).expect("the relay was just listed");
+            match (process.state, status) {
+                (ProcessState::Killed, WaitStatus::Signaled(_, Signal::SIGKILL, _)) => {}
+                (_, WaitStatus::Exited(_, 0)) if process.is_stopping() => {}
+                _ => bail!("unexpected exit {status:?} of {}", self.describe_relay(relay)),
+            }
+            self.usages.push(process.read_usage(relay)?);
+            if process.is_restart_pending {
+                self.spawn_relay(relay)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the relay's id and the end of its log, for an error message.
+    pub fn describe_relay(&self, relay: usize) -> String {
+        format!(
+            "relay {}, whose log ends:\n{}",
+            self.shard.trace.relays[relay].id,
+            self.files.read_log_tail(relay)
+        )
+    }
+
+    /// Returns the usage of every process so far, those that have exited included.
+    pub fn take_usages(&mut self) -> Result<Vec<ProcessUsage>> {
+        self.reap_exited_relays()?;
+        let live_usages = self.processes.iter().map(|(relay, process)| process.read_usage(*relay));
+        self.usages.drain(..).map(Ok).chain(live_usages).collect()
+    }
+
+    fn spawn_relay(&mut self, relay: usize) -> Result<()> {
+        let mut command = create_bound_command(&self.shard.options.executable);
+        command.args(["relay", "--config"]).arg(self.files.get_config_path(relay));
+        let child = ChildProcess::spawn(command.stdout(Stdio::null()).stderr(self.files.open_log(relay)?))?;
+        let state = ProcessState::Running;
+        self.processes
+            .insert(relay, RelayProcess { child, state, is_restart_pending: false, peak_rss_bytes: 0 });
+        Ok(())
+    }
+
+    fn change_state(&mut self, relay: usize, state: ProcessState) -> Result<()> {
+        let Some(process) = self.processes.get_mut(&relay) else { return Ok(()) };
+        process.is_restart_pending &= state != ProcessState::Killed;
+        if process.state == ProcessState::Killed {
+            return Ok(());
+        }
+        process.peak_rss_bytes = process.read_usage(relay)?.peak_rss_bytes;
+        process.state = state;
+        process.child.send_signal(match state {
+            ProcessState::Running => Signal::SIGCONT,
+            ProcessState::Paused => Signal::SIGSTOP,
+            ProcessState::Draining => Signal::SIGTERM,
+            ProcessState::Killed => Signal::SIGKILL,
+        })
+    }
+}
+
+/// Kills every relay before any is awaited, so that the survivors do not start a failover.
+impl Drop for Fleet<'_> {
+    fn drop(&mut self) {
+        for process in self.processes.values() {
+            _ = process.child.send_signal(Signal::SIGKILL);
+        }
+    }
+}
+
+impl RelayProcess {
+    fn is_stopping(&self) -> bool {
+        matches!(self.state, ProcessState::Draining | ProcessState::Killed)
+    }
+
+    fn read_usage(&self, relay: usize) -> Result<ProcessUsage> {
+        let peak_rss_bytes = self.child.read_peak_rss_bytes()?.max(self.peak_rss_bytes);
+        Ok(ProcessUsage { relay, cpu_time: self.child.read_cpu_time()?, peak_rss_bytes })
+    }
+}

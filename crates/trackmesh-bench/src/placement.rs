@@ -1,0 +1,104 @@
+//! Assigns relays to shards, as a pure function of the trace. A client runs with its first relay.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use trackmesh_trace::Trace;
+
+/// Estimated CPU costs for balancing hosts, relative to one published track.
+const LINK_END_LOAD: u64 = 100;
+const SUBSCRIBER_LOAD: u64 = 20;
+
+/// Returns the shard of each relay on one machine, balanced by the shards' descriptors.
+pub(crate) fn place_on_local_shards(descriptor_counts: &[u64], shard_count: usize) -> Vec<usize> {
+    let mut balancer = Balancer::new(descriptor_counts, vec![1; shard_count]);
+    balancer.assign_relays((0..descriptor_counts.len()).collect(), 0..shard_count);
+    balancer.relay_shards
+}
+
+/// Returns the host of each relay. Regions, in order of first appearance, get equal contiguous
+/// blocks of hosts. Within a block, estimated load is proportional to `core_counts`.
+pub(crate) fn place_on_hosts(trace: &Trace, core_counts: Vec<u64>) -> Vec<usize> {
+    let mut regions: Vec<&str> = Vec::new();
+    for relay in &trace.relays {
+        if !regions.contains(&&*relay.region) {
+            regions.push(&relay.region);
+        }
+    }
+    let (loads, host_count) = (estimate_loads(trace), core_counts.len());
+    let mut balancer = Balancer::new(&loads, core_counts);
+    for (index, region) in regions.iter().enumerate() {
+        let [start, end] = [index, index + 1].map(|bound| bound * host_count / regions.len());
+        balancer.assign_relays(trace.list_region_relays(region).into(), start..end.max(start + 1));
+    }
+    balancer.relay_shards
+}
+
+fn estimate_loads(trace: &Trace) -> Vec<u64> {
+    let mut loads = vec![1; trace.relays.len()];
+    for relay in trace.links.iter().flat_map(|link| [link.from, link.to]) {
+        loads[relay] += LINK_END_LOAD;
+    }
+    for subscriber in &trace.subscribers {
+        loads[subscriber.relays[0]] += SUBSCRIBER_LOAD;
+    }
+    for publication in &trace.publications {
+        loads[trace.publishers[publication.publisher].relays[0]] += 1;
+    }
+    loads
+}
+
+struct Balancer<'a> {
+    relay_loads: &'a [u64],
+    capacities: Vec<u64>,
+    shard_loads: Vec<u64>,
+    relay_shards: Vec<usize>,
+}
+
+impl<'a> Balancer<'a> {
+    fn new(relay_loads: &'a [u64], capacities: Vec<u64>) -> Self {
+        let (shard_loads, relay_shards) = (vec![0; capacities.len()], vec![0; relay_loads.len()]);
+        Self { relay_loads, capacities, shard_loads, relay_shards }
+    }
+
+    /// Gives each relay, heaviest first, to the shard whose utilisation is then the lowest.
+    fn assign_relays(&mut self, mut relays: Vec<usize>, shards: Range<usize>) {
+        relays.sort_by_key(|relay| Reverse(self.relay_loads[*relay]));
+        for relay in relays {
+            let load = self.relay_loads[relay];
+            let compute_utilisation =
+                |shard: &usize| (self.shard_loads[*shard] + load) / self.capacities[*shard];
+            let shard = shards.clone().min_by_key(compute_utilisation).expect("`shards` is not empty");
+            self.shard_loads[shard] += load;
+            self.relay_shards[relay] = shard;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_trace::Relay;
+
+    use super::*;
+
+    fn build_trace(regions: &[&str]) -> Trace {
+        let build_relay =
+            |region: &&str| Relay { id: String::new(), region: region.to_string(), transit_cost: 0 };
+        Trace { relays: regions.iter().map(build_relay).collect(), ..Trace::default() }
+    }
+
+    #[test]
+    fn gives_a_heavy_relay_its_own_shard() {
+        assert_eq!(place_on_local_shards(&[1, 100, 1, 1, 1], 3), [1, 0, 2, 1, 2]);
+    }
+
+    #[test]
+    fn gives_each_region_a_contiguous_block_of_hosts() {
+        assert_eq!(place_on_hosts(&build_trace(&["eu", "us", "eu", "us"]), vec![1; 4]), [0, 2, 1, 3]);
+    }
+
+    #[test]
+    fn keeps_a_region_on_one_host_when_regions_outnumber_hosts() {
+        assert_eq!(place_on_hosts(&build_trace(&["eu", "us", "ap", "ap"]), vec![1; 2]), [0, 0, 1, 1]);
+    }
+}
