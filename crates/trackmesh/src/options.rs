@@ -36,7 +36,7 @@ pub struct ClientOptions {
 
 impl ClientOptions {
     /// Validates the options and returns the part that a state machine uses.
-    pub(crate) fn build_config(&self) -> Result<ClientConfig, Error> {
+    pub(crate) fn build_config(&self, has_fallback: bool) -> Result<ClientConfig, Error> {
         let Self { name, token, max_lag, timers, limits, tls: _ } = self.clone();
         let token = token.unwrap_or_default();
         for (field, value, max_bytes) in [("name", &name, MAX_NAME_BYTES), ("token", &token, MAX_TOKEN_BYTES)]
@@ -47,7 +47,7 @@ impl ClientOptions {
             }
         }
         timers.validate().map_err(|error| Error::InvalidOptions(error.to_string()))?;
-        Ok(ClientConfig { name, token, max_lag, timers, limits })
+        Ok(ClientConfig { name, token, max_lag, has_fallback, timers, limits })
     }
 }
 

@@ -49,8 +49,8 @@ impl<R: Role> Driver<R> {
         if relays.is_empty() {
             return Err(Error::InvalidOptions("`relays` is empty".into()));
         }
-        let driver =
-            Self { shared: Arc::new(Shared::new(create_role(read_clock(), options.build_config()?))) };
+        let config = options.build_config(relays.len() > 1)?;
+        let driver = Self { shared: Arc::new(Shared::new(create_role(read_clock(), config))) };
         tokio::spawn(
             reconnect::Reconnector::new(driver.shared.clone(), relays, options.timers.unusable_timeout).run(),
         );
