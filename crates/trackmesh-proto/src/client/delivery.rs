@@ -58,12 +58,22 @@ impl Delivery {
         Self { cursor: start.seq, next_group: start.group, ..Self::default() }
     }
 
+    /// Starts the track again at its newest group, or after it if it was already reported as lost.
+    pub fn rejoin(&self, track: &Track, queue: &mut EventQueue) -> Self {
+        let is_reported = track.join.group < self.get_first_lost_group(false);
+        Self::start(
+            track,
+            if is_reported { JoinPoint { seq: self.cursor, group: self.next_group } } else { track.join },
+            queue,
+        )
+    }
+
     /// Starts a lost track again, with a gap up to its newest group. Returns `None` while the record
     /// at the old cursor is being fetched: it tells whether the last delivered group was complete.
     pub fn restart(&self, plane: &mut Plane, id: TrackId, queue: &mut EventQueue) -> Option<Self> {
         let join = plane.tracks[id].join;
         let first_group = match plane.tracks[id].log.get(self.cursor) {
-            _ if join.seq <= self.cursor => join.group,
+            _ if join.seq <= self.cursor => return Some(self.rejoin(&plane.tracks[id], queue)),
             Some(record) => self.get_first_lost_group(record.is_boundary()),
             None => {
                 let gap = plane.resolve_missing(id, &[OriginId::ANY], self.cursor..self.cursor + 1)?;

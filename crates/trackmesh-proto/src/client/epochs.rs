@@ -13,11 +13,13 @@ const TAIL_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) enum Progress {
     /// Not started, and covered since before its first record: it starts at record 0 (D7).
     Owed,
-    /// Not being delivered. It can start at its newest group.
+    /// Not started. It starts at its newest group.
     Joinable,
     Delivering(Delivery),
     /// Ended as lost, at this cursor.
     Lost(Delivery),
+    /// Ended as superseded, at this cursor.
+    Superseded(Delivery),
     Finished,
 }
 
@@ -78,22 +80,21 @@ impl Subscription {
 
 /// Returns the epoch of one path that should be delivered.
 pub(super) fn select_epoch(plane: &Plane, epochs: &[(TrackId, &Subscription)]) -> Option<TrackId> {
+    let deliverable = epochs.iter().filter(|(id, subscription)| match subscription.progress {
+        Progress::Finished => false,
+        Progress::Joinable | Progress::Superseded(_) if plane.tracks[*id].is_ended => false,
+        Progress::Delivering(_) => subscription.interrupted_at.is_none(),
+        _ => plane.get_availability(*id, OriginId::ANY) == Availability::Live,
+    });
     let is_silent = |subscription: &Subscription| {
         let last_record_at = subscription.activity.last_record_at;
         // The minimum lets a failover finish, and a slow track coexist with one of short groups.
         plane.now >= last_record_at + 2 * plane.timers.unusable_timeout
-            && epochs.iter().any(|(_, other)| other.activity.group_completions[0] > last_record_at)
+            && deliverable.clone().any(|(_, other)| other.activity.group_completions[0] > last_record_at)
     };
-    let candidates = epochs.iter().filter(|(id, subscription)| {
-        let is_ended = plane.tracks[*id].is_ended;
-        let is_deliverable = match subscription.progress {
-            Progress::Finished => false,
-            Progress::Joinable if is_ended => false,
-            Progress::Delivering(_) => subscription.interrupted_at.is_none(),
-            _ => plane.get_availability(*id, OriginId::ANY) == Availability::Live,
-        };
-        is_deliverable && (is_ended || !is_silent(subscription))
-    });
+    let candidates = deliverable
+        .clone()
+        .filter(|(id, subscription)| plane.tracks[*id].is_ended || !is_silent(subscription));
     // Ended epochs that are still owed take no time to wait for, so they go first, oldest first.
     let get_start =
         |(id, _): &&(TrackId, &Subscription)| (plane.tracks[*id].start_micros, plane.tracks[*id].alias);

@@ -214,7 +214,7 @@ impl<A: Application> Role for Client<A> {
                     self.application.handle_synced(prefix);
                 }
             }
-            PlaneEvent::InterestChanged { .. } => {}
+            PlaneEvent::InterestChanged { .. } | PlaneEvent::ListingUnsynced { .. } => {}
         }
     }
 

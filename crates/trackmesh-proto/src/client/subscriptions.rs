@@ -151,7 +151,8 @@ impl Subscriber {
         subscription.progress = match reason {
             EndReason::Finished => Progress::Finished,
             EndReason::Lost => Progress::Lost(std::mem::take(delivery)),
-            EndReason::Uncovered | EndReason::Superseded => Progress::Joinable,
+            EndReason::Superseded => Progress::Superseded(std::mem::take(delivery)),
+            EndReason::Uncovered => Progress::Joinable,
         };
         (subscription.interrupted_at, subscription.outranked_at) = (None, None);
         self.queue.events.push_back(Event::TrackEnded {
@@ -217,12 +218,11 @@ impl Subscriber {
             (None, Some(id)) => self.start_delivery(plane, id),
             (Some(current), None) => {
                 self.get_subscription(current).outranked_at = None;
-                // A running epoch that was passed over must not be replayed from its start later.
-                for id in ids.iter().filter(|id| !plane.tracks[**id].is_ended) {
-                    let is_older = plane.tracks[*id].start_micros <= plane.tracks[current].start_micros;
-                    if let progress @ Progress::Owed = &mut self.get_subscription(*id).progress
-                        && is_older
-                    {
+                // An epoch that has long been passed over would start with a gap and stale groups.
+                for id in
+                    ids.iter().filter(|id| plane.tracks[**id].get_age(plane.now) > plane.timers.retention / 2)
+                {
+                    if let progress @ Progress::Owed = &mut self.get_subscription(*id).progress {
                         *progress = Progress::Joinable;
                     }
                 }
@@ -246,6 +246,7 @@ impl Subscriber {
             (&plane.tracks[id], self.subscriptions.get_mut(&id).expect("it was selected"));
         let delivery = match &subscription.progress {
             Progress::Owed => Some(Delivery::start(track, JoinPoint::default(), &mut self.queue)),
+            Progress::Superseded(delivery) => Some(delivery.rejoin(track, &mut self.queue)),
             Progress::Lost(delivery) => delivery.restart(plane, id, &mut self.queue),
             _ => Some(Delivery::start(track, track.join, &mut self.queue)),
         };

@@ -22,11 +22,7 @@ impl Plane {
             self.reconcile_routes(slot, id, batch, &mut unparked);
         }
         write_unparks(self.kind, unparked, batch);
-        let outbound = &mut self.channels[slot.index()].outbound;
-        if let Some((origin, prefix)) = outbound.listings.finish_slice() {
-            outbound.state.synced.update(origin, |synced| synced.insert(prefix.clone()));
-            PlaneMessage::Synced { origin, prefix }.encode(self.kind, batch);
-        }
+        self.write_synced(slot, batch);
     }
 
     /// Brings a track's routes on one session into line with its availability. It is idempotent.

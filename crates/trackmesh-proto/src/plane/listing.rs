@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 
+use smallvec::SmallVec;
+
 use super::track_table::{TrackKey, TrackTable, to_key_range};
-use super::{Plane, TrackId};
+use super::{Plane, PlaneEvent, TrackId};
 use crate::slot::Slot;
-use crate::wire::Edit;
+use crate::wire::{Edit, PlaneMessage};
 use crate::{OriginId, Prefix, PrefixSet};
 
 /// Tracks examined in one turn of a listing: about 16 KiB of announcements.
@@ -36,7 +38,8 @@ struct Listing {
     new_tracks: BTreeSet<TrackId>,
     /// Whether part of the prefix was already synced, and so uses `Listings::changed_tracks`.
     is_partly_synced: bool,
-    is_upstream_synced: bool,
+    /// The prefix's origins, once the role has found all their upstreams synced.
+    synced_origins: Option<SmallVec<[OriginId; 2]>>,
 }
 
 impl Listings {
@@ -56,12 +59,8 @@ impl Listings {
                 synced.list_uncovered_ranges(prefix).into_iter().rev().map(to_key_range).collect();
             if !ranges.is_empty() {
                 let is_partly_synced = ranges.len() > 1;
-                let listing = Listing {
-                    ranges,
-                    new_tracks: BTreeSet::new(),
-                    is_partly_synced,
-                    is_upstream_synced: false,
-                };
+                let listing =
+                    Listing { ranges, new_tracks: BTreeSet::new(), is_partly_synced, synced_origins: None };
                 self.by_scope.insert((edit.origin, prefix.clone()), listing);
                 self.runnable.insert((edit.origin, prefix.clone()));
             }
@@ -113,19 +112,17 @@ impl Listings {
         self.slice.pop_front()
     }
 
-    /// Ends the turn if its slice is empty. Returns the scope of the listing that this completes.
-    pub fn finish_slice(&mut self) -> Option<Scope> {
+    /// Ends the turn if its slice is empty. Returns the listing's scope and `synced_origins` if it has
+    /// no more tracks.
+    fn finish_slice(&mut self) -> Option<(Scope, SmallVec<[OriginId; 2]>)> {
         let scope = self.last_served.as_ref().filter(|_| self.slice.is_empty())?;
-        let listing = self.by_scope.get(scope)?;
+        let listing = self.by_scope.get_mut(scope)?;
         let awaits_changes = listing.is_partly_synced && !self.changed_tracks.is_empty();
         if awaits_changes || !listing.ranges.is_empty() || !listing.new_tracks.is_empty() {
             return None;
         }
         self.runnable.remove(scope);
-        if !listing.is_upstream_synced {
-            return None;
-        }
-        self.by_scope.remove_entry(scope).map(|(scope, _)| scope)
+        Some((scope.clone(), listing.synced_origins.take()?))
     }
 }
 
@@ -135,13 +132,30 @@ impl Plane {
         self.get_channel(slot).outbound.listings.by_scope.contains_key(&(origin, prefix.clone()))
     }
 
-    /// Lets the listing of the peer's `prefix` end with `SYNCED`, because no more routes are expected.
-    pub fn finish_listing(&mut self, slot: Slot, origin: OriginId, prefix: Prefix) {
+    /// Lets the listing of the peer's `prefix` end with `SYNCED`, because `origins` are all synced.
+    pub fn allow_synced(&mut self, slot: Slot, origin: OriginId, prefix: Prefix, origins: &[OriginId]) {
         let (listings, scope) = (&mut self.channels[slot.index()].outbound.listings, (origin, prefix));
         if let Some(listing) = listings.by_scope.get_mut(&scope) {
-            listing.is_upstream_synced = true;
+            listing.synced_origins = Some(origins.into());
             listings.runnable.insert(scope);
             self.urgent.push(slot);
+        }
+    }
+
+    /// Ends a turn, with `SYNCED` if that completes its listing.
+    pub(super) fn write_synced(&mut self, slot: Slot, batch: &mut Vec<u8>) {
+        let Some((scope, origins)) = self.channels[slot.index()].outbound.listings.finish_slice() else {
+            return;
+        };
+        // A marker or a path change may have unsynced an upstream while the listing waited for the socket.
+        if origins.iter().all(|origin| self.is_upstream_synced(*origin, &scope.1)) {
+            let outbound = &mut self.channels[slot.index()].outbound;
+            outbound.listings.by_scope.remove(&scope);
+            let (origin, prefix) = scope;
+            outbound.state.synced.update(origin, |synced| synced.insert(prefix.clone()));
+            PlaneMessage::Synced { origin, prefix }.encode(self.kind, batch);
+        } else {
+            self.events.push_back(PlaneEvent::ListingUnsynced { slot, origin: scope.0, prefix: scope.1 });
         }
     }
 }

@@ -90,6 +90,12 @@ pub(crate) enum PlaneEvent {
         origin: OriginId,
         prefix: Prefix,
     },
+    /// A peer's listing must wait again, because an upstream lost its synced state first.
+    ListingUnsynced {
+        slot: Slot,
+        origin: OriginId,
+        prefix: Prefix,
+    },
     /// The track's availability may have changed, or it has ended.
     TrackChanged(TrackId),
     /// A record or gap of the track arrived, or a fetch for it ended.

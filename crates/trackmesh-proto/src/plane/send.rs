@@ -94,6 +94,7 @@ impl Plane {
             };
             let Some(gap) = gap else { return false };
             self.tracks[id].outputs[index].cursor = self.write_gap(id, 0, gap, batch);
+            self.tracks[id].outputs[index].is_joining = false;
         }
     }
 

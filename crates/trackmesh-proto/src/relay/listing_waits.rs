@@ -10,10 +10,10 @@ use crate::{OriginId, Prefix};
 
 /// One prefix in one session's interest set.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
-struct ListingKey {
-    prefix: Prefix,
-    slot: Slot,
-    origin: OriginId,
+pub(super) struct ListingKey {
+    pub prefix: Prefix,
+    pub slot: Slot,
+    pub origin: OriginId,
 }
 
 /// Each unfinished listing waits for one origin at a time. While the relay is starting, that is
@@ -59,7 +59,7 @@ impl ListingWaits {
         }
     }
 
-    fn wait_or_finish(&mut self, plane: &mut Plane, demand: &Demand, key: ListingKey) {
+    pub fn wait_or_finish(&mut self, plane: &mut Plane, demand: &Demand, key: ListingKey) {
         let origins =
             if key.origin == OriginId::ANY { demand.get_origins(&key.prefix) } else { &[key.origin] };
         // Edits leave in ascending order of origin, so the last origin tends to answer last.
@@ -70,7 +70,7 @@ impl ListingWaits {
                 self.awaited_origins.insert(key.clone(), origin);
                 self.by_awaited_origin.insert((origin, key));
             }
-            None => plane.finish_listing(key.slot, key.origin, key.prefix),
+            None => plane.allow_synced(key.slot, key.origin, key.prefix, origins),
         }
     }
 }

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::admission::{Authorizer, Client};
 use super::demand::Demand;
 use super::lifecycle::{Phase, START_TIMEOUT};
-use super::listing_waits::ListingWaits;
+use super::listing_waits::{ListingKey, ListingWaits};
 use super::origin::LocalOrigin;
 use crate::engine::{Role, reject_message};
 use crate::node::Node;
@@ -201,6 +201,9 @@ impl Role for Relay {
             }
             PlaneEvent::SyncedReceived { origin, prefix } => {
                 waits.release(node.get_plane_mut(kind), demand, origin, &prefix)
+            }
+            PlaneEvent::ListingUnsynced { slot, origin, prefix } => {
+                waits.wait_or_finish(node.get_plane_mut(kind), demand, ListingKey { prefix, slot, origin });
             }
             PlaneEvent::TrackChanged(id) if kind == PlaneKind::Data => {
                 if self.local_origin.update_track(node, &mut self.router, id) {
