@@ -111,10 +111,12 @@ impl Dialler {
     /// Waits while another session links this relay to `peer`, and gives it the configured cost.
     async fn wait_for_unlink(&mut self, peer: &str) {
         let mut neighbours = self.relay.neighbours.subscribe();
-        while let Some(id) = { neighbours.borrow().get(peer).copied() } {
+        while let Some(id) =
+            { neighbours.borrow().iter().find_map(|(id, name)| (name == peer).then_some(*id)) }
+        {
             self.peer.mark_changed();
             tokio::select! {
-                _ = neighbours.wait_for(|neighbours| neighbours.get(peer) != Some(&id)) => {}
+                _ = neighbours.wait_for(|neighbours| !neighbours.contains_key(&id)) => {}
                 () = self.apply_cost_changes(id) => return self.set_link_cost(id, None),
             }
         }

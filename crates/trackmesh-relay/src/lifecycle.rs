@@ -53,7 +53,6 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
         }
     };
 
-    acceptor.abort();
     if should_drain {
         tokio::select! {
             () = drain_traffic(&relay) => {}
@@ -61,6 +60,7 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
             _ = interrupt.recv() => {}
         }
     }
+    acceptor.abort();
     drop(diallers);
     relay.pool.close_all_sessions(&CloseReason::new(CloseCode::Draining, "the relay is shutting down"));
     let _ = timeout(LINGER_TIMEOUT, relay.open_connections.closed()).await;

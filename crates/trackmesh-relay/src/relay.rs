@@ -24,8 +24,8 @@ const MAX_QUEUED_CLASHES: usize = 16;
 
 pub(crate) struct Relay {
     pub pool: Arc<IoPool>,
-    /// The newest established session with each neighbouring relay, by relay id.
-    pub neighbours: watch::Sender<FxHashMap<String, SessionId>>,
+    /// The peer's relay id on each established link.
+    pub neighbours: watch::Sender<FxHashMap<SessionId, String>>,
     /// Has one receiver for each session's connection, until that connection is closed.
     pub open_connections: watch::Sender<()>,
     config: Arc<CurrentConfig>,

@@ -50,7 +50,7 @@ impl Session {
         let (session, address) = (self.open.id.0, &self.address);
         if kind == PeerKind::Relay {
             log_limited!(info, 500, session, peer, address, "link established");
-            self.relay.neighbours.send_modify(|neighbours| _ = neighbours.insert(peer, self.open.id));
+            self.relay.neighbours.send_modify(|neighbours| _ = neighbours.insert(self.open.id, peer));
         } else {
             tracing::debug!(session, peer, address, %kind, "client connected");
         }
@@ -62,9 +62,7 @@ impl Session {
         let closed = (&mut self.open.closed).await.expect("the pool reports the close of every session");
         self.log_close(&closed);
         let ClosedSession { connection, peer, reason, final_output, .. } = closed;
-        self.relay.neighbours.send_if_modified(|neighbours| {
-            neighbours.get(&peer) == Some(&self.open.id) && neighbours.remove(&peer).is_some()
-        });
+        self.relay.neighbours.send_if_modified(|neighbours| neighbours.remove(&self.open.id).is_some());
         // A stalled handshake must release its descriptor at once.
         let is_read_expected = !final_output.is_empty() && reason.code != CloseCode::HandshakeTimeout;
         let linger_timeout = if is_read_expected { LINGER_TIMEOUT } else { Duration::ZERO };

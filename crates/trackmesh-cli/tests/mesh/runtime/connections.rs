@@ -52,7 +52,7 @@ fn s17_largest_encodable_length_is_refused() {
     let relay = Relay::start("r0", &[]);
     let mut clients = Clients::start(&[&relay], &[&relay]);
 
-    wait_for_close(connect_and_write(&relay, &encode_hello_header(u64::MAX)));
+    wait_for_close(connect_and_write(&relay, &encode_hello_header(u64::MAX >> 1)));
 
     assert_eq!(count_closes(&relay, "message_too_large"), 1);
     clients.assert_lossless_delivery();
