@@ -145,7 +145,7 @@ impl Track<'_> {
                     "{self} at {group} after {cursor:?}"
                 );
                 let next_group =
-                    self.publication.find_frame(*cursor).map_or(cursor.group, |next| next.position.group);
+                    self.publication.find_frame(*cursor).map_or(newest_group + 1, |next| next.position.group);
                 ensure!(
                     *end_reason != Some(EndReason::Lost)
                         || self.publication.is_overlapped
@@ -154,7 +154,7 @@ impl Track<'_> {
                     "{self} at group {group} after {cursor:?}"
                 );
             }
-            _ if self.covered_since < self.publication.created_at => {
+            _ if self.covered_since < self.publication.created_at && !self.may_be_passed_over() => {
                 ensure!(group == 0, "start skips owed groups", "{self} starts at group {group}");
             }
             _ => {
@@ -247,6 +247,13 @@ impl Track<'_> {
             EndReason::Uncovered => {}
         }
         Ok(())
+    }
+
+    /// Returns whether another epoch may have been delivered instead of this one for so long that
+    /// its first groups are no longer owed (D10).
+    fn may_be_passed_over(&self) -> bool {
+        let Publication { is_overlapped, created_at, .. } = *self.publication;
+        is_overlapped && self.context.now > created_at + self.context.conditions.retention / 2
     }
 
     /// Returns whether the publisher stopped without ending the track.

@@ -22,6 +22,9 @@ impl Scenario {
     pub fn run(&self, simulation: &mut Simulation) -> CheckResult {
         simulation.oracle.conditions.allows_loss = self.profile == Profile::Lossy;
         simulation.oracle.conditions.propagation_bound = self.topology.get_propagation_bound();
+        if self.profile == Profile::NoFaults {
+            simulation.world.enable_duplicate_detection(simulation.oracle.conditions.retention);
+        }
         let relay_gauges = self.start_relays(simulation)?;
         self.add_nodes(simulation, self.topology.relay_count..self.topology.nodes.len());
         run_actions(simulation, &self.actions)?;
@@ -105,7 +108,7 @@ impl Scenario {
     /// P6.
     fn check_duplicate_bytes(&self, simulation: &Simulation) -> CheckResult {
         if self.profile == Profile::NoFaults && simulation.world.sum_relay_counter("upstream_changes") == 0 {
-            let byte_count = simulation.world.sum_relay_counter("duplicate_bytes_received");
+            let byte_count = simulation.world.get_duplicate_bytes();
             ensure!(byte_count == 0, "duplicate bytes", "relays received {byte_count} bytes twice");
         }
         Ok(())

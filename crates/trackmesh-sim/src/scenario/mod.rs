@@ -18,7 +18,7 @@ pub use topology::Topology;
 #[strum(serialize_all = "snake_case")]
 pub enum Profile {
     NoFaults,
-    /// Faults of any length that spare a connected backbone, which every client can reach.
+    /// Faults of any length that spare a connected backbone, which every node can reach.
     LivePath,
     /// Any faults, in bursts that end well within retention.
     ShortFaults,

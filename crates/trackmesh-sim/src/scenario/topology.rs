@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use trackmesh_proto::limits::MIN_CACHE_BYTES;
 use trackmesh_proto::{ClientConfig, Limits, RelayConfig};
 
 use super::{Profile, choose_item, draw_duration};
@@ -69,7 +70,7 @@ impl Topology {
         for index in 0..self.relay_count {
             let mut limits = Limits::default();
             if has_tiny_caches && rng.bool() {
-                limits.cache_bytes = choose_item(rng, &[64 << 10, 128 << 10, 512 << 10]);
+                limits.cache_bytes = MIN_CACHE_BYTES;
             }
             if has_small_groups && rng.bool() {
                 limits.max_group_bytes = choose_item(rng, &[500, 4_000, 30_000]);
@@ -77,13 +78,16 @@ impl Topology {
             let id = format!("r{index}").parse().expect("the id is valid");
             let transit_cost = choose_item(rng, &[0, 0, 0, 100]);
             self.nodes.push(NodeConfig::Relay(RelayConfig { transit_cost, limits, ..RelayConfig::new(id) }));
-            // The parent links form a spanning tree, whose first `backbone_count` relays are connected.
-            let parent = rng.usize(..index.max(1));
+            // The parent links form a spanning tree. A client stays with any relay that answers (L1),
+            // so a live path requires that no relay depends on a parent that may fail.
+            let parent_count =
+                if profile == Profile::LivePath { index.min(self.backbone_count) } else { index };
+            let parent = rng.usize(..parent_count.max(1));
             for other in 0..index {
                 if other == parent || rng.f64() < extra_link_probability {
                     let mut ends = [index, other];
                     rng.shuffle(&mut ends);
-                    let is_backbone = other == parent && index < self.backbone_count;
+                    let is_backbone = other == parent;
                     self.add_link(rng, ends, is_backbone);
                     if rng.u8(..10) == 0 {
                         self.add_link(rng, [ends[1], ends[0]], is_backbone);

@@ -1,6 +1,7 @@
 //! Reading the world's state, and calling the state machines from a script.
 
 use std::hash::Hasher;
+use std::time::Duration;
 
 use trackmesh_proto::status::{Metrics, SessionStatus};
 use trackmesh_proto::{PublisherCore, RelayCore, SessionId, SubscriberCore, Timestamp, WatcherCore};
@@ -47,6 +48,11 @@ impl World {
     /// Returns a hash of every byte written and the time of each write.
     pub fn get_digest(&self) -> u64 {
         self.digest.finish()
+    }
+
+    /// Returns the wall-clock time spent running all processes of `node` while profiling.
+    pub fn get_run_time(&self, node: NodeId) -> Duration {
+        self.nodes[node.0].run_time
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -141,7 +141,7 @@ impl World {
                 if !socket.is_listener {
                     self.handle_dialled_close(socket, peer, reason.code);
                 }
-                self.close_socket(socket, false);
+                self.close_socket(socket);
             }
             self.record_observation(node, Observation::Session(event));
         }

@@ -4,24 +4,18 @@ use std::time::Duration;
 
 use trackmesh_proto::{CloseCode, CloseReason};
 
+use super::pipe::Failure;
 use super::{Core, LinkConfig, NodeId, Observation, Process, SocketId, World};
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum StopKind {
-    Exit,
-    Crash,
-    PowerLoss,
-}
 
 impl World {
     /// Kills the process. Its unsent bytes are lost, and its peers see their connections end.
     pub fn crash_node(&mut self, node: NodeId) {
-        self.stop_process(node, StopKind::Crash);
+        self.stop_process(node, Some(Failure::Reset));
     }
 
     /// Kills the process without closing its connections. Dials to it time out.
     pub fn power_off_node(&mut self, node: NodeId) {
-        self.stop_process(node, StopKind::PowerLoss);
+        self.stop_process(node, Some(Failure::Silent));
     }
 
     /// Closes every session with `shutdown` and ends the process.
@@ -33,7 +27,7 @@ impl World {
             process.core.as_endpoint().close_session(clock, *session, reason);
         }
         self.drain_events(node);
-        self.stop_process(node, StopKind::Exit);
+        self.stop_process(node, None);
     }
 
     /// Starts to drain a running relay, which shuts down once it is drained or after `timeout`.
@@ -110,10 +104,19 @@ impl World {
 
     /// Fails the connections of a running `node` to `peer`. The peer sees them end.
     pub fn reset_connections(&mut self, node: NodeId, peer: NodeId) {
+        self.fail_connections(node, peer, Failure::Reset);
+    }
+
+    /// Like `reset_connections`, but the peer is not told and keeps its silent sessions.
+    pub fn abandon_connections(&mut self, node: NodeId, peer: NodeId) {
+        self.fail_connections(node, peer, Failure::Silent);
+    }
+
+    fn fail_connections(&mut self, node: NodeId, peer: NodeId, failure: Failure) {
         let now = self.now;
         for session in self.list_session_ids(node, peer) {
             let socket = self.get_process_mut(node).driver.sockets[&session];
-            self.get_socket_mut(socket).output.discard_unsent();
+            self.get_socket_mut(socket).output.fail(failure);
             self.update_process(node, "loses a connection", |process| {
                 let clock = process.read_clock(now);
                 let reason = CloseReason::new(CloseCode::ConnectionLost, "connection reset");
@@ -138,16 +141,16 @@ impl World {
         }
     }
 
-    fn stop_process(&mut self, node: NodeId, kind: StopKind) {
+    fn stop_process(&mut self, node: NodeId, failure: Option<Failure>) {
         self.start_added_nodes();
         let Some(Process { driver, .. }) = self.nodes[node.0].process.take() else { return };
-        self.log_line(format_args!("{} stops: {kind:?}", self.get_name(node)));
-        self.nodes[node.0].is_powered_off = kind == StopKind::PowerLoss;
+        self.log_line(format_args!("{} stops with failure {failure:?}", self.get_name(node)));
+        self.nodes[node.0].is_powered_off = failure == Some(Failure::Silent);
         for socket in driver.sockets.into_values().chain(driver.backlog) {
-            if kind != StopKind::Exit {
-                self.get_socket_mut(socket).output.discard_unsent();
+            if let Some(failure) = failure {
+                self.get_socket_mut(socket).output.fail(failure);
             }
-            self.close_socket(socket, kind == StopKind::PowerLoss);
+            self.close_socket(socket);
         }
         self.observations.push_back((node, Observation::Stopped));
     }

@@ -11,11 +11,12 @@ mod node;
 mod pipe;
 mod raw_peer;
 mod socket;
+mod tap;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHasher;
 use slab::Slab;
@@ -27,6 +28,8 @@ pub use node::{NodeConfig, NodeId, Observation};
 pub use pipe::LinkConfig;
 pub use raw_peer::RawPeer;
 use socket::{Connection, Link, SocketId};
+use tap::DuplicateDetector;
+pub use tap::iter_messages;
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Task {
@@ -51,6 +54,8 @@ pub struct World {
     batch: Vec<u8>,
     digest: FxHasher,
     is_verbose: bool,
+    is_profiling: bool,
+    duplicate_detector: Option<DuplicateDetector>,
 }
 
 impl World {
@@ -68,12 +73,19 @@ impl World {
             batch: Vec::new(),
             digest: FxHasher::default(),
             is_verbose: false,
+            is_profiling: false,
+            duplicate_detector: None,
         }
     }
 
     /// Sets whether faults, observations and decoded messages are printed to stdout.
     pub fn set_verbose(&mut self, is_verbose: bool) {
         self.is_verbose = is_verbose;
+    }
+
+    /// Starts to measure the wall-clock time of each node's driver, for [`Self::get_run_time`].
+    pub fn enable_profiling(&mut self) {
+        self.is_profiling = true;
     }
 
     /// Prints one line of the verbose log.
@@ -94,6 +106,7 @@ impl World {
             generation: 0,
             is_powered_off: false,
             is_runnable: false,
+            run_time: Duration::ZERO,
         });
         self.unstarted.push(node);
         node
@@ -163,7 +176,9 @@ impl World {
             }
         }
         while let Some(node) = self.runnable.pop_front() {
+            let start = self.is_profiling.then(Instant::now);
             self.run_node(node);
+            self.nodes[node.0].run_time += start.map_or(Duration::ZERO, |start| start.elapsed());
             self.nodes[node.0].is_runnable = false;
         }
         true
@@ -204,10 +219,11 @@ impl World {
         let node = &mut self.nodes[id.0];
         let mut dialled_links = node.links.clone();
         dialled_links.retain(|link| self.links[*link].nodes[0] == id);
+        node.config.set_dialled_link_count(dialled_links.len());
         // A clock that starts at zero cannot represent the creation time of an older track.
         let initial_clock = Timestamp::from_micros(if self.rng.bool() { 0 } else { self.rng.u64(..1 << 40) });
         node.process = Some(Process {
-            core: Core::new(initial_clock, node.config.clone(), dialled_links.len(), self.rng.u64(..)),
+            core: Core::new(initial_clock, node.config.clone(), self.rng.u64(..)),
             driver: DriverState { started_at: self.now, initial_clock, ..DriverState::default() },
         });
         node.generation += 1;

@@ -1,5 +1,7 @@
 //! Nodes, the processes that run on them, and what they report.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use trackmesh_proto::status::{Metrics, SessionStatus};
 use trackmesh_proto::{
@@ -14,10 +16,9 @@ use super::{RawPeer, SocketId};
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct NodeId(pub usize);
 
-/// What runs on a node.
+/// What runs on a node. The world derives `peer_count` and `has_fallback` from the links.
 #[derive(Clone)]
 pub enum NodeConfig {
-    /// The world sets `peer_count` to the number of links that the relay dials.
     Relay(RelayConfig),
     Publisher(ClientConfig),
     Subscriber(ClientConfig),
@@ -27,6 +28,16 @@ pub enum NodeConfig {
 }
 
 impl NodeConfig {
+    pub(super) fn set_dialled_link_count(&mut self, link_count: usize) {
+        match self {
+            Self::Relay(config) => config.peer_count = link_count,
+            Self::Publisher(config) | Self::Subscriber(config) | Self::Watcher(config) => {
+                config.has_fallback = link_count > 1;
+            }
+            Self::Raw(_) => {}
+        }
+    }
+
     pub fn get_name(&self) -> &str {
         match self {
             Self::Relay(config) => config.id.as_str(),
@@ -55,11 +66,9 @@ pub(super) enum Core {
 }
 
 impl Core {
-    pub fn new(now: Timestamp, config: NodeConfig, peer_count: usize, seed: u64) -> Self {
+    pub fn new(now: Timestamp, config: NodeConfig, seed: u64) -> Self {
         match config {
-            NodeConfig::Relay(config) => {
-                Self::Relay(RelayCore::new(now, RelayConfig { peer_count, ..config }, seed).into())
-            }
+            NodeConfig::Relay(config) => Self::Relay(RelayCore::new(now, config, seed).into()),
             NodeConfig::Publisher(config) => Self::Publisher(PublisherCore::new(now, config, seed).into()),
             NodeConfig::Subscriber(config) => Self::Subscriber(SubscriberCore::new(now, config).into()),
             NodeConfig::Watcher(config) => Self::Watcher(WatcherCore::new(now, config).into()),
@@ -114,6 +123,7 @@ pub(super) struct Node {
     /// Whether dials time out instead of being refused.
     pub is_powered_off: bool,
     pub is_runnable: bool,
+    pub run_time: Duration,
 }
 
 /// A state machine and the state of its driver.

@@ -53,6 +53,14 @@ impl LinkConfig {
     }
 }
 
+/// How a connection fails. Unsent bytes and later writes are discarded.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Failure {
+    /// The reader sees the end of the stream.
+    Reset,
+    Silent,
+}
+
 /// The bytes between a writer and a reader. An empty segment is the end of the stream.
 #[derive(Default)]
 pub(super) struct Pipe {
@@ -63,8 +71,7 @@ pub(super) struct Pipe {
     unread_bytes: usize,
     /// When the link finishes serialising the last segment.
     busy_until: Timestamp,
-    /// Whether bytes were discarded, after which only the end of the stream may follow.
-    is_truncated: bool,
+    failure: Option<Failure>,
 }
 
 impl Pipe {
@@ -73,16 +80,16 @@ impl Pipe {
     }
 
     pub fn write(&mut self, bytes: Bytes) {
-        if !self.is_truncated || bytes.is_empty() {
+        if self.failure.is_none_or(|failure| failure == Failure::Reset && bytes.is_empty()) {
             self.unsent_bytes += bytes.len();
             self.unsent.push_back(bytes);
         }
     }
 
-    pub fn discard_unsent(&mut self) {
+    pub fn fail(&mut self, failure: Failure) {
         self.unsent.clear();
         self.unsent_bytes = 0;
-        self.is_truncated = true;
+        self.failure = Some(failure);
     }
 
     /// Transmits one segment if possible. Returns when the link is free again and when it arrives.

@@ -79,6 +79,7 @@ impl World {
         }
         self.digest.write_u64(self.now.as_micros());
         self.digest.write(bytes);
+        self.inspect_batch(socket, bytes);
         let link = self.get_connection(socket).link;
         self.links[link].written_bytes[socket.get_side()] += bytes.len() as u64;
         self.get_socket_mut(socket).output.write(Bytes::copy_from_slice(bytes));
@@ -119,15 +120,15 @@ impl World {
         }
     }
 
-    /// Closes `id`. Unless `is_silent`, the peer reads the end of the stream after the unsent bytes.
-    pub(super) fn close_socket(&mut self, id: SocketId, is_silent: bool) {
+    /// Closes `id`. The peer reads the end of the stream after the unsent bytes.
+    pub(super) fn close_socket(&mut self, id: SocketId) {
         let socket = self.get_socket_mut(id);
         socket.session = None;
         socket.is_closed = true;
         if self.get_socket_mut(id.get_peer()).is_closed {
             let link = self.connections.remove(id.connection as usize).link;
             self.links[link].connections.retain(|connection| *connection != id.connection);
-        } else if !is_silent {
+        } else {
             self.get_socket_mut(id).output.write(Bytes::new());
             self.transmit_segments(id);
         }
