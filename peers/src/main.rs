@@ -110,7 +110,7 @@ async fn run_rounds(args: &Args, environment: &Environment, results: &mut Result
                 results.record_measurement(&case_name, system.get_name(), measurement);
             }
             if let (Case::Load(workload), true) = (case, experiment.has_roofline()) {
-                let measurement = measure_roofline(environment, workload, args.timing);
+                let measurement = measure_roofline(environment, workload, args.timing).await;
                 results.record_measurement(&case_name, "roofline", measurement);
             }
         }

@@ -1,7 +1,7 @@
 //! The measured roofline: a sender that only encrypts and writes a load's payload bytes, with rustls
 //! on one relay core. It receives nothing, and has no protocol and no cache.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,9 @@ use anyhow::{Result, anyhow, ensure};
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::time::ClockId;
 use nix::unistd::Pid;
-use rustls::{ClientConnection, ServerConnection, StreamOwned};
+use rustls::{ServerConnection, StreamOwned};
+use tokio::io;
+use tokio_rustls::TlsConnector;
 use trackmesh_auth::{RelayTls, get_server_name};
 
 use super::{Metrics, Timing};
@@ -23,15 +25,20 @@ const UNPACED_WRITE_BYTES: usize = 64 * 1024;
 
 type Sender = StreamOwned<ServerConnection, TcpStream>;
 
-pub fn measure_roofline(environment: &Environment, workload: Workload, timing: Timing) -> Result<Metrics> {
+pub async fn measure_roofline(
+    environment: &Environment,
+    workload: Workload,
+    timing: Timing,
+) -> Result<Metrics> {
     let (certificate_path, key_path) = (environment.get_certificate_path(0), environment.get_key_path(0));
     let tls = RelayTls::load_files(&environment.get_ca_path(), &certificate_path, &key_path)?;
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let (mut senders, mut receivers) = (Vec::new(), Vec::new());
     for _ in 0..workload.subscriber_count {
-        let connection = ClientConnection::new(tls.client_config.clone(), get_server_name())?;
-        let mut receiver = StreamOwned::new(connection, TcpStream::connect(listener.local_addr()?)?);
-        receivers.push(std::thread::spawn(move || io::copy(&mut receiver, &mut io::sink())));
+        // Receivers run on the driver's runtime, so that waking one costs what it does for a relay.
+        let socket = tokio::net::TcpStream::connect(listener.local_addr()?).await?;
+        let handshake = TlsConnector::from(tls.client_config.clone()).connect(get_server_name(), socket);
+        receivers.push(tokio::spawn(async { io::copy(&mut handshake.await?, &mut io::sink()).await }));
         let mut sender =
             StreamOwned::new(ServerConnection::new(tls.server_config.clone())?, listener.accept()?.0);
         sender.sock.set_nodelay(true)?;
@@ -44,7 +51,7 @@ pub fn measure_roofline(environment: &Environment, workload: Workload, timing: T
     let (sent_bytes, cpu_time) = sender_thread.join().map_err(|_| anyhow!("the sender panicked"))??;
     let mut received_bytes = 0;
     for receiver in receivers {
-        received_bytes += receiver.join().map_err(|_| anyhow!("a receiver panicked"))??;
+        received_bytes += receiver.await??;
     }
     ensure!(received_bytes == sent_bytes, "received {received_bytes} bytes, expected {sent_bytes}");
     let frame_count = sent_bytes as f64 / workload.frame_bytes as f64;
