@@ -57,3 +57,20 @@ pub(super) fn list_owed_frames(
         }
     })
 }
+
+/// Iterates over the parts of a gap, due during `due`, in which `publication` was the owed epoch.
+///
+/// Groups that were published before `edit` became due with it.
+pub(super) fn list_owed_parts(
+    catalog: &Catalog,
+    publication: &Publication,
+    edit: CoveringEdit,
+    due: Interval,
+) -> impl Iterator<Item = Interval> {
+    // The bounds are reversed for a gap of one group.
+    let (earliest, latest) = (due.start.min(due.end), due.start.max(due.end));
+    let owed_intervals = catalog.facts[publication.index].owed_intervals.iter().map(|owed| &owed.interval);
+    owed_intervals
+        .filter(move |owed| owed.start <= latest && earliest < owed.end)
+        .map(move |owed| due.start.max(owed.start).max(edit.requested_at)..due.end.min(owed.end))
+}

@@ -2,6 +2,7 @@
 
 mod context;
 mod coverage;
+mod end;
 mod join;
 mod missing;
 mod track;

@@ -8,13 +8,14 @@ use trackmesh_trace::{Micros, Publication, to_milliseconds};
 
 use super::context::Context;
 use super::coverage::CoveringEdit;
+use super::end::check_end_reason;
 use super::join::Join;
-use super::missing::{Cursor, list_owed_frames};
+use super::missing::{Cursor, list_owed_frames, list_owed_parts};
 use crate::EndReason;
 use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
 use crate::oracle::count_bytes_due;
-use crate::tolerance::{MAX_GROUP_BYTES, ORDER_TOLERANCE, RECOVERY_TIMEOUT};
+use crate::tolerance::{MAX_GROUP_BYTES, ORDER_TOLERANCE};
 
 /// The span from `TrackStarted` to `TrackEnded`.
 #[derive(Clone, Copy)]
@@ -151,48 +152,14 @@ impl TrackState {
     }
 
     pub fn end_delivery(&mut self, oracle: &Oracle, context: &mut Context, reason: EndReason) {
-        let (path, now) = (oracle.catalog.get_path(self.track), context.now);
-        let detail = format_args!("{path} ended as {reason:?}");
+        let path = oracle.catalog.get_path(self.track);
         if reason == EndReason::Uncovered
             && context.pending_edits.front().is_none_or(|edit| edit.ranges.contains(self.track))
         {
-            context.record_violation(DiscontinuityAtEdit, format_args!("{detail}, but stays covered"));
+            context.record_violation(DiscontinuityAtEdit, format_args!("{path} ended, but stays covered"));
         }
         let Some(cursor) = self.close_delivery(oracle, context, Some(reason)) else { return };
-        let publication = &oracle.trace.publications[cursor.publication];
-        let publisher = Some(publication.publisher);
-        let mut other_epochs = self
-            .list_publications(oracle)
-            .filter(|other| other.index != publication.index && other.start <= now + ORDER_TOLERANCE)
-            .peekable();
-        match reason {
-            EndReason::Finished if cursor.next_frame < publication.frame_count => {
-                let frame_count = publication.frame_count;
-                context.record_violation(
-                    FalseEnd,
-                    format_args!("{detail} after {} of {frame_count} frames", cursor.next_frame),
-                );
-            }
-            EndReason::Superseded if other_epochs.peek().is_none() => {
-                context.record_violation(FalseEnd, format_args!("{detail}, but has no other epoch"));
-            }
-            // Only an interruption justifies an older epoch. This delay is excused only near a fault.
-            EndReason::Superseded
-                if !other_epochs.any(|other| oracle.catalog.can_supersede(other, publication)) =>
-            {
-                context.check_shortfall(
-                    FalseEnd,
-                    publisher,
-                    now..now,
-                    now + RECOVERY_TIMEOUT + oracle.delay_allowance,
-                    detail,
-                );
-            }
-            EndReason::Lost => {
-                _ = context.check_shortfall(FalseEnd, publisher, now..now, Micros::MAX, detail)
-            }
-            _ => {}
-        }
+        check_end_reason(oracle, context, cursor, reason, self.list_publications(oracle));
     }
 
     /// Checks what is missing at `until`, when an edit uncovers the track or the replay ends.
@@ -324,7 +291,9 @@ impl TrackState {
             return;
         }
         let publisher = Some(publication.publisher);
-        if context.check_shortfall(NeedlessGap, publisher, due.clone(), Micros::MAX, detail)
+        let needless_part = list_owed_parts(&oracle.catalog, publication, self.edit, due)
+            .find(|due| context.check_shortfall(NeedlessGap, publisher, due.clone(), Micros::MAX, detail));
+        if let Some(due) = needless_part
             && self.edit_count < context.applied_edit_count
         {
             context.check_shortfall(DiscontinuityAtEdit, publisher, due, Micros::MAX, detail);

@@ -42,3 +42,22 @@ fn requires_return_to_older_epoch_that_is_still_live() {
     create_history().wait_until(20_000).start_track(0, 20).receive_remainder(20).assert_kinds(&[LateStart]);
     create_history().assert_kinds(&[MissingTail]);
 }
+
+#[test]
+fn accepts_gap_only_for_groups_of_epoch_that_was_superseded() {
+    for (publish_ms, expected) in [(5_000, &[][..]), (7_000, &[NeedlessGap])] {
+        let events = [create_publish(publish_ms, "backup", TRACK), create_unpublish(15_000, "backup", TRACK)];
+        let history = History::with_five_groups(create_checker(&events)).wait_until(publish_ms);
+        let history = history.end_track(Superseded).start_track(1, 0).receive_remainder(0);
+        history.start_track(0, 5).receive_gap(5, 13).receive_remainder(14).assert_kinds(expected);
+    }
+}
+
+#[test]
+fn accepts_older_epoch_only_once_younger_one_is_silent() {
+    for (end_group, expected) in [(35, &[][..]), (34, &[FalseEnd])] {
+        let history = History::with_five_groups(create_checker(&[create_publish(5_000, "backup", TRACK)]));
+        let history = history.wait_until(5_000).end_track(Superseded).start_track(1, 0);
+        history.receive_groups(0..end_group).end_track(Superseded).assert_kinds(expected);
+    }
+}

@@ -121,3 +121,10 @@ fn expects_no_results_from_host_without_power() {
     let power_loss = json!({"at_ms": 5_000, "type": "power_loss", "relays": RELAYS, "until_ms": 7_000});
     assert!(!create_checker(&[power_loss]).1.build_report(PartialReport::default()).has_violations());
 }
+
+#[test]
+fn accepts_gap_before_join_of_track_that_lags_by_overload() {
+    let edit = json!({"at_ms": 15_000, "type": "interest", "subscriber": "viewer", "prefixes": ["/m/1"]});
+    let history = History::new(create_checker_with_link(0, json!({"mbit_s": 0.02}), &[edit]));
+    lose_groups(history.wait_until(15_000).edit_interest(&["/m/1"]).start_track(0, 5), 15).assert_kinds(&[]);
+}
