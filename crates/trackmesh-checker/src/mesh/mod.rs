@@ -157,7 +157,9 @@ impl MeshChecker {
     }
 
     fn record_outbound_traffic(&mut self, relay: usize, peer: usize, at: Micros, session: &Session) {
-        let totals = session.outbound.totals;
+        // An edit costs its requester bytes too: the prefixes and the resume cursors.
+        let control_bytes = session.outbound.totals.control_bytes + session.inbound.totals.control_bytes;
+        let totals = DirectionTotals { control_bytes, ..session.outbound.totals };
         let sample = OutboundSample {
             at,
             session_id: session.id,

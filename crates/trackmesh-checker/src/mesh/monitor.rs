@@ -21,6 +21,7 @@ pub struct LinkInterval {
     pub edits: u64,
     pub crossing_edits: u64,
     pub route_changes: u64,
+    /// The sum of both directions.
     pub control_bytes: u64,
     /// The route count at the end of the interval.
     pub routes: u64,

@@ -180,10 +180,11 @@ fn reports_storm_only_when_all_rates_coincide() {
         {
             sessions[0]["outbound"][field] = json!(total);
         }
+        sessions[0]["inbound"]["control_bytes"] = json!(second * 300);
         record_sessions(&mut mesh, 0, second * SECOND, &sessions);
     }
     let link = checker.build_report(mesh.finish()).monitored_links.remove(0);
-    assert_eq!((link.intervals.len(), link.storm_interval_count, link.control_bytes_per_edit), (4, 1, 14.0));
+    assert_eq!((link.intervals.len(), link.storm_interval_count, link.control_bytes_per_edit), (4, 1, 20.0));
 }
 
 #[test]
