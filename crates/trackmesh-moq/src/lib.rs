@@ -1,1 +1,16 @@
-//! Gateway between Media over QUIC clients and a trackmesh relay.
+//! A gateway that attaches Media over QUIC (MoQ) clients to a trackmesh relay.
+//!
+//! `server` and `web` accept QUIC and WebSocket sessions, and `session` authorises each. `ingest`
+//! copies a client's broadcasts into the mesh, and `egress` serves the mesh's tracks to all viewers.
+//! `message` defines how a MoQ track is carried in between.
+
+mod egress;
+mod ingest;
+mod message;
+mod names;
+mod refusal;
+mod server;
+mod session;
+mod web;
+
+pub use server::{CertificateFiles, Gateway, GatewayConfig, GatewayError};

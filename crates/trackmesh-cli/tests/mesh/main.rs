@@ -6,6 +6,7 @@
 mod delivery;
 mod edits;
 mod failover;
+mod gateway;
 mod harness;
 mod input;
 mod library;

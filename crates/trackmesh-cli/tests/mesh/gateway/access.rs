@@ -1,0 +1,127 @@
+//! Tokens, grants and bad input.
+
+use std::time::Duration;
+
+use moq_tokio::moq_net::Timestamp;
+use trackmesh_auth::Permissions;
+
+use super::clients::{Gateway, MoqClient, VIDEO_TRACK, expect_group};
+use crate::harness::{ConfigDirectory, Issuer, Relay, run_command};
+
+const TOKEN_LIFETIME: Duration = Duration::from_secs(600);
+
+/// A relay and a gateway, both with TLS and tokens.
+struct SecuredGateway {
+    gateway: Gateway,
+    issuer: Issuer,
+    directory: ConfigDirectory,
+    relay: Relay,
+}
+
+impl SecuredGateway {
+    fn start() -> Self {
+        let issuer = Issuer::generate();
+        let directory = ConfigDirectory::create_with_tls("r0", &issuer, "");
+        let relay = directory.start_relay("r0");
+        let [ca, token] = directory.get_client_flags();
+        let [certificate, key, token_key] = ["relay.pem", "relay.key", "token.pub"]
+            .map(|name| directory.get_path(&format!("current/{name}")));
+        let flags =
+            [&ca, &token, "--listen-cert", &certificate, "--listen-key", &key, "--token-key", &token_key];
+        Self { gateway: Gateway::start(&relay, &flags), issuer, directory, relay }
+    }
+
+    fn connect_client(&self, scheme: &str, path: &str, token: &str) -> MoqClient {
+        let mut config = moq_tokio::connect::Config::default();
+        config.tls.root.push(self.directory.get_path("current/ca.pem").into());
+        config.tls.host_name = Some(trackmesh::RELAY_SERVER_NAME.into());
+        self.gateway.connect_with_config(scheme, &format!("{path}?jwt={token}"), config)
+    }
+}
+
+fn issue_token(issuer: &Issuer, publish: &[&str], subscribe: &[&str], lifetime: Duration) -> String {
+    let [publish, subscribe] =
+        [publish, subscribe].map(|texts| texts.iter().map(|text| text.parse().unwrap()).collect());
+    issuer.signer.issue_token(&Permissions { publish, subscribe, is_admin: false }, lifetime).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refuses_missing_forged_and_expired_tokens() {
+    let secured = SecuredGateway::start();
+    let forged_token = issue_token(&Issuer::generate(), &["/"], &["/"], TOKEN_LIFETIME);
+    let league_token = issue_token(&secured.issuer, &[], &["/league"], TOKEN_LIFETIME);
+    for scheme in ["https", "wss"] {
+        for (path, token) in [("/", ""), ("/", &forged_token), ("/cup", &league_token)] {
+            secured.connect_client(scheme, path, token).assert_closed("Unauthorized").await;
+        }
+    }
+    let expiring_token = issue_token(&secured.issuer, &[], &["/"], Duration::from_secs(2));
+    secured.connect_client("https", "/", &expiring_token).assert_closed("Unauthorized").await;
+    secured.gateway.process.wait_for_stderr("token_expired");
+    let log = secured.gateway.process.get_stderr();
+    assert!([forged_token, league_token, expiring_token].iter().all(|token| !log.contains(token)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn bounds_publishing_and_viewing_by_the_grant() {
+    for scheme in ["https", "wss"] {
+        let secured = SecuredGateway::start();
+        let connect_client = |publish, subscribe| {
+            secured.connect_client(
+                scheme,
+                "/",
+                &issue_token(&secured.issuer, publish, subscribe, TOKEN_LIFETIME),
+            )
+        };
+        let encoder = connect_client(&["/league"], &[]);
+        let (viewer, operator) =
+            (connect_client(&[], &["/league/match-1", "/league/*"]), connect_client(&[], &["/"]));
+        let _ignored = [encoder.publish_camera("cup/cam"), viewer.publish_camera("league/match-1/other")];
+        let names = ["league/match-17/cam", "league/match-1/cam"];
+        let _cameras = names.map(|name| encoder.publish_camera(name));
+        for name in names {
+            operator.subscribe_track(name, VIDEO_TRACK).await.unwrap();
+        }
+
+        viewer.subscribe_track(names[1], VIDEO_TRACK).await.unwrap();
+        assert!(viewer.viewed.request_broadcast(names[0]).await.is_err());
+        assert!(encoder.viewed.announced().try_next().is_none());
+        let [ca, token] = secured.directory.get_client_flags();
+        let listing = run_command(&["ls", "--relay", &secured.relay.address, &ca, &token]).assert_success();
+        assert!(!listing.contains("cup") && !listing.contains("other"), "{listing}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn closes_only_the_client_with_a_bad_catalog() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (encoder, viewer) = (gateway.connect_client(), gateway.connect_client());
+    let camera = encoder.publish_camera("good");
+    let mut track = viewer.subscribe_track("good", VIDEO_TRACK).await.unwrap();
+    let many_tracks: Vec<_> = (0..1000).map(|index| serde_json::json!({"name": index.to_string()})).collect();
+    let cases = [
+        ("malformed_catalog", "{not json".to_owned()),
+        ("catalog_too_large", " ".repeat(2 << 20)),
+        ("malformed_path", r#"{"track":".."}"#.to_owned()),
+        ("too_many_tracks", serde_json::json!({"tracks": many_tracks}).to_string()),
+    ];
+    for (code, (reason, catalog)) in (1..).zip(cases) {
+        let bad_encoder = gateway.connect_client();
+        let mut bad_camera = bad_encoder.publish_camera(reason);
+        bad_camera.catalog.write_frame(Timestamp::now(), catalog).unwrap();
+        bad_encoder.assert_closed(&format!("App({code})")).await;
+        gateway.process.wait_for_stderr(&format!("{reason}: "));
+
+        camera.start_group(code, "key").finish().unwrap();
+        expect_group(&mut track, code, "key").await;
+    }
+}
+
+/// The address is checked before anything is bound or dialled.
+#[test]
+fn requires_credentials_beyond_loopback() {
+    let relay = Relay::start("r0", &[]);
+    let output = run_command(&["gateway", "--listen=0.0.0.0:0", "--relay", &relay.address]);
+    output.assert_failure(2, &["0.0.0.0:0", "not loopback"]);
+}

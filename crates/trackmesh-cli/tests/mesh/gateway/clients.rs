@@ -1,0 +1,125 @@
+//! A gateway process, and MoQ clients for it.
+
+use std::time::Duration;
+
+use moq_tokio::Connection;
+use moq_tokio::moq_net::{self, Timestamp, broadcast, group, origin, track};
+
+use crate::harness::{Process, Relay, TIMEOUT};
+
+pub struct Gateway {
+    pub address: String,
+    pub process: Process,
+}
+
+/// One MoQ session, which publishes `published` and views `viewed`.
+pub struct MoqClient {
+    pub connection: Connection,
+    pub viewed: origin::Consumer,
+    published: origin::Producer,
+}
+
+/// A broadcast whose catalog names its one media track.
+pub struct Camera {
+    pub video: track::Producer,
+    pub catalog: track::Producer,
+    _broadcast: broadcast::Producer,
+}
+
+pub const VIDEO_TRACK: &str = "video/hd";
+pub const VIDEO_TIMESCALE: u64 = 90_000;
+
+/// Panics if `future` is not complete after [`TIMEOUT`].
+pub async fn await_with_timeout<T>(description: &str, future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TIMEOUT, future)
+        .await
+        .unwrap_or_else(|_| panic!("timeout waiting for {description}"))
+}
+
+impl Gateway {
+    pub fn start(relay: &Relay, flags: &[&str]) -> Self {
+        let arguments = ["gateway", "--log-format=json", "--listen=127.0.0.1:0", "--relay", &relay.address];
+        let process = Process::spawn(&[&arguments, flags].concat());
+        process.wait_for_stderr("gateway is listening");
+        let log = process.get_stderr();
+        let line = log.lines().find(|line| line.contains("gateway is listening")).unwrap();
+        let record: serde_json::Value = serde_json::from_str(line).unwrap();
+        Self { address: record["address"].as_str().unwrap().into(), process }
+    }
+
+    /// Connects by WebTransport, and pins the certificate whose fingerprint the gateway serves.
+    pub fn connect_client(&self) -> MoqClient {
+        self.connect_url("http", "/")
+    }
+
+    pub fn connect_url(&self, scheme: &str, path_and_query: &str) -> MoqClient {
+        self.connect_with_config(scheme, path_and_query, moq_tokio::connect::Config::default())
+    }
+
+    pub fn connect_with_config(
+        &self,
+        scheme: &str,
+        path_and_query: &str,
+        mut config: moq_tokio::connect::Config,
+    ) -> MoqClient {
+        // Another test may have installed the provider.
+        let _ = moq_tokio::crypto::install_default();
+        config.bind = Some("127.0.0.1:0".parse().unwrap());
+        config.once = Some(true);
+        config.websocket.enabled = Some(scheme.starts_with("ws"));
+        let (published, viewed) = (moq_tokio::origin::spawn(), moq_tokio::origin::spawn());
+        let client = config
+            .init(Default::default())
+            .unwrap()
+            .with_publisher(&published)
+            .with_subscriber(viewed.clone());
+        let url: url::Url = format!("{scheme}://{}{path_and_query}", self.address).parse().unwrap();
+        MoqClient { connection: client.connect(url), viewed: viewed.consume(), published }
+    }
+}
+
+impl MoqClient {
+    pub fn publish_camera(&self, name: &str) -> Camera {
+        let broadcast = self.published.create_broadcast(name).unwrap();
+        let info = track::Info::default().with_timescale(moq_net::Timescale::new(VIDEO_TIMESCALE).unwrap());
+        let video = broadcast.create_track(VIDEO_TRACK, info).unwrap();
+        let mut catalog = broadcast.create_track("catalog.json", None).unwrap();
+        let content = serde_json::json!({"video": {"renditions": {VIDEO_TRACK: {}}}});
+        catalog.write_frame(Timestamp::now(), content.to_string()).unwrap();
+        broadcast.announce(origin::Route::default()).unwrap();
+        Camera { video, catalog, _broadcast: broadcast }
+    }
+
+    pub async fn subscribe_track(&self, broadcast: &str, track: &str) -> moq_net::Result<track::Subscriber> {
+        let broadcast = await_with_timeout("the broadcast", self.viewed.routed_broadcast(broadcast)).await?;
+        let preferences = track::Subscription::default().with_max_age(Duration::from_secs(5));
+        await_with_timeout("the subscription", broadcast.track(track)?.subscribe(preferences)).await
+    }
+
+    /// Waits for the gateway to close the session, and asserts that the error contains `expected_text`.
+    pub async fn assert_closed(&self, expected_text: &str) {
+        let error = await_with_timeout("the close", self.connection.closed()).await.unwrap_err();
+        assert!(format!("{error:?}").contains(expected_text), "{error:?} lacks {expected_text:?}");
+    }
+}
+
+impl Camera {
+    /// Starts group `sequence` with one frame, whose timestamp is `sequence` too.
+    pub fn start_group(&self, sequence: u64, payload: &str) -> group::Producer {
+        let mut group = self.video.create_group(group::Info { sequence }).unwrap();
+        group.write_frame(Timestamp::from_scale(sequence, VIDEO_TIMESCALE).unwrap(), payload).unwrap();
+        group
+    }
+}
+
+/// Returns the next group, after asserting its sequence and reading its first frame.
+pub async fn expect_group(track: &mut track::Subscriber, sequence: u64, payload: &str) -> group::Consumer {
+    let mut group = await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap();
+    assert_eq!(group.sequence, sequence);
+    assert_eq!(read_frame(&mut group).await.unwrap().unwrap().payload, payload);
+    group
+}
+
+pub async fn read_frame(group: &mut group::Consumer) -> moq_net::Result<Option<moq_net::frame::Frame>> {
+    await_with_timeout("a frame", group.read_frame()).await
+}

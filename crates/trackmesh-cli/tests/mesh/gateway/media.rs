@@ -1,0 +1,148 @@
+//! What passes through gateways, and what does not look complete.
+
+use moq_tokio::moq_net::{Timestamp, announce};
+
+use super::clients::{Gateway, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
+use crate::harness::{JsonPublisher, Relay, start_chain, wait_until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn preserves_groups_frames_and_timestamps_on_each_transport() {
+    let relays = start_chain::<3>();
+    let (ingest, egress) = (Gateway::start(&relays[0], &[]), Gateway::start(&relays[2], &[]));
+    for scheme in ["http", "ws"] {
+        let (encoder, viewer) = (ingest.connect_url(scheme, "/league"), egress.connect_url(scheme, "/"));
+        let camera = encoder.publish_camera(scheme);
+        let mut track = viewer.subscribe_track(&format!("league/{scheme}"), VIDEO_TRACK).await.unwrap();
+        for sequence in [7, 8, 1 << 16] {
+            let timestamp = Timestamp::from_scale(sequence + 3_003, VIDEO_TIMESCALE).unwrap();
+            let payload = vec![sequence as u8; 100_000];
+            let mut sent = camera.start_group(sequence, "key");
+            sent.write_frame(timestamp, payload.clone()).unwrap();
+            sent.finish().unwrap();
+
+            let mut received = expect_group(&mut track, sequence, "key").await;
+            let frame = read_frame(&mut received).await.unwrap().unwrap();
+            assert_eq!((frame.timestamp, frame.payload.to_vec()), (timestamp, payload));
+            assert!(read_frame(&mut received).await.unwrap().is_none());
+        }
+        camera.video.finish().unwrap();
+        assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn aborts_a_group_that_is_abandoned_stalled_or_cut_short() {
+    let relay = Relay::start("r0", &[]);
+    let (mut ingest, egress) = (Gateway::start(&relay, &[]), Gateway::start(&relay, &[]));
+    let (encoder, viewer) = (ingest.connect_client(), egress.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+
+    let abandoned = camera.start_group(0, "abandoned");
+    let mut received = expect_group(&mut track, 0, "abandoned").await;
+    abandoned.abort(moq_tokio::moq_net::Error::Cancel).unwrap();
+    // The moq crates report an aborted group once a newer one has begun.
+    let _stalled = camera.start_group(1, "stalled");
+    assert!(read_frame(&mut received).await.is_err());
+
+    let mut received = expect_group(&mut track, 1, "stalled").await;
+    let _cut_short = camera.start_group(2, "cut short");
+    assert!(read_frame(&mut received).await.is_err());
+
+    let mut received = expect_group(&mut track, 2, "cut short").await;
+    ingest.process.kill();
+    assert!(read_frame(&mut received).await.is_err());
+    assert!(await_with_timeout("the abort", track.recv_group()).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn forwards_a_group_that_arrives_late() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (encoder, viewer) = (gateway.connect_client(), gateway.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    for sequence in [0, 2] {
+        camera.start_group(sequence, "on time").finish().unwrap();
+        expect_group(&mut track, sequence, "on time").await;
+    }
+    camera.start_group(1, "late").finish().unwrap();
+    camera.video.finish().unwrap();
+    expect_group(&mut track, 1, "late").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn merges_viewers_into_one_interest_set() {
+    let relay = Relay::start("r0", &[]);
+    let (ingest, egress) = (Gateway::start(&relay, &[]), Gateway::start(&relay, &["--name=egress"]));
+    let wait_for_interest = |expected: &[&str]| {
+        wait_until(&format!("interest {expected:?}"), || {
+            let interest = relay.list_sessions().into_iter().filter(|session| session.peer == "egress");
+            let prefixes = interest.flat_map(|session| session.outbound.interest).map(|entry| entry.prefix);
+            prefixes.map(|prefix| prefix.to_string()).eq(expected.iter().copied())
+        });
+    };
+    let (encoder, first, second) =
+        (ingest.connect_client(), egress.connect_client(), egress.connect_client());
+    let cameras = ["cam-1", "cam-2", "cam-3"].map(|name| encoder.publish_camera(name));
+    let _open_group = cameras[0].start_group(4, "key");
+
+    let mut first_track = first.subscribe_track("cam-1", VIDEO_TRACK).await.unwrap();
+    expect_group(&mut first_track, 4, "key").await;
+    let second_tracks = [
+        second.subscribe_track("cam-1", VIDEO_TRACK).await.unwrap(),
+        second.subscribe_track("cam-2", VIDEO_TRACK).await.unwrap(),
+    ];
+    wait_for_interest(&["/cam-1/video%2Fhd", "/cam-2/video%2Fhd"]);
+    drop(second_tracks);
+    wait_for_interest(&["/cam-1/video%2Fhd"]);
+    drop(first_track);
+    wait_for_interest(&[]);
+
+    let third = egress.connect_client();
+    expect_group(&mut third.subscribe_track("cam-1", VIDEO_TRACK).await.unwrap(), 4, "key").await;
+    assert!(third.subscribe_track("cam-1", "missing").await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn announces_and_serves_native_tracks() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let viewer = gateway.connect_client();
+    let mut announcements = viewer.viewed.announced();
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    publisher.write_frame("/match/score", true, b"0-0");
+    let update = await_with_timeout("the announcement", announcements.next()).await.unwrap();
+    assert_eq!((update.prefix.as_str(), update.kind), ("match", announce::Kind::Announced));
+
+    let mut track = viewer.subscribe_track("match", "score").await.unwrap();
+    let mut group = expect_group(&mut track, 0, "0-0").await;
+    publisher.write_frame("/match/score/home", true, b"1");
+    publisher.write_frame("/match/score", true, b"1-0");
+    assert!(read_frame(&mut group).await.unwrap().is_none());
+    expect_group(&mut track, 1, "1-0").await;
+    // The interest in `/match/score` already covers this track.
+    expect_group(&mut viewer.subscribe_track("match/score", "home").await.unwrap(), 0, "1").await;
+
+    publisher.process.close_stdin();
+    assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
+    while await_with_timeout("the retraction", announcements.next()).await.unwrap().kind.is_active() {}
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn announces_again_when_another_encoder_takes_over() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [old_encoder, new_encoder, viewer] = [(); 3].map(|()| gateway.connect_client());
+    let old_camera = old_encoder.publish_camera("cam");
+    let _open_group = old_camera.start_group(90, "old");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let mut group = expect_group(&mut track, 90, "old").await;
+    let old_broadcast = viewer.viewed.request_broadcast("cam").await.unwrap();
+
+    let new_camera = new_encoder.publish_camera("cam");
+    new_camera.start_group(0, "new").finish().unwrap();
+    assert!(read_frame(&mut group).await.is_err());
+    await_with_timeout("the retraction", old_broadcast.closed()).await;
+    expect_group(&mut viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap(), 0, "new").await;
+}

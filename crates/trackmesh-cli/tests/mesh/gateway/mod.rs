@@ -1,0 +1,5 @@
+//! The gateway, driven by the moq client crates.
+
+mod access;
+mod clients;
+mod media;

@@ -1,0 +1,110 @@
+//! The state of one mesh track that viewers have requested, or that the relay is delivering.
+
+use std::time::{Duration, Instant};
+
+use moq_net::{Error, group, kio, track};
+use trackmesh::{EndReason, Epoch, Frame};
+
+use super::writer::TrackWriter;
+
+/// How long a request waits for its track to be listed. A catalog may arrive before the listing does.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct EgressTrack {
+    /// A request that waits for the track's first frame, and its arrival time.
+    request: Option<(track::Request, Instant)>,
+    writer: Option<TrackWriter>,
+    /// The open mesh group, for a request that arrives while the relay is already delivering the
+    /// track. It is empty if the group exceeds what MoQ allows.
+    open_group: Vec<Frame>,
+    open_group_bytes: u64,
+}
+
+impl EgressTrack {
+    pub(super) fn has_viewers(&self) -> bool {
+        self.request.is_some() || self.writer.is_some()
+    }
+
+    pub(super) fn is_writing(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        !self.has_viewers() && self.open_group.is_empty()
+    }
+
+    pub(super) fn handle_request(&mut self, request: track::Request) {
+        self.end_writer(false);
+        self.request = Some((request, Instant::now()));
+    }
+
+    /// Returns the epoch that can serve the waiting request, if there are both.
+    pub(super) fn get_acceptable_epoch(&self) -> Option<Epoch> {
+        self.open_group.first().filter(|_| self.request.is_some()).map(|frame| frame.epoch)
+    }
+
+    /// Serves the waiting request from the start of the open group.
+    pub(super) fn accept_request(&mut self) {
+        let Some(first_frame) = self.open_group.first() else { return };
+        let Some((request, _)) = self.request.take() else { return };
+        let writer = self.writer.insert(TrackWriter::accept_request(request, first_frame));
+        self.open_group.iter().for_each(|frame| writer.write_frame(frame));
+    }
+
+    pub(super) fn handle_frame(&mut self, frame: Frame) {
+        if let Some(writer) = &mut self.writer {
+            writer.write_frame(&frame);
+        }
+        if frame.index == 0 {
+            self.open_group.clear();
+            self.open_group_bytes = 0;
+        }
+        self.open_group_bytes += (size_of::<Frame>() + frame.payload.len()) as u64;
+        if self.open_group_bytes <= group::MAX_CACHE_BYTES {
+            self.open_group.push(frame);
+        } else {
+            self.open_group.clear();
+        }
+    }
+
+    pub(super) fn handle_gap(&mut self, first_group: u64) {
+        self.open_group.clear();
+        if let Some(writer) = &mut self.writer {
+            writer.write_gap(first_group);
+        }
+    }
+
+    pub(super) fn handle_end(&mut self, reason: EndReason) {
+        self.open_group.clear();
+        match (&mut self.writer, reason) {
+            // A viewer returned before the edit took effect, so a later edit covers the track again.
+            (Some(writer), EndReason::Uncovered) => writer.mark_interrupted(),
+            _ => self.end_writer(reason == EndReason::Finished),
+        }
+    }
+
+    /// Aborts the MoQ track, or rejects the request for it.
+    pub(super) fn abort_viewers(&mut self) {
+        self.request = None;
+        self.end_writer(false);
+    }
+
+    fn end_writer(&mut self, is_finished: bool) {
+        if let Some(writer) = self.writer.take() {
+            writer.end_track(is_finished);
+        }
+    }
+
+    /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
+    pub(super) fn release_unused(&mut self, is_listed: bool) {
+        self.writer = self.writer.take().and_then(TrackWriter::retain_if_used);
+        let has_expired = |(request, arrival_time): &mut (track::Request, Instant)| {
+            request.poll_unused(&kio::Waiter::noop()).is_ready()
+                || !is_listed && arrival_time.elapsed() > LISTING_TIMEOUT
+        };
+        if let Some((request, _)) = self.request.take_if(has_expired) {
+            request.reject(Error::NotFound);
+        }
+    }
+}

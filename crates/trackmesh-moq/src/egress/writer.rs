@@ -1,0 +1,211 @@
+//! Turns the frames of one epoch of a mesh track into a MoQ track.
+
+use moq_net::{Error, Timescale, Timestamp, group, track};
+use trackmesh::Frame;
+
+use crate::message::Message;
+
+/// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
+const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
+
+pub(super) struct TrackWriter {
+    producer: track::Producer,
+    /// `None` for a native track, which no gateway published. Its payloads are not [`Message`]s.
+    timescale: Option<Timescale>,
+    open_group: Option<group::Producer>,
+    /// The mesh group and index of the last frame written.
+    cursor: Option<(u64, u64)>,
+    /// Whether frames after `cursor` may have been skipped.
+    is_interrupted: bool,
+}
+
+impl TrackWriter {
+    /// Accepts `request` with the properties in `first_frame`, which starts a mesh group.
+    pub(super) fn accept_request(request: track::Request, first_frame: &Frame) -> Self {
+        let info = match Message::decode(first_frame.payload.clone()) {
+            Some(Message::TrackInfo(info)) => Some(info),
+            _ => None,
+        };
+        let timescale = info.as_ref().map(|info| info.timescale);
+        Self {
+            producer: request.accept(info),
+            timescale,
+            open_group: None,
+            cursor: None,
+            is_interrupted: false,
+        }
+    }
+
+    /// Aborts the MoQ track if `frame` cannot be decoded.
+    pub(super) fn write_frame(&mut self, frame: &Frame) {
+        // A track that is covered again restarts at the first frame of a group.
+        if Some((frame.group, frame.index)) <= self.cursor {
+            return;
+        }
+        if frame.index == 0 {
+            self.end_mesh_group();
+        }
+        (self.cursor, self.is_interrupted) = (Some((frame.group, frame.index)), false);
+        let result = match self.timescale {
+            Some(timescale) => self.write_message(frame, timescale),
+            None => self.write_native_frame(frame),
+        };
+        if let Err(error) = result {
+            // Aborting fails only if the track is already closed, which was logged then.
+            if self.producer.clone().abort(error.clone()).is_ok() {
+                tracing::warn!(track = %frame.track, %error, "malformed_track: aborted the track");
+            }
+        }
+    }
+
+    fn write_message(&mut self, frame: &Frame, timescale: Timescale) -> moq_net::Result<()> {
+        match Message::decode(frame.payload.clone()).ok_or(Error::MalformedTrack)? {
+            Message::TrackInfo(_) => {}
+            Message::GroupStart { sequence } => self.start_group(sequence)?,
+            Message::Frame { timestamp, payload } => {
+                self.append_payload(
+                    Timestamp::new(timestamp, timescale).or(Err(Error::MalformedTrack))?,
+                    payload,
+                );
+            }
+            Message::GroupEnd => self.close_group(Ok(())),
+            Message::GroupAbort => self.close_group(Err(INCOMPLETE_GROUP_ERROR)),
+            Message::TrackEnd => self.producer.finish()?,
+        }
+        Ok(())
+    }
+
+    fn write_native_frame(&mut self, frame: &Frame) -> moq_net::Result<()> {
+        if frame.index == 0 {
+            self.start_group(frame.group)?;
+        }
+        self.append_payload(Timestamp::now(), frame.payload.clone());
+        Ok(())
+    }
+
+    fn start_group(&mut self, sequence: u64) -> moq_net::Result<()> {
+        self.close_group(Err(INCOMPLETE_GROUP_ERROR));
+        self.open_group = Some(self.producer.create_group(group::Info { sequence })?);
+        Ok(())
+    }
+
+    /// Aborts a group that the MoQ library has evicted or finds too large. The track continues.
+    fn append_payload(&mut self, timestamp: Timestamp, payload: bytes::Bytes) {
+        if let Some(Err(error)) = self.open_group.as_mut().map(|group| group.write_frame(timestamp, payload))
+        {
+            self.close_group(Err(error));
+        }
+    }
+
+    fn close_group(&mut self, outcome: moq_net::Result<()>) {
+        let Some(group) = self.open_group.take() else { return };
+        // Either call fails only if the group is already closed.
+        let _ = match outcome {
+            Ok(()) => group.finish(),
+            Err(error) => group.abort(error),
+        };
+    }
+
+    /// A native group is complete if nothing was skipped. Any other needs its `GroupEnd`.
+    fn end_mesh_group(&mut self) {
+        let is_complete = self.timescale.is_none() && !self.is_interrupted;
+        self.close_group(if is_complete { Ok(()) } else { Err(INCOMPLETE_GROUP_ERROR) });
+    }
+
+    /// Records that delivery has stopped. The open group survives if delivery resumes within it.
+    pub(super) fn mark_interrupted(&mut self) {
+        self.is_interrupted = true;
+    }
+
+    /// Closes the open group before a gap that begins in mesh group `first_group`.
+    pub(super) fn write_gap(&mut self, first_group: u64) {
+        self.is_interrupted |= self.cursor.is_some_and(|(group, _)| first_group <= group);
+        self.end_mesh_group();
+    }
+
+    /// Ends the MoQ track. `is_finished` says whether the mesh track's publisher ended it.
+    pub(super) fn end_track(mut self, is_finished: bool) {
+        self.is_interrupted |= !is_finished;
+        self.end_mesh_group();
+        // Either call fails only if the track is already closed.
+        if is_finished && self.timescale.is_none() {
+            let _ = self.producer.finish();
+        } else if self.producer.final_sequence().is_none() {
+            let _ = self.producer.abort(Error::Cancel);
+        }
+    }
+
+    /// Closes the MoQ track and returns `None` if it has no viewer.
+    pub(super) fn retain_if_used(mut self) -> Option<Self> {
+        match self.producer.clone().abort_unused(Error::Cancel) {
+            Err(_) => Some(self),
+            Ok(()) => {
+                self.close_group(Err(Error::Cancel));
+                None
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moq_net::broadcast;
+
+    use super::*;
+
+    fn build_frame(group: u64, index: u64, payload: Vec<u8>) -> Frame {
+        Frame {
+            track: "/cam/hd".parse().unwrap(),
+            epoch: trackmesh::Epoch(1),
+            group,
+            index,
+            payload: payload.into(),
+        }
+    }
+
+    /// Writes `payloads` as mesh group 0, and returns the viewer's end of the open MoQ group.
+    async fn open_group(payloads: Vec<Vec<u8>>) -> (TrackWriter, group::Consumer) {
+        let broadcast = broadcast::Info::new().produce();
+        let request = broadcast.reserve_track("hd").unwrap();
+        let mut writer = TrackWriter::accept_request(request, &build_frame(0, 0, payloads[0].clone()));
+        for (index, payload) in (0..).zip(payloads) {
+            writer.write_frame(&build_frame(0, index, payload));
+        }
+        let mut group = writer.producer.subscribe(None).recv_group().await.unwrap().unwrap();
+        assert_eq!(group.read_frame().await.unwrap().unwrap().payload, "key");
+        (writer, group)
+    }
+
+    #[tokio::test]
+    async fn aborts_the_group_in_which_a_gap_begins() {
+        let messages = [
+            Message::TrackInfo(track::Info::default()),
+            Message::GroupStart { sequence: 5 },
+            Message::Frame { timestamp: 0, payload: "key".into() },
+        ];
+        for payloads in [vec![b"key".into()], messages.iter().map(Message::encode).collect()] {
+            let (mut writer, mut group) = open_group(payloads).await;
+            writer.write_gap(0);
+            assert!(group.read_frame().await.is_err());
+        }
+    }
+
+    #[tokio::test]
+    async fn finishes_the_native_group_before_a_gap() {
+        let (mut writer, mut group) = open_group(vec![b"key".into()]).await;
+        writer.write_gap(1);
+        assert!(group.read_frame().await.unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn resumes_a_replayed_group_and_aborts_a_skipped_one() {
+        let (mut writer, mut group) = open_group(vec![b"key".into()]).await;
+        writer.mark_interrupted();
+        writer.write_frame(&build_frame(0, 0, b"key".into()));
+        writer.write_frame(&build_frame(0, 1, b"delta".into()));
+        assert_eq!(group.read_frame().await.unwrap().unwrap().payload, "delta");
+        writer.mark_interrupted();
+        writer.write_frame(&build_frame(1, 0, b"key".into()));
+        assert!(group.read_frame().await.is_err());
+    }
+}

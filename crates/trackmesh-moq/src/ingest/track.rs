@@ -1,0 +1,134 @@
+//! Copies one MoQ track into one mesh track.
+
+use std::time::Duration;
+
+use moq_net::{frame, group, track};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use trackmesh::{Path, Publisher, TrackHandle};
+
+use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, JSON_CATALOG_NAMES};
+use super::group_queue::GroupQueue;
+use crate::message::Message;
+use crate::refusal::Refusal;
+
+/// How late a group may be before the client skips it.
+const MAX_AGE: Duration = Duration::from_secs(5);
+/// The MoQ groups that begin in this first part of a media track share mesh group 0. A viewer must
+/// read the catalog before it can subscribe, and would otherwise miss the first audio groups.
+const FIRST_GROUP_DURATION: Duration = Duration::from_secs(2);
+
+/// Copies `source` until it ends. If it is a catalog, the names of new tracks go to `name_sender`.
+pub(super) async fn copy_track(
+    source: track::Consumer,
+    path: Path,
+    publisher: Publisher,
+    name_sender: mpsc::Sender<Vec<String>>,
+) -> Result<(), Refusal> {
+    let mut catalog = JSON_CATALOG_NAMES.contains(&source.name()).then(Catalog::default);
+    // Only the newest group of a catalog is valid.
+    let (max_age, first_group_duration) = if catalog.is_some() || source.name() == COMPRESSED_CATALOG_NAME {
+        (Duration::ZERO, Duration::ZERO)
+    } else {
+        (MAX_AGE, FIRST_GROUP_DURATION)
+    };
+    // A broadcast need not have every kind of catalog, nor every track that a catalog names.
+    let Ok(mut subscription) = source.subscribe(track::Subscription::default().with_max_age(max_age)).await
+    else {
+        return Ok(());
+    };
+    let output = MeshTrack::create(publisher, path, subscription.info().clone(), first_group_duration)?;
+    let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
+    loop {
+        if open_group.is_none() {
+            open_group = queue.pop_group(track_result.is_some());
+            match (&open_group, &track_result) {
+                (Some(group), _) => output.start_group(group.sequence)?,
+                (None, Some(Ok(_))) => return Ok(output.write_message(&Message::TrackEnd)?),
+                (None, Some(Err(_))) => return Ok(()),
+                (None, None) => {}
+            }
+        }
+        output.publisher.wait_for_capacity().await?;
+        tokio::select! {
+            result = subscription.recv_group(), if track_result.is_none() => match result {
+                Ok(Some(group)) => queue.push_group(group),
+                result => track_result = Some(result),
+            },
+            Some((index, result)) = read_frame(open_group.as_mut(), &queue) => match result {
+                Ok(Some(frame::Frame { timestamp, payload })) => {
+                    if let Some(catalog) = &mut catalog {
+                        // The receiver outlives this task.
+                        let _ = name_sender.send(catalog.list_new_tracks(index, &payload)?).await;
+                    }
+                    output.write_message(&Message::Frame { timestamp: timestamp.value(), payload })?;
+                }
+                result => {
+                    open_group = None;
+                    output.write_message(&result.map_or(Message::GroupAbort, |_| Message::GroupEnd))?;
+                }
+            },
+        }
+    }
+}
+
+/// Returns the index and the result of the next read from `group`, or `None` if there is no group.
+async fn read_frame(
+    group: Option<&mut group::Consumer>,
+    queue: &GroupQueue,
+) -> Option<(u64, moq_net::Result<Option<frame::Frame>>)> {
+    let group = group?;
+    let index = group.index();
+    let result = match queue.get_deadline(group.sequence) {
+        Some(deadline) => {
+            timeout_at(deadline, group.read_frame()).await.unwrap_or(Err(moq_net::Error::Timeout))
+        }
+        None => group.read_frame().await,
+    };
+    Some((index, result))
+}
+
+/// Dropping it ends the mesh track. Viewers see an abort unless `TrackEnd` was written.
+struct MeshTrack {
+    publisher: Publisher,
+    handle: TrackHandle,
+    info: Message,
+    first_group_end: Instant,
+}
+
+impl MeshTrack {
+    fn create(
+        publisher: Publisher,
+        path: Path,
+        info: track::Info,
+        first_group_duration: Duration,
+    ) -> Result<Self, trackmesh::Error> {
+        let track = Self {
+            handle: publisher.create_track(path)?,
+            publisher,
+            info: Message::TrackInfo(info),
+            first_group_end: Instant::now() + first_group_duration,
+        };
+        // Viewers can subscribe once they have this, even if the first group is far off.
+        track.write_message(&track.info)?;
+        Ok(track)
+    }
+
+    fn start_group(&self, sequence: u64) -> Result<(), trackmesh::Error> {
+        if Instant::now() >= self.first_group_end {
+            self.write_message(&self.info)?;
+        }
+        self.write_message(&Message::GroupStart { sequence })
+    }
+
+    fn write_message(&self, message: &Message) -> Result<(), trackmesh::Error> {
+        self.publisher.write_frame(self.handle, matches!(message, Message::TrackInfo(_)), &message.encode())
+    }
+}
+
+impl Drop for MeshTrack {
+    fn drop(&mut self) {
+        // This fails only if the publisher has closed, which has ended the track already.
+        let _ = self.publisher.end_track(self.handle);
+    }
+}

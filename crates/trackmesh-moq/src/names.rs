@@ -1,0 +1,53 @@
+//! The mapping between MoQ names and mesh paths: a broadcast is a prefix, and a track is one more segment.
+
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
+use trackmesh::{Path, PathError, Prefix};
+
+/// The characters that a MoQ track name may contain and a path segment may not, and the escape character.
+const ESCAPED: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
+
+pub(crate) fn parse_broadcast_prefix(broadcast_name: &str) -> Result<Prefix, PathError> {
+    format!("/{broadcast_name}").parse()
+}
+
+/// Returns the MoQ name of `prefix`, which has no leading slash.
+pub(crate) fn get_broadcast_name(prefix: &Prefix) -> &str {
+    &prefix.as_str()[1..]
+}
+
+pub(crate) fn get_broadcast_prefix(track: &Path) -> Prefix {
+    track.truncate(track.segments().count().saturating_sub(1))
+}
+
+pub(crate) fn build_track_path(broadcast: &Prefix, track_name: &str) -> Result<Path, PathError> {
+    let mut path = format!("{}/", broadcast.as_str().trim_end_matches('/'));
+    for character in track_name.chars() {
+        if character.is_ascii() {
+            path.extend(utf8_percent_encode(character.encode_utf8(&mut [0; 1]), ESCAPED));
+        } else {
+            path.push(character);
+        }
+    }
+    // The trailing slash makes an empty `track_name` an empty segment, which fails to parse.
+    path.push('/');
+    path.parse()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn maps_each_track_name_to_one_segment() {
+        let broadcast = parse_broadcast_prefix("league/cam-4").unwrap();
+        for (name, segment) in [("0.avc3", "0.avc3"), ("video/hd", "video%2Fhd"), ("50%\né", "50%25%0Aé")] {
+            let path = build_track_path(&broadcast, name).unwrap();
+            assert_eq!(path.as_str(), format!("/league/cam-4/{segment}"));
+            assert_eq!(get_broadcast_prefix(&path), broadcast);
+        }
+        for name in ["", ".", ".."] {
+            assert!(build_track_path(&broadcast, name).is_err(), "accepted {name:?}");
+            assert!(build_track_path(&Prefix::root(), name).is_err(), "accepted {name:?}");
+        }
+    }
+}

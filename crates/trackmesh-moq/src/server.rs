@@ -1,0 +1,170 @@
+//! The gateway's settings, listeners and accept loop.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tracing::Instrument;
+use trackmesh::{ClientOptions, PrefixSet, Subscriber, Watcher};
+use trackmesh_proto::Authorizer;
+
+use crate::egress::Egress;
+use crate::session::{SessionContext, serve_quic_session};
+use crate::web::WebServer;
+
+/// QUIC sessions and TCP connections together. A further one is closed at once.
+const MAX_CONNECTIONS: usize = 16_384;
+/// Keeps the accept loop from spinning while the process has no free descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Settings of a [`Gateway`].
+pub struct GatewayConfig {
+    /// The UDP address for QUIC and WebTransport, and the TCP address for WebSocket.
+    pub listen: SocketAddr,
+    /// Without files, QUIC uses a generated certificate that clients pin, and TCP is plaintext.
+    pub certificate: Option<CertificateFiles>,
+    /// Checks the tokens of MoQ clients. Without one, every client may do everything.
+    pub authorizer: Option<Arc<dyn Authorizer>>,
+    /// Relay addresses; later ones are fallbacks.
+    pub relays: Vec<String>,
+    /// The gateway's own credentials, which must allow subscribing to `prefixes`.
+    pub client_options: ClientOptions,
+    /// The part of the mesh that is announced to viewers.
+    pub prefixes: PrefixSet,
+    /// Tracks to request from every published broadcast, besides those that its catalog names.
+    pub extra_track_names: Vec<String>,
+}
+
+/// The PEM files that the gateway serves. It reloads them when they change.
+pub struct CertificateFiles {
+    pub certificate_chain: PathBuf,
+    pub private_key: PathBuf,
+}
+
+/// Why a gateway could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("listen address {0} is not loopback, so it needs a TLS certificate and a token key")]
+    MissingCredentials(SocketAddr),
+    #[error("cannot load the TLS certificate and key")]
+    Certificate(#[from] moq_tokio::tls::Error),
+    #[error("cannot listen on TCP address {0}")]
+    TcpListener(SocketAddr, #[source] io::Error),
+    #[error("cannot listen on UDP address {0}")]
+    QuicListener(SocketAddr, #[source] Box<moq_tokio::Error>),
+    #[error(transparent)]
+    Relay(#[from] trackmesh::Error),
+}
+
+/// A gateway that is listening and connected to its relay.
+pub struct Gateway {
+    quic_listener: moq_tokio::Listener,
+    tcp_listener: TcpListener,
+    web_server: Arc<WebServer>,
+    egress: Egress,
+}
+
+impl Gateway {
+    pub async fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
+        if !config.listen.ip().is_loopback() && (config.certificate.is_none() || config.authorizer.is_none())
+        {
+            return Err(GatewayError::MissingCredentials(config.listen));
+        }
+        // The moq crates use the process's provider. One that is already installed serves as well.
+        let _ = Arc::unwrap_or_clone(trackmesh::transport::create_crypto_provider()).install_default();
+        let mut quic_config = moq_tokio::listen::Config::default();
+        let tls = if let Some(files) = config.certificate {
+            quic_config.tls.cert.push(files.certificate_chain);
+            quic_config.tls.key.push(files.private_key);
+            Some(quic_config.tls.server_config_reloading(vec![b"http/1.1".into()])?)
+        } else {
+            quic_config.tls.generate.push("localhost".into());
+            None
+        };
+
+        let convert_tcp_error = |error| GatewayError::TcpListener(config.listen, error);
+        let tcp_listener = TcpListener::bind(config.listen).await.map_err(convert_tcp_error)?;
+        let address = tcp_listener.local_addr().map_err(convert_tcp_error)?;
+        quic_config.bind = Some(moq_tokio::listen::Bind::Addr(address));
+        let convert_quic_error = |error| GatewayError::QuicListener(address, Box::new(error));
+        let quic_server = quic_config.init(moq_tokio::quic::Config::default()).map_err(convert_quic_error)?;
+        let quic_listener = quic_server.listen().await.map_err(convert_quic_error)?;
+
+        let subscriber = Subscriber::connect(&config.relays, config.client_options.clone()).await?;
+        let watcher = Watcher::connect(&config.relays, config.client_options.clone()).await?;
+        watcher.set_interest(config.prefixes);
+        let egress = Egress::new(subscriber, watcher);
+        let context = Arc::new(SessionContext {
+            authorizer: config.authorizer,
+            relays: config.relays,
+            client_options: config.client_options,
+            extra_track_names: config.extra_track_names,
+            egress_origin: egress.get_origin(),
+        });
+        let web_server = Arc::new(WebServer { context, tls, certificates: quic_listener.certificates() });
+        tracing::info!(%address, "gateway is listening");
+        Ok(Self { quic_listener, tcp_listener, web_server, egress })
+    }
+
+    /// Returns a function that replaces the gateway's own token.
+    pub fn get_token_renewer(&self) -> impl Fn(&str) + use<> {
+        let (subscriber, watcher) = (self.egress.subscriber.handle(), self.egress.watcher.handle());
+        move |token| {
+            subscriber.renew_token(token);
+            watcher.renew_token(token);
+        }
+    }
+
+    /// Serves clients until the relay refuses the gateway's own token or prefixes.
+    pub async fn serve_clients(mut self) -> Result<Infallible, trackmesh::Error> {
+        let mut egress = JoinSet::from_iter([self.egress.serve_tracks()]);
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(result) = egress.join_next() => return result.expect("egress does not panic"),
+                Some(_) = connections.join_next() => {}
+                Some(request) = self.quic_listener.accept() => {
+                    let peer = request.remote_addr();
+                    let session = serve_quic_session(self.web_server.context.clone(), request);
+                    spawn_connection(&mut connections, peer, session);
+                }
+                result = self.tcp_listener.accept() => match result {
+                    Ok((stream, peer)) => {
+                        let connection = self.web_server.clone().serve_connection(stream);
+                        spawn_connection(&mut connections, Some(peer), connection);
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a TCP connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+    }
+}
+
+/// The failure of one client's handshake.
+pub(crate) type HandshakeError = Box<dyn std::error::Error + Send + Sync>;
+
+fn spawn_connection(
+    connections: &mut JoinSet<()>,
+    peer: Option<SocketAddr>,
+    connection: impl Future<Output = Result<(), HandshakeError>> + Send + 'static,
+) {
+    let span = tracing::warn_span!("client", peer = peer.map(tracing::field::display));
+    if connections.len() >= MAX_CONNECTIONS {
+        tracing::warn!(parent: &span, "too_many_sessions: the limit is {MAX_CONNECTIONS}");
+        return;
+    }
+    let task = async {
+        if let Err(error) = connection.await {
+            tracing::debug!(%error, "handshake failed");
+        }
+    };
+    connections.spawn(task.instrument(span));
+}
