@@ -4,6 +4,7 @@ mod admin_args;
 mod client_args;
 mod commands;
 mod error;
+mod gateway_args;
 mod json_lines;
 mod logging;
 mod output;

@@ -6,6 +6,7 @@
 mod delivery;
 mod edits;
 mod failover;
+#[cfg(feature = "gateway")]
 mod gateway;
 mod harness;
 mod input;

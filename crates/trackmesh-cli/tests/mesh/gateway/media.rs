@@ -121,6 +121,8 @@ async fn announces_and_serves_native_tracks() {
     publisher.write_frame("/match/score", true, b"1-0");
     assert!(read_frame(&mut group).await.unwrap().is_none());
     expect_group(&mut track, 1, "1-0").await;
+    let update = await_with_timeout("the announcement", announcements.next()).await.unwrap();
+    assert_eq!(update.prefix.as_str(), "match/score");
     // The interest in `/match/score` already covers this track.
     expect_group(&mut viewer.subscribe_track("match/score", "home").await.unwrap(), 0, "1").await;
 

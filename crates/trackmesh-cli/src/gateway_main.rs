@@ -1,0 +1,67 @@
+//! The executable behind `trackmesh gateway`. It is separate so that a relay does not load the moq
+//! crates: see `journal/gateway.md` for what linking them costs each relay process.
+
+#[expect(dead_code, reason = "shared with the `trackmesh` executable")]
+mod client_args;
+#[expect(dead_code, reason = "shared with the `trackmesh` executable")]
+mod error;
+mod gateway_args;
+mod logging;
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use clap::Parser;
+use trackmesh_auth::TokenVerifier;
+use trackmesh_moq::{CertificateFiles, Gateway, GatewayConfig, GatewayError};
+
+use crate::client_args::convert_error;
+use crate::error::CliError;
+use crate::gateway_args::GatewayArgs;
+
+#[derive(Parser)]
+#[command(name = "trackmesh-gateway", version)]
+struct Cli {
+    #[command(flatten)]
+    gateway: GatewayArgs,
+    #[command(flatten)]
+    logging: logging::LogArgs,
+    /// `trackmesh` passes on its arguments unchanged, the command name included.
+    #[arg(hide = true, value_parser = ["gateway"])]
+    command: Option<String>,
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let cli = Cli::parse();
+    cli.logging.install_subscriber();
+    serve_clients(cli.gateway).await.map_or_else(CliError::report, |()| ExitCode::SUCCESS)
+}
+
+async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
+    let client_options = args.client.build_options("gateway")?;
+    let token = client_options.token.clone();
+    let config = GatewayConfig {
+        listen: args.listen,
+        certificate: Option::zip(args.listen_cert, args.listen_key)
+            .map(|(certificate_chain, private_key)| CertificateFiles { certificate_chain, private_key }),
+        authorizer: match args.token_key.as_slice() {
+            [] => None,
+            paths => Some(Arc::new(TokenVerifier::load_files(paths).map_err(CliError::usage)?)),
+        },
+        relays: args.client.relays,
+        client_options,
+        prefixes: args.prefix.into_iter().collect(),
+        extra_track_names: args.track,
+    };
+    let gateway = Gateway::start(config).await.map_err(|error| match error {
+        GatewayError::MissingCredentials(_) | GatewayError::Certificate(_) => CliError::usage(error),
+        GatewayError::TcpListener(..) | GatewayError::QuicListener(..) => error.into(),
+        GatewayError::Relay(error) => convert_error(error),
+    })?;
+    let renewal = args.client.credentials.follow_token_file(token, gateway.get_token_renewer());
+    tokio::select! {
+        Err(error) = gateway.serve_clients() => Err(error.into()),
+        never = renewal => match never {},
+    }
+}
