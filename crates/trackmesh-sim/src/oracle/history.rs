@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trackmesh_proto::limits::MAX_FRAME_BYTES;
@@ -47,6 +48,8 @@ pub struct Publication {
     pub stopped_at: Option<Timestamp>,
     /// Whether the publisher ended the track.
     pub is_finished: bool,
+    /// Whether the publisher stopped while it still retained records, perhaps their only copy.
+    pub is_orphaned: bool,
     /// Whether another epoch of the path was live at the same time.
     pub is_overlapped: bool,
 }
@@ -113,6 +116,7 @@ impl History {
             frames: Vec::new(),
             stopped_at: None,
             is_finished: false,
+            is_orphaned: false,
             is_overlapped,
         });
         track
@@ -143,9 +147,9 @@ impl History {
         self.publications[track.0].is_finished = true;
     }
 
-    pub(super) fn stop_publisher(&mut self, now: Timestamp, publisher: NodeId) {
+    pub(super) fn stop_publisher(&mut self, now: Timestamp, publisher: NodeId, retention: Duration) {
         for publication in self.publications.iter_mut().filter(|entry| entry.publisher == publisher) {
-            publication.stopped_at.get_or_insert(now);
+            publication.is_orphaned |= *publication.stopped_at.get_or_insert(now) + retention > now;
         }
     }
 }

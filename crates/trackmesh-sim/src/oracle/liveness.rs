@@ -70,7 +70,10 @@ impl SubscriberModel {
     ) -> CheckResult {
         let is_owed = covered_since < track.created_at
             && track.is_finished
-            && !(track.is_overlapped || track.frames.is_empty() || context.conditions.allows_loss);
+            && !(track.is_overlapped
+                || track.is_orphaned
+                || track.frames.is_empty()
+                || context.conditions.allows_loss);
         let delivery = self.deliveries.get(&track.epoch);
         let is_delivered = delivery.is_some_and(|delivery| delivery.end_reason == Some(EndReason::Finished));
         ensure!(

@@ -132,7 +132,7 @@ impl Oracle {
             }
             Observation::Session(event) => self.check_session_event(event),
             Observation::Stopped => {
-                self.history.stop_publisher(now, node);
+                self.history.stop_publisher(now, node, self.conditions.retention);
                 self.subscribers.remove(&node);
                 self.watchers.remove(&node);
                 Ok(())

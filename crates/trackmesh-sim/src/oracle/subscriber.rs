@@ -24,6 +24,7 @@ pub(super) struct SubscriberModel {
 /// The latest span from `TrackStarted` to `TrackEnded` of one publication.
 #[derive(Debug)]
 pub(super) struct Delivery {
+    path: String,
     pub started_at: Timestamp,
     /// Every frame before this position has been delivered, reported lost or skipped by the start.
     pub cursor: Position,
@@ -56,8 +57,13 @@ impl SubscriberModel {
             ensure!(other_epoch.is_none(), "epochs interleave", "{event:?} while {other_epoch:?} is active");
             track.check_start(self.deliveries.get(&epoch), group)?;
             let cursor = Position { group, index: 0 };
-            let delivery =
-                Delivery { started_at: context.now, cursor, interrupted_at: None, end_reason: None };
+            let delivery = Delivery {
+                path: path.into(),
+                started_at: context.now,
+                cursor,
+                interrupted_at: None,
+                end_reason: None,
+            };
             self.deliveries.insert(epoch, delivery);
             return Ok(());
         }
@@ -86,6 +92,9 @@ impl SubscriberModel {
             self.applied_edit_count
         );
         self.coverage.replace_prefixes(context.now, &prefixes);
+        self.deliveries.retain(|_, delivery| {
+            delivery.end_reason.is_none() || self.coverage.get_start(&delivery.path).is_some()
+        });
         self.prefixes.retain(|prefix, _| prefixes.contains(prefix));
         for prefix in prefixes {
             self.prefixes.entry(prefix).or_insert(Some(context.now));
@@ -136,7 +145,7 @@ impl Track<'_> {
     fn check_start(&self, previous: Option<&Delivery>, group: u64) -> CheckResult {
         let newest_group = self.publication.frames.last().map_or(0, |frame| frame.position.group);
         match previous.filter(|previous| previous.end_reason != Some(EndReason::Uncovered)) {
-            Some(previous) if previous.started_at >= self.covered_since => {
+            Some(previous) => {
                 let Delivery { cursor, end_reason, .. } = previous;
                 ensure!(*end_reason != Some(EndReason::Finished), "finished track restarts", "{self}");
                 ensure!(
@@ -208,7 +217,11 @@ impl Track<'_> {
         let is_expired_join = first_lost.written_at <= self.covered_since
             && first_lost.written_at + conditions.retention <= self.context.now
             && first_lost.position.group == gap.last_group;
-        ensure!(conditions.allows_loss || self.is_abandoned() || is_expired_join, "needless gap", "{gap:?}");
+        ensure!(
+            conditions.allows_loss || self.publication.is_orphaned || is_expired_join,
+            "needless gap",
+            "{gap:?}"
+        );
         delivery.cursor = Position { group: gap.last_group + 1, index: 0 };
         delivery.interrupted_at = None;
         Ok(())
@@ -239,7 +252,7 @@ impl Track<'_> {
             EndReason::Lost => {
                 ensure!(delivery.interrupted_at.is_some(), "lost without an interruption", "{self}");
                 ensure!(
-                    self.context.conditions.allows_loss || self.is_abandoned(),
+                    self.context.conditions.allows_loss || self.publication.is_orphaned,
                     "needless loss",
                     "{self}"
                 );
@@ -256,13 +269,8 @@ impl Track<'_> {
         is_overlapped && self.context.now > created_at + self.context.conditions.retention / 2
     }
 
-    /// Returns whether the publisher stopped without ending the track.
-    fn is_abandoned(&self) -> bool {
-        !self.publication.is_live() && !self.publication.is_finished
-    }
-
     /// Returns whether the rest of the track may have ceased to exist.
     fn may_be_lost(&self) -> bool {
-        self.is_abandoned() || (self.publication.is_finished && self.context.conditions.allows_loss)
+        self.publication.is_orphaned || (self.publication.is_finished && self.context.conditions.allows_loss)
     }
 }

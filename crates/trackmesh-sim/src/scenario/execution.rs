@@ -20,7 +20,7 @@ const RELEASE_TIMEOUT: Duration = seconds(200);
 impl Scenario {
     /// Runs the scenario on a new `simulation`, up to the first violation.
     pub fn run(&self, simulation: &mut Simulation) -> CheckResult {
-        simulation.oracle.conditions.allows_loss = self.profile == Profile::Lossy;
+        simulation.oracle.conditions.allows_loss = self.profile.allows_loss();
         simulation.oracle.conditions.propagation_bound = self.topology.get_propagation_bound();
         if self.profile == Profile::NoFaults {
             simulation.world.enable_duplicate_detection(simulation.oracle.conditions.retention);

@@ -108,7 +108,7 @@ pub(super) fn generate_faults(
                 start = burst_start + draw_duration(rng, BURST_DURATION);
             }
             fault_duration = fault_duration.min(burst_start + BURST_DURATION - start);
-        } else if rng.u8(..6) == 0 {
+        } else if rng.u8(..if profile == Profile::Overload { 2 } else { 6 }) == 0 {
             fault_duration += millis(9_000);
         }
         actions.push(Action { start, duration: Some(fault_duration), kind: ActionKind::Fault(fault) });
@@ -128,7 +128,8 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
     let is_node_allowed =
         |node: NodeId| may_disconnect || (topology.backbone_count..topology.relay_count).contains(&node.0);
     let is_link_allowed = may_disconnect || !link.is_backbone;
-    match rng.u8(..13) {
+    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 11 } else { 0 };
+    match rng.u8(first_kind..13) {
         0 | 1 => is_node_allowed(node).then_some(Fault::Crash(node)),
         2 => is_node_allowed(node).then_some(Fault::PowerLoss(node)),
         3 => is_node_allowed(relay).then_some(Fault::Drain(relay)),
@@ -144,8 +145,9 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
             })
         }
         10 => (link.nodes[0].0 < topology.relay_count).then(|| Fault::CostChange(ends, rng.u32(1..100))),
-        11 => (profile == Profile::Lossy)
-            .then(|| Fault::Throttle(ends, choose_item(rng, &[3_000, 10_000, 50_000]))),
+        11 => {
+            profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &[3_000, 10_000, 50_000])))
+        }
         _ => {
             let subscriber =
                 choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_))));

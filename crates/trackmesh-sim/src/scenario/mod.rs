@@ -22,8 +22,16 @@ pub enum Profile {
     LivePath,
     /// Any faults, in bursts that end well within retention.
     ShortFaults,
-    /// Any faults of any length, overload and tight limits. Only here may frames be lost.
-    Lossy,
+    /// Any faults of any length, and tight limits.
+    LongFaults,
+    /// Like `LongFaults`, with high bitrates and mostly slow links and slow readers.
+    Overload,
+}
+
+impl Profile {
+    fn allows_loss(self) -> bool {
+        matches!(self, Self::LongFaults | Self::Overload)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -59,11 +67,14 @@ impl Scenario {
     pub fn generate(seed: u64) -> Self {
         use Profile::*;
         let rng = &mut Rng::with_seed(seed).fork();
-        let profile = choose_item(rng, &[NoFaults, LivePath, ShortFaults, Lossy, Lossy]);
+        let profile = choose_item(
+            rng,
+            &[NoFaults, LivePath, LivePath, ShortFaults, ShortFaults, LongFaults, LongFaults, Overload],
+        );
         let duration = millis(choose_item(rng, &[2_000, 5_000, 12_000, 25_000]));
         let topology = Topology::generate(rng, profile);
         let mut actions = faults::generate_faults(rng, profile, &topology, duration);
-        let tracks = workload::generate_tracks(rng, &topology, duration, &actions);
+        let tracks = workload::generate_tracks(rng, profile, &topology, duration, &actions);
         actions.extend(tracks);
         actions.extend(workload::generate_edits(rng, &topology, duration, &actions));
         actions.sort_by_key(|action| action.start);

@@ -43,7 +43,7 @@ impl Topology {
             relay_count,
             backbone_count: rng.usize(1..=relay_count.div_ceil(2)),
             max_link_delay: max_link_delay.min(MAX_PATH_DELAY / (relay_count as u32 + 1)),
-            has_small_max_lag: profile == Profile::Lossy && rng.u8(..3) == 0,
+            has_small_max_lag: profile.allows_loss() && rng.bool(),
         };
         topology.add_relays(rng, profile);
         topology.add_clients(rng, NodeConfig::Publisher, "p", 1..=3);
@@ -66,7 +66,7 @@ impl Topology {
         let extra_link_probability = choose_item(rng, &[0.1, 0.3, 0.6]);
         // A relay fetches what it has evicted (D2), so a tiny cache is no reason for a loss.
         let has_tiny_caches = profile != Profile::NoFaults && rng.u8(..4) == 0;
-        let has_small_groups = profile == Profile::Lossy && rng.u8(..4) == 0;
+        let has_small_groups = profile.allows_loss() && rng.u8(..4) == 0;
         for index in 0..self.relay_count {
             let mut limits = Limits::default();
             if has_tiny_caches && rng.bool() {

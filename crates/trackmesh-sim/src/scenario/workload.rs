@@ -4,20 +4,22 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::{Action, ActionKind, Fault, Topology, choose_item, draw_duration, draw_scaled_duration};
+use super::{Action, ActionKind, Fault, Profile, Topology, choose_item, draw_duration, draw_scaled_duration};
 use crate::oracle::remove_nested;
-use crate::{NodeConfig, TrackPattern, millis};
+use crate::{NodeConfig, NodeId, TrackPattern, millis};
 
 /// The segments at each depth. `m1` is a byte prefix of `m17`, and not its ancestor.
 const SEGMENTS: [[&str; 2]; 4] = [["a", "b"], ["m1", "m17"], ["c1", "c2"], ["hd", "sd"]];
 
 pub(super) fn generate_tracks(
     rng: &mut Rng,
+    profile: Profile,
     topology: &Topology,
     duration: Duration,
     faults: &[Action],
 ) -> Vec<Action> {
     let publishers = topology.list_nodes(|node| matches!(node, NodeConfig::Publisher(_)));
+    let has_high_bitrates = profile == Profile::Overload || rng.u8(..8) == 0;
     let reuses_paths = rng.u8(..3) == 0;
     let mut paths: Vec<String> = Vec::new();
     let mut actions = Vec::new();
@@ -32,8 +34,16 @@ pub(super) fn generate_tracks(
         let mut start = if rng.bool() { Duration::ZERO } else { draw_start(rng, duration, faults) };
         let mut publisher = choose_item(rng, &publishers);
         loop {
-            let lifetime = rng.bool().then(|| draw_scaled_duration(rng, &[0, 50, 1_000, 8_000]));
-            let kind = ActionKind::Publish { publisher, path: path.clone(), pattern: draw_pattern(rng) };
+            let lifetime = match rng.u8(..4) {
+                0 => Some(draw_scaled_duration(rng, &[0, 50, 1_000, 8_000])),
+                1 => draw_start(rng, duration, faults).checked_sub(start),
+                _ => None,
+            };
+            let kind = ActionKind::Publish {
+                publisher,
+                path: path.clone(),
+                pattern: draw_pattern(rng, has_high_bitrates),
+            };
             actions.push(Action { start, duration: lifetime, kind });
             // An encoder publishes its path again after a restart, and sometimes after an end.
             let crash = faults.iter().find(|fault| match fault.kind {
@@ -52,10 +62,39 @@ pub(super) fn generate_tracks(
             }
         }
     }
+    if rng.u8(..100) == 0 {
+        let (publisher, start) = (choose_item(rng, &publishers), draw_start(rng, duration, faults));
+        actions.extend(generate_listing(rng, publisher, start));
+    }
     actions
 }
 
-fn draw_pattern(rng: &mut Rng) -> TrackPattern {
+/// Draws nearly idle tracks for several slices of a listing, with paths so long that claims merge.
+fn generate_listing(rng: &mut Rng, publisher: NodeId, start: Duration) -> impl Iterator<Item = Action> {
+    let pattern = TrackPattern { max_frame_count: 2, ..TrackPattern::VIDEO };
+    (0..300).map(move |index| {
+        let path = format!("{}/{index:0120}", draw_path(rng, 1 + index % 2));
+        let duration = rng.bool().then(|| draw_duration(rng, millis(5_000)));
+        Action {
+            start: start + millis(index as u64 / 10),
+            duration,
+            kind: ActionKind::Publish { publisher, path, pattern },
+        }
+    })
+}
+
+fn draw_pattern(rng: &mut Rng, has_high_bitrates: bool) -> TrackPattern {
+    if has_high_bitrates && rng.bool() {
+        let (group_frames, keyframe_bytes) =
+            (choose_item(rng, &[1, 4, 15]), choose_item(rng, &[3_000, 8_000]));
+        return TrackPattern {
+            frame_interval: millis(100),
+            group_frames,
+            keyframe_bytes,
+            ..TrackPattern::with_frame_bytes(3_000)
+        };
+    }
+
     let frame_bytes = choose_item(rng, &[0, 20, 20, 200, 1_000]);
     let pattern = TrackPattern {
         frame_interval: millis(choose_item(rng, &[37, 100, 230, 1_700])),

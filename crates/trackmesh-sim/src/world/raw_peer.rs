@@ -20,7 +20,7 @@ pub struct RawPeer {
 
 impl Endpoint for RawPeer {
     fn open_session(&mut self, _: Timestamp, _: SessionOptions) -> SessionId {
-        self.is_open = true;
+        (self.is_open, self.is_write_pending) = (true, false);
         SESSION
     }
 
