@@ -1,0 +1,11 @@
+//! Scripted scenarios. The oracle checks every event of a `Simulation`, so each test asserts only
+//! what is specific to it. By default the oracle allows no gap, no stall and no closed session.
+
+mod backpressure;
+mod common;
+mod control_bytes;
+mod edits;
+mod failover;
+mod memory;
+mod refusals;
+mod soaks;

@@ -1,0 +1,294 @@
+//! Each limit admits its largest legal input and refuses the next, and each refusal has its own code.
+
+use std::sync::Arc;
+
+use trackmesh_proto::CloseCode::*;
+use trackmesh_proto::limits::*;
+use trackmesh_proto::wire::*;
+use trackmesh_proto::*;
+
+use crate::common::*;
+
+/// A relay that is driven directly, so that a test chooses each session's credential.
+struct Listener(RelayCore);
+
+impl Listener {
+    fn new(limits: Limits) -> Self {
+        let config = RelayConfig { limits, ..RelayConfig::new("relay".parse().unwrap()) };
+        Self(RelayCore::new(Timestamp::ZERO, config, 1))
+    }
+
+    /// Opens a session that sends `input`. Returns the code with which that session, and no other, closes.
+    fn send_input(&mut self, credential: Credential, input: &[u8]) -> Option<CloseCode> {
+        let id =
+            self.0.open_session(Timestamp::ZERO, SessionOptions { credential, ..SessionOptions::default() });
+        self.0.handle_input(Timestamp::ZERO, id, input);
+        let (session, code) = self.poll_close()?;
+        assert_eq!((session, self.poll_close()), (id, None));
+        Some(code)
+    }
+
+    fn poll_close(&mut self) -> Option<(SessionId, CloseCode)> {
+        std::iter::from_fn(|| self.0.poll_session_event()).find_map(|event| {
+            let SessionEvent::Closed { session, reason, final_output, .. } = event else { return None };
+            let code = reason.code;
+            let expected = Message::Session(SessionMessage::Close(reason));
+            assert_eq!(
+                world::iter_messages(&final_output).last(),
+                Some(expected),
+                "the peer is told the reason"
+            );
+            Some((session, code))
+        })
+    }
+
+    /// Runs the timers until a session closes. Returns the time in milliseconds, and the code.
+    fn wait_for_close(&mut self) -> (u64, CloseCode) {
+        let close = (0..1_000).find_map(|_| {
+            let now = self.0.poll_timeout();
+            self.0.handle_timeout(now);
+            while self.0.poll_writable(now).is_some() {}
+            Some((now.as_micros() / 1_000, self.poll_close()?.1))
+        });
+        close.expect("a session closes")
+    }
+}
+
+/// Grants `/league` for one second.
+struct LeagueAuthorizer;
+
+impl Authorizer for LeagueAuthorizer {
+    fn authorize(&self, _: &str) -> Result<Grant, CloseReason> {
+        let prefixes = parse_prefixes(&["/league"]);
+        Ok(Grant { publish: prefixes.clone(), subscribe: prefixes, lifetime: Some(seconds(1)) })
+    }
+}
+
+fn send_after_hello(limits: Limits, kind: PeerKind, input: Vec<u8>) -> Option<CloseCode> {
+    Listener::new(limits).send_input(Credential::Trusted, &[encode_hello(kind), input].concat())
+}
+
+/// Asserts that the input for size `limit` is accepted, and that for `limit + 1` closes with `code`.
+#[track_caller]
+fn assert_limit(
+    limits: Limits,
+    kind: PeerKind,
+    limit: usize,
+    code: CloseCode,
+    encode_input: impl Fn(usize) -> Vec<u8>,
+) {
+    let codes = [limit, limit + 1].map(|size| send_after_hello(limits.clone(), kind, encode_input(size)));
+    assert_eq!(codes, [None, Some(code)]);
+}
+
+fn encode_data(message: PlaneMessage) -> Vec<u8> {
+    encode_message(Message::Plane(PlaneKind::Data, message))
+}
+
+/// Encodes an edit that adds `text`, which need not be a valid path.
+fn encode_unchecked_edit(text: &[u8]) -> Vec<u8> {
+    let template = encode_edit(1, &[], &["/"]);
+    let [message_type, _length, fields @ .., _path_length, b'/'] = &template[..] else {
+        panic!("{template:?}")
+    };
+    let mut body = fields.to_vec();
+    body.write_varint(text.len() as u64);
+    body.extend(text);
+    let mut message = vec![*message_type];
+    message.write_varint(body.len() as u64);
+    [message, body].concat()
+}
+
+#[test]
+fn invalid_edits_and_messages_close_with_their_own_codes() {
+    let record = Record { alias: 0, kind: RecordKind::Continuation, has_more_fragments: false, payload: b"" };
+    let cases = [
+        (encode_edit(2, &["/cup"], &[]), UnknownPrefix),
+        (encode_edit(2, &["/league/match-17"], &[]), UnknownPrefix),
+        (encode_edit(2, &["/league", "/league"], &[]), UnknownPrefix),
+        (encode_edit(2, &[], &["/league"]), NestedPrefix),
+        (encode_edit(2, &[], &["/league/match-17"]), NestedPrefix),
+        (encode_edit(2, &[], &["/"]), NestedPrefix),
+        (encode_edit(2, &["/league"], &["/cup/final", "/cup"]), NestedPrefix),
+        (encode_edit(1, &[], &["/cup"]), EditOutOfOrder),
+        (encode_edit(3, &[], &["/cup"]), EditOutOfOrder),
+        (encode_data(PlaneMessage::Marker { edit_id: 1 }), MarkerOutOfOrder),
+        (encode_data(PlaneMessage::Withdraw { origin: OriginId::ANY, alias: 0 }), ProtocolViolation),
+        (encode_message(Message::Record(record)), ProtocolViolation),
+        (encode_message(Message::Session(SessionMessage::Routing(&[]))), ProtocolViolation),
+        (encode_hello(PeerKind::Subscriber), ProtocolViolation),
+        (b"GET / HTTP/1.1\r\n".to_vec(), MalformedMessage),
+    ];
+    for (input, code) in cases {
+        let input = [encode_edit(1, &[], &["/league"]), input].concat();
+        assert_eq!(send_after_hello(Limits::default(), PeerKind::Subscriber, input), Some(code));
+    }
+}
+
+#[test]
+fn malformed_paths_and_paths_past_a_limit_are_refused() {
+    for text in [&b""[..], b"/a//b", b"/a/../b", b"/a\n", b"/\xff"] {
+        let code = send_after_hello(Limits::default(), PeerKind::Subscriber, encode_unchecked_edit(text));
+        assert_eq!(code, Some(MalformedPath), "{}", text.escape_ascii());
+    }
+    assert_limit(Limits::default(), PeerKind::Subscriber, MAX_PATH_BYTES, MalformedPath, |byte_count| {
+        encode_unchecked_edit(format!("/{}", "a".repeat(byte_count - 1)).as_bytes())
+    });
+    assert_limit(Limits::default(), PeerKind::Subscriber, MAX_PATH_DEPTH, MalformedPath, |depth| {
+        encode_unchecked_edit("/a".repeat(depth).as_bytes())
+    });
+}
+
+#[test]
+fn prefix_count_is_limited_for_clients_and_relays() {
+    let limits = Limits { max_client_prefixes: 10, max_relay_entries: 20, ..Limits::default() };
+    for (kind, origin, limit) in
+        [(PeerKind::Subscriber, OriginId::ANY, 10), (PeerKind::Relay, OriginId(7), 20)]
+    {
+        // The parts of an edit that never ends count too.
+        for is_last in [true, false] {
+            let encode_addition = |index: usize| {
+                let edit = Edit { origin, remove: vec![], add: vec![parse_path(&format!("/{index}"))] };
+                encode_data(PlaneMessage::Edit {
+                    edit_id: if is_last { index as u64 } else { 1 },
+                    is_last,
+                    edit,
+                })
+            };
+            assert_limit(limits.clone(), kind, limit, TooManyPrefixes, |count| {
+                (1..=count).flat_map(encode_addition).collect()
+            });
+        }
+    }
+}
+
+#[test]
+fn edit_burst_is_limited_to_ten_seconds_of_the_rate() {
+    let limits = Limits { max_client_edit_rate: 10, ..Limits::default() };
+    assert_limit(limits, PeerKind::Subscriber, 100, EditRateExceeded, |count| {
+        (1..=count as u64).flat_map(|edit_id| encode_edit(edit_id, &[], &[])).collect()
+    });
+}
+
+#[test]
+fn unanswered_fetches_are_limited() {
+    let encode_fetch = |fetch_id| {
+        let fetch =
+            Fetch { fetch_id, origin: OriginId::ANY, path: parse_path("/a"), epoch: Epoch(1), seqs: 0..1 };
+        encode_data(PlaneMessage::Fetch(fetch))
+    };
+    let limits = Limits { max_client_routes: 1_000, ..Limits::default() };
+    assert_limit(limits, PeerKind::Subscriber, 1_000, TooManyFetches, |count| {
+        (1..=count as u64).flat_map(encode_fetch).collect()
+    });
+}
+
+#[test]
+fn message_and_fragment_sizes_are_limited() {
+    let (edit_header, record_header) = (vec![encode_edit(1, &[], &[])[0]], vec![0x80, 0]);
+    for (header, limit) in [(edit_header, MAX_MESSAGE_BYTES), (record_header, MAX_FRAGMENT_BYTES)] {
+        assert_limit(Limits::default(), PeerKind::Publisher, limit, MessageTooLarge, |byte_count| {
+            let mut input = header.clone();
+            input.write_varint(byte_count as u64);
+            input
+        });
+    }
+}
+
+#[test]
+fn hello_is_checked_for_its_version_and_field_lengths() {
+    let send_hello = |input: &[u8]| Listener::new(Limits::default()).send_input(Credential::Trusted, input);
+    let mut input = encode_hello(PeerKind::Subscriber);
+    input[2] += 1;
+    assert_eq!(send_hello(&input), Some(UnsupportedVersion));
+    assert_eq!(send_hello(&encode_edit(1, &[], &[])), Some(ProtocolViolation));
+
+    let hello = Hello {
+        token: Token("t".repeat(MAX_TOKEN_BYTES)),
+        ..Hello::new(PeerKind::Subscriber, &"n".repeat(MAX_NAME_BYTES))
+    };
+    let input = encode_message(Message::Session(SessionMessage::Hello(hello.into())));
+    assert_eq!(send_hello(&input), None);
+    for first_byte in [b'n', b't'] {
+        let mut input = input.clone();
+        let last_length_byte = input.iter().position(|byte| *byte == first_byte).unwrap() - 1;
+        input[last_length_byte] += 1;
+        assert_eq!(send_hello(&input), Some(MalformedMessage));
+    }
+}
+
+#[test]
+fn sessions_are_limited_and_clients_leave_room_for_relays() {
+    let mut listener = Listener::new(Limits { max_sessions: 2, ..Limits::default() });
+    let kinds = [PeerKind::Subscriber, PeerKind::Publisher, PeerKind::Subscriber, PeerKind::Relay];
+    let codes = kinds.map(|kind| listener.send_input(Credential::Trusted, &encode_hello(kind)));
+    assert_eq!(codes, [None, None, Some(TooManySessions), None]);
+}
+
+#[test]
+fn credentials_and_grants_are_enforced() {
+    let mut listener = Listener::new(Limits::default());
+    let [relay, subscriber] = [PeerKind::Relay, PeerKind::Subscriber].map(encode_hello);
+    assert_eq!(listener.send_input(Credential::Anonymous, &subscriber), Some(Unauthenticated));
+    listener.0.set_authorizer(Arc::new(LeagueAuthorizer));
+    assert_eq!(listener.send_input(Credential::Anonymous, &relay), Some(Unauthenticated));
+    assert_eq!(
+        listener.send_input(Credential::Relay("other".parse().unwrap()), &relay),
+        Some(IdentityMismatch)
+    );
+    for (prefix, code) in [("/", Some(Unauthorized)), ("/league-2", Some(Unauthorized)), ("/league/a", None)]
+    {
+        let input = [subscriber.clone(), encode_edit(1, &[], &[prefix])].concat();
+        assert_eq!(listener.send_input(Credential::Anonymous, &input), code, "{prefix}");
+    }
+    assert_eq!(listener.wait_for_close(), (1_000, TokenExpired));
+}
+
+#[test]
+fn silence_and_local_stalls_close_at_the_close_timeout() {
+    let hello = encode_hello(PeerKind::Subscriber);
+    for (input, code) in [(&hello[..5], HandshakeTimeout), (&hello[..], ReceiveTimeout)] {
+        let mut listener = Listener::new(Limits::default());
+        assert_eq!(listener.send_input(Credential::Trusted, input), None);
+        assert_eq!(listener.wait_for_close(), (2_000, code));
+    }
+    let mut listener = Listener::new(Limits::default());
+    listener.send_input(Credential::Trusted, &hello);
+    listener.0.handle_timeout(Timestamp::ZERO + millis(2_001));
+    assert!(matches!(listener.poll_close(), Some((_, LocalStall))));
+}
+
+#[test]
+fn publisher_is_limited_in_routes_and_frame_size() {
+    let world = &mut World::new(1);
+    let relay = add_limited_relay(world, "relay", Limits { max_client_routes: 10, ..Limits::default() });
+    let publisher = world.add_publisher("publisher", &[relay]);
+    for (track_count, close_count) in [(10, 0), (1, 1)] {
+        let track = create_idle_tracks(world, publisher, "/league", track_count)[0];
+        let byte_count = MAX_FRAME_BYTES + 1;
+        let result = world.update_publisher(publisher, |core, now| {
+            core.write_frame(now, track, true, &vec![0; byte_count])
+        });
+        assert_eq!(result, Err(PublishError::FrameTooLarge { byte_count }));
+        world.run_for(seconds(5));
+        assert_eq!(world.get_metrics(relay).closes["too_many_routes"], close_count);
+    }
+}
+
+#[test]
+fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [first, second] = add_chain(&mut simulation.world, LinkConfig::default());
+    simulation.world.add_link(first, second, LinkConfig::default());
+    simulation.world.add_link(first, first, LinkConfig::with_delay(millis(50)));
+    let client = simulation.world.add_subscriber("client", &[first, second]);
+    simulation.run_for(seconds(30))?;
+    assert_eq!(list_close_codes(&simulation, first), [DuplicateSession, SelfDial, SelfDial]);
+
+    simulation.begin_faults();
+    simulation.world.drain_relay(first, seconds(5));
+    simulation.run_for(seconds(2))?;
+    assert_eq!(list_close_codes(&simulation, client), [Draining]);
+    assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Shutdown]);
+    Ok(())
+}

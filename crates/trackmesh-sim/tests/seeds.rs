@@ -1,0 +1,48 @@
+//! A fixed slice of the random scenarios.
+
+use strum::VariantNames;
+use trackmesh_sim::runner::{run_scenario, run_seeds};
+use trackmesh_sim::scenario::{Fault, Scenario};
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
+    let report = run_seeds(0..600);
+    assert!(report.failures.is_empty(), "{report}");
+
+    let expected_names: [(&str, &[&str]); 5] = [
+        ("fault", Fault::VARIANTS),
+        ("event", &["frame", "edit_applied", "interrupted"]),
+        ("gap", &["expired", "publisher_lost", "overload", "group_too_large"]),
+        ("end", &["finished", "uncovered", "superseded", "lost"]),
+        (
+            "close",
+            &[
+                "connection_lost",
+                "receive_timeout",
+                "send_timeout",
+                "local_stall",
+                "duplicate_session",
+                "draining",
+            ],
+        ),
+    ];
+    let mut counters = report.counters;
+    for (category, names) in expected_names {
+        for name in names {
+            counters.entry((category, name)).or_default();
+        }
+    }
+    counters.retain(|_, count| *count == 0);
+    assert!(counters.is_empty(), "no seed reached {:?}", counters.keys());
+}
+
+#[test]
+fn seed_determines_every_byte_and_its_time() {
+    let mut digests = std::collections::BTreeSet::new();
+    for seed in 0..20 {
+        let run_seed = move || run_scenario(&Scenario::generate(seed), false);
+        let (other_thread, outcome) = (std::thread::spawn(run_seed), run_seed());
+        assert_eq!(other_thread.join().unwrap(), outcome, "seed {seed}");
+        assert!(digests.insert(outcome.digest), "seed {seed} repeats an earlier seed");
+    }
+}
