@@ -45,7 +45,7 @@ impl Application for Subscriber {
         self.coverage.apply_edit(&request.edit, request.requested_at, interest);
         for id in uncovered {
             self.end_delivery(plane, id, EndReason::Uncovered);
-            self.remove_subscription(plane, id);
+            self.remove_subscription(plane, id, false);
         }
     }
 
@@ -101,11 +101,16 @@ impl Subscriber {
         true
     }
 
-    fn remove_subscription(&mut self, plane: &mut Plane, id: TrackId) -> Progress {
+    fn remove_subscription(&mut self, plane: &mut Plane, id: TrackId, is_covered: bool) {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
         self.reviews.remove(&(subscription.review_at, id));
-        plane.tracks[id].is_retained = false;
-        subscription.progress
+        let track = &mut plane.tracks[id];
+        track.is_retained = false;
+        if is_covered || matches!(subscription.progress, Progress::Finished) {
+            // A publisher, and then its origin, each announce an ended track for one retention.
+            let min_lifetime = 3 * plane.timers.retention;
+            self.tombstones.insert(plane.now, min_lifetime, &track.path, track.epoch, subscription.progress);
+        }
     }
 
     fn schedule_review(&mut self, id: TrackId, deadline: Timestamp) {
@@ -200,9 +205,7 @@ impl Subscriber {
         if plane.is_available(id) || self.subscriptions[&id].is_delivering() {
             return true;
         }
-        let (progress, track) = (self.remove_subscription(plane, id), &plane.tracks[id]);
-        // A publisher, and then its origin, each announce an ended track for one retention.
-        self.tombstones.insert(now, 3 * retention, &track.path, track.epoch, progress);
+        self.remove_subscription(plane, id, true);
         false
     }
 
@@ -219,9 +222,8 @@ impl Subscriber {
             (Some(current), None) => {
                 self.get_subscription(current).outranked_at = None;
                 // An epoch that has long been passed over would start with a gap and stale groups.
-                for id in
-                    ids.iter().filter(|id| plane.tracks[**id].get_age(plane.now) > plane.timers.retention / 2)
-                {
+                let min_age = plane.tracks[current].get_age(plane.now).max(plane.timers.retention / 2);
+                for id in ids.iter().filter(|id| plane.tracks[**id].get_age(plane.now) >= min_age) {
                     if let progress @ Progress::Owed = &mut self.get_subscription(*id).progress {
                         *progress = Progress::Joinable;
                     }

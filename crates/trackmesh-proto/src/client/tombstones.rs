@@ -36,10 +36,10 @@ impl Tombstones {
         }
     }
 
-    /// Removes a track's tombstone. It counts only if the path has been covered ever since.
+    /// Removes a track's tombstone. That of an unfinished track counts only if the path has been covered ever since.
     pub fn remove(&mut self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> Option<Progress> {
         let (created_at, progress) = self.by_track.remove(&(epoch, path.clone()))?;
         self.by_age.remove(&(created_at, epoch));
-        (covered_since <= created_at).then_some(progress)
+        (covered_since <= created_at || matches!(progress, Progress::Finished)).then_some(progress)
     }
 }

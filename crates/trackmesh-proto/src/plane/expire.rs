@@ -75,6 +75,10 @@ impl Plane {
                 self.remove_origin_if_unused(id, origin);
             }
         }
+        if self.tracks[id].local == Availability::Live && self.tracks[id].deadline != Timestamp::MAX {
+            // Readers of an orphaned track wait for `declare_lost` to permit a gap.
+            self.wake_blocked_outputs(id);
+        }
         self.free_track_if_unused(id);
     }
 

@@ -70,6 +70,10 @@ impl Plane {
             return None;
         }
         let Some(index) = self.group_indexes.get(&id) else {
+            // The publisher may be moving to another origin, from which readers can then fetch.
+            if self.now + self.timers.retention < track.deadline + self.timers.close_timeout {
+                return None;
+            }
             // An origin knows group numbers only from the records that it has.
             let next = track.log.find_next_boundary(start)?;
             let last_group = next.group.saturating_sub(1);

@@ -30,6 +30,7 @@ impl Plane {
             return Err(CloseReason::new(CloseCode::TooManyFetches, detail));
         }
         outbound.fetch_count += 1;
+        self.statistics.increment(Counter::FetchesReceived);
         if let Some(id) = id
             && let Ok(index) = self.tracks[id].find_output(slot)
         {
