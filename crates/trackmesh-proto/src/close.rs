@@ -54,15 +54,13 @@ pub enum CloseCode {
     DuplicateSession = 19,
     /// The relay dialled its own listener.
     SelfDial = 20,
-    /// Another live relay has the same id.
-    DuplicateRelayId = 21,
     /// The relay is shutting down; clients move to a fallback.
-    Draining = 22,
-    TooManySessions = 23,
-    TooManyPrefixes = 24,
-    TooManyRoutes = 25,
-    TooManyFetches = 26,
-    EditRateExceeded = 27,
+    Draining = 21,
+    TooManySessions = 22,
+    TooManyPrefixes = 23,
+    TooManyRoutes = 24,
+    TooManyFetches = 25,
+    EditRateExceeded = 26,
 }
 
 impl CloseCode {

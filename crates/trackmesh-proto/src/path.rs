@@ -25,6 +25,8 @@ pub type Prefix = Path;
 pub enum PathError {
     #[error("path is empty; `/` selects every track")]
     Empty,
+    #[error("path is not valid UTF-8")]
+    InvalidUtf8,
     #[error("path has {byte_count} bytes, the limit is {MAX_PATH_BYTES}")]
     TooLong { byte_count: usize },
     #[error("path has {depth} segments, the limit is {MAX_PATH_DEPTH}")]

@@ -8,6 +8,9 @@ use crate::{CloseCode, CloseReason, SessionId, SessionOptions, Timestamp};
 /// The cost of a link that neither end has configured.
 const DEFAULT_LINK_COST: u32 = 10;
 
+/// An `ACK` may queue behind a batch for this long: 96 KiB at 26 kbit/s.
+const MAX_ACK_DELAY: Duration = Duration::from_secs(30);
+
 #[derive(Debug)]
 pub(crate) struct Session {
     pub id: SessionId,
@@ -25,6 +28,7 @@ pub(crate) struct Session {
     last_input_at: Timestamp,
     /// When `bytes_acknowledged` last grew, or last fell behind `bytes_sent`.
     last_progress_at: Timestamp,
+    last_ack_at: Timestamp,
     pub is_usable: bool,
     pub is_ack_due: bool,
     /// Whether the driver has been told that there is output.
@@ -45,6 +49,7 @@ impl Session {
             bytes_acknowledged: 0,
             last_input_at: now,
             last_progress_at: now,
+            last_ack_at: now,
             is_usable: true,
             is_ack_due: false,
             is_writable: false,
@@ -73,17 +78,32 @@ impl Session {
         self.bytes_sent += byte_count as u64;
     }
 
-    pub fn handle_ack(&mut self, now: Timestamp, bytes_read: u64) -> Result<(), CloseReason> {
+    pub fn handle_ack(
+        &mut self,
+        now: Timestamp,
+        bytes_read: u64,
+        heartbeat_interval: Duration,
+    ) -> Result<(), CloseReason> {
         let expected = self.bytes_acknowledged..=self.bytes_sent;
         if !expected.contains(&bytes_read) {
             return Err(CloseReason::violation(format!(
                 "ACK has `bytes_read` {bytes_read}, expected {expected:?}"
             )));
         }
-        if bytes_read > self.bytes_acknowledged {
-            (self.bytes_acknowledged, self.last_progress_at) = (bytes_read, now);
-        }
+        self.last_progress_at = if bytes_read > self.bytes_acknowledged {
+            now
+        } else {
+            self.get_send_progress(now, heartbeat_interval)
+        };
+        (self.bytes_acknowledged, self.last_ack_at) = (bytes_read, now);
         Ok(())
+    }
+
+    /// Returns `last_progress_at`, advanced by the time for which the next `ACK` is overdue. On a
+    /// slow link an `ACK` waits behind records, which says nothing about the peer's reading.
+    fn get_send_progress(&self, now: Timestamp, heartbeat_interval: Duration) -> Timestamp {
+        let overdue = now.duration_since(self.last_ack_at + heartbeat_interval);
+        now.min(self.last_progress_at + overdue.min(MAX_ACK_DELAY))
     }
 
     /// Excludes `duration`, in which this end was not running or reading, from the peer's silence (L2).
@@ -93,13 +113,13 @@ impl Session {
     }
 
     /// Returns when the peer was last known to work, and the close code if it does not recover.
-    pub fn get_last_progress(&self, heartbeat_interval: Duration) -> (Timestamp, CloseCode) {
+    pub fn get_last_progress(&self, now: Timestamp, heartbeat_interval: Duration) -> (Timestamp, CloseCode) {
         if self.peer.is_none() {
             return (self.opened_at, CloseCode::HandshakeTimeout);
         }
         let has_outstanding_bytes = self.bytes_acknowledged < self.bytes_sent;
         let since = if has_outstanding_bytes {
-            self.last_progress_at.min(self.last_input_at)
+            self.get_send_progress(now, heartbeat_interval).min(self.last_input_at)
         } else {
             self.last_input_at
         };

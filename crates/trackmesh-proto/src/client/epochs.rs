@@ -86,15 +86,17 @@ pub(super) fn select_epoch(plane: &Plane, epochs: &[(TrackId, &Subscription)]) -
         Progress::Delivering(_) => subscription.interrupted_at.is_none(),
         _ => plane.get_availability(*id, OriginId::ANY) == Availability::Live,
     });
-    let is_silent = |subscription: &Subscription| {
+    let is_silent = |id: TrackId, subscription: &Subscription| {
         let last_record_at = subscription.activity.last_record_at;
         // The minimum lets a failover finish, and a slow track coexist with one of short groups.
         plane.now >= last_record_at + 2 * plane.timers.unusable_timeout
-            && deliverable.clone().any(|(_, other)| other.activity.group_completions[0] > last_record_at)
+            && deliverable.clone().any(|(other_id, other)| {
+                *other_id != id && other.activity.group_completions[0] > last_record_at
+            })
     };
     let candidates = deliverable
         .clone()
-        .filter(|(id, subscription)| plane.tracks[*id].is_ended || !is_silent(subscription));
+        .filter(|(id, subscription)| plane.tracks[*id].is_ended || !is_silent(*id, subscription));
     // Ended epochs that are still owed take no time to wait for, so they go first, oldest first.
     let get_start =
         |(id, _): &&(TrackId, &Subscription)| (plane.tracks[*id].start_micros, plane.tracks[*id].alias);

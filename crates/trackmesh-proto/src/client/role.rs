@@ -214,7 +214,11 @@ impl<A: Application> Role for Client<A> {
                     self.application.handle_synced(prefix);
                 }
             }
-            PlaneEvent::InterestChanged { .. } | PlaneEvent::ListingUnsynced { .. } => {}
+            // A publisher has no upstream to wait for.
+            PlaneEvent::InterestChanged { slot, edit } => {
+                edit.add.into_iter().for_each(|prefix| plane.allow_synced(slot, edit.origin, prefix, &[]));
+            }
+            PlaneEvent::ListingUnsynced { .. } => {}
         }
     }
 

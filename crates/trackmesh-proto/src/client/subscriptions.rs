@@ -223,7 +223,9 @@ impl Subscriber {
                 self.get_subscription(current).outranked_at = None;
                 // An epoch that has long been passed over would start with a gap and stale groups.
                 let min_age = plane.tracks[current].get_age(plane.now).max(plane.timers.retention / 2);
-                for id in ids.iter().filter(|id| plane.tracks[**id].get_age(plane.now) >= min_age) {
+                for id in ids.iter().filter(|id| {
+                    !plane.tracks[current].is_ended && plane.tracks[**id].get_age(plane.now) >= min_age
+                }) {
                     if let progress @ Progress::Owed = &mut self.get_subscription(*id).progress {
                         *progress = Progress::Joinable;
                     }

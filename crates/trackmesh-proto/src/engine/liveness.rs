@@ -73,7 +73,7 @@ impl<R: Role> Engine<R> {
                 self.node.data.deferred.push(session.id.into());
                 self.node.data.expire_resume_cursors(session.id.into());
             }
-            let (since, code) = session.get_last_progress(timers.heartbeat_interval);
+            let (since, code) = session.get_last_progress(now, timers.heartbeat_interval);
             let is_usable = now < since + timers.unusable_timeout;
             if now >= since + close_timeout {
                 let detail = format!("the peer made no progress for {close_timeout:?}");

@@ -200,9 +200,14 @@ impl Plane {
     }
 }
 
-/// Makes room for one more item, with at most an eighth to spare instead of `Vec`'s half.
+/// Tables grow by an eighth, because doubling would waste up to half the memory of a route.
+fn compute_growth(length: usize) -> usize {
+    1 + length / 8
+}
+
+/// Makes room for one more item.
 fn reserve_tightly<T>(items: &mut Vec<T>) {
     if items.len() == items.capacity() {
-        items.reserve_exact(1 + items.len() / 8);
+        items.reserve_exact(compute_growth(items.len()));
     }
 }

@@ -5,8 +5,8 @@ use smallvec::SmallVec;
 use super::direction::DirectionState;
 use super::repair::OpenFetch;
 use super::schedule::Class;
-use super::track::RouteState;
-use super::{Plane, TrackId};
+use super::track::{Output, RouteState};
+use super::{Plane, Track, TrackId};
 use crate::cache::{CachedRecord, RecordRun};
 use crate::limits::MAX_FETCHES_PER_TRACK;
 use crate::slot::Slot;
@@ -70,9 +70,11 @@ impl Plane {
             if output.cursor >= known_end || batch.len() >= max_bytes {
                 return output.cursor < known_end;
             }
-            let gap = if let Some(record) = track.log.get(output.cursor) {
+            let gap = if let Some(gap) = self.skip_oversized_group(track, output) {
+                Some(gap)
+            } else if let Some(record) = track.log.get(output.cursor) {
                 let skipped =
-                    record.is_boundary().then(|| self.find_skipped_groups(id, index, record)).flatten();
+                    record.is_boundary().then(|| self.skip_late_groups(track, output, record)).flatten();
                 if skipped.is_none() {
                     let run = record.get_run(u64::MAX, max_bytes - batch.len());
                     let channel = &mut self.channels[output.slot.index()];
@@ -99,25 +101,35 @@ impl Plane {
         }
     }
 
-    /// Decides, at the group start `record`, whether the output skips ahead (D1, D11).
-    fn find_skipped_groups(&self, id: TrackId, index: usize, record: CachedRecord<'_>) -> Option<GapRange> {
-        let track = &self.tracks[id];
-        let (output, join) = (&track.outputs[index], track.join);
+    /// Returns the gap over the open group, if the output is about to join one that is too large (D1).
+    #[inline]
+    fn skip_oversized_group(&self, track: &Track, output: &Output) -> Option<GapRange> {
+        let (is_publisher, join) = (self.replay_since.is_some(), track.join);
+        let is_oversized = track.open_group_bytes as usize > self.limits.max_group_bytes;
+        (is_oversized && output.is_joining && output.cursor == join.seq && !is_publisher).then_some(
+            GapRange {
+                seqs: join.seq..track.head_seq,
+                first_group: join.group,
+                last_group: join.group,
+                reason: GapReason::GroupTooLarge,
+            },
+        )
+    }
+
+    /// Returns the gap up to the newest group, if the group start `record` is late by `max_lag` (D11).
+    fn skip_late_groups(&self, track: &Track, output: &Output, record: CachedRecord<'_>) -> Option<GapRange> {
         let lag = self.now.duration_since(record.get_arrival().max(output.changed_at));
-        let (end, last_group, reason) =
-            if output.cursor < join.seq && lag >= self.get_channel(output.slot).policy.max_lag {
-                (join.seq, join.group.saturating_sub(1), GapReason::Overload)
-            } else if output.cursor == join.seq
-                && output.is_joining
-                && self.replay_since.is_none()
-                && track.open_group_bytes as usize > self.limits.max_group_bytes
-            {
-                (track.head_seq, join.group, GapReason::GroupTooLarge)
-            } else {
-                return None;
-            };
+        if output.cursor >= track.join.seq || lag < self.get_channel(output.slot).policy.max_lag {
+            return None;
+        }
         let RecordKind::GroupStart { group: first_group } = record.decode().kind else { return None };
-        Some(GapRange { seqs: output.cursor..end, first_group, last_group, reason })
+        let last_group = track.join.group.saturating_sub(1);
+        Some(GapRange {
+            seqs: output.cursor..track.join.seq,
+            first_group,
+            last_group,
+            reason: GapReason::Overload,
+        })
     }
 
     /// Writes `gap`, and returns the `seq` after it.

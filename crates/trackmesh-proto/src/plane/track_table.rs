@@ -79,6 +79,9 @@ impl TrackTable {
     /// Returns the track, which is created if it is new, and records that `origin` offers it.
     pub(super) fn insert(&mut self, origin: OriginId, path: Path, epoch: Epoch) -> TrackId {
         let id = self.find(&path, epoch).unwrap_or_else(|| {
+            if self.tracks.len() == self.tracks.capacity() {
+                self.tracks.reserve_exact(super::compute_growth(self.tracks.len()));
+            }
             let id = TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias)) as u32);
             self.next_alias += 1;
             self.indexes.entry(OriginId::ANY).or_default().insert((path, id));

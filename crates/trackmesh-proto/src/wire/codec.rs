@@ -107,7 +107,10 @@ impl<'a> Reader<'a> {
     }
 
     pub fn read_path(&mut self) -> Result<Path, WireError> {
-        Ok(self.read_text("path length", MAX_MESSAGE_BYTES)?.parse()?)
+        match self.read_text("path length", MAX_MESSAGE_BYTES) {
+            Err(WireError::InvalidUtf8) => Err(PathError::InvalidUtf8.into()),
+            text => Ok(text?.parse()?),
+        }
     }
 
     /// Rejects trailing bytes.
