@@ -1,12 +1,11 @@
 //! Each origin's versioned claim list, and the index from prefixes to origins (R5).
 
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
 
 use smallvec::SmallVec;
 
 use super::origin::OriginIndex;
-use crate::{Prefix, PrefixSet};
+use crate::Prefix;
 
 /// Keeps one claim per match for 300,000 tracks on 20 origins, at 15 or more tracks per match.
 pub const MAX_CLAIMS: usize = 1024;
@@ -23,8 +22,6 @@ pub const MAX_TOTAL_CLAIMS: usize = 1 << 21;
 pub struct ClaimList {
     base: u64,
     prefixes: SmallVec<[Prefix; 1]>,
-    /// Built on first use: a relay typically has interest in few of the origins that it knows.
-    set: OnceLock<Box<PrefixSet>>,
 }
 
 impl ClaimList {
@@ -44,10 +41,6 @@ impl ClaimList {
         self.prefixes.is_empty()
     }
 
-    pub fn get_set(&self) -> &PrefixSet {
-        self.set.get_or_init(|| Box::new(self.prefixes.iter().cloned().collect()))
-    }
-
     /// Returns the prefixes that a relay with `version` lacks.
     pub fn get_suffix(&self, version: u64) -> &[Prefix] {
         &self.prefixes[(version.clamp(self.base, self.get_version()) - self.base) as usize..]
@@ -56,9 +49,6 @@ impl ClaimList {
     pub fn extend(&mut self, origin: OriginIndex, index: &mut ClaimIndex, prefixes: Vec<Prefix>) {
         self.prefixes.reserve_exact(prefixes.len());
         for prefix in prefixes {
-            if let Some(set) = self.set.get_mut() {
-                set.insert(prefix.clone());
-            }
             index.0.insert((prefix.clone(), origin));
             self.prefixes.push(prefix);
         }

@@ -23,6 +23,8 @@ pub enum ClaimChange {
 }
 
 pub struct Cover {
+    /// The union of the local claim list.
+    claims: PrefixSet,
     /// The number of live tracks for each exact claim.
     track_counts: BTreeMap<Prefix, usize>,
     /// Claims within which an exact claim lost its last track in the current interval.
@@ -32,60 +34,65 @@ pub struct Cover {
 
 impl Cover {
     pub fn new() -> Self {
-        Self { track_counts: BTreeMap::new(), recent_claims: PrefixSet::new(), deadline: Timestamp::MAX }
+        Self {
+            claims: PrefixSet::new(),
+            track_counts: BTreeMap::new(),
+            recent_claims: PrefixSet::new(),
+            deadline: Timestamp::MAX,
+        }
     }
 
-    /// Returns the change that makes `claims` cover `path`, if they do not.
-    pub fn add_track(&mut self, path: &Path, claims: &ClaimList) -> Option<ClaimChange> {
+    /// Returns the change that makes the local claim `list` cover `path`, if it does not.
+    pub fn add_track(&mut self, path: &Path, list: &ClaimList) -> Option<ClaimChange> {
         let claim = compute_exact_claim(path);
         let track_count = self.track_counts.entry(claim.clone()).or_default();
         *track_count += 1;
-        if *track_count > 1 || claims.get_set().covers(&claim) {
+        if *track_count > 1 || !self.claims.insert(claim.clone()) {
             return None;
         }
-        let prefixes = claims.get_prefixes();
+        let prefixes = list.get_prefixes();
         if prefixes.len() < MAX_CLAIMS
             && count_claim_bytes(prefixes.iter().chain([&claim])) <= MAX_CLAIM_BYTES
         {
             return Some(ClaimChange::Append(claim));
         }
-        let mut set = claims.get_set().clone();
-        set.insert(claim);
-        Some(ClaimChange::Compact(self.compact_claims(set)))
+        self.claims = self.compact_claims();
+        Some(ClaimChange::Compact(self.claims.clone()))
     }
 
-    pub fn remove_track(&mut self, now: Timestamp, path: &Path, claims: &ClaimList) {
+    pub fn remove_track(&mut self, now: Timestamp, path: &Path) {
         let claim = compute_exact_claim(path);
         let Some(track_count) = self.track_counts.get_mut(&claim) else { return };
         *track_count -= 1;
         if *track_count == 0 {
             self.track_counts.remove(&claim);
-            let covering_claim = claims.get_set().find_covering(&claim).expect("claims cover every track");
+            let covering_claim = self.claims.find_covering(&claim).expect("claims cover every track");
             self.recent_claims.insert(covering_claim.clone());
             self.deadline = self.deadline.min(now + EXPIRY_INTERVAL);
         }
     }
 
     /// Replaces each claim that is not recent by the exact claims within it, if they fit.
-    pub fn handle_timeout(&mut self, now: Timestamp, claims: &ClaimList) -> Option<ClaimChange> {
+    pub fn handle_timeout(&mut self, now: Timestamp) -> Option<ClaimChange> {
         if now < self.deadline {
             return None;
         }
         let recent_claims = std::mem::take(&mut self.recent_claims);
         self.deadline = if recent_claims.is_empty() { Timestamp::MAX } else { now + EXPIRY_INTERVAL };
-        let mut set = SizedSet::new(claims.get_set().clone());
-        for claim in claims.get_set().iter().filter(|claim| recent_claims.find_overlapping(claim).is_none()) {
+        let mut set = SizedSet::new(self.claims.clone());
+        for claim in self.claims.iter().filter(|claim| recent_claims.find_overlapping(claim).is_none()) {
             set.replace_within(claim, self.iter_exact_claims(claim).take(MAX_CLAIMS));
             if !set.has_headroom() && set.prefixes.find_overlapping(claim).is_some() {
                 set.replace_within(claim, [claim]);
             }
         }
-        (set.prefixes != *claims.get_set()).then_some(ClaimChange::Expire(set.prefixes))
+        let previous_claims = std::mem::replace(&mut self.claims, set.prefixes);
+        (previous_claims != self.claims).then(|| ClaimChange::Expire(self.claims.clone()))
     }
 
     /// Merges claims below `/`. If that is not enough, drops those without tracks, then claims `/`.
-    fn compact_claims(&mut self, claims: PrefixSet) -> PrefixSet {
-        let mut set = SizedSet::new(claims);
+    fn compact_claims(&mut self) -> PrefixSet {
+        let mut set = SizedSet::new(self.claims.clone());
         for ancestor in list_shared_ancestors(&set.prefixes) {
             set.replace_within(&ancestor, [&ancestor]);
             if set.has_headroom() {

@@ -1,7 +1,6 @@
 //! Hop lists (R2), interned because paths to many origins share one list.
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -10,7 +9,8 @@ use smallvec::SmallVec;
 use crate::{OriginId, RelayId};
 
 /// A list names only the nearest relays. R3 excludes longer loops, so path length has no limit.
-pub const MAX_LISTED_HOPS: usize = 8;
+/// Longer lists cost bytes and memory, and do not shorten convergence (`journal/routing.md`).
+pub const MAX_LISTED_HOPS: usize = 2;
 const INCARNATION_BITS: u32 = 24;
 
 /// A relay process in a hop list: a 40-bit hash of its id, then 24 bits of its incarnation.
@@ -64,11 +64,11 @@ impl HopListId {
 #[derive(Default)]
 pub struct HopTable {
     lists: Slab<InternedList>,
-    ids: FxHashMap<Arc<HopList>, HopListId>,
+    ids: FxHashMap<HopList, HopListId>,
 }
 
 struct InternedList {
-    list: Arc<HopList>,
+    list: HopList,
     reference_count: usize,
 }
 
@@ -87,7 +87,6 @@ impl HopTable {
             self.retain(id);
             return id;
         }
-        let list = Arc::new(list);
         let key = self.lists.insert(InternedList { list: list.clone(), reference_count: 1 });
         let id = HopListId(NonZeroU32::MIN.saturating_add(key as u32));
         self.ids.insert(list, id);

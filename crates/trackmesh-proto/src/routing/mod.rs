@@ -193,7 +193,7 @@ impl Router {
 
     /// Removes one occurrence of `path`. Its claim expires later.
     pub fn remove_local_track(&mut self, now: Timestamp, path: &Path) {
-        self.cover.remove_track(now, path, &self.origins[OriginIndex::LOCAL].claims);
+        self.cover.remove_track(now, path);
     }
 
     /// Processes every timer whose deadline is at or before `now`.
@@ -201,7 +201,7 @@ impl Router {
         while let Some((origin, timer)) = self.origins.pop_expired_timer(now) {
             self.handle_origin_timer(now, origin, timer);
         }
-        if let Some(change) = self.cover.handle_timeout(now, &self.origins[OriginIndex::LOCAL].claims) {
+        if let Some(change) = self.cover.handle_timeout(now) {
             self.change_local_claims(change);
         }
         if self.clash_detector.deadline <= now {
@@ -233,9 +233,9 @@ impl Router {
         }
     }
 
-    /// Returns the claims of a known origin. The local origin is always known.
-    pub fn get_claims(&self, origin: OriginId) -> Option<&PrefixSet> {
-        Some(self.origins[self.origins.find(origin)?].claims.get_set())
+    /// Returns the claims of a known origin, in which one may contain another. The local origin is always known.
+    pub fn get_claims(&self, origin: OriginId) -> Option<&[Prefix]> {
+        Some(self.origins[self.origins.find(origin)?].claims.get_prefixes())
     }
 
     /// Returns the origins, reachable or not, with a claim that overlaps `prefix`, in ascending order.

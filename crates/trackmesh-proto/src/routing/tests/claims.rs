@@ -20,7 +20,7 @@ fn derive_claims(paths: impl IntoIterator<Item = String>) -> Vec<String> {
     network.run_for(from_millis(2));
     network.assert_converged();
     let claims = network.nodes[2].router.get_claims(network.nodes[0].origin).unwrap();
-    assert!(paths.iter().all(|path| claims.covers(&parse_path(path))));
+    assert!(paths.iter().all(|path| claims.iter().any(|claim| claim.contains(&parse_path(path)))));
     network.list_claims(2, 0)
 }
 
