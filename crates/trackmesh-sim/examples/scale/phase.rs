@@ -1,0 +1,96 @@
+//! One event, and what the mesh does in the seconds after it.
+
+use std::time::Duration;
+
+use trackmesh_proto::{Event, Timestamp};
+use trackmesh_sim::oracle::mesh::check_agreement;
+use trackmesh_sim::{Observation, World, millis, seconds};
+
+use crate::mesh::Mesh;
+
+pub const TABLE_HEADER: &str = "\
+| Event | Last frame, ms | Last routing message, ms | Routing messages | Routing MB | Control MB | Busiest relay's CPU, ms |
+|---|--:|--:|--:|--:|--:|--:|";
+
+/// Includes a redial, and the return of interest to a restarted relay (R7).
+const PHASE_DURATION: Duration = seconds(6);
+const SAMPLE_INTERVAL: Duration = millis(50);
+const COUNTERS: [&str; 3] = ["routing_messages_sent", "routing_bytes_sent", "control_bytes_sent"];
+
+#[derive(Default)]
+pub struct Phase {
+    start: Timestamp,
+    frame_count: usize,
+    gap_count: usize,
+    last_frame_time: Timestamp,
+    last_routing_time: Timestamp,
+}
+
+impl Phase {
+    /// Applies an event, writes the probe frames, checks their delivery and P3, and prints a table row.
+    pub fn measure<'a>(
+        mesh: &mut Mesh<'a>,
+        name: &str,
+        apply_event: impl FnOnce(&mut Mesh<'a>),
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        apply_event(mesh);
+        let expected_count = mesh.write_probe_frames();
+        let world = &mut mesh.world;
+        let initial_totals = COUNTERS.map(|name| world.sum_relay_counter(name));
+        let initial_times: Vec<_> = world.iter_relays().map(|relay| world.get_run_time(relay)).collect();
+
+        let phase = Self::run(world);
+
+        let [message_count, routing_bytes, control_bytes] =
+            std::array::from_fn(|index| world.sum_relay_counter(COUNTERS[index]) - initial_totals[index]);
+        let times =
+            world.iter_relays().map(|relay| (world.get_run_time(relay) - initial_times[relay.0], relay));
+        let (cpu_time, busiest_relay) = times.max().expect("the mesh has a relay");
+        println!(
+            "| {name} | {} | {} | {message_count} | {:.1} | {:.1} | {} ({}) |",
+            phase.last_frame_time.duration_since(phase.start).as_millis(),
+            phase.last_routing_time.duration_since(phase.start).as_millis(),
+            routing_bytes as f64 / 1e6,
+            control_bytes as f64 / 1e6,
+            cpu_time.as_millis(),
+            world.get_name(busiest_relay),
+        );
+        let Self { frame_count, gap_count, .. } = phase;
+        if frame_count != expected_count || gap_count > 0 {
+            return Err(format!(
+                "{name}: {frame_count} frames and {gap_count} gaps, expected {expected_count} and 0"
+            )
+            .into());
+        }
+        Ok(check_agreement(world)?)
+    }
+
+    fn run(world: &mut World) -> Self {
+        let mut phase = Self { start: world.now(), ..Self::default() };
+        let mut message_count = world.sum_relay_counter(COUNTERS[0]);
+        while world.now() < phase.start + PHASE_DURATION {
+            let deadline = world.now() + SAMPLE_INTERVAL;
+            while world.run_step(deadline) {
+                phase.count_deliveries(world);
+            }
+            let previous_count = std::mem::replace(&mut message_count, world.sum_relay_counter(COUNTERS[0]));
+            if message_count != previous_count {
+                phase.last_routing_time = world.now();
+            }
+        }
+        phase
+    }
+
+    fn count_deliveries(&mut self, world: &mut World) {
+        while let Some((_, observation)) = world.poll_observation() {
+            match observation {
+                Observation::Subscriber(Event::Frame(_)) => {
+                    self.frame_count += 1;
+                    self.last_frame_time = world.now();
+                }
+                Observation::Subscriber(Event::Gap(_)) => self.gap_count += 1,
+                _ => {}
+            }
+        }
+    }
+}
