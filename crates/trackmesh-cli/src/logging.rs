@@ -2,6 +2,11 @@
 
 use clap::ValueEnum;
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Libraries that log several lines for each subscription. Below `debug`, only their errors appear.
+const VERBOSE_TARGETS: [&str; 4] = ["moq_net", "moq_tokio", "qmux", "web_transport"];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -30,9 +35,16 @@ impl LogArgs {
             .with_writer(std::io::stderr)
             .with_max_level(self.log_level)
             .with_target(false);
+        let library_level = match self.log_level {
+            LevelFilter::WARN | LevelFilter::INFO => LevelFilter::ERROR,
+            level => level,
+        };
+        let filter = Targets::new()
+            .with_default(self.log_level)
+            .with_targets(VERBOSE_TARGETS.map(|target| (target, library_level)));
         match self.log_format {
-            LogFormat::Text => builder.init(),
-            LogFormat::Json => builder.json().flatten_event(true).init(),
+            LogFormat::Text => builder.finish().with(filter).init(),
+            LogFormat::Json => builder.json().flatten_event(true).finish().with(filter).init(),
         }
     }
 }
