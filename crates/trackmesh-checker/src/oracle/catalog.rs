@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use trackmesh_trace::path::{compare_paths, covers_path};
 use trackmesh_trace::{Action, Micros, Publication, Trace};
 
@@ -36,6 +37,7 @@ pub(crate) struct PublicationFacts {
 
 pub(crate) struct Catalog {
     paths: Vec<Arc<str>>,
+    tracks_by_path: FxHashMap<Arc<str>, usize>,
     /// Publication indices, by track and then by start.
     publications: Vec<usize>,
     /// Each track's first index in `publications`, followed by its length.
@@ -56,10 +58,17 @@ impl Catalog {
             owed_intervals: [].into(),
         });
         let publications = sorted.iter().map(|publication| publication.index).collect();
-        let mut catalog =
-            Self { paths: Vec::new(), publications, offsets: vec![0], facts: facts.collect(), age_tolerance };
+        let mut catalog = Self {
+            paths: Vec::new(),
+            tracks_by_path: FxHashMap::default(),
+            publications,
+            offsets: vec![0],
+            facts: facts.collect(),
+            age_tolerance,
+        };
         for (track, epochs) in sorted.chunk_by(|left, right| left.track == right.track).enumerate() {
             catalog.paths.push(epochs[0].track.clone());
+            catalog.tracks_by_path.insert(epochs[0].track.clone(), track);
             catalog.offsets.push(catalog.offsets[track] + epochs.len());
             let mut older_epochs: Vec<&Publication> = Vec::new();
             for (index, &publication) in epochs.iter().enumerate() {
@@ -86,7 +95,7 @@ impl Catalog {
     }
 
     pub fn find_track(&self, path: &str) -> Option<usize> {
-        self.paths.binary_search_by(|other| compare_paths(other, path)).ok()
+        self.tracks_by_path.get(path).copied()
     }
 
     pub fn find_covered_tracks(&self, prefix: &str) -> Range<usize> {

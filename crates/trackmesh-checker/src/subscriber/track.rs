@@ -15,7 +15,7 @@ use crate::EndReason;
 use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
 use crate::oracle::count_bytes_due;
-use crate::tolerance::{MAX_GROUP_BYTES, ORDER_TOLERANCE};
+use crate::tolerance::{DELIVERY_TIMEOUT, MAX_GROUP_BYTES, ORDER_TOLERANCE};
 
 /// The span from `TrackStarted` to `TrackEnded`.
 #[derive(Clone, Copy)]
@@ -165,6 +165,18 @@ impl TrackState {
     /// Checks what is missing at `until`, when an edit uncovers the track or the replay ends.
     pub fn finish(mut self, oracle: &Oracle, context: &mut Context, until: Micros, is_uncovered: bool) {
         self.close_delivery(oracle, context, None);
+        // Nothing can be overdue sooner, and an edit storm uncovers thousands of tracks at a time.
+        if until > self.edit.requested_at + DELIVERY_TIMEOUT {
+            self.check_missing_frames(oracle, context, until);
+        }
+        if self.is_join_pending
+            && let Some(join) = Join::find(oracle, self.track, self.edit)
+        {
+            join.record_incomplete(context, until.min(context.now), is_uncovered);
+        }
+    }
+
+    fn check_missing_frames(&self, oracle: &Oracle, context: &mut Context, until: Micros) {
         for publication in self.list_publications(oracle) {
             let cursor = self.find_ended_cursor(publication);
             let (kind, next_frame) =
@@ -187,11 +199,6 @@ impl TrackState {
                     context.check_shortfall(SilentStall, publisher, silence, until, detail);
                 }
             }
-        }
-        if self.is_join_pending
-            && let Some(join) = Join::find(oracle, self.track, self.edit)
-        {
-            join.record_incomplete(context, until.min(context.now), is_uncovered);
         }
     }
 
