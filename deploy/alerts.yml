@@ -1,0 +1,86 @@
+# docs/operations.md says what to do about each alert.
+groups:
+  - name: trackmesh
+    rules:
+      - alert: TrackmeshRelayDown
+        expr: up{job="trackmesh"} == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"
+
+      - alert: TrackmeshRelayNotReady
+        expr: trackmesh_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has been starting or draining for a minute"
+
+      - alert: TrackmeshRelayIsolated
+        expr: trackmesh_relay_sessions == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no session with another relay"
+
+      - alert: TrackmeshRelayRestarting
+        expr: resets(trackmesh_uptime_seconds[15m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} restarted {{ $value }} times in 15 minutes"
+
+      - alert: TrackmeshGaps
+        expr: rate(trackmesh_gaps_total[1m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps sending gaps: {{ $labels.reason }}"
+
+      - alert: TrackmeshSlowJoins
+        expr: histogram_quantile(0.99, rate(trackmesh_join_seconds_bucket[1m])) > 0.5
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "p99 join time on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+
+      - alert: TrackmeshSlowMarkers
+        expr: histogram_quantile(0.99, rate(trackmesh_marker_seconds_bucket[1m])) > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "p99 marker time on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+
+      - alert: TrackmeshLag
+        expr: histogram_quantile(0.99, rate(trackmesh_lag_seconds_bucket[1m])) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "p99 lag on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+
+      - alert: TrackmeshDuplicateTraffic
+        expr: >-
+          rate(trackmesh_duplicate_bytes_received_total[5m])
+          / rate(trackmesh_payload_bytes_received_total[5m]) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of what {{ $labels.instance }} receives is duplicate"
+
+      - alert: TrackmeshIdentityConflict
+        expr: increase(trackmesh_session_closes_total{reason=~"duplicate_relay_id|identity_mismatch"}[5m]) > 2
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses a relay: {{ $labels.reason }}"
+
+      - alert: TrackmeshRefusals
+        expr: rate(trackmesh_session_closes_total{reason=~"unauth.*|token_expired|too_many_.*"}[1m]) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} sessions a second: {{ $labels.reason }}"
+
+      - alert: TrackmeshCertificateExpiring
+        expr: trackmesh_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"

@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cpSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { it } from "node:test";
+
+import { REPOSITORY, TRACKMESH, createDirectory, spawnProcess, startRelay, waitUntil } from "./harness.js";
+
+/** Copies `source`, and adds the credentials that its files name. */
+function copyWithCredentials(source) {
+  const cwd = createDirectory();
+  cpSync(join(REPOSITORY, source), cwd, { recursive: true });
+  for (const command of ["cert ca", "cert issue relay", "token keygen", "token issue --admin --output prometheus.jwt"]) {
+    execFileSync(TRACKMESH, command.split(" "), { cwd });
+  }
+  return cwd;
+}
+
+it("accepts each file of the three-region example", () => {
+  const cwd = copyWithCredentials("deploy/three-regions");
+  const fileNames = readdirSync(cwd).filter((name) => name.endsWith(".toml"));
+
+  assert.equal(fileNames.length, 4);
+  for (const name of fileNames) execFileSync(TRACKMESH, ["config", "check", name], { cwd });
+});
+
+it("gives Prometheus every metric that the rules and the dashboard name", async (test) => {
+  const cwd = copyWithCredentials("deploy");
+  const flags = "--admin 0.0.0.0:0 --tls-ca ca.pem --tls-cert relay.pem --tls-key relay.key --token-key token.pub";
+  const relay = await startRelay(test, "relay", flags.split(" "), { cwd });
+  writeFileSync(join(cwd, "three-regions/targets.yml"), `- targets: ["${relay.adminAddress}"]`);
+  execFileSync("promtool", ["check", "config", "--lint-fatal", "prometheus.yml"], { cwd });
+  const prometheusFlags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0"];
+  const prometheus = spawnProcess(test, "prometheus", prometheusFlags, { cwd });
+  const address = await prometheus.waitForOutput(/Listening on".* address=(\S+)\s/);
+  await prometheus.waitForOutput(/(Server is ready)/);
+  const requestApi = async (endpoint, query) => {
+    const answer = await (await fetch(`http://${address}/api/v1/${endpoint}?${new URLSearchParams(query)}`)).json();
+    assert.equal(answer.status, "success", `${JSON.stringify(query)}: ${answer.error}`);
+    return answer.data;
+  };
+  const hasSeries = async (query) => (await requestApi("query", { query })).result.length > 0;
+  await waitUntil("a scrape succeeds", () => hasSeries("up == 1"));
+
+  const [{ rules }] = (await requestApi("rules")).groups;
+  const { panels } = JSON.parse(readFileSync(join(cwd, "grafana-dashboard.json")));
+  const expandVariables = ({ expr }) => expr.replaceAll("$instance", ".*").replaceAll("$__rate_interval", "1m");
+  const queries = [...rules.map((rule) => rule.query), ...panels.flatMap((panel) => panel.targets.map(expandVariables))];
+  for (const query of queries) {
+    await requestApi("query", { query });
+    for (const selector of query.match(/\b(up|trackmesh_\w+|process_\w+)(\{.*?\})?/g)) {
+      assert(await hasSeries(selector), `${selector} selects no series`);
+    }
+  }
+  assert(await hasSeries(rules.find((rule) => rule.name === "TrackmeshRelayIsolated").query));
+});
