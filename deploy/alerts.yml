@@ -67,10 +67,12 @@ groups:
           summary: "{{ $value | humanizePercentage }} of what {{ $labels.instance }} receives is duplicate"
 
       - alert: TrackmeshIdentityConflict
-        expr: increase(trackmesh_session_closes_total{reason=~"duplicate_relay_id|identity_mismatch"}[5m]) > 2
+        expr: >-
+          increase(trackmesh_relay_id_clashes_total[5m]) > 0
+          or increase(trackmesh_session_closes_total{reason=~"duplicate_relay_id|identity_mismatch"}[5m]) > 2
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} refuses a relay: {{ $labels.reason }}"
+          summary: "{{ $labels.instance }} sees a relay that uses the id of another"
 
       - alert: TrackmeshRefusals
         expr: rate(trackmesh_session_closes_total{reason=~"unauth.*|token_expired|too_many_.*"}[1m]) > 1

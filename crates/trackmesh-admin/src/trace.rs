@@ -93,11 +93,17 @@ struct RelaySnapshot {
 
 impl Tracer<'_> {
     async fn read_relay(&self, address: &AdminAddress, id: String) -> Result<RelaySnapshot, AdminError> {
-        let (track, origins, sessions) = tokio::try_join!(
+        let (mut track, origins, sessions) = tokio::try_join!(
             self.client.find_track(address, self.path),
             self.client.list_origins(address, self.path),
             self.client.list_sessions(address),
         )?;
+        // A publisher's route names no origin, because its origin is the relay itself.
+        if let Some((track, local)) = track.as_mut().zip(origins.iter().find(|origin| origin.is_local)) {
+            for route in track.upstreams.iter_mut().filter(|route| is_any_origin(&route.origin)) {
+                route.origin.clone_from(&local.origin);
+            }
+        }
         Ok(RelaySnapshot { id, track, origins, sessions })
     }
 
@@ -163,10 +169,9 @@ impl RelaySnapshot {
         upstream: Option<&SessionStatus>,
         previous: Option<&Hop>,
     ) -> Hop {
-        let any_origin = OriginId::ANY.to_string();
         let find_interest = |direction: &DirectionStatus| {
             let entries =
-                direction.interest.iter().filter(|entry| [origin, &any_origin].contains(&&*entry.origin));
+                direction.interest.iter().filter(|entry| entry.origin == origin || is_any_origin(&entry.origin));
             entries.map(|entry| &entry.prefix).find(|prefix| covers(prefix, path)).cloned()
         };
         let routes = self.track.iter().flat_map(|track| &track.downstreams);
@@ -205,6 +210,10 @@ fn diagnose_delivery(hops: &[Hop], publisher: String, max_delay: Duration) -> Di
         }
     }
     Diagnosis::Flowing { publisher }
+}
+
+fn is_any_origin(origin: &str) -> bool {
+    origin == OriginId::ANY.to_string()
 }
 
 fn covers(prefix: &str, path: &Path) -> bool {
