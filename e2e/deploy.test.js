@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { sign } from "node:crypto";
 import { cpSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { it } from "node:test";
 
 import { REPOSITORY, TRACKMESH, createDirectory, spawnProcess, startRelay, waitUntil } from "./harness.js";
+
+const CREDENTIAL_FLAGS = ["--tls-ca=ca.pem", "--tls-cert=relay.pem", "--tls-key=relay.key", "--token-key=token.pub"];
 
 /** Copies `source`, and adds the credentials that its files name. */
 function copyWithCredentials(source) {
@@ -24,10 +27,21 @@ it("accepts each file of the three-region example", () => {
   for (const name of fileNames) execFileSync(TRACKMESH, ["config", "check", name], { cwd });
 });
 
+it("accepts a token that OpenSSL signed with the generated key", async (test) => {
+  const cwd = copyWithCredentials("deploy");
+  const relay = await startRelay(test, "relay", CREDENTIAL_FLAGS, { cwd });
+  const claims = { exp: Math.floor(Date.now() / 1000) + 600, subscribe: ["/league"] };
+  const message = [{ alg: "EdDSA" }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"));
+  const signature = sign(null, Buffer.from(message.join(".")), readFileSync(join(cwd, "token.key")));
+  const token = [...message, signature.toString("base64url")].join(".");
+
+  const flags = ["--relay", relay.address, "--ca", "ca.pem", "--token", token];
+  assert.doesNotThrow(() => execFileSync(TRACKMESH, ["ls", ...flags, "/league"], { cwd }));
+});
+
 it("gives Prometheus every metric that the rules and the dashboard name", async (test) => {
   const cwd = copyWithCredentials("deploy");
-  const flags = "--admin 0.0.0.0:0 --tls-ca ca.pem --tls-cert relay.pem --tls-key relay.key --token-key token.pub";
-  const relay = await startRelay(test, "relay", flags.split(" "), { cwd });
+  const relay = await startRelay(test, "relay", ["--admin", "0.0.0.0:0", ...CREDENTIAL_FLAGS], { cwd });
   writeFileSync(join(cwd, "three-regions/targets.yml"), `- targets: ["${relay.adminAddress}"]`);
   execFileSync("promtool", ["check", "config", "--lint-fatal", "prometheus.yml"], { cwd });
   const prometheusFlags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0"];

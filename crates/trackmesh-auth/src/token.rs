@@ -20,6 +20,10 @@ use crate::{AuthError, Pem, compute_expiry};
 /// Bounds the signature checks that one forged token causes. A rotation needs two keys.
 const MAX_PUBLIC_KEYS: usize = 16;
 
+/// Precedes the seed in an Ed25519 private key (RFC 8410). ring generates only PKCS #8 version 2,
+/// which OpenSSL 3.0, and every token issuer built on it, cannot read.
+const PKCS8_V1_HEADER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
 /// What a token allows.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Permissions {
@@ -56,7 +60,9 @@ pub struct TokenSigner {
 
 impl TokenSigner {
     pub fn generate() -> Result<Self, AuthError> {
-        Self::from_pem(Pem::new("token private key", &KeyPair::generate_for(&PKCS_ED25519)?.serialize_pem()))
+        let seed = ring::rand::generate::<[u8; 32]>(&ring::rand::SystemRandom::new());
+        let der = [PKCS8_V1_HEADER, &seed.map_err(|_| rcgen::Error::RingUnspecified)?.expose()].concat();
+        Self::from_pem(Pem::new("token private key", &KeyPair::try_from(der)?.serialize_pem()))
     }
 
     pub fn from_pem(private_key: Pem) -> Result<Self, AuthError> {
