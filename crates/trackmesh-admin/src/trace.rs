@@ -170,8 +170,10 @@ impl RelaySnapshot {
         previous: Option<&Hop>,
     ) -> Hop {
         let find_interest = |direction: &DirectionStatus| {
-            let entries =
-                direction.interest.iter().filter(|entry| entry.origin == origin || is_any_origin(&entry.origin));
+            let entries = direction
+                .interest
+                .iter()
+                .filter(|entry| entry.origin == origin || is_any_origin(&entry.origin));
             entries.map(|entry| &entry.prefix).find(|prefix| covers(prefix, path)).cloned()
         };
         let routes = self.track.iter().flat_map(|track| &track.downstreams);

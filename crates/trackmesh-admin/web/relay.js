@@ -9,7 +9,7 @@ import { TrackBrowser } from "./shared/track-browser.js";
 const POLL_DELAY_MS = 1000;
 const HISTORY_SECONDS = 120;
 const MAX_ROWS = 200;
-const MAX_PREFIXES_PER_CELL = 3;
+const MAX_PREFIXES_PER_CELL = 2;
 
 const SESSION_COLUMNS = [
   { title: "Peer", className: "path", getCell: (session) => session.peer },
@@ -89,7 +89,7 @@ async function updateSessions() {
     const rates = meters[direction].updateRates(sessions.map((session) => [session.id, session[direction].payload_bytes]));
     for (const session of sessions) {
       session[direction].rate = rates[session.id];
-      session[direction].prefixes = [...new Set(session[direction].interest.map((entry) => entry.prefix))];
+      session[direction].prefixes = [...new Set(session[direction].interest.map((entry) => entry.prefix))].sort();
     }
   }
   const getRank = (session) => (session.is_usable ? 2 : 0) + (session.kind === "relay" ? 0 : 1);

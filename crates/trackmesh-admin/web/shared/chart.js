@@ -2,7 +2,7 @@
 
 import { getColor, resetCanvas } from "./dom.js";
 
-const MARGIN = { top: 14, right: 14, bottom: 20, left: 62 };
+const MARGIN = { top: 14, right: 14, bottom: 20, left: 68 };
 const TICK_COUNT = 4;
 
 /**

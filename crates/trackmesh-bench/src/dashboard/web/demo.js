@@ -64,13 +64,17 @@ function selectTrack(path) {
   setTexts({ track });
 }
 
+/** Selects a track that one relay sends to many peers. Listing `/` would load the whole mesh. */
+async function selectPopularTrack() {
+  const tracks = await getJson("/v1/tracks");
+  const [popular] = tracks.sort((first, second) => second.downstreams.length - first.downstreams.length);
+  if (!popular) return;
+  await browser.openPrefix(listAncestors(popular.path).at(-2));
+  selectTrack(popular.path);
+}
+
 async function updateTree() {
-  if (track === null) {
-    const [first] = await getJson("/v1/tracks", { limit: 1 });
-    if (!first) return;
-    await browser.openPrefix(listAncestors(first.path).at(-2));
-    selectTrack(first.path);
-  }
+  if (track === null) return selectPopularTrack();
   const requestedTrack = track;
   const nodes = await getJson("/api/tree", { track });
   if (requestedTrack === track) tree = nodes;

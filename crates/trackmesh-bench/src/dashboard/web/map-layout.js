@@ -7,23 +7,26 @@ const OUTER_RADIUS = 0.95;
 const SECTOR_FILL = 0.86;
 const MAX_NODE_SPACING = 0.075;
 
-/** Returns `{ sectors, nodes }`. A node is `{ angle, radius, spacing }`, in the order of `relays`. */
+/** Returns `{ sectors, nodes, depths }`. A node is `{ angle, radius, spacing }`, in the order of `relays`. */
 export function computeLayout({ relays, links }) {
   const depths = computeDepths(relays, links);
   const maxDepth = Math.max(1, ...depths);
   const ringWidth = (OUTER_RADIUS - INNER_RADIUS) / maxDepth;
   const regions = [...Map.groupBy(relays.keys(), (index) => relays[index].region)];
-  const width = (2 * Math.PI) / regions.length;
   const nodes = new Array(relays.length);
-  const sectors = regions.map(([name, members], regionIndex) => {
-    const sector = { name, angle: width * regionIndex + Math.PI, width };
+  let startAngle = 0.8 * Math.PI;
+  const sectors = regions.map(([name, members]) => {
+    // Half of the circle is shared equally, and half by relay count.
+    const width = Math.PI / regions.length + (Math.PI * members.length) / relays.length;
+    const sector = { name, angle: startAngle + width / 2, width };
+    startAngle += width;
     for (const [depth, ring] of Map.groupBy(members, (index) => depths[index])) {
       const ringNodes = layOutRing(ring.length, sector, INNER_RADIUS + depth * ringWidth, ringWidth);
       ring.forEach((relayIndex, index) => (nodes[relayIndex] = ringNodes[index]));
     }
     return sector;
   });
-  return { sectors, nodes };
+  return { sectors, nodes, depths };
 }
 
 /** Fills rows from `outerRadius` inward, within 70% of `ringWidth`. */

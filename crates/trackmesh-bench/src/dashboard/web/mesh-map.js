@@ -3,8 +3,7 @@
 import { computeLayout } from "./map-layout.js";
 import { getColor, resetCanvas } from "./shared/dom.js";
 
-const MARGIN_X = 44;
-const MARGIN_Y = 24;
+const MARGIN = 22;
 const MAX_CLICK_DISTANCE = 14;
 
 export class MeshMap {
@@ -40,7 +39,7 @@ export class MeshMap {
     const { tree, viewerPath, stoppedRelays, selectedRelay } = (this.#state = state);
     const { context, width, height } = resetCanvas(this.#canvas);
     this.#context = context;
-    const [radiusX, radiusY] = [width / 2 - MARGIN_X, height / 2 - MARGIN_Y];
+    const [radiusX, radiusY] = [width / 2 - MARGIN, height / 2 - MARGIN];
     const toPoint = (angle, radius) => ({
       x: width / 2 + Math.cos(angle) * radius * radiusX,
       y: height / 2 + Math.sin(angle) * radius * radiusY,
@@ -57,10 +56,13 @@ export class MeshMap {
     const listRelays = (nodes) => nodes.map((node) => node.relay);
     const origins = listRelays(tree.filter((node) => node.parent === null));
     // Lines become fainter as they become more numerous, so that a large mesh stays readable.
-    this.#drawLinks(links, "muted", 1, Math.min(0.22, 3 / Math.sqrt(links.length)));
+    const getDepth = (link) => Math.max(...link.map((relay) => this.#layout.depths[relay]));
+    for (const ringLinks of Map.groupBy(links, getDepth).values()) {
+      this.#drawLinks(ringLinks, "muted", 1, Math.min(0.22, 2.5 / Math.sqrt(ringLinks.length)));
+    }
     this.#drawLinks(listLinks(tree), "accent", tree.length > 150 ? 1 : 2, Math.min(0.9, 9 / Math.sqrt(tree.length)));
     this.#drawRelays([...this.#points.keys()], "idle");
-    this.#drawRelays(listRelays(tree), "accent");
+    this.#drawRelays(listRelays(tree), "accent", tree.length > 150 ? 2.5 : 4);
     this.#drawLinks(listLinks(viewerPath), "secondary", 4, 1);
     this.#drawRelays(listRelays(viewerPath), "secondary", 7);
     this.#drawRelays(origins, "warning", 8);
@@ -82,10 +84,15 @@ export class MeshMap {
     for (const { x, y } of outline) context.lineTo(x, y);
     context.fillStyle = `${getColor("raised")}90`;
     context.fill();
-    const { x, y } = toPoint(angle, 1);
-    const offsetX = Math.cos(angle) * (context.measureText(name).width / 2 + 8);
+
+    // The name follows the rim, and reads from left to right.
+    const [center, next] = [toPoint(angle, 1.03), toPoint(angle + 0.01, 1.03)];
     Object.assign(context, { fillStyle: getColor("muted"), textAlign: "center", textBaseline: "middle" });
-    context.fillText(name, x + offsetX, y + Math.sin(angle) * 14);
+    context.save();
+    context.translate(center.x, center.y);
+    context.rotate(Math.atan((next.y - center.y) / (next.x - center.x)));
+    context.fillText(name, 0, 0);
+    context.restore();
   }
 
   #drawLinks(links, color, lineWidth, globalAlpha) {
@@ -116,8 +123,11 @@ export class MeshMap {
     const { x, y } = this.#points[relay];
     const context = Object.assign(this.#context, { font: "600 12px system-ui, sans-serif", lineWidth: 5 });
     Object.assign(context, { strokeStyle: getColor("panel"), fillStyle: getColor(color) });
-    context.strokeText(this.#mesh.relays[relay].id, x, y - 22);
-    context.fillText(this.#mesh.relays[relay].id, x, y - 22);
+    const { id } = this.#mesh.relays[relay];
+    const halfWidth = context.measureText(id).width / 2;
+    const labelX = Math.min(Math.max(x, halfWidth), this.#canvas.clientWidth - halfWidth);
+    context.strokeText(id, labelX, y - 22);
+    context.fillText(id, labelX, y - 22);
   }
 
   #traceCircle(relay, radius) {
