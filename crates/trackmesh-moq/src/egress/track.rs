@@ -98,7 +98,7 @@ impl EgressTrack {
 
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
     pub(super) fn release_unused(&mut self, is_listed: bool) {
-        self.writer = self.writer.take().and_then(TrackWriter::retain_if_used);
+        self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
         let has_expired = |(request, arrival_time): &mut (track::Request, Instant)| {
             request.poll_unused(&kio::Waiter::noop()).is_ready()
                 || !is_listed && arrival_time.elapsed() > LISTING_TIMEOUT

@@ -1,5 +1,7 @@
 //! Turns the frames of one epoch of a mesh track into a MoQ track.
 
+use std::time::{Duration, Instant};
+
 use moq_net::{Error, Timescale, Timestamp, group, track};
 use trackmesh::Frame;
 
@@ -7,6 +9,9 @@ use crate::message::Message;
 
 /// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
 const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
+/// Mesh group 0 holds several MoQ groups. An IETF subscription begins at the group that is newest when
+/// the MoQ library sets it up, so those after the first are held this long after the request.
+const HOLD_DURATION: Duration = Duration::from_millis(100);
 
 pub(super) struct TrackWriter {
     producer: track::Producer,
@@ -17,6 +22,8 @@ pub(super) struct TrackWriter {
     cursor: Option<(u64, u64)>,
     /// Whether frames after `cursor` may have been skipped.
     is_interrupted: bool,
+    hold_deadline: Option<Instant>,
+    held_frames: Vec<Frame>,
 }
 
 impl TrackWriter {
@@ -33,11 +40,21 @@ impl TrackWriter {
             open_group: None,
             cursor: None,
             is_interrupted: false,
+            hold_deadline: Some(Instant::now() + HOLD_DURATION),
+            held_frames: Vec::new(),
         }
     }
 
     /// Aborts the MoQ track if `frame` cannot be decoded.
     pub(super) fn write_frame(&mut self, frame: &Frame) {
+        if frame.group > 0 {
+            self.release_held_frames();
+        } else if self.hold_deadline.is_some()
+            && self.open_group.is_none()
+            && self.producer.latest().is_some()
+        {
+            return self.held_frames.push(frame.clone());
+        }
         // A track that is covered again restarts at the first frame of a group.
         if Some((frame.group, frame.index)) <= self.cursor {
             return;
@@ -56,6 +73,11 @@ impl TrackWriter {
                 tracing::warn!(track = %frame.track, %error, "malformed_track: aborted the track");
             }
         }
+    }
+
+    fn release_held_frames(&mut self) {
+        self.hold_deadline = None;
+        std::mem::take(&mut self.held_frames).iter().for_each(|frame| self.write_frame(frame));
     }
 
     fn write_message(&mut self, frame: &Frame, timescale: Timescale) -> moq_net::Result<()> {
@@ -119,12 +141,14 @@ impl TrackWriter {
 
     /// Closes the open group before a gap that begins in mesh group `first_group`.
     pub(super) fn write_gap(&mut self, first_group: u64) {
+        self.release_held_frames();
         self.is_interrupted |= self.cursor.is_some_and(|(group, _)| first_group <= group);
         self.end_mesh_group();
     }
 
     /// Ends the MoQ track. `is_finished` says whether the mesh track's publisher ended it.
     pub(super) fn end_track(mut self, is_finished: bool) {
+        self.release_held_frames();
         self.is_interrupted |= !is_finished;
         self.end_mesh_group();
         // Either call fails only if the track is already closed.
@@ -135,8 +159,11 @@ impl TrackWriter {
         }
     }
 
-    /// Closes the MoQ track and returns `None` if it has no viewer.
-    pub(super) fn retain_if_used(mut self) -> Option<Self> {
+    /// Releases held frames that are due. Closes the MoQ track and returns `None` if it has no viewer.
+    pub(super) fn handle_timeout(mut self) -> Option<Self> {
+        if self.hold_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            self.release_held_frames();
+        }
         match self.producer.clone().abort_unused(Error::Cancel) {
             Err(_) => Some(self),
             Ok(()) => {

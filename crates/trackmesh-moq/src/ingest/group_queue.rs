@@ -16,10 +16,21 @@ pub(super) struct GroupQueue {
     groups: BTreeMap<u64, (Instant, group::Consumer)>,
     /// One more than the highest sequence that `pop_group` has returned.
     next_sequence: u64,
+    /// Groups that were fetched, and that the subscription may deliver as well.
+    fetched_sequences: Vec<u64>,
 }
 
 impl GroupQueue {
+    pub(super) fn push_fetched_group(&mut self, group: group::Consumer) {
+        let sequence = group.sequence;
+        self.push_group(group);
+        self.fetched_sequences.push(sequence);
+    }
+
     pub(super) fn push_group(&mut self, group: group::Consumer) {
+        if self.fetched_sequences.contains(&group.sequence) {
+            return;
+        }
         self.groups.insert(group.sequence, (Instant::now(), group));
         if self.groups.len() > MAX_QUEUED_GROUPS {
             self.groups.pop_first();

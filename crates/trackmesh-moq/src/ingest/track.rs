@@ -17,6 +17,9 @@ const MAX_AGE: Duration = Duration::from_secs(5);
 /// The MoQ groups that begin in this first part of a media track share mesh group 0. A viewer must
 /// read the catalog before it can subscribe, and would otherwise miss the first audio groups.
 const FIRST_GROUP_DURATION: Duration = Duration::from_secs(2);
+/// A track that is further than this from group 0 was live before this session. It is 0.7 s of audio.
+const MAX_FETCHED_GROUPS: u64 = 32;
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Copies `source` until it ends. If it is a catalog, the names of new tracks go to `name_sender`.
 pub(super) async fn copy_track(
@@ -39,6 +42,7 @@ pub(super) async fn copy_track(
     };
     let output = MeshTrack::create(publisher, path, subscription.info().clone(), first_group_duration)?;
     let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
+    let mut needs_first_groups = !max_age.is_zero();
     loop {
         if open_group.is_none() {
             open_group = queue.pop_group(track_result.is_some());
@@ -52,7 +56,12 @@ pub(super) async fn copy_track(
         output.publisher.wait_for_capacity().await?;
         tokio::select! {
             result = subscription.recv_group(), if track_result.is_none() => match result {
-                Ok(Some(group)) => queue.push_group(group),
+                Ok(Some(group)) => {
+                    if std::mem::take(&mut needs_first_groups) {
+                        fetch_first_groups(&source, group.sequence, &mut queue).await;
+                    }
+                    queue.push_group(group);
+                }
                 result => track_result = Some(result),
             },
             Some((index, result)) = read_frame(open_group.as_mut(), &queue) => match result {
@@ -68,6 +77,21 @@ pub(super) async fn copy_track(
                     output.write_message(&result.map_or(Message::GroupAbort, |_| Message::GroupEnd))?;
                 }
             },
+        }
+    }
+}
+
+/// Queues the groups before `first_sequence`. A client that began them before the subscription arrived
+/// sends them newest first (moq-lite) or not at all (IETF).
+async fn fetch_first_groups(source: &track::Consumer, first_sequence: u64, queue: &mut GroupQueue) {
+    if first_sequence > MAX_FETCHED_GROUPS {
+        return;
+    }
+    let deadline = Instant::now() + FETCH_TIMEOUT;
+    let fetches: Vec<_> = (0..first_sequence).map(|sequence| source.fetch_group(sequence, None)).collect();
+    for fetch in fetches {
+        if let Ok(Ok(group)) = timeout_at(deadline, fetch).await {
+            queue.push_fetched_group(group);
         }
     }
 }
