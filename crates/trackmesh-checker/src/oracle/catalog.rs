@@ -21,7 +21,7 @@ impl TrackRanges {
     }
 }
 
-/// An interval in which one publication is the epoch that subscribers of its path must receive.
+/// An interval in which one publication is live and no other epoch of its path is clearly younger.
 pub(crate) struct OwedInterval {
     pub interval: Interval,
     /// When another epoch may supersede this one and cut off its tail; `Micros::MAX` if never.
@@ -70,14 +70,10 @@ impl Catalog {
             catalog.paths.push(epochs[0].track.clone());
             catalog.tracks_by_path.insert(epochs[0].track.clone(), track);
             catalog.offsets.push(catalog.offsets[track] + epochs.len());
-            let mut older_epochs: Vec<&Publication> = Vec::new();
             for (index, &publication) in epochs.iter().enumerate() {
-                older_epochs.retain(|older| older.end >= publication.start);
-                let others = older_epochs.iter().chain(&epochs[index + 1..]).copied();
                 catalog.facts[publication.index].owed_intervals =
-                    catalog.list_owed_intervals(publication, others);
+                    catalog.list_owed_intervals(publication, &epochs[index + 1..]);
                 catalog.facts[publication.index].track = track;
-                older_epochs.push(publication);
             }
         }
         for (index, event) in trace.events.iter().enumerate() {
@@ -126,15 +122,20 @@ impl Catalog {
                 || other.format.fps >= publication.format.fps * other.format.group_frames as f64)
     }
 
-    /// Subtracts from the lifetime of `publication` those of the `others` that can supersede it.
-    fn list_owed_intervals<'a>(
+    /// Subtracts from the lifetime of `publication` those of the `later_epochs` that are certain
+    /// to appear younger.
+    fn list_owed_intervals(
         &self,
         publication: &Publication,
-        others: impl Iterator<Item = &'a Publication>,
+        later_epochs: &[&Publication],
     ) -> Box<[OwedInterval]> {
         let get_lifetime = |epoch: &Publication| epoch.start..epoch.end.max(epoch.start + 1);
         let Range { mut start, end } = get_lifetime(publication);
-        let lifetimes = others.filter(|other| self.can_supersede(other, publication)).map(get_lifetime);
+        let lifetimes = later_epochs
+            .iter()
+            .copied()
+            .filter(|other| other.start >= publication.start + self.age_tolerance)
+            .map(get_lifetime);
         let mut intervals = Vec::new();
         for other in lifetimes.chain(std::iter::once(Micros::MAX..Micros::MAX)) {
             if start < other.start {

@@ -10,7 +10,7 @@ use super::context::Context;
 use super::coverage::CoveringEdit;
 use super::end::check_end_reason;
 use super::join::Join;
-use super::missing::{Cursor, list_owed_frames, list_owed_parts};
+use super::missing::{Cursor, Obligation};
 use crate::EndReason;
 use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
@@ -72,15 +72,15 @@ impl TrackState {
     pub fn is_drained(&self, oracle: &Oracle) -> bool {
         self.get_epoch().is_none()
             && self.list_publications(oracle).all(|publication| {
-                let cursor = self.find_ended_cursor(publication);
-                list_owed_frames(&oracle.catalog, publication, self.edit, cursor, publication.frame_count)
-                    .all(|(_, deadline)| deadline < oracle.trace.end)
+                let owed_frames =
+                    self.get_obligation(oracle, publication).list_owed_frames(publication.frame_count);
+                owed_frames.into_iter().all(|(_, deadline)| deadline < oracle.trace.end)
             })
     }
 
     pub fn start_delivery(&mut self, context: &mut Context, epoch: u64, group: u64) {
         let is_finished =
-            |cursor: &Cursor| cursor.epoch == epoch && cursor.end_reason == Some(EndReason::Finished);
+            |cursor: &Cursor| cursor.epoch == epoch && matches!(cursor.end, Some((_, EndReason::Finished)));
         if self.get_epoch().is_some() || self.ended_cursors.iter().any(is_finished) {
             let path = context.oracle.catalog.get_path(self.track).to_owned();
             self.record_discontinuity(
@@ -178,16 +178,14 @@ impl TrackState {
 
     fn check_missing_frames(&self, oracle: &Oracle, context: &mut Context, until: Micros) {
         for publication in self.list_publications(oracle) {
-            let cursor = self.find_ended_cursor(publication);
+            let obligation = self.get_obligation(oracle, publication);
+            let cursor = obligation.find_cursor();
             let (kind, next_frame) =
                 cursor.map_or((MissingTrack, 0), |cursor| (MissingTail, cursor.next_frame));
             let is_silent = !self.is_interrupted
-                && cursor
-                    .is_some_and(|cursor| matches!(cursor.end_reason, None | Some(EndReason::Uncovered)));
+                && cursor.is_some_and(|cursor| matches!(cursor.end, None | Some((_, EndReason::Uncovered))));
             let (path, publisher) = (&publication.track, Some(publication.publisher));
-            for (due, deadline) in
-                list_owed_frames(&oracle.catalog, publication, self.edit, cursor, publication.frame_count)
-            {
+            for (due, deadline) in obligation.list_owed_frames(publication.frame_count) {
                 let until = until.min(deadline);
                 let silence = due.start.max(self.last_frame_at.unwrap_or(0))..until;
                 let detail = format_args!(
@@ -213,7 +211,7 @@ impl TrackState {
             return None;
         };
         self.ended_cursors.reserve_exact(1);
-        self.ended_cursors.push(Cursor { end_reason, ..cursor });
+        self.ended_cursors.push(Cursor { end: end_reason.map(|reason| (context.now, reason)), ..cursor });
         Some(cursor)
     }
 
@@ -224,7 +222,8 @@ impl TrackState {
         let candidates: Vec<&Publication> = (self.list_publications(oracle))
             .filter(|publication| publication.start <= started_at + ORDER_TOLERANCE)
             .filter(|publication| {
-                self.find_ended_cursor(publication).map(|cursor| cursor.epoch) == known_epoch
+                self.get_obligation(oracle, publication).find_cursor().map(|cursor| cursor.epoch)
+                    == known_epoch
             })
             .take(2)
             .collect();
@@ -238,28 +237,24 @@ impl TrackState {
     fn identify_publication(&mut self, oracle: &Oracle, context: &mut Context, publication: &Publication) {
         let Delivery::Starting { epoch, started_at, start_group, next_group } = self.delivery else { return };
         let (path, next_frame) = (&publication.track, publication.get_first_frame(start_group));
-        let previous =
-            self.ended_cursors.extract_if(.., |cursor| cursor.publication == publication.index).next();
+        let obligation = self.get_obligation(oracle, publication);
+        let previous = obligation.find_cursor();
         if previous.is_some_and(|cursor| cursor.epoch != epoch) {
             context.record_violation(WrongPayload, format_args!("{path} has one publication in two epochs"));
         }
-        for (due, deadline) in list_owed_frames(
-            &oracle.catalog,
-            publication,
-            self.edit,
-            previous,
-            next_frame.min(publication.frame_count),
-        ) {
+        for (due, deadline) in obligation.list_owed_frames(next_frame.min(publication.frame_count)) {
             let expected = publication.get_newest_group(due.start);
             let detail = format_args!("{path} started at group {start_group}, expected {expected}");
             context.check_shortfall(LateStart, Some(publication.publisher), due, deadline, detail);
         }
+        self.ended_cursors.retain(|cursor| cursor.publication != publication.index);
         self.delivery = Delivery::Running(Cursor {
             publication: publication.index,
             epoch,
             next_frame,
+            first_started_at: previous.map_or(started_at, |cursor| cursor.first_started_at),
             started_at,
-            end_reason: None,
+            end: None,
         });
         if next_group > start_group {
             self.skip_groups(oracle, context, start_group..=next_group - 1, "at the start");
@@ -282,7 +277,7 @@ impl TrackState {
         let (first_group, last_group) = (*groups.start(), *groups.end());
         let expected_group = cursor.next_frame / publication.format.group_frames;
         let newest_group = publication.get_newest_group(context.now + ORDER_TOLERANCE);
-        let is_join = self.last_frame_at.is_none_or(|at| at < cursor.started_at);
+        let is_join = publication.get_frame_time(cursor.next_frame) < cursor.started_at;
         cursor.next_frame = cursor.next_frame.max(publication.get_first_frame(last_group.saturating_add(1)));
         if first_group != expected_group || !(first_group..=newest_group).contains(&last_group) {
             let detail = format_args!(
@@ -298,7 +293,9 @@ impl TrackState {
             return;
         }
         let publisher = Some(publication.publisher);
-        let needless_part = list_owed_parts(&oracle.catalog, publication, self.edit, due)
+        let needless_part = self
+            .get_obligation(oracle, publication)
+            .list_owed_parts(due)
             .find(|due| context.check_shortfall(NeedlessGap, publisher, due.clone(), Micros::MAX, detail));
         if let Some(due) = needless_part
             && self.edit_count < context.applied_edit_count
@@ -323,7 +320,7 @@ impl TrackState {
             .map(|index| &oracle.trace.publications[*index])
     }
 
-    fn find_ended_cursor(&self, publication: &Publication) -> Option<Cursor> {
-        self.ended_cursors.iter().copied().find(|cursor| cursor.publication == publication.index)
+    fn get_obligation<'a>(&'a self, oracle: &'a Oracle, publication: &'a Publication) -> Obligation<'a> {
+        Obligation { oracle, publication, edit: self.edit, cursors: &self.ended_cursors }
     }
 }

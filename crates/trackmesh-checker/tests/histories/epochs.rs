@@ -61,3 +61,32 @@ fn accepts_older_epoch_only_once_younger_one_is_silent() {
         history.receive_groups(0..end_group).end_track(Superseded).assert_kinds(expected);
     }
 }
+
+#[test]
+fn requires_one_of_two_epochs_that_start_together() {
+    let create_history =
+        || History::new(create_checker(&[create_publish(0, "backup", TRACK)])).edit_interest(&[TRACK]);
+    create_history().assert_kinds(&[MissingTrack]);
+    for publication in [0, 1] {
+        create_history().start_track(publication, 0).receive_remainder(0).assert_kinds(&[]);
+        create_history()
+            .start_track(publication, 0)
+            .receive_groups(0..5)
+            .assert_kinds(&[MissingTail, SilentStall]);
+    }
+}
+
+#[test]
+fn owes_older_epoch_only_after_late_younger_one_is_delivered() {
+    let events = [create_publish(5_000, "backup", TRACK), create_unpublish(6_000, "backup", TRACK)];
+    for (group, expected) in [(15, &[][..]), (18, &[LateStart])] {
+        let history =
+            History::with_five_groups(create_checker(&events)).wait_until(5_001).end_track(Superseded);
+        let history = history.start_track(1, 0).wait_until(15_000).receive_remainder(0);
+        history
+            .wait_until(group * 1_000)
+            .start_track(0, group)
+            .receive_remainder(group)
+            .assert_kinds(expected);
+    }
+}
