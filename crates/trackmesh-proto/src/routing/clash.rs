@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::hops::{HopList, HopTag};
 use super::metrics::Counter;
-use super::neighbour::NeighbourIndex;
+use super::neighbour_table::NeighbourIndex;
 use super::origin::OriginIndex;
 use super::{Router, RoutingEvent};
 use crate::{RelayId, Timestamp};

@@ -4,7 +4,8 @@ use super::Router;
 use super::hops::HopListId;
 use super::message::Entry;
 use super::metrics::Counter;
-use super::neighbour::{Flag, NeighbourIndex, ReceivedPath};
+use super::neighbour::{Flag, ReceivedPath};
+use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::OriginIndex;
 use super::selection::PathChange;
 use crate::wire::{Reader, WireError};
@@ -81,7 +82,7 @@ impl Router {
             Entry::ClaimsRequest { origin, claims_version } => {
                 let Some(origin) = self.origins.find(origin) else { return Ok(()) };
                 self.limit_claims_version(origin, neighbour, claims_version);
-                self.neighbours.queue_output(neighbour, origin, Flag::ClaimsDue);
+                self.neighbours.queue_output(neighbour, origin, Flag::ClaimsDue, Urgency::Immediate);
             }
             Entry::TableEnd => self.neighbours[neighbour].has_received_table = true,
         }
@@ -126,6 +127,6 @@ impl Router {
         let is_worse = previous.is_some_and(|previous| path.is_none_or(|path| path.cost > previous.cost));
         let has_new_hops = previous.map(|path| path.hops) != path.map(|path| path.hops);
         self.select_path(now, origin, Some(PathChange { neighbour, is_worse, has_new_hops }));
-        self.reconcile_advertisement(origin, neighbour);
+        self.reconcile_advertisement(now, origin, neighbour);
     }
 }

@@ -1,9 +1,10 @@
 //! Paths to origins, their claims, and the next hop for interest (R1 to R7 in `docs/routing.md`).
 //!
-//! A path enters in `input`, is stored in its `neighbour`'s table, competes in `selection` and
-//! leaves through `output`. `upstream` moves interest after the selection. Claims are derived in
-//! `cover`, stored in `claims` and replicated by `replication`.
+//! A path enters in `input`, is stored in its `neighbour`, competes in `selection`, is queued by
+//! `advertisement` and leaves through `output`. `upstream` moves interest after the selection.
+//! Claims are derived in `cover`, stored in `claims` and replicated by `replication`.
 
+mod advertisement;
 mod claims;
 mod clash;
 mod cover;
@@ -12,6 +13,7 @@ mod input;
 mod message;
 mod metrics;
 mod neighbour;
+mod neighbour_table;
 mod origin;
 mod output;
 mod replication;
@@ -27,7 +29,8 @@ use self::clash::ClashDetector;
 use self::cover::Cover;
 use self::hops::{HopTable, HopTag};
 use self::metrics::Counters;
-use self::neighbour::{Neighbour, NeighbourIndex, NeighbourTable};
+use self::neighbour::Neighbour;
+use self::neighbour_table::{NeighbourIndex, NeighbourTable};
 use self::origin::{OriginIndex, OriginTable};
 use self::upstream::UpstreamState;
 use crate::status::OriginStatus;
@@ -132,7 +135,7 @@ impl Router {
     ) {
         let neighbour = self.neighbours.insert(Neighbour::new(now, session, id, origin, link_cost));
         for origin in self.origins.list_indexes() {
-            self.reconcile_advertisement(origin, neighbour);
+            self.reconcile_advertisement(now, origin, neighbour);
         }
         self.neighbours.queue_table_end(neighbour);
         self.check_neighbour_id(now, neighbour);
@@ -204,6 +207,7 @@ impl Router {
         if let Some(change) = self.cover.handle_timeout(now) {
             self.change_local_claims(change);
         }
+        self.neighbours.handle_timeout(now);
         if self.clash_detector.deadline <= now {
             self.detect_clashes(now);
         }
@@ -211,7 +215,11 @@ impl Router {
 
     /// Returns the deadline for [`Self::handle_timeout`], or [`Timestamp::MAX`] if there is none.
     pub fn poll_timeout(&self) -> Timestamp {
-        self.origins.get_next_deadline().min(self.cover.deadline).min(self.clash_detector.deadline)
+        self.origins
+            .get_next_deadline()
+            .min(self.neighbours.get_batch_deadline())
+            .min(self.cover.deadline)
+            .min(self.clash_detector.deadline)
     }
 
     /// Returns the oldest unread event.

@@ -1,11 +1,6 @@
 //! What each neighbour has advertised, and what is due to be sent to it.
 
 use std::collections::VecDeque;
-use std::num::NonZeroU32;
-use std::ops::{Index, IndexMut};
-
-use rustc_hash::FxHashMap;
-use slab::Slab;
 
 use super::IDLE_QUEUE_CAPACITY;
 use super::hops::{HopListId, HopTag};
@@ -61,7 +56,8 @@ pub struct Neighbour {
     rows: Vec<Row>,
     flags: Vec<u8>,
     queue: VecDeque<OriginIndex>,
-    is_writable: bool,
+    /// The session is waiting to be returned by `poll_writable`.
+    pub is_writable: bool,
 }
 
 impl Neighbour {
@@ -124,6 +120,25 @@ impl Neighbour {
         was_set
     }
 
+    /// Resets the state of a forgotten origin, so that its index can be reused.
+    pub fn clear_origin(&mut self, origin: OriginIndex) {
+        *get_or_extend(&mut self.rows, origin) = Row::default();
+        *get_or_extend(&mut self.flags, origin) = 0;
+    }
+
+    /// Sets `due_flag`, and queues `origin` unless it is queued.
+    pub fn push_queue(&mut self, origin: OriginIndex, due_flag: Flag) {
+        self.replace_flag(origin, due_flag, true);
+        if !self.replace_flag(origin, Flag::Queued, true) {
+            self.queue.push_back(origin);
+        }
+    }
+
+    /// Queues `TABLE_END` after the origins that are now queued.
+    pub fn push_table_end(&mut self) {
+        self.initial_origin_count = Some(self.queue.len());
+    }
+
     pub fn has_output(&self) -> bool {
         !self.queue.is_empty() || self.initial_origin_count.is_some()
     }
@@ -147,132 +162,4 @@ fn get_or_extend<T: Clone + Default>(column: &mut Vec<T>, origin: OriginIndex) -
         column.resize(origin.to_key() + 1, T::default());
     }
     &mut column[origin.to_key()]
-}
-
-/// A key of the [`NeighbourTable`]. It is non-zero, so that an `Option` of it takes four bytes.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub struct NeighbourIndex(NonZeroU32);
-
-impl NeighbourIndex {
-    fn from_key(key: usize) -> Self {
-        Self(NonZeroU32::MIN.saturating_add(key as u32))
-    }
-
-    fn to_key(self) -> usize {
-        self.0.get() as usize - 1
-    }
-}
-
-#[derive(Default)]
-pub struct NeighbourTable {
-    neighbours: Slab<Neighbour>,
-    indexes: FxHashMap<SessionId, NeighbourIndex>,
-    writable: VecDeque<NeighbourIndex>,
-    /// Neighbours whose initial table, or a claim that it refers to, has not arrived (L3).
-    unsynced: Vec<NeighbourIndex>,
-}
-
-impl NeighbourTable {
-    pub fn len(&self) -> usize {
-        self.neighbours.len()
-    }
-
-    pub fn find(&self, session: SessionId) -> Option<NeighbourIndex> {
-        self.indexes.get(&session).copied()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (NeighbourIndex, &Neighbour)> {
-        self.neighbours.iter().map(|(key, neighbour)| (NeighbourIndex::from_key(key), neighbour))
-    }
-
-    pub fn insert(&mut self, neighbour: Neighbour) -> NeighbourIndex {
-        let session = neighbour.session;
-        let index = NeighbourIndex::from_key(self.neighbours.insert(neighbour));
-        assert!(self.indexes.insert(session, index).is_none(), "session {session} is already a neighbour");
-        self.unsynced.push(index);
-        index
-    }
-
-    pub fn remove(&mut self, index: NeighbourIndex) -> Neighbour {
-        let neighbour = self.neighbours.remove(index.to_key());
-        self.indexes.remove(&neighbour.session);
-        self.writable.retain(|other| *other != index);
-        self.unsynced.retain(|other| *other != index);
-        neighbour
-    }
-
-    /// Resets the state of a forgotten origin, so that its index can be reused.
-    pub fn clear_origin(&mut self, origin: OriginIndex) {
-        for (_, neighbour) in &mut self.neighbours {
-            *get_or_extend(&mut neighbour.rows, origin) = Row::default();
-            *get_or_extend(&mut neighbour.flags, origin) = 0;
-        }
-    }
-
-    pub fn count_synced(&self) -> usize {
-        self.len() - self.unsynced.len()
-    }
-
-    /// Marks every neighbour whose initial table has arrived as synced.
-    pub fn mark_synced(&mut self) {
-        self.unsynced.retain(|index| !self.neighbours[index.to_key()].has_received_table);
-    }
-
-    /// Sets `due_flag`, and queues `origin` for output to the neighbour.
-    pub fn queue_output(&mut self, index: NeighbourIndex, origin: OriginIndex, due_flag: Flag) {
-        let neighbour = &mut self[index];
-        neighbour.replace_flag(origin, due_flag, true);
-        if !neighbour.replace_flag(origin, Flag::Queued, true) {
-            neighbour.queue.push_back(origin);
-            self.mark_writable(index);
-        }
-    }
-
-    /// Calls [`Self::queue_output`] for each neighbour that `is_recipient` accepts.
-    pub fn broadcast_output(
-        &mut self,
-        origin: OriginIndex,
-        due_flag: Flag,
-        is_recipient: impl Fn(NeighbourIndex, &Neighbour) -> bool,
-    ) {
-        let key_count = self.neighbours.iter().next_back().map_or(0, |(key, _)| key + 1);
-        for key in 0..key_count {
-            let index = NeighbourIndex::from_key(key);
-            if self.neighbours.get(key).is_some_and(|neighbour| is_recipient(index, neighbour)) {
-                self.queue_output(index, origin, due_flag);
-            }
-        }
-    }
-
-    /// Queues `TABLE_END` after the origins that are now queued.
-    pub fn queue_table_end(&mut self, index: NeighbourIndex) {
-        self[index].initial_origin_count = Some(self[index].queue.len());
-        self.mark_writable(index);
-    }
-
-    pub fn pop_writable(&mut self) -> Option<SessionId> {
-        let index = self.writable.pop_front()?;
-        self[index].is_writable = false;
-        Some(self[index].session)
-    }
-
-    fn mark_writable(&mut self, index: NeighbourIndex) {
-        if !std::mem::replace(&mut self[index].is_writable, true) {
-            self.writable.push_back(index);
-        }
-    }
-}
-
-impl Index<NeighbourIndex> for NeighbourTable {
-    type Output = Neighbour;
-
-    fn index(&self, index: NeighbourIndex) -> &Neighbour {
-        &self.neighbours[index.to_key()]
-    }
-}
-
-impl IndexMut<NeighbourIndex> for NeighbourTable {
-    fn index_mut(&mut self, index: NeighbourIndex) -> &mut Neighbour {
-        &mut self.neighbours[index.to_key()]
-    }
 }

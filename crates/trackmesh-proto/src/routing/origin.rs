@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::claims::ClaimList;
-use super::neighbour::NeighbourIndex;
+use super::neighbour_table::NeighbourIndex;
 use super::upstream::{OriginTimer, UpstreamState};
 use crate::{CloseCode, CloseReason, OriginId, RelayId, Timestamp};
 

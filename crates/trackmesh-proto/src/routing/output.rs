@@ -1,17 +1,18 @@
-//! Decides which neighbours are told of a path (R4), and builds messages from the current state.
+//! Builds routing messages from the current state, so that queued changes coalesce.
 
 use rustc_hash::FxHashMap;
 
 use super::Router;
 use super::claims::{MAX_CLAIM_BYTES, count_claim_bytes};
 use super::hops::{HopList, HopListId};
-use super::message::{ClaimSuffix, Entry, MAX_COST};
+use super::message::{ClaimSuffix, Entry};
 use super::metrics::Counter;
-use super::neighbour::{Flag, Neighbour, NeighbourIndex};
+use super::neighbour::Flag;
+use super::neighbour_table::NeighbourIndex;
 use super::origin::OriginIndex;
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::wire::Writer;
-use crate::{OriginId, Prefix, SessionId, Timestamp};
+use crate::{Prefix, SessionId, Timestamp};
 
 /// Exceeds one entry of each type, without the prefixes of `CLAIMS`.
 const MAX_FIXED_ENTRY_BYTES: usize = 512;
@@ -19,32 +20,6 @@ const _: () = assert!(MAX_FIXED_ENTRY_BYTES + MAX_CLAIM_BYTES <= MAX_MESSAGE_BYT
 
 /// The `hops_index` of each list in one message, by next hop and the list that it advertised.
 type HopsIndexes = FxHashMap<Option<(NeighbourIndex, HopListId)>, u64>;
-
-/// The path that this relay advertises for one origin.
-#[derive(Clone, Copy)]
-struct Advertisement {
-    origin: OriginIndex,
-    origin_id: OriginId,
-    next_hop: Option<NeighbourIndex>,
-    /// `None` if there is no path to advertise.
-    cost: Option<u64>,
-}
-
-impl Advertisement {
-    /// Returns the cost to advertise to `neighbour`, or `None` if it has no use for the path (R4).
-    fn get_cost_for(self, index: NeighbourIndex, neighbour: &Neighbour) -> Option<u64> {
-        self.cost.filter(|cost| {
-            self.next_hop != Some(index)
-                && neighbour.origin != self.origin_id
-                && neighbour.get_path(self.origin).is_none_or(|path| path.cost >= *cost)
-        })
-    }
-
-    /// Returns whether `neighbour` lacks a path that it should have, or the reverse.
-    fn is_inconsistent_with(self, index: NeighbourIndex, neighbour: &Neighbour) -> bool {
-        self.get_cost_for(index, neighbour).is_some() != neighbour.has_flag(self.origin, Flag::Advertised)
-    }
-}
 
 impl Router {
     /// Returns a session that has gained output. Call [`Self::encode_message`] until it returns false.
@@ -67,31 +42,7 @@ impl Router {
             if body.len() - start + MAX_FIXED_ENTRY_BYTES + claim_bytes > MAX_MESSAGE_BYTES {
                 break;
             }
-            let state = &mut self.neighbours[neighbour];
-            let is_path_due = state.replace_flag(origin, Flag::PathDue, false);
-            let was_advertised = state.replace_flag(origin, Flag::Advertised, cost.is_some());
-            if let Some(cost) = cost {
-                // The version in a path would cause a request for the claims that follow it.
-                let version = self.origins[origin].claims.get_version();
-                if is_path_due || !was_advertised {
-                    let hops_index = self.encode_hops(origin, &mut hops_indexes, body);
-                    self.encode_path(
-                        origin,
-                        neighbour,
-                        cost,
-                        hops_index,
-                        if claim_bytes > 0 { 0 } else { version },
-                        body,
-                    );
-                }
-                if claim_bytes > 0 {
-                    self.encode_claims(origin, neighbour, body);
-                }
-                self.neighbours[neighbour].raise_claims_version(origin, version);
-            } else if was_advertised {
-                Entry::Retract { origin: self.origins[origin].id }.encode(body);
-                self.counters.increment(Counter::PathRetractionsSent);
-            }
+            self.encode_advertisement(origin, neighbour, cost, &mut hops_indexes, body);
             self.encode_requests(origin, neighbour, body);
             self.neighbours[neighbour].replace_flag(origin, Flag::ClaimsDue, false);
             self.neighbours[neighbour].pop_queue();
@@ -100,60 +51,6 @@ impl Router {
         self.counters.add(Counter::RoutingBytesSent, byte_count as u64);
         self.counters.add(Counter::RoutingMessagesSent, (byte_count > 0).into());
         byte_count > 0
-    }
-
-    /// Queues the changed path for each neighbour that has the previous one, or can use the new one.
-    pub(super) fn advertise_path(&mut self, origin: OriginIndex) {
-        let advertisement = self.get_advertisement(origin);
-        self.neighbours.broadcast_output(origin, Flag::PathDue, |index, neighbour| {
-            neighbour.has_flag(origin, Flag::Advertised)
-                || advertisement.get_cost_for(index, neighbour).is_some()
-        });
-    }
-
-    /// Queues a change of seqno alone, for the neighbours that requested it (R4).
-    pub(super) fn advertise_seqno(&mut self, origin: OriginIndex) {
-        self.neighbours.broadcast_output(origin, Flag::PathDue, |_, neighbour| {
-            neighbour.has_flag(origin, Flag::AwaitsSeqno)
-        });
-    }
-
-    /// Queues changed claims. The first claim also starts advertising the path, and the last ends it.
-    pub(super) fn advertise_claims(&mut self, origin: OriginIndex) {
-        let advertisement = self.get_advertisement(origin);
-        self.neighbours.broadcast_output(origin, Flag::ClaimsDue, |_, neighbour| {
-            neighbour.has_flag(origin, Flag::Advertised)
-        });
-        self.neighbours.broadcast_output(origin, Flag::PathDue, |index, neighbour| {
-            advertisement.is_inconsistent_with(index, neighbour)
-        });
-    }
-
-    /// Queues every path to a remote origin, after a change that affects them all.
-    pub(super) fn advertise_transit_paths(&mut self, now: Timestamp) {
-        for origin in self.origins.list_indexes().into_iter().filter(|origin| *origin != OriginIndex::LOCAL) {
-            self.select_path(now, origin, None);
-            self.advertise_path(origin);
-        }
-    }
-
-    /// Queues the path or its retraction, if R4 now gives a different result for `neighbour`.
-    pub(super) fn reconcile_advertisement(&mut self, origin: OriginIndex, neighbour: NeighbourIndex) {
-        if self.get_advertisement(origin).is_inconsistent_with(neighbour, &self.neighbours[neighbour]) {
-            self.neighbours.queue_output(neighbour, origin, Flag::PathDue);
-        }
-    }
-
-    fn get_advertisement(&self, origin: OriginIndex) -> Advertisement {
-        let state = &self.origins[origin];
-        let cost = match state.next_hop {
-            _ if state.claims.is_empty() => None,
-            Some(_) if self.is_transit_enabled => {
-                Some((state.distance + u64::from(self.transit_cost)).min(MAX_COST))
-            }
-            _ => (origin == OriginIndex::LOCAL).then_some(0),
-        };
-        Advertisement { origin, origin_id: state.id, next_hop: state.next_hop, cost }
     }
 
     /// Returns the claims to send with a path. An initial table has none: its receiver typically
@@ -180,21 +77,43 @@ impl Router {
         })
     }
 
-    fn encode_path(
+    /// Encodes the due path and claims, or a retraction if `cost` is `None`.
+    fn encode_advertisement(
         &mut self,
         origin: OriginIndex,
         neighbour: NeighbourIndex,
-        cost: u64,
-        hops_index: u64,
-        claims_version: u64,
+        cost: Option<u64>,
+        hops_indexes: &mut HopsIndexes,
         body: &mut Vec<u8>,
     ) {
         let state = &self.origins[origin];
-        Entry::Path { origin: state.id, seqno: state.seqno, cost, hops_index, claims_version }.encode(body);
-        self.counters.increment(Counter::PathUpdatesSent);
-        if state.seqno >= state.inbound_request_seqno {
-            self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsSeqno, false);
+        let is_path_due = self.neighbours[neighbour].replace_flag(origin, Flag::PathDue, false);
+        let was_advertised =
+            self.neighbours[neighbour].replace_flag(origin, Flag::Advertised, cost.is_some());
+        let Some(cost) = cost else {
+            if was_advertised {
+                Entry::Retract { origin: state.id }.encode(body);
+                self.counters.increment(Counter::PathRetractionsSent);
+            }
+            return;
+        };
+        let version = state.claims.get_version();
+        let are_claims_due = !self.get_due_claims(origin, neighbour).is_empty();
+        if is_path_due || !was_advertised {
+            let hops_index = self.encode_hops(origin, hops_indexes, body);
+            // A version would make the receiver request the claims that follow.
+            let claims_version = if are_claims_due { 0 } else { version };
+            Entry::Path { origin: state.id, seqno: state.seqno, cost, hops_index, claims_version }
+                .encode(body);
+            self.counters.increment(Counter::PathUpdatesSent);
+            if state.seqno >= state.inbound_request_seqno {
+                self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsSeqno, false);
+            }
         }
+        if are_claims_due {
+            self.encode_claims(origin, neighbour, body);
+        }
+        self.neighbours[neighbour].raise_claims_version(origin, version);
     }
 
     fn encode_claims(&mut self, origin: OriginIndex, neighbour: NeighbourIndex, body: &mut Vec<u8>) {

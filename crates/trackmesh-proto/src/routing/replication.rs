@@ -5,7 +5,8 @@ use super::claims::{MAX_CLAIM_BYTES, MAX_CLAIMS, MAX_TOTAL_CLAIMS, count_claim_b
 use super::cover::ClaimChange;
 use super::message::ClaimSuffix;
 use super::metrics::Counter;
-use super::neighbour::{Flag, Neighbour, NeighbourIndex};
+use super::neighbour::{Flag, Neighbour};
+use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::OriginIndex;
 use super::{Router, RoutingEvent};
 use crate::wire::{Reader, WireError};
@@ -95,7 +96,7 @@ impl Router {
         };
         if let Some(source) = state.claims_source {
             self.claims_request_count += 1;
-            self.neighbours.queue_output(source, origin, Flag::ClaimsRequestDue);
+            self.neighbours.queue_output(source, origin, Flag::ClaimsRequestDue, Urgency::Immediate);
         }
     }
 

@@ -2,7 +2,8 @@
 
 use super::Router;
 use super::metrics::Counter;
-use super::neighbour::{Flag, NeighbourIndex, ReceivedPath};
+use super::neighbour::{Flag, ReceivedPath};
+use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::{Origin, OriginIndex};
 use crate::Timestamp;
 
@@ -54,7 +55,8 @@ impl Router {
         };
 
         let state = &mut self.origins[origin];
-        let (previous_path, previous_seqno) = ((state.next_hop, state.distance), state.seqno);
+        let (previous_next_hop, previous_seqno) = (state.next_hop, state.seqno);
+        let previous_distance = state.next_hop.map(|_| state.distance);
         state.next_hop = selected.map(|candidate| candidate.neighbour);
         if let Some(Candidate { path, distance, .. }) = selected {
             let cost = distance + u64::from(self.transit_cost);
@@ -68,9 +70,16 @@ impl Router {
         }
         let has_new_hops =
             change.is_some_and(|change| change.has_new_hops) && changed_neighbour == state.next_hop;
-        if has_new_hops || previous_path != (state.next_hop, state.distance) {
-            self.advertise_path(origin);
-        } else if previous_seqno != state.seqno {
+        let has_new_seqno = previous_seqno != state.seqno;
+        let distance = selected.map(|candidate| candidate.distance);
+        if has_new_hops || (previous_next_hop, previous_distance) != (state.next_hop, distance) {
+            let is_no_worse = distance.is_some() && distance <= previous_distance;
+            self.advertise_path(
+                origin,
+                if is_no_worse { Urgency::Batched { now } } else { Urgency::Immediate },
+            );
+        }
+        if has_new_seqno {
             self.advertise_seqno(origin);
         }
         self.update_seqno_request(origin, cheapest);
@@ -94,7 +103,7 @@ impl Router {
             self.counters.increment(Counter::SeqnoIncrements);
         }
         if self.origins[origin].seqno >= seqno {
-            self.neighbours.queue_output(neighbour, origin, Flag::PathDue);
+            self.neighbours.queue_output(neighbour, origin, Flag::PathDue, Urgency::Immediate);
         } else {
             self.neighbours[neighbour].replace_flag(origin, Flag::AwaitsSeqno, true);
         }
@@ -159,7 +168,7 @@ impl Router {
         let seqno = feasible_seqno.max(state.inbound_request_seqno);
         if seqno > path.seqno.max(state.outbound_request_seqno) {
             state.outbound_request_seqno = seqno;
-            self.neighbours.queue_output(neighbour, origin, Flag::SeqnoRequestDue);
+            self.neighbours.queue_output(neighbour, origin, Flag::SeqnoRequestDue, Urgency::Immediate);
         }
     }
 }

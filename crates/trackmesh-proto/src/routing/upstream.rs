@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::metrics::Counter;
-use super::neighbour::{Flag, NeighbourIndex};
+use super::neighbour::Flag;
+use super::neighbour_table::NeighbourIndex;
 use super::origin::OriginIndex;
 use super::{Router, RoutingEvent};
 use crate::Timestamp;

@@ -3,6 +3,7 @@
 use super::from_millis;
 use super::network::Network;
 use crate::SessionId;
+use crate::routing::neighbour_table::BATCH_DELAY;
 use crate::routing::{Router, Upstream};
 
 #[test]
@@ -88,4 +89,20 @@ fn cost_increase_of_the_only_path_retracts_nothing() {
     network.run_for(from_millis(100));
     network.assert_converged();
     assert_eq!(network.sum_metric("path_retractions_sent") + network.sum_metric("seqno_requests_sent"), 0);
+}
+
+#[test]
+fn cost_decreases_share_one_message_and_an_increase_is_sent_at_once() {
+    let mut network = Network::with_links(&[(0, 1, 100), (1, 2, 10)]);
+    network.add_track(0, "/track");
+    network.run_for(from_millis(100));
+    let initial_count = network.sum_metric("routing_messages_sent");
+    (1..100).rev().for_each(|cost| network.set_link_cost(SessionId(0), cost));
+    network.run_for(BATCH_DELAY + from_millis(1));
+    network.assert_converged();
+    assert_eq!(network.sum_metric("routing_messages_sent"), initial_count + 1);
+
+    network.set_link_cost(SessionId(0), 100);
+    network.run_for(from_millis(1));
+    network.assert_converged();
 }
