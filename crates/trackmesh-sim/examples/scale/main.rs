@@ -4,11 +4,14 @@ mod mesh;
 mod phase;
 
 use clap::Parser;
-use trackmesh_sim::World;
+use trackmesh_sim::{NodeId, World};
 use trackmesh_trace::generate::{Options, Scenario, generate_trace};
 
 use crate::mesh::Mesh;
 use crate::phase::{Phase, TABLE_HEADER};
+
+/// The generator lists the cores of the largest region first.
+const FIRST_CORE: NodeId = NodeId(0);
 
 /// Starts a simulated mesh, applies one fault after another, and prints a Markdown table.
 #[derive(Parser)]
@@ -43,7 +46,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     })?;
     let mut mesh = Mesh::new(&trace, arguments.seed);
     let (hub, origin) = (mesh.find_largest_hub(), mesh.find_most_popular_origin());
-    let region_nodes = mesh.list_region_nodes(&trace.relays[0].region);
+    let region_nodes = mesh.list_region_nodes(&trace.relays[FIRST_CORE.0].region);
 
     println!("{TABLE_HEADER}");
     Phase::measure(&mut mesh, "cold start", Mesh::start_clients)?;
@@ -51,6 +54,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     Phase::measure(&mut mesh, "hub death", |mesh| mesh.world.crash_node(hub))?;
     Phase::measure(&mut mesh, "hub restart", |mesh| mesh.world.restart_node(hub))?;
     Phase::measure(&mut mesh, "origin death", |mesh| mesh.world.crash_node(origin))?;
+    Phase::measure(&mut mesh, "hub power loss", |mesh| mesh.world.power_off_node(hub))?;
+    Phase::measure(&mut mesh, "core death", |mesh| mesh.world.crash_node(FIRST_CORE))?;
     let mut heap_sizes = Vec::new();
     Phase::measure(&mut mesh, "region loss", |mesh| {
         heap_sizes = power_off_nodes(&mut mesh.world, region_nodes)
@@ -66,7 +71,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 /// Returns the heap bytes that each of the relays among `nodes` held.
-fn power_off_nodes(world: &mut World, nodes: Vec<trackmesh_sim::NodeId>) -> Vec<i64> {
+fn power_off_nodes(world: &mut World, nodes: Vec<NodeId>) -> Vec<i64> {
     let power_off = |node| {
         let is_live_relay = world.is_relay(node) && world.has_process(node);
         let allocations = allocation_counter::measure(|| world.power_off_node(node));
