@@ -5,6 +5,9 @@ use std::ops::{Bound, Range};
 
 use crate::{Path, Prefix};
 
+/// Most sets are this small, and scanning them is faster than building a range.
+const MAX_LINEAR_SEARCH_LENGTH: usize = 4;
+
 /// A set of non-nested prefixes. Operations take logarithmic time plus the size of their result.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct PrefixSet(BTreeSet<Prefix>);
@@ -49,6 +52,9 @@ impl PrefixSet {
 
     /// Returns the member that equals or contains `path`.
     pub fn find_covering(&self, path: &Path) -> Option<&Prefix> {
+        if self.len() <= MAX_LINEAR_SEARCH_LENGTH {
+            return self.iter().find(|prefix| prefix.contains(path));
+        }
         self.0.range::<Path, _>(..=path).next_back().filter(|prefix| prefix.contains(path))
     }
 

@@ -179,6 +179,9 @@ impl Plane {
                 }
                 self.set_outbound_route(id, index, origin, Some(RouteState::Parked));
                 self.statistics.increment(Counter::RoutesParked);
+            } else if track.outputs[index].routes.get(origin).is_some() {
+                // The park duration runs from the last coverage, even one too brief to unpark the route.
+                self.tracks[id].outputs[index].changed_at = self.now;
             }
         }
         self.urgent.push(slot);
