@@ -59,9 +59,10 @@ impl Session {
     /// Returns the peer's name, which is empty without a `HELLO`, and the reason once the session has closed.
     pub async fn wait_for_close(mut self) -> (String, CloseReason) {
         self.wait_for_hello().await;
-        let closed = (&mut self.open.closed).await.expect("the pool reports the close of every session");
+        let (closed, connection) =
+            (&mut self.open.closed).await.expect("the pool reports the close of every session");
         self.log_close(&closed);
-        let ClosedSession { connection, peer, reason, final_output, .. } = closed;
+        let ClosedSession { peer, reason, final_output, .. } = closed;
         self.relay.neighbours.send_if_modified(|neighbours| neighbours.remove(&self.open.id).is_some());
         // A stalled handshake must release its descriptor at once.
         let is_read_expected = !final_output.is_empty() && reason.code != CloseCode::HandshakeTimeout;

@@ -2,7 +2,7 @@
 
 mod connection;
 mod pool;
-mod worker;
+mod scheduler;
 
 pub(crate) use connection::Connection;
 pub(crate) use pool::IoPool;
@@ -14,12 +14,11 @@ pub(crate) struct OpenSession {
     pub id: SessionId,
     /// The peer's name and kind. The sender is dropped if the session closes first.
     pub established: oneshot::Receiver<(String, PeerKind)>,
-    pub closed: oneshot::Receiver<ClosedSession>,
+    pub closed: oneshot::Receiver<(ClosedSession, Connection)>,
 }
 
-/// A [`trackmesh_proto::SessionEvent::Closed`] with the connection that the pool has released.
+/// The content of a [`trackmesh_proto::SessionEvent::Closed`].
 pub(crate) struct ClosedSession {
-    pub connection: Connection,
     pub peer: String,
     pub reason: CloseReason,
     pub is_remote: bool,

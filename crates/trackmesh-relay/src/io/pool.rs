@@ -1,138 +1,229 @@
-//! The state that the workers share: the protocol state machine, and which worker owns each session.
+//! The I/O threads. Any thread serves any session, and system calls and cryptography run without
+//! the lock. One thread does all the work until a backlog pays for waking another.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::{self, Thread};
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::mpsc;
 use trackmesh::transport::read_clock;
-use trackmesh_proto::{
-    CloseReason, Endpoint, RelayCore, RelayId, SessionEvent, SessionId, SessionOptions, Timestamp,
-};
+use trackmesh_proto::limits::MAX_BATCH_BYTES;
+use trackmesh_proto::{CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
 
-use super::worker::{Session, Worker};
+use super::connection::ReadStatus;
+use super::scheduler::{Job, Scheduler, Transfer};
 use super::{Connection, OpenSession};
 
-/// Another worker starts when every running one has this many sessions.
-const SESSIONS_PER_WORKER: usize = 16;
+const WAKER_TOKEN: Token = Token(usize::MAX);
+const MAX_EVENTS: usize = 1024;
+/// One batch with its TLS framing.
+const READ_BYTES: usize = MAX_BATCH_BYTES + 4096;
+/// Waking a thread costs about as much as one transfer, so this bounds that overhead.
+const TRANSFERS_PER_WAKE: usize = 32;
+/// Attempts to take the lock before sleeping on it. Together they last about as long as a wake-up.
+const LOCK_SPIN_COUNT: usize = 1000;
+/// When this many threads wait for the lock, it is the bottleneck, and the thread that has it parks.
+const MAX_LOCK_WAITERS: usize = 2;
 
-/// A [`RelayCore`] and the worker threads that drive it.
+/// A [`RelayCore`] and the threads that drive it.
 pub(crate) struct IoPool {
-    pub(super) state: Mutex<State>,
+    state: Mutex<State>,
+    /// I/O threads that wait for `state`.
+    lock_waiter_count: AtomicUsize,
+    /// Locked only by the thread that has [`Job::Poll`].
+    poller: Mutex<(Poll, Events)>,
+    registry: Registry,
+    waker: Waker,
     max_threads: usize,
 }
 
-pub(super) struct State {
-    pub core: RelayCore,
-    pub mailboxes: Vec<Mailbox>,
-    worker_indexes: FxHashMap<SessionId, usize>,
-    clashes: mpsc::Sender<RelayId>,
+struct State {
+    scheduler: Scheduler,
+    /// The deadline of the thread that sleeps in the poller, if one does.
+    poller_deadline: Option<Timestamp>,
+    thread_count: usize,
+    parked_threads: Vec<Thread>,
+    /// Transfers since a thread was last woken or ran out of work.
+    busy_transfer_count: usize,
 }
 
-pub(super) struct Mailbox {
-    /// At most four for each session.
-    pub commands: Vec<Command>,
-    /// When the worker wakes by itself; `None` while it runs.
-    pub wake_time: Option<Timestamp>,
-    waker: mio::Waker,
-    session_count: usize,
-}
-
-pub(super) enum Command {
-    Add(SessionId, Session),
-    Write(SessionId),
-    Report(SessionEvent),
-}
+type StateGuard<'a> = MutexGuard<'a, State>;
 
 impl IoPool {
     /// Ids that two live relays share are sent to `clashes`.
     pub fn new(core: RelayCore, max_threads: usize, clashes: mpsc::Sender<RelayId>) -> io::Result<Arc<Self>> {
-        let state = State { core, mailboxes: Vec::new(), worker_indexes: FxHashMap::default(), clashes };
-        let pool = Arc::new(Self { state: Mutex::new(state), max_threads });
-        pool.start_worker(&mut pool.state.lock())?;
+        let poll = Poll::new()?;
+        let pool = Arc::new(Self {
+            state: Mutex::new(State {
+                scheduler: Scheduler::new(core, clashes),
+                poller_deadline: None,
+                thread_count: 1,
+                parked_threads: Vec::new(),
+                busy_transfer_count: 0,
+            }),
+            lock_waiter_count: AtomicUsize::new(0),
+            registry: poll.registry().try_clone()?,
+            waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
+            poller: Mutex::new((poll, Events::with_capacity(MAX_EVENTS))),
+            max_threads,
+        });
+        pool.spawn_thread()?;
         Ok(pool)
     }
 
-    /// Starts a session on `connection`.
-    pub fn open_session(self: &Arc<Self>, connection: Connection, options: SessionOptions) -> OpenSession {
-        let (established_sender, established) = oneshot::channel();
-        let (closed_sender, closed) = oneshot::channel();
-        let state = &mut *self.state.lock();
-        let counts = state.mailboxes.iter().map(|mailbox| mailbox.session_count);
-        let (session_count, mut worker_index) = counts.zip(0..).min().expect("one worker always runs");
-        if session_count >= SESSIONS_PER_WORKER && state.mailboxes.len() < self.max_threads {
-            worker_index = self.start_worker(state).unwrap_or(worker_index);
-        }
-        let id = state.core.open_session(read_clock(), options);
-        state.worker_indexes.insert(id, worker_index);
-        let mailbox = &mut state.mailboxes[worker_index];
-        mailbox.session_count += 1;
-        mailbox.send_command(Command::Add(id, Session::new(connection, established_sender, closed_sender)));
-        OpenSession { id, established, closed }
+    /// Starts a session on `connection`. Closing the socket ends its registration.
+    pub fn open_session(&self, connection: Connection, options: SessionOptions) -> OpenSession {
+        let descriptor = connection.as_raw_fd();
+        self.update_scheduler(|scheduler, now| {
+            let session = scheduler.open_session(now, connection, options);
+            let (token, interest) = (Token(session.id.0 as usize), Interest::READABLE | Interest::WRITABLE);
+            if let Err(error) = self.registry.register(&mut SourceFd(&descriptor), token, interest) {
+                scheduler.close_failed_session(now, session.id, &error);
+            }
+            session
+        })
     }
 
     /// Calls `read` with the lock held, which stops the data path.
     pub fn read_core<T>(&self, read: impl FnOnce(&RelayCore, Timestamp) -> T) -> T {
-        read(&self.state.lock().core, read_clock())
+        read(&self.state.lock().scheduler.core, read_clock())
     }
 
-    /// Calls `update` with the lock held, then has a worker process its effects.
+    /// Calls `update` with the lock held, then has an I/O thread process its effects.
     pub fn update_core(&self, update: impl FnOnce(&mut RelayCore, Timestamp)) {
-        let state = &mut *self.state.lock();
-        update(&mut state.core, read_clock());
-        state.mailboxes[0].wake_worker();
+        self.update_scheduler(|scheduler, now| update(&mut scheduler.core, now));
     }
 
     pub fn close_all_sessions(&self, reason: &CloseReason) {
-        let ids: Vec<_> = self.state.lock().worker_indexes.keys().copied().collect();
-        self.update_core(|core, now| {
-            ids.into_iter().for_each(|id| core.close_session(now, id, reason.clone()))
-        });
+        self.update_scheduler(|scheduler, now| scheduler.close_all_sessions(now, reason));
     }
 
-    fn start_worker(self: &Arc<Self>, state: &mut State) -> io::Result<usize> {
-        let worker_index = state.mailboxes.len();
-        let waker = Worker::spawn(self.clone(), worker_index)?;
-        state.mailboxes.push(Mailbox { commands: Vec::new(), wake_time: None, waker, session_count: 0 });
-        Ok(worker_index)
-    }
-}
-
-impl State {
-    /// Passes writable sessions and session events to the workers that own them.
-    pub fn dispatch_commands(&mut self, now: Timestamp) {
-        while let Some(id) = self.core.poll_writable(now) {
-            self.mailboxes[self.worker_indexes[&id]].send_command(Command::Write(id));
-        }
-        while let Some(event) = self.core.poll_session_event() {
-            let worker_index = match event {
-                SessionEvent::Established { session, .. } => self.worker_indexes[&session],
-                SessionEvent::Closed { session, .. } => {
-                    let worker_index = self.worker_indexes.remove(&session).expect("a session closes once");
-                    self.mailboxes[worker_index].session_count -= 1;
-                    worker_index
-                }
-                SessionEvent::RelayIdClash { id } => {
-                    // A full channel drops only a log line.
-                    let _ = self.clashes.try_send(id);
-                    continue;
-                }
-            };
-            self.mailboxes[worker_index].send_command(Command::Report(event));
-        }
-    }
-}
-
-impl Mailbox {
-    fn send_command(&mut self, command: Command) {
-        self.commands.push(command);
-        self.wake_worker();
+    fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler, Timestamp) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = update(&mut state.scheduler, read_clock());
+        self.wake_poller(&mut state);
+        result
     }
 
-    fn wake_worker(&mut self) {
-        if self.wake_time.take().is_some() {
+    fn wake_poller(&self, state: &mut State) {
+        if state.poller_deadline.take().is_some() {
             self.waker.wake().expect("the waker's descriptor is open");
         }
+    }
+
+    fn spawn_thread(self: &Arc<Self>) -> io::Result<()> {
+        let pool = self.clone();
+        thread::Builder::new().name("trackmesh-io".into()).spawn(move || pool.run_jobs()).map(drop)
+    }
+
+    fn lock_state(&self) -> StateGuard<'_> {
+        self.lock_waiter_count.fetch_add(1, Ordering::Relaxed);
+        let mut attempts = (0..LOCK_SPIN_COUNT).inspect(|_| std::hint::spin_loop());
+        let state = attempts.find_map(|_| self.state.try_lock()).unwrap_or_else(|| self.state.lock());
+        self.lock_waiter_count.fetch_sub(1, Ordering::Relaxed);
+        state
+    }
+
+    fn run_jobs(self: &Arc<Self>) {
+        let (mut scratch, mut plaintext) = (vec![0; READ_BYTES], Vec::new());
+        let mut state = self.state.lock();
+        loop {
+            plaintext.clear();
+            state = match state.scheduler.take_job(read_clock(), &mut plaintext) {
+                Some(Job::Poll) => self.poll_sockets(state),
+                Some(Job::Transfer(transfer)) => {
+                    self.run_transfer(state, transfer, &mut scratch, &mut plaintext)
+                }
+                None => self.park_thread(state),
+            };
+        }
+    }
+
+    fn poll_sockets(&self, mut state: StateGuard<'_>) -> StateGuard<'_> {
+        let mut timeout = Duration::ZERO;
+        if state.scheduler.count_tasks() == 0 {
+            let deadline = state.scheduler.core.poll_timeout();
+            timeout = deadline.duration_since(read_clock());
+            (state.poller_deadline, state.busy_transfer_count) = (Some(deadline), 0);
+        }
+        drop(state);
+        let (poll, events) = &mut *self.poller.lock();
+        while let Err(error) = poll.poll(events, Some(timeout)) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
+            timeout = Duration::ZERO;
+        }
+        let mut state = self.lock_state();
+        state.poller_deadline = None;
+        state.scheduler.finish_poll(events);
+        state
+    }
+
+    fn run_transfer<'a>(
+        self: &'a Arc<Self>,
+        state: StateGuard<'_>,
+        mut transfer: Transfer,
+        scratch: &mut [u8],
+        plaintext: &mut Vec<u8>,
+    ) -> StateGuard<'a> {
+        self.share_backlog(state);
+        if transfer.should_write {
+            transfer.connection.write(plaintext);
+            plaintext.clear();
+        }
+        let result = if transfer.should_read {
+            transfer.connection.read(scratch, plaintext)
+        } else {
+            Ok(ReadStatus::Empty)
+        };
+        let mut state = self.lock_state();
+        state.scheduler.finish_transfer(read_clock(), transfer, plaintext, result);
+        if self.lock_waiter_count.load(Ordering::Relaxed) >= MAX_LOCK_WAITERS {
+            self.park_thread(state)
+        } else {
+            state
+        }
+    }
+
+    /// Releases the lock, and wakes or starts another thread if the backlog pays for it.
+    fn share_backlog(self: &Arc<Self>, mut state: StateGuard<'_>) {
+        state.busy_transfer_count += 1;
+        let task_count = state.scheduler.count_tasks();
+        let running_count = state.thread_count - state.parked_threads.len();
+        if task_count < 2
+            || self.lock_waiter_count.load(Ordering::Relaxed) > 0
+            || state.busy_transfer_count + task_count / running_count < TRANSFERS_PER_WAKE
+        {
+            return;
+        }
+        state.busy_transfer_count = 0;
+        if state.poller_deadline.is_some() {
+            self.wake_poller(&mut state);
+        } else if let Some(thread) = state.parked_threads.pop() {
+            drop(state);
+            thread.unpark();
+        } else if state.thread_count < self.max_threads {
+            state.thread_count += usize::from(self.spawn_thread().is_ok());
+        }
+    }
+
+    /// Another thread must be polling, or about to take a job.
+    fn park_thread(&self, mut state: StateGuard<'_>) -> StateGuard<'_> {
+        if state.poller_deadline > Some(state.scheduler.core.poll_timeout()) {
+            self.wake_poller(&mut state);
+        }
+        state.busy_transfer_count = 0;
+        state.parked_threads.push(thread::current());
+        drop(state);
+        thread::park();
+        let mut state = self.lock_state();
+        let id = thread::current().id();
+        state.parked_threads.retain(|thread| thread.id() != id);
+        state
     }
 }

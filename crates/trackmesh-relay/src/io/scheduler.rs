@@ -1,0 +1,222 @@
+//! The state behind the lock: the protocol state machine, and one queue of work for all threads.
+//!
+//! The queue cycles through polling, reads, timers and writes. A session is in it at most once, and
+//! its turn is one batch written and one buffer read, so a busy session cannot starve another.
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem::{replace, take};
+
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+use trackmesh_proto::{
+    CloseCode, CloseReason, Endpoint, OutputStatus, PeerKind, RelayCore, RelayId, SessionEvent, SessionId,
+    SessionOptions, Timestamp,
+};
+
+use super::connection::ReadStatus;
+use super::{ClosedSession, Connection, OpenSession};
+
+pub(super) struct Scheduler {
+    pub core: RelayCore,
+    sessions: FxHashMap<SessionId, Session>,
+    queue: VecDeque<Task>,
+    clashes: mpsc::Sender<RelayId>,
+}
+
+enum Task {
+    Poll,
+    Timers,
+    Transfer(SessionId),
+}
+
+/// Work that a thread does without the lock.
+pub(super) enum Job {
+    /// Poll the sockets, then call [`Scheduler::finish_poll`]. Only one thread has this job at a time.
+    Poll,
+    /// Write and read, then call [`Scheduler::finish_transfer`].
+    Transfer(Transfer),
+}
+
+pub(super) struct Transfer {
+    id: SessionId,
+    pub connection: Connection,
+    pub should_write: bool,
+    pub should_read: bool,
+}
+
+struct Session {
+    /// `None` while a [`Transfer`] has it.
+    connection: Option<Connection>,
+    is_queued: bool,
+    is_readable: bool,
+    /// Whether the socket has reported room since the last write began.
+    is_writable: bool,
+    is_hung_up: bool,
+    has_output: bool,
+    /// The close that is reported when `connection` returns.
+    close: Option<ClosedSession>,
+    established_sender: Option<oneshot::Sender<(String, PeerKind)>>,
+    closed_sender: oneshot::Sender<(ClosedSession, Connection)>,
+}
+
+impl Scheduler {
+    pub fn new(core: RelayCore, clashes: mpsc::Sender<RelayId>) -> Self {
+        Self { core, sessions: FxHashMap::default(), queue: [Task::Poll].into(), clashes }
+    }
+
+    pub fn count_tasks(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn open_session(
+        &mut self,
+        now: Timestamp,
+        connection: Connection,
+        options: SessionOptions,
+    ) -> OpenSession {
+        let (established_sender, established) = oneshot::channel();
+        let (closed_sender, closed) = oneshot::channel();
+        let session = Session {
+            connection: Some(connection),
+            is_queued: false,
+            is_readable: false,
+            is_writable: false,
+            is_hung_up: false,
+            has_output: false,
+            close: None,
+            established_sender: Some(established_sender),
+            closed_sender,
+        };
+        let id = self.core.open_session(now, options);
+        self.sessions.insert(id, session);
+        // The TLS handshake may have read the first input already.
+        self.update_session(id, |session| session.is_readable = true);
+        OpenSession { id, established, closed }
+    }
+
+    pub fn close_all_sessions(&mut self, now: Timestamp, reason: &CloseReason) {
+        self.sessions.keys().for_each(|id| self.core.close_session(now, *id, reason.clone()));
+    }
+
+    pub fn close_failed_session(&mut self, now: Timestamp, id: SessionId, error: &io::Error) {
+        self.core.close_session(now, id, CloseReason::new(CloseCode::ConnectionLost, error.to_string()));
+    }
+
+    /// Returns the next job. A transfer's output is appended to `batch`.
+    pub fn take_job(&mut self, now: Timestamp, batch: &mut Vec<u8>) -> Option<Job> {
+        loop {
+            self.collect_core_events(now);
+            match self.queue.pop_front()? {
+                Task::Poll => return Some(Job::Poll),
+                Task::Timers => {
+                    if self.core.poll_timeout() <= now {
+                        self.core.handle_timeout(now);
+                        self.collect_core_events(now);
+                    }
+                    self.queue.push_back(Task::Poll);
+                }
+                Task::Transfer(id) => {
+                    if let Some(transfer) = self.start_transfer(now, id, batch) {
+                        return Some(Job::Transfer(transfer));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Queues the sessions in `events`, and the timers after them (L2).
+    pub fn finish_poll(&mut self, events: &mio::Events) {
+        for event in events {
+            self.update_session(SessionId(event.token().0 as u64), |session| {
+                session.is_hung_up |= event.is_read_closed() || event.is_error();
+                session.is_readable |= event.is_readable() || session.is_hung_up;
+                session.is_writable |= event.is_writable();
+            });
+        }
+        self.queue.push_back(Task::Timers);
+    }
+
+    pub fn finish_transfer(
+        &mut self,
+        now: Timestamp,
+        transfer: Transfer,
+        input: &[u8],
+        result: io::Result<ReadStatus>,
+    ) {
+        let Transfer { id, connection, .. } = transfer;
+        if !input.is_empty() {
+            self.core.handle_input(now, id, input);
+        }
+        if let Err(error) = &result {
+            self.close_failed_session(now, id, error);
+        }
+        self.update_session(id, |session| {
+            session.connection = Some(connection);
+            // Events are edge-triggered: new data raises one, but an end of stream already reported does not.
+            session.is_readable |= match result {
+                Ok(ReadStatus::Full) => true,
+                Ok(ReadStatus::Partial) => session.is_hung_up,
+                Ok(ReadStatus::Empty) | Err(_) => false,
+            };
+        });
+    }
+
+    /// Returns `None` if the session closed while it was queued.
+    fn start_transfer(&mut self, now: Timestamp, id: SessionId, batch: &mut Vec<u8>) -> Option<Transfer> {
+        let session = self.sessions.get_mut(&id)?;
+        let connection = session.connection.take().expect("a queued session has its connection");
+        let should_write = session.should_write(&connection);
+        if should_write && !connection.is_blocked() {
+            let status = self.core.poll_output(now, id, batch, connection.get_batch_bytes());
+            session.has_output = status == OutputStatus::More;
+        }
+        (session.is_queued, session.is_writable) = (false, false);
+        Some(Transfer { id, connection, should_write, should_read: take(&mut session.is_readable) })
+    }
+
+    fn collect_core_events(&mut self, now: Timestamp) {
+        while let Some(id) = self.core.poll_writable(now) {
+            self.update_session(id, |session| session.has_output = true);
+        }
+        // A failed send loses only a notification that nobody awaits, or a repeated log line.
+        while let Some(event) = self.core.poll_session_event() {
+            match event {
+                SessionEvent::Established { session, peer, kind } => {
+                    self.update_session(session, |session| {
+                        _ = session.established_sender.take().map(|sender| sender.send((peer, kind)));
+                    })
+                }
+                SessionEvent::Closed { session, peer, reason, is_remote, final_output } => {
+                    let close = ClosedSession { peer, reason, is_remote, final_output };
+                    self.update_session(session, |session| session.close = Some(close));
+                }
+                SessionEvent::RelayIdClash { id } => _ = self.clashes.try_send(id),
+            }
+        }
+    }
+
+    /// Applies `update`, then releases the session if it has closed, or queues it if it has work.
+    fn update_session(&mut self, id: SessionId, update: impl FnOnce(&mut Session)) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        update(session);
+        let Some(connection) = &session.connection else { return };
+        if let Some(close) = session.close.take() {
+            if let Some(Session { connection: Some(connection), closed_sender, .. }) =
+                self.sessions.remove(&id)
+            {
+                _ = closed_sender.send((close, connection));
+            }
+        } else if (session.is_readable || session.should_write(connection))
+            && !replace(&mut session.is_queued, true)
+        {
+            self.queue.push_back(Task::Transfer(id));
+        }
+    }
+}
+
+impl Session {
+    fn should_write(&self, connection: &Connection) -> bool {
+        if connection.is_blocked() { self.is_writable } else { self.has_output }
+    }
+}
