@@ -22,7 +22,7 @@ pub(super) trait Application {
 
     /// `request` is in force, and `interest` is the resulting set.
     fn handle_applied(&mut self, _plane: &mut Plane, _request: &Request, _interest: &PrefixSet) {}
-    fn handle_synced(&mut self, _prefix: Prefix) {}
+    fn handle_synced(&mut self, _plane: &mut Plane, _prefix: Prefix) {}
     fn handle_track_changed(&mut self, _plane: &mut Plane, _id: TrackId, _interest: &PrefixSet) {}
     fn handle_track_readable(&mut self, _plane: &mut Plane, _id: TrackId) {}
     fn handle_closed(&mut self, _plane: &mut Plane, _session: &Session) {}
@@ -114,12 +114,9 @@ impl<A: Application> Client<A> {
         for prefix in &request.edit.remove {
             self.unsynced.remove(prefix);
         }
-        let synced = self
-            .session
-            .map(|session| plane.get_channel(session.into()).inbound.state.synced.get(OriginId::ANY));
         for prefix in request.edit.add.iter().cloned() {
-            if synced.is_some_and(|synced| synced.covers(&prefix)) {
-                self.application.handle_synced(prefix);
+            if self.session.is_some() && plane.is_upstream_synced(OriginId::ANY, &prefix) {
+                self.application.handle_synced(plane, prefix);
             } else {
                 self.unsynced.insert(prefix);
             }
@@ -211,7 +208,7 @@ impl<A: Application> Role for Client<A> {
             }
             PlaneEvent::SyncedReceived { prefix, .. } => {
                 if self.unsynced.remove(&prefix) {
-                    self.application.handle_synced(prefix);
+                    self.application.handle_synced(plane, prefix);
                 }
             }
             // A publisher has no upstream to wait for.

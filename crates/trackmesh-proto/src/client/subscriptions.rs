@@ -16,7 +16,7 @@ use super::tombstones::Tombstones;
 use crate::node::Node;
 use crate::plane::{Availability, Plane, TrackId};
 use crate::wire::{JoinPoint, PlaneKind};
-use crate::{OriginId, Path, PeerKind, Prefix, PrefixSet, Timestamp};
+use crate::{OriginId, PeerKind, Prefix, PrefixSet, Timestamp};
 
 /// How often a path with several epochs is examined, and how long a gap may grow unreported.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,6 +28,8 @@ pub(super) struct Subscriber {
     coverage: Coverage,
     tombstones: Tombstones,
     reviews: BTreeSet<(Timestamp, TrackId)>,
+    /// Newly announced tracks. They start after the run of announcements, which may include a younger epoch.
+    new_tracks: Vec<TrackId>,
     pub queue: EventQueue,
 }
 
@@ -36,6 +38,7 @@ impl Application for Subscriber {
     const PLANE: PlaneKind = PlaneKind::Data;
 
     fn handle_applied(&mut self, plane: &mut Plane, request: &Request, interest: &PrefixSet) {
+        self.start_new_tracks(plane);
         let mut uncovered = plane.tracks.list_difference(OriginId::ANY, &request.edit.remove, interest);
         uncovered.retain(|id| self.subscriptions.contains_key(id));
         uncovered.iter().for_each(|id| self.report_gap(plane, *id));
@@ -49,34 +52,42 @@ impl Application for Subscriber {
         }
     }
 
-    fn handle_synced(&mut self, prefix: Prefix) {
+    fn handle_synced(&mut self, plane: &mut Plane, prefix: Prefix) {
+        self.start_new_tracks(plane);
         self.queue.events.push_back(Event::Synced { prefix });
     }
 
     fn handle_track_changed(&mut self, plane: &mut Plane, id: TrackId, _interest: &PrefixSet) {
-        if self.subscriptions.contains_key(&id) || self.insert_subscription(plane, id) {
-            self.review_path(plane, &plane.tracks[id].path.clone());
+        if self.subscriptions.contains_key(&id) {
+            self.review_path(plane, id);
+        } else if self.insert_subscription(plane, id) {
+            self.new_tracks.push(id);
         }
     }
 
     #[inline]
     fn handle_track_readable(&mut self, plane: &mut Plane, id: TrackId) {
+        self.start_new_tracks(plane);
         if self.advance_delivery(plane, id) {
-            self.review_path(plane, &plane.tracks[id].path.clone());
+            self.review_path(plane, id);
         }
     }
 
     fn handle_timeout(&mut self, node: &mut Node) {
         let plane = &mut node.data;
+        self.start_new_tracks(plane);
         while let Some((_, id)) = self.reviews.first().copied().filter(|entry| entry.0 <= plane.now) {
             self.reviews.pop_first();
             self.get_subscription(id).review_at = Timestamp::MAX;
             self.report_gap(plane, id);
-            self.review_path(plane, &plane.tracks[id].path.clone());
+            self.review_path(plane, id);
         }
     }
 
     fn poll_timeout(&self) -> Timestamp {
+        if !self.new_tracks.is_empty() {
+            return Timestamp::ZERO;
+        }
         self.reviews.first().map_or(Timestamp::MAX, |entry| entry.0)
     }
 }
@@ -110,6 +121,15 @@ impl Subscriber {
             // A publisher, and then its origin, each announce an ended track for one retention.
             let min_lifetime = 3 * plane.timers.retention;
             self.tombstones.insert(plane.now, min_lifetime, &track.path, track.epoch, subscription.progress);
+        }
+    }
+
+    #[inline]
+    fn start_new_tracks(&mut self, plane: &mut Plane) {
+        for id in std::mem::take(&mut self.new_tracks) {
+            if self.subscriptions.contains_key(&id) {
+                self.review_path(plane, id);
+            }
         }
     }
 
@@ -167,9 +187,9 @@ impl Subscriber {
         });
     }
 
-    /// Brings delivery into line with the routes and epochs of `path`.
-    fn review_path(&mut self, plane: &mut Plane, path: &Path) {
-        let mut ids: SmallVec<[TrackId; 2]> = plane.tracks.iter_epochs(path).collect();
+    /// Brings delivery into line with the routes and epochs of the path of track `id`.
+    fn review_path(&mut self, plane: &mut Plane, id: TrackId) {
+        let mut ids = plane.tracks.list_epochs_of(id);
         ids.retain(|id| self.subscriptions.contains_key(id) && self.review_routes(plane, *id));
         while self.switch_epoch(plane, &ids) {}
         ids.retain(|id| !matches!(self.subscriptions[id].progress, Progress::Finished));
@@ -232,10 +252,13 @@ impl Subscriber {
                 }
                 false
             }
-            (Some(current), Some(_)) => {
+            (Some(current), Some(selected)) => {
+                // An epoch that is older than the coverage should have been started in the first place.
+                let has_no_tail = matches!(self.get_subscription(selected).progress, Progress::Joinable);
                 let subscription = self.get_subscription(current);
                 let outranked_at = *subscription.outranked_at.get_or_insert(plane.now);
-                let is_superseded = subscription.has_tail_timed_out(plane, current, outranked_at);
+                let is_superseded =
+                    has_no_tail || subscription.has_tail_timed_out(plane, current, outranked_at);
                 if is_superseded {
                     self.end_delivery(plane, current, EndReason::Superseded);
                 }

@@ -59,7 +59,7 @@ impl Application for Watcher {
         }
     }
 
-    fn handle_synced(&mut self, prefix: Prefix) {
+    fn handle_synced(&mut self, _plane: &mut Plane, prefix: Prefix) {
         self.events.push_back(ListingEvent::Synced { prefix });
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Track {
     pub(super) deadline: Timestamp,
     /// Whether the role refers to the track by id, which keeps it from being freed.
     pub is_retained: bool,
+    /// Whether another track has had the same path during this one's life.
+    pub(super) shares_path: bool,
     /// The origins that have offered the track.
     pub(super) origins: SmallVec<[OriginId; 2]>,
     pub sources: SmallVec<[Source; 1]>,
@@ -147,6 +149,7 @@ impl Track {
             local: Availability::Gone,
             deadline: Timestamp::MAX,
             is_retained: false,
+            shares_path: false,
             origins: SmallVec::new(),
             sources: SmallVec::new(),
             outputs: Vec::new(),

@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::{SmallVec, smallvec};
 
 use super::{Track, TrackId};
 use crate::{Epoch, OriginId, Path, Prefix, PrefixSet};
@@ -47,6 +48,11 @@ impl TrackTable {
         keys.take_while(move |key| key.0 == *path).map(|key| key.1)
     }
 
+    /// Lists the tracks that have the path of track `id`, which is one of them.
+    pub fn list_epochs_of(&self, id: TrackId) -> SmallVec<[TrackId; 2]> {
+        if self[id].shares_path { self.iter_epochs(&self[id].path).collect() } else { smallvec![id] }
+    }
+
     pub fn find(&self, path: &Path, epoch: Epoch) -> Option<TrackId> {
         self.iter_epochs(path).find(|id| self[*id].epoch == epoch)
     }
@@ -78,15 +84,9 @@ impl TrackTable {
 
     /// Returns the track, which is created if it is new, and records that `origin` offers it.
     pub(super) fn insert(&mut self, origin: OriginId, path: Path, epoch: Epoch) -> TrackId {
-        let id = self.find(&path, epoch).unwrap_or_else(|| {
-            if self.tracks.len() == self.tracks.capacity() {
-                self.tracks.reserve_exact(super::compute_growth(self.tracks.len()));
-            }
-            let id = TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias)) as u32);
-            self.next_alias += 1;
-            self.indexes.entry(OriginId::ANY).or_default().insert((path, id));
-            id
-        });
+        let epochs: SmallVec<[TrackId; 2]> = self.iter_epochs(&path).collect();
+        let id = epochs.iter().copied().find(|id| self[*id].epoch == epoch);
+        let id = id.unwrap_or_else(|| self.create_track(path, epoch, &epochs));
         let track = &mut self.tracks[id.0 as usize];
         if !track.origins.contains(&origin) {
             track.origins.push(origin);
@@ -94,6 +94,18 @@ impl TrackTable {
                 self.indexes.entry(origin).or_default().insert((track.path.clone(), id));
             }
         }
+        id
+    }
+
+    fn create_track(&mut self, path: Path, epoch: Epoch, other_epochs: &[TrackId]) -> TrackId {
+        if self.tracks.len() == self.tracks.capacity() {
+            self.tracks.reserve_exact(super::compute_growth(self.tracks.len()));
+        }
+        let id = TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias)) as u32);
+        self.next_alias += 1;
+        self.indexes.entry(OriginId::ANY).or_default().insert((path, id));
+        self[id].shares_path = !other_epochs.is_empty();
+        other_epochs.iter().for_each(|other| self[*other].shares_path = true);
         id
     }
 
