@@ -84,8 +84,13 @@ impl Node {
             is_usable: session.is_usable,
             uptime_ms: now.duration_since(session.opened_at).as_millis() as u64,
             unacknowledged_bytes: session.bytes_sent - session.bytes_acknowledged,
-            inbound: data.inbound.state.to_status(session.bytes_read - session.partial_input.len() as u64),
-            outbound: data.outbound.state.to_status(session.bytes_sent),
+            inbound: data.inbound.state.to_status(
+                session.bytes_read - session.partial_input.len() as u64 - data.inbound.state.record_bytes,
+            ),
+            outbound: data
+                .outbound
+                .state
+                .to_status(session.bytes_sent - data.outbound.count_written_record_bytes()),
             watch_inbound: watch.inbound.state.to_status(0),
             watch_outbound: watch.outbound.state.to_status(0),
         })

@@ -71,7 +71,7 @@ impl<R: Role> Engine<R> {
             if is_heartbeat_due && session.peer.is_some() {
                 session.is_ack_due = true;
                 self.node.data.deferred.push(session.id.into());
-                self.node.data.expire_resume_cursors(session.id.into());
+                self.node.data.trim_channel(session.id.into());
             }
             let (since, code) = session.get_last_progress(now, timers.heartbeat_interval);
             let is_usable = now < since + timers.unusable_timeout;

@@ -106,7 +106,7 @@ impl<R: Role> Engine<R> {
         let mut final_output = Vec::new();
         if !is_remote {
             // Edits before an invalid one still get their markers.
-            self.write_replies(slot, &mut final_output, crate::limits::MAX_BATCH_BYTES);
+            self.write_replies(slot, &mut final_output, 2 * crate::limits::MAX_BATCH_BYTES);
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
         let session = self.node.sessions.remove(slot.index());

@@ -44,7 +44,7 @@ impl<R: Role> Engine<R> {
         self.advance_clock(now);
         let Some(slot) = self.node.find_slot(id) else { return OutputStatus::Idle };
         let (start, old_record_bytes) =
-            (batch.len(), self.node.data.get_channel(slot).outbound.state.record_bytes);
+            (batch.len(), self.node.data.get_channel(slot).outbound.count_written_record_bytes());
         self.write_replies(slot, batch, max_bytes);
         let node = &mut self.node;
         if batch.len() < max_bytes {
@@ -63,7 +63,8 @@ impl<R: Role> Engine<R> {
             let stream_bytes = node.sessions[slot.index()].bytes_sent + (batch.len() - start) as u64;
             self.role.handle_idle(node, stream_bytes, batch);
         }
-        let record_bytes = node.data.get_channel(slot).outbound.state.record_bytes - old_record_bytes;
+        let record_bytes =
+            node.data.get_channel(slot).outbound.count_written_record_bytes() - old_record_bytes;
         node.data.statistics.add(Counter::ControlBytesSent, (batch.len() - start) as u64 - record_bytes);
         let session = &mut node.sessions[slot.index()];
         session.count_output(now, batch.len() - start);
@@ -72,8 +73,9 @@ impl<R: Role> Engine<R> {
         if has_more { OutputStatus::More } else { OutputStatus::Idle }
     }
 
-    /// Writes `HELLO`, `ACK` and markers, where they are due.
+    /// Writes staged records, then `HELLO`, `ACK` and markers, where they are due.
     pub(super) fn write_replies(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+        self.node.data.write_staged(slot, batch, max_bytes);
         let session = &mut self.node.sessions[slot.index()];
         if !session.has_sent_hello {
             if session.peer.is_none() && !session.options.is_dialler {
@@ -82,7 +84,7 @@ impl<R: Role> Engine<R> {
             session.has_sent_hello = true;
             SessionMessage::Hello(Box::new(self.role.build_hello(session))).encode(batch);
         }
-        if std::mem::take(&mut session.is_ack_due) {
+        if batch.len() < max_bytes && std::mem::take(&mut session.is_ack_due) {
             SessionMessage::Ack { bytes_read: session.bytes_read }.encode(batch);
         }
         self.node.data.write_markers(slot, batch, max_bytes);

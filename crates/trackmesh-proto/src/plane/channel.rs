@@ -12,6 +12,7 @@ use super::repair::{IncomingRepair, OpenFetch};
 use super::request::OutgoingEdit;
 use super::respond::ResumeCursors;
 use super::schedule::SendQueues;
+use super::stage::Stage;
 use crate::wire::Edit;
 use crate::{Limits, OriginId, PeerKind, Prefix, PrefixSet, Timestamp};
 
@@ -102,9 +103,17 @@ pub(crate) struct Outbound {
     pub(super) listings: Listings,
     /// The tracks that have an output on this session.
     pub(super) tracks: FxHashSet<TrackId>,
+    pub(super) stage: Stage,
     pub(super) queues: SendQueues,
     pub(super) fetch_jobs: FxHashMap<TrackId, Vec<OpenFetch>>,
     pub(super) cancelled_fetch_ids: Vec<u64>,
     /// Fetch jobs and unsent cancellations.
     pub(super) fetch_count: usize,
+}
+
+impl Outbound {
+    /// Returns the bytes of records that have been passed to the driver.
+    pub fn count_written_record_bytes(&self) -> u64 {
+        self.state.record_bytes - self.stage.bytes.len() as u64
+    }
 }

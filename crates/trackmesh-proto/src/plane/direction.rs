@@ -117,8 +117,7 @@ impl DirectionState {
         }
     }
 
-    /// `stream_bytes` is the length so far of the byte stream that carries this direction's records.
-    pub fn to_status(&self, stream_bytes: u64) -> DirectionStatus {
+    pub fn to_status(&self, control_bytes: u64) -> DirectionStatus {
         let mut interest = Vec::with_capacity(self.interest.len());
         for (origin, prefixes) in self.interest.iter() {
             let (origin, start) = (origin.to_string(), interest.len());
@@ -135,7 +134,7 @@ impl DirectionState {
             route_digest: format!("{:016x}", self.route_digest),
             frame_count: self.frame_count,
             payload_bytes: self.payload_bytes,
-            control_bytes: stream_bytes - self.record_bytes,
+            control_bytes,
             header_bytes: self.record_bytes - self.payload_bytes,
             duplicate_bytes: self.duplicate_bytes,
             edit_count: self.edit_count,

@@ -49,8 +49,9 @@ impl Plane {
         }
     }
 
-    /// Drops the resume cursors of a session that has sent none for one retention.
-    pub fn expire_resume_cursors(&mut self, slot: Slot) {
+    /// Frees a session's spare buffer, and its resume cursors if it has sent none for one retention.
+    pub fn trim_channel(&mut self, slot: Slot) {
+        self.channels[slot.index()].outbound.stage.shrink();
         let cursors = &mut self.channels[slot.index()].outbound.resume_cursors;
         if self.now >= cursors.last_insert_at + self.timers.retention {
             *cursors = Default::default();

@@ -1,6 +1,9 @@
 //! The path of a record into the cache, and to the send queues of its sessions.
 
+use super::channel::Outbound;
 use super::schedule::Class;
+use super::send::write_run;
+use super::stage::MAX_STAGED_PAYLOAD_BYTES;
 use super::track::RouteState;
 use super::{Plane, PlaneEvent, TrackId};
 use crate::CloseReason;
@@ -91,6 +94,8 @@ impl Plane {
                 track.open_group_bytes = track.open_group_bytes.saturating_add(record.payload.len() as u32);
             }
         }
+        let is_stageable = !track.outputs.is_empty() && record.payload.len() <= MAX_STAGED_PAYLOAD_BYTES;
+        let run = is_stageable.then(|| track.log.get(seq).expect("the record was inserted").get_run(1, 0));
         for (index, output) in track.outputs.iter_mut().enumerate() {
             if !(output.has_fetches || (seq >= output.cursor && output.routes.has_any(RouteState::Active))) {
                 continue;
@@ -100,8 +105,17 @@ impl Plane {
                 (false, true) => Class::Backlog,
                 (false, false) => Class::Live,
             };
-            let queues = &mut self.channels[output.slot.index()].outbound.queues;
-            queues.push(class, id, index, output);
+            let Outbound { state, stage, queues, .. } = &mut self.channels[output.slot.index()].outbound;
+            match &run {
+                Some(run) if class == Class::Live && output.cursor == seq && stage.has_room() => {
+                    if stage.bytes.is_empty() {
+                        stage.first_arrival = self.now;
+                    }
+                    write_run(run, state, &mut self.statistics, &mut stage.bytes);
+                    output.cursor += 1;
+                }
+                _ => queues.push(class, id, index, output),
+            }
             queues.waiting_bytes += record.payload.len();
             if class == Class::Live && queues.waiting_bytes < MAX_BATCH_BYTES {
                 self.deferred.push(output.slot);

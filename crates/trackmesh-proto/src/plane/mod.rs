@@ -23,6 +23,7 @@ mod request;
 mod respond;
 mod schedule;
 mod send;
+mod stage;
 mod track;
 mod track_table;
 mod upstream;

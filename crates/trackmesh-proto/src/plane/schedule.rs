@@ -72,11 +72,6 @@ impl Plane {
         runnable.min_by_key(|class| outbound.queues.virtual_times[*class as usize])
     }
 
-    /// Returns whether the session has neither route changes nor records to send.
-    pub fn is_idle(&self, slot: Slot) -> bool {
-        self.select_class(slot).is_none()
-    }
-
     /// Writes route changes and records until `batch` holds `max_bytes` or there are no more.
     pub fn write_tracks(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
         while batch.len() < max_bytes
@@ -93,7 +88,8 @@ impl Plane {
             *virtual_times = virtual_times.map(|time| time.saturating_sub(elapsed));
             virtual_times[class as usize] = (batch.len() - start) as u64 * class.get_cost();
         }
-        if self.is_idle(slot) {
+        self.channels[slot.index()].outbound.stage.is_open = batch.len() < max_bytes;
+        if self.select_class(slot).is_none() {
             let queues = &mut self.channels[slot.index()].outbound.queues;
             (queues.virtual_times, queues.waiting_bytes) = Default::default();
         }

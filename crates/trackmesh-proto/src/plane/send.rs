@@ -187,7 +187,7 @@ impl Plane {
 }
 
 #[inline]
-fn write_run(
+pub(super) fn write_run(
     run: &RecordRun<'_>,
     state: &mut DirectionState,
     statistics: &mut Statistics,
