@@ -16,7 +16,9 @@ impl<R: Role> Engine<R> {
         self.advance_clock(now);
         // One timer serves all sessions. After a quiet interval the first record does not wait.
         if now >= self.next_flush_at && self.has_deferred_output() {
-            self.next_flush_at = now + self.node.timers().flush_interval;
+            // Counting from the old deadline permits two flushes in a row, so that a heartbeat does not
+            // delay a batch that already waited upstream.
+            self.next_flush_at = now.max(self.next_flush_at + self.node.timers().flush_interval);
             while let Some(slot) = self.node.data.deferred.pop().or_else(|| self.node.watch.deferred.pop()) {
                 self.node.writable.push(slot);
             }
