@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use moq_net::{frame, group, track};
+use moq_net::{Error, SessionError, frame, group, track};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use trackmesh::{Path, Publisher, TrackHandle};
@@ -48,8 +48,14 @@ pub(super) async fn copy_track(
             open_group = queue.pop_group(track_result.is_some());
             match (&open_group, &track_result) {
                 (Some(group), _) => output.start_group(group.sequence)?,
-                (None, Some(Ok(_))) => return Ok(output.write_message(&Message::TrackEnd)?),
-                (None, Some(Err(_))) => return Ok(()),
+                // An IETF encoder closes its session with NO_ERROR before the ends of its tracks are sent.
+                (None, Some(Ok(_) | Err(Error::Session(SessionError::Cancel)))) => {
+                    return Ok(output.write_message(&Message::TrackEnd)?);
+                }
+                (None, Some(Err(error))) => {
+                    tracing::debug!(track = source.name(), ?error, "the client aborted the track");
+                    return Ok(());
+                }
                 (None, None) => {}
             }
         }
@@ -104,9 +110,7 @@ async fn read_frame(
     let group = group?;
     let index = group.index();
     let result = match queue.get_deadline(group.sequence) {
-        Some(deadline) => {
-            timeout_at(deadline, group.read_frame()).await.unwrap_or(Err(moq_net::Error::Timeout))
-        }
+        Some(deadline) => timeout_at(deadline, group.read_frame()).await.unwrap_or(Err(Error::Timeout)),
         None => group.read_frame().await,
     };
     Some((index, result))
