@@ -1,0 +1,41 @@
+// The camera example, as a user runs it.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { TRACKMESH, spawnProcess } from "../harness.js";
+import { findFreePort, installProgram } from "./mesh.js";
+import { EXAMPLE_DIRECTORY, openPlayer, selectCamera } from "./player.js";
+
+const FRAME_INTERVAL_US = 1e6 / 30;
+
+installProgram("moq");
+
+for (const transport of ["WebTransport", "WebSocket"]) {
+  test(`the web player flips cameras and plays through a transit kill on ${transport}`, async (test) => {
+    // Half of an ephemeral port is below the range that outgoing connections use.
+    const env = { ...process.env, TRACKMESH_BINARY: TRACKMESH, BASE_PORT: (await findFreePort()) >> 1 };
+    const example = spawnProcess(test, join(EXAMPLE_DIRECTORY, "run.sh"), [], { env });
+    const page = await openPlayer(test, await example.waitForOutput(/gateway=(\S+)\s/), transport);
+    // With its real-time default, the player itself would skip frames on a loaded machine.
+    await page.locator("moq-watch").evaluate((player) => player.setAttribute("latency", "1000"));
+    await page.getByLabel("Sound").check();
+    for (const index of [0, 1, 2, 3, 0]) await selectCamera(page, index);
+
+    /** Waits for `frameCount` more video frames and audio frames, and returns the video timestamps. */
+    const takeDecodedFrames = async (frameCount) => {
+      await page.waitForFunction((count) => Object.values(decoded).every((frames) => frames.length >= count), frameCount);
+      return page.evaluate(() => decoded.AudioDecoder.splice(0) && decoded.VideoDecoder.splice(0));
+    };
+    await takeDecodedFrames(0);
+    const lastTimestamp = Math.max(...(await takeDecodedFrames(90)));
+    process.kill(Number(await example.waitForOutput(/kill -KILL (\d+)\s/)), "SIGKILL");
+    const frameNumbers = (await takeDecodedFrames(120)).map((time) => Math.round((time - lastTimestamp) / FRAME_INTERVAL_US));
+    // The player decodes frames again when a catalog update makes it subscribe anew.
+    const expectedNumbers = Array.from({ length: Math.max(...frameNumbers, 30) }, (_, index) => index + 1);
+    assert.deepEqual(expectedNumbers.filter((number) => !frameNumbers.includes(number)), [], "undecoded frames");
+    if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT });
+    await selectCamera(page, 2);
+  });
+}

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Installs what the gateway's end-to-end tests need, and runs them.
+# `run.sh click-time.js` runs the click-to-picture benchmark instead.
+set -euo pipefail
+cd "$(dirname "$0")"
+if ! command -v ffmpeg >/dev/null || ! command -v "${CHROMIUM:-chromium}" >/dev/null; then
+    ((EUID == 0)) || { echo "ffmpeg and chromium must be on PATH" >&2 && exit 2; }
+    apt-get update -qq && apt-get install -qq --no-install-recommends ffmpeg chromium
+fi
+npm ci --silent --prefix ..
+npm ci --silent
+[[ -v TRACKMESH_BINARY ]] || cargo build --release
+if (($#)); then
+    exec node --test-reporter=spec "$@"
+fi
+exec node --test --test-concurrency=1 --test-reporter=spec ./*.test.js
