@@ -35,8 +35,6 @@ impl TrackPattern {
         keyframe_bytes: 200,
         max_frame_count: usize::MAX,
     };
-    /// No frames but those of [`Simulation::write_frame`].
-    pub const MANUAL: Self = Self { max_frame_count: 0, ..Self::VIDEO };
 
     /// Returns [`Self::VIDEO`] with frames of `frame_bytes`.
     pub const fn with_frame_bytes(frame_bytes: usize) -> Self {

@@ -3,6 +3,7 @@
 use trackmesh_proto::{EndReason, Timestamp};
 
 use super::{CheckResult, Context, Publication, SubscriberModel};
+use crate::{millis, seconds};
 
 impl SubscriberModel {
     /// Checks that every edit and every record from before `horizon` has taken effect.
@@ -29,6 +30,7 @@ impl SubscriberModel {
                 self.check_owed_track(context, covered_since, newest)?;
             } else if live_epochs.all(|epoch| epoch.find_head(horizon).is_some()) {
                 self.check_live_path(horizon, path, active)?;
+                self.check_epoch_choice(context, horizon, path)?;
             }
         }
         Ok(())
@@ -43,6 +45,21 @@ impl SubscriberModel {
         let is_catching_up = active.is_overlapped && delivery.started_at > horizon;
         let is_current = active.find_frame(delivery.cursor).is_none_or(|frame| frame.written_at > horizon);
         ensure!(is_current || is_catching_up, "track is stalled", "{path} {:?} {delivery:?}", active.epoch);
+        Ok(())
+    }
+
+    /// The youngest epoch is delivered unless it falls silent (D10). A fault that delays an
+    /// announcement distorts the age in it, so this holds only on a mesh that has had none.
+    fn check_epoch_choice(&self, context: &Context, horizon: Timestamp, path: &str) -> CheckResult {
+        let mut epochs = context.history.iter_epochs(path).rev();
+        let (Some(youngest), Some(previous)) = (epochs.next(), epochs.next()) else { return Ok(()) };
+        let times = youngest.frames.iter().map(|frame| frame.written_at).chain([context.now]);
+        let is_due = context.conditions.stable_since == Some(Timestamp::ZERO)
+            && youngest.is_live()
+            && previous.created_at + seconds(1) < youngest.created_at
+            && youngest.created_at + seconds(1) < horizon
+            && times.clone().zip(times.skip(1)).all(|(earlier, later)| later < earlier + millis(500));
+        ensure!(!is_due || self.active_epochs[path] == youngest.epoch, "older epoch is delivered", "{path}");
         Ok(())
     }
 

@@ -115,9 +115,15 @@ impl Scenario {
     }
 
     fn check_state_is_released(&self, simulation: &mut Simulation, relay_gauges: &Gauges) -> CheckResult {
-        for client in (self.topology.relay_count..self.topology.nodes.len()).map(NodeId) {
-            simulation.world.shut_down_node(client);
+        let clients = (self.topology.relay_count..self.topology.nodes.len()).map(NodeId);
+        let mut client_gauges = mesh::read_gauges(&simulation.world, clients.clone());
+        for (name, value) in client_gauges.values_mut().flatten() {
+            // An idle client has only its session, and a publisher its relay's standing interest.
+            *value = if ["relay_sessions", "outbound_prefixes"].contains(name) { 1.min(*value) } else { 0 };
         }
+        simulation
+            .wait_until(seconds(5), RELEASE_TIMEOUT, |world| mesh::check_gauges(world, &client_gauges))?;
+        clients.for_each(|client| simulation.world.shut_down_node(client));
         simulation.wait_until(seconds(5), RELEASE_TIMEOUT, |world| mesh::check_gauges(world, relay_gauges))
     }
 }

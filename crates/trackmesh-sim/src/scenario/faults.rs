@@ -19,6 +19,9 @@ pub enum Fault {
     Crash(NodeId),
     PowerLoss(NodeId),
     Drain(NodeId),
+    /// A publisher closes its session and exits.
+    Exit(NodeId),
+    TokenRenewal(NodeId),
     Pause(NodeId),
     ConnectionReset([NodeId; 2]),
     Cut([NodeId; 2]),
@@ -38,6 +41,11 @@ impl Fault {
             Self::Crash(node) => world.crash_node(node),
             Self::PowerLoss(node) => world.power_off_node(node),
             Self::Drain(relay) => world.drain_relay(relay, duration / 2),
+            Self::Exit(publisher) => world.shut_down_node(publisher),
+            Self::TokenRenewal(subscriber) if world.is_running(subscriber) => {
+                world.update_subscriber(subscriber, |core, now| core.renew_token(now, String::new()));
+            }
+            Self::TokenRenewal(_) => {}
             Self::Pause(node) => world.pause_node(node),
             Self::ConnectionReset([node, peer]) => world.reset_connections(node, peer),
             Self::Cut([first, second]) => world.cut_link(first, second),
@@ -61,9 +69,11 @@ impl Fault {
 
     pub(super) fn repair(&self, world: &mut World) {
         match *self {
-            Self::Crash(node) | Self::PowerLoss(node) | Self::Drain(node) => world.restart_node(node),
+            Self::Crash(node) | Self::PowerLoss(node) | Self::Drain(node) | Self::Exit(node) => {
+                world.restart_node(node)
+            }
             Self::Pause(node) => world.resume_node(node),
-            Self::ConnectionReset(_) | Self::CostChange(..) => {}
+            Self::ConnectionReset(_) | Self::CostChange(..) | Self::TokenRenewal(_) => {}
             Self::Cut([first, second]) => world.heal_link(first, second),
             Self::OneWayCut([sender, receiver]) => world.heal_direction(sender, receiver),
             Self::Partition(ref links) => links.iter().for_each(|ends| world.heal_link(ends[0], ends[1])),
@@ -121,6 +131,8 @@ pub(super) fn generate_faults(
 fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fault> {
     let relay = NodeId(rng.usize(..topology.relay_count));
     let node = if rng.u8(..3) == 0 { NodeId(rng.usize(..topology.nodes.len())) } else { relay };
+    let publisher = choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Publisher(_))));
+    let subscriber = choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_))));
     let link = choose_item(rng, &topology.links);
     let mut ends = link.nodes;
     rng.shuffle(&mut ends);
@@ -128,8 +140,8 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
     let is_node_allowed =
         |node: NodeId| may_disconnect || (topology.backbone_count..topology.relay_count).contains(&node.0);
     let is_link_allowed = may_disconnect || !link.is_backbone;
-    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 11 } else { 0 };
-    match rng.u8(first_kind..13) {
+    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 13 } else { 0 };
+    match rng.u8(first_kind..15) {
         0 | 1 => is_node_allowed(node).then_some(Fault::Crash(node)),
         2 => is_node_allowed(node).then_some(Fault::PowerLoss(node)),
         3 => is_node_allowed(relay).then_some(Fault::Drain(relay)),
@@ -145,13 +157,11 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
             })
         }
         10 => (link.nodes[0].0 < topology.relay_count).then(|| Fault::CostChange(ends, rng.u32(1..100))),
-        11 => {
+        11 => may_disconnect.then_some(Fault::Exit(publisher)),
+        12 => Some(Fault::TokenRenewal(subscriber)),
+        13 => {
             profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &[3_000, 10_000, 50_000])))
         }
-        _ => {
-            let subscriber =
-                choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_))));
-            may_disconnect.then(|| Fault::SlowReader(subscriber, choose_item(rng, &[0, 3_000, 20_000])))
-        }
+        _ => may_disconnect.then(|| Fault::SlowReader(subscriber, choose_item(rng, &[0, 3_000, 20_000]))),
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use trackmesh_proto::limits::MIN_CACHE_BYTES;
-use trackmesh_proto::{ClientConfig, Limits, RelayConfig};
+use trackmesh_proto::{ClientConfig, Limits, RelayConfig, Timers};
 
 use super::{Profile, choose_item, draw_duration};
 use crate::{LinkConfig, NodeConfig, NodeId, millis};
@@ -31,6 +31,7 @@ pub struct Topology {
     pub backbone_count: usize,
     max_link_delay: Duration,
     has_small_max_lag: bool,
+    has_tiny_client_caches: bool,
 }
 
 impl Topology {
@@ -43,6 +44,7 @@ impl Topology {
             relay_count,
             backbone_count: rng.usize(1..=relay_count.div_ceil(2)),
             max_link_delay: max_link_delay.min(MAX_PATH_DELAY / (relay_count as u32 + 1)),
+            has_tiny_client_caches: profile.allows_loss() && rng.u8(..3) == 0,
             has_small_max_lag: profile.allows_loss() && rng.bool(),
         };
         topology.add_relays(rng, profile);
@@ -77,7 +79,12 @@ impl Topology {
             }
             let id = format!("r{index}").parse().expect("the id is valid");
             let transit_cost = choose_item(rng, &[0, 0, 0, 100]);
-            self.nodes.push(NodeConfig::Relay(RelayConfig { transit_cost, limits, ..RelayConfig::new(id) }));
+            self.nodes.push(NodeConfig::Relay(RelayConfig {
+                transit_cost,
+                limits,
+                timers: draw_timers(rng),
+                ..RelayConfig::new(id)
+            }));
             // The parent links form a spanning tree. A client stays with any relay that answers (L1),
             // so a live path requires that no relay depends on a parent that may fail.
             let parent_count =
@@ -115,7 +122,12 @@ impl Topology {
             for relay in relays {
                 self.add_link(rng, [self.nodes.len(), relay], relay == backbone_relay);
             }
-            self.nodes.push(role(ClientConfig { name, max_lag, ..ClientConfig::default() }));
+            let mut limits = Limits::default();
+            if self.has_tiny_client_caches && rng.bool() {
+                limits.cache_bytes = MIN_CACHE_BYTES;
+            }
+            let timers = draw_timers(rng);
+            self.nodes.push(role(ClientConfig { name, max_lag, limits, timers, ..ClientConfig::default() }));
         }
     }
 
@@ -138,5 +150,15 @@ impl Topology {
 
     fn draw_max_lag(&self, rng: &mut Rng) -> Option<Duration> {
         (self.has_small_max_lag && rng.bool()).then(|| millis(choose_item(rng, &[100, 500, 2_000])))
+    }
+}
+
+/// Varies the timers on which nodes need not agree.
+fn draw_timers(rng: &mut Rng) -> Timers {
+    let flush_interval = millis(choose_item(rng, &[0, 4, 4, 20]));
+    Timers {
+        flush_interval,
+        park_duration: millis(choose_item(rng, &[200, 3_000, 3_000])),
+        ..Timers::default()
     }
 }

@@ -73,7 +73,7 @@ pub(super) fn generate_tracks(
 fn generate_listing(rng: &mut Rng, publisher: NodeId, start: Duration) -> impl Iterator<Item = Action> {
     let pattern = TrackPattern { max_frame_count: 2, ..TrackPattern::VIDEO };
     (0..300).map(move |index| {
-        let path = format!("{}/{index:0120}", draw_path(rng, 1 + index % 2));
+        let path = format!("{}/{index:0250}", draw_path(rng, 1 + index % 2));
         let duration = rng.bool().then(|| draw_duration(rng, millis(5_000)));
         Action {
             start: start + millis(index as u64 / 10),
@@ -86,7 +86,7 @@ fn generate_listing(rng: &mut Rng, publisher: NodeId, start: Duration) -> impl I
 fn draw_pattern(rng: &mut Rng, has_high_bitrates: bool) -> TrackPattern {
     if has_high_bitrates && rng.bool() {
         let (group_frames, keyframe_bytes) =
-            (choose_item(rng, &[1, 4, 15]), choose_item(rng, &[3_000, 8_000]));
+            choose_item(rng, &[(1, 3_000), (4, 8_000), (4, 20_000), (15, 3_000), (15, 70_000)]);
         return TrackPattern {
             frame_interval: millis(100),
             group_frames,

@@ -48,6 +48,31 @@ fn s10_slow_subscribers_delay_nobody_else() -> CheckResult {
 }
 
 #[test]
+fn s10_slow_subscriber_gets_the_cached_tail_of_a_withdrawn_track() -> CheckResult {
+    let mut simulation = Simulation::new(10);
+    let (subscriber, track) = start_overload(&mut simulation, LinkConfig::default())?;
+    simulation.run_for(seconds(2))?;
+    simulation.world.crash_node(simulation.oracle.history.get_publication(track).publisher);
+    simulation.end_faults(seconds(10))?;
+
+    let written_count = simulation.oracle.history.get_publication(track).frames.len();
+    assert_eq!(count_frames(&simulation, subscriber), written_count);
+    Ok(())
+}
+
+/// Offers 100 KB/s to a subscriber whose `link` carries 25 KB/s.
+fn start_overload(simulation: &mut Simulation, link: LinkConfig) -> Result<(NodeId, TrackId), Violation> {
+    let relay = simulation.world.add_relay("relay");
+    let link = LinkConfig { bytes_per_second: Some(25_000), ..link };
+    let subscriber = add_linked_subscriber(&mut simulation.world, relay, link, None);
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.run_for(seconds(1))?;
+    simulation.begin_faults();
+    let publisher = simulation.world.add_publisher("publisher", &[relay]);
+    Ok((subscriber, simulation.publish_track(publisher, "/cam", TrackPattern::with_frame_bytes(4_000))))
+}
+
+#[test]
 fn s11_both_directions_progress_through_tiny_socket_buffers() {
     const TRACK_COUNT: usize = 20_000;
     const EDIT_COUNT: usize = 10_000;
@@ -147,6 +172,17 @@ fn s12_overloaded_link_stays_up_and_drops_whole_groups() -> CheckResult {
     }
     simulation.world.update_link(origin, edge, |link| link.bytes_per_second = None);
     simulation.end_faults(seconds(1))
+}
+
+#[test]
+fn s12_session_survives_batches_that_take_longer_than_the_close_timeout() -> CheckResult {
+    let mut simulation = Simulation::new(12);
+    simulation.oracle.conditions.allows_loss = true;
+    let (subscriber, _) =
+        start_overload(&mut simulation, LinkConfig { send_buffer_bytes: 64 << 10, ..LinkConfig::default() })?;
+    simulation.run_for(seconds(30))?;
+    assert_eq!(list_close_codes(&simulation, subscriber), []);
+    Ok(())
 }
 
 #[test]

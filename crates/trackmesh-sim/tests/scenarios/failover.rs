@@ -1,6 +1,7 @@
 //! Origins, publishers and links that fail.
 
-use trackmesh_proto::{CloseCode, Event, ListingEvent};
+use trackmesh_proto::limits::MIN_CACHE_BYTES;
+use trackmesh_proto::{CloseCode, Event, Gap, GapReason, Limits, ListingEvent};
 
 use crate::common::*;
 
@@ -168,6 +169,59 @@ fn s8_partition_longer_than_retention_is_one_gap() -> CheckResult {
 
     assert_eq!(list_gaps(&simulation, subscriber).len(), 1, "{:?}", list_gaps(&simulation, subscriber));
     assert!(matches!(iter_events(&simulation, subscriber).last(), Some(Event::Frame(_))));
+    Ok(())
+}
+
+#[test]
+fn s8_origin_reports_what_left_with_the_publisher() -> CheckResult {
+    let mut simulation = Simulation::new(8);
+    let origin = add_limited_relay(
+        &mut simulation.world,
+        "origin",
+        Limits { cache_bytes: MIN_CACHE_BYTES, ..Limits::default() },
+    );
+    let publisher = simulation.world.add_publisher("publisher", &[origin]);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[origin]);
+    simulation.begin_faults();
+    simulation.world.cut_link(subscriber, origin);
+    simulation.set_interest(subscriber, &["/league"]);
+    simulation.run_for(seconds(1))?;
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::with_frame_bytes(4_000));
+    simulation.run_for(seconds(5))?;
+    simulation.end_track(track);
+    simulation.run_for(millis(100))?;
+    simulation.world.shut_down_node(publisher);
+    simulation.world.heal_link(subscriber, origin);
+    simulation.end_faults(RECOVERY_TIME)?;
+
+    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
+    assert!(matches!(list_gaps(&simulation, subscriber)[..], [Gap { reason: GapReason::PublisherLost, .. }]));
+    assert!(count_frames(&simulation, subscriber) > 0);
+    Ok(())
+}
+
+#[test]
+fn t5_failover_does_not_resend_the_open_group() -> CheckResult {
+    let mut simulation = Simulation::new(5);
+    simulation.world.enable_duplicate_detection(seconds(60));
+    let [origin, primary, _, edge] = add_diamond(&mut simulation.world);
+    let publisher = simulation.world.add_publisher("publisher", &[origin]);
+    let track = simulation.publish_track(
+        publisher,
+        TRACK,
+        TrackPattern { group_frames: 1_000, ..TrackPattern::VIDEO },
+    );
+    let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
+    simulation.set_interest(subscriber, &["/league"]);
+    simulation.run_for(millis(10_020))?;
+    assert_eq!(get_session(&simulation.world, edge, primary).inbound.route_count, 1);
+
+    simulation.begin_faults();
+    simulation.world.crash_node(primary);
+    simulation.end_faults(seconds(1))?;
+
+    assert_eq!(simulation.world.get_duplicate_bytes(), 0);
+    assert_at_most("stall after a crash", get_max_delay(&simulation, subscriber, track), millis(70));
     Ok(())
 }
 
