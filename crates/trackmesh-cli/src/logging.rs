@@ -32,6 +32,7 @@ impl LogArgs {
         // Reporting a failed write to stderr on stderr would panic.
         let builder = tracing_subscriber::fmt()
             .log_internal_errors(false)
+            .with_ansi(false)
             .with_writer(std::io::stderr)
             .with_max_level(self.log_level)
             .with_target(false);
