@@ -19,6 +19,7 @@ mod builder;
 mod error;
 pub mod generate;
 mod model;
+mod number;
 pub mod path;
 mod publication;
 mod reader;

@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde_json::Number;
 
 use crate::builder::TraceBuilder;
-use crate::error::{check_range, truncate_text};
+use crate::error::truncate_text;
+use crate::number::{parse_float, parse_integer, parse_time};
 use crate::path::{build_prefixes, normalize_path};
 use crate::publication::PAYLOAD_HEADER_BYTES;
 use crate::record::{Record, RecordType};
@@ -17,11 +17,9 @@ use crate::*;
 /// Holds a client's largest interest set: 65,536 prefixes of 1 KiB.
 const MAX_LINE_BYTES: u64 = 80 << 20;
 /// The protocol's frame size limit.
-const FRAME_BYTES_RANGE: RangeInclusive<usize> = PAYLOAD_HEADER_BYTES..=16 << 20;
+const FRAME_BYTES_RANGE: RangeInclusive<u32> = PAYLOAD_HEADER_BYTES as u32..=16 << 20;
 /// From one frame in about a day to one in 10 µs.
 const FPS_RANGE: RangeInclusive<f64> = 0.00001..=100_000.0;
-/// 30 days. A larger `at_ms` is probably a Unix time.
-const MAX_TIME: Micros = 30 * 86_400 * SECOND;
 
 /// Takes a required field out of a record.
 macro_rules! require {
@@ -133,7 +131,10 @@ impl Reader {
             return Err(RecordError::from_value("id", id, "1 to 63 ASCII letters, digits, `-`, `_` or `.`"));
         }
         self.relay_ids.declare_id(&id)?;
-        let (region, transit_cost) = (record.region.unwrap_or_default(), record.transit_cost.unwrap_or(0));
+        let (region, transit_cost) = (
+            record.region.unwrap_or_default(),
+            parse_integer("transit_cost", record.transit_cost.unwrap_or(0.into()), 0..=u32::MAX)?,
+        );
         self.builder.trace.relays.push(Relay { id, region, transit_cost });
         Ok(())
     }
@@ -149,7 +150,7 @@ impl Reader {
             from,
             to,
             kind: record.kind.unwrap_or_default(),
-            cost: check_range("cost", record.cost.unwrap_or(10), 1..=u32::MAX)?,
+            cost: parse_integer("cost", record.cost.unwrap_or(10.into()), 1..=u32::MAX)?,
             rtt: record.rtt_ms.map_or(Ok(0), |rtt_ms| parse_time("rtt_ms", rtt_ms, 0))?,
             mbit_s: record.mbit_s.map(|mbit_s| parse_float("mbit_s", mbit_s, 0.001..=1e9)).transpose()?,
             is_monitored: record.monitor.unwrap_or(false),
@@ -197,16 +198,13 @@ impl Reader {
         }
         if record.record_type == RecordType::Publish {
             let frame_bytes = require!(record.frame_bytes);
-            let keyframe_bytes = record.keyframe_bytes.unwrap_or(frame_bytes);
+            let keyframe_bytes = record.keyframe_bytes.unwrap_or(frame_bytes.clone());
             let format = FrameFormat {
                 fps: parse_float("fps", require!(record.fps), FPS_RANGE)?,
-                group_frames: check_range(
-                    "group_frames",
-                    require!(record.group_frames),
-                    1..=u32::MAX.into(),
-                )?,
-                frame_bytes: check_range("frame_bytes", frame_bytes, FRAME_BYTES_RANGE)?,
-                keyframe_bytes: check_range("keyframe_bytes", keyframe_bytes, FRAME_BYTES_RANGE)?,
+                group_frames: parse_integer("group_frames", require!(record.group_frames), 1..=u32::MAX)?
+                    .into(),
+                frame_bytes: parse_integer("frame_bytes", frame_bytes, FRAME_BYTES_RANGE)? as usize,
+                keyframe_bytes: parse_integer("keyframe_bytes", keyframe_bytes, FRAME_BYTES_RANGE)? as usize,
             };
             self.builder.publish_track(self.now, publisher, track, format);
         } else if !self.builder.unpublish_track(self.now, publisher, track.clone()) {
@@ -328,18 +326,4 @@ fn describe_json_error(text: &str, error: &serde_json::Error) -> RecordError {
             _ => format!("invalid JSON: {description}"),
         };
     RecordError::Json { message, column: error.column(), excerpt: truncate_text(text) }
-}
-
-fn parse_float(field: &'static str, number: Number, range: RangeInclusive<f64>) -> Result<f64, RecordError> {
-    check_range(field, number.as_f64().unwrap_or(f64::NAN), range)
-}
-
-fn parse_time(field: &'static str, milliseconds: Number, minimum: Micros) -> Result<Micros, RecordError> {
-    let milliseconds = parse_float(field, milliseconds, 0.0..=to_milliseconds(MAX_TIME))?;
-    let time = (milliseconds * MILLISECOND as f64).round() as Micros;
-    if time < minimum {
-        let expected = format!("at least the preceding `at_ms`, {}", to_milliseconds(minimum));
-        return Err(RecordError::from_value(field, format_args!("{milliseconds}"), expected));
-    }
-    Ok(time)
 }

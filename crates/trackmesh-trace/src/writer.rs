@@ -14,12 +14,12 @@ impl Trace {
         let relays = self.relays.iter().map(|relay| Record {
             id: Some(relay.id.clone()),
             region: Some(relay.region.clone()),
-            transit_cost: (relay.transit_cost > 0).then_some(relay.transit_cost),
+            transit_cost: (relay.transit_cost > 0).then_some(relay.transit_cost.into()),
             ..create_record(RecordType::Relay)
         });
         let links = self.links.iter().map(|link| Record {
             kind: Some(link.kind),
-            cost: Some(link.cost),
+            cost: Some(link.cost.into()),
             rtt_ms: encode_time(link.rtt).filter(|_| link.rtt > 0),
             mbit_s: link.mbit_s.and_then(encode_float),
             monitor: link.is_monitored.then_some(true),
@@ -64,9 +64,9 @@ impl Trace {
                 let FrameFormat { fps, group_frames, frame_bytes, keyframe_bytes } = publication.format;
                 Record {
                     fps: encode_float(fps),
-                    group_frames: Some(group_frames),
-                    frame_bytes: Some(frame_bytes),
-                    keyframe_bytes: (keyframe_bytes != frame_bytes).then_some(keyframe_bytes),
+                    group_frames: Some(group_frames.into()),
+                    frame_bytes: Some(frame_bytes.into()),
+                    keyframe_bytes: (keyframe_bytes != frame_bytes).then_some(keyframe_bytes.into()),
                     ..encode_track(RecordType::Publish, publication)
                 }
             }

@@ -33,7 +33,7 @@ fn parse_publication(format: &str) -> Publication {
 #[test]
 fn round_trips_every_record_type() {
     let trace = parse_events(
-        r#"{"at_ms":0.25,"type":"publish","publisher":"p1","track":"/a \"b\"","fps":29.97,"group_frames":30,"frame_bytes":48,"keyframe_bytes":999}
+        r#"{"at_ms":0.25,"type":"publish","publisher":"p1","track":"/a \"b\"","fps":29.97,"group_frames":30.0,"frame_bytes":48,"keyframe_bytes":999}
         {"at_ms":1,"type":"interest","subscriber":"s1","prefixes":[]}
         {"at_ms":2,"type":"unpublish","publisher":"p1","track":"/a \"b\""}
         {"at_ms":3,"type":"invalid_edit","relay":"r1","add":["/a","/a/b"]}
@@ -122,6 +122,7 @@ fn names_line_and_value_of_invalid_record() {
         (r#"{"at_ms":0,"type":"unpublish","publisher":"p1","track":"/a"}"#, r#"line 7: `track` is "/a""#),
         (r#"{"at_ms":0,"type":"invalid_edit","relay":"r1","add":["/a"]}"#, r#"line 7: `add` is ["/a"]"#),
         (r#"{"at_ms":0,"type":"partition","region":"x","until_ms":1}"#, r#"line 7: `region` is "x""#),
+        (&publish(r#""fps":1,"group_frames":1.5,"frame_bytes":48"#), "line 7: `group_frames` is 1.5"),
         (&publish(r#""fps":0,"group_frames":1,"frame_bytes":48"#), "line 7: `fps` is 0"),
         (&publish(r#""fps":1,"group_frames":0,"frame_bytes":48"#), "line 7: `group_frames` is 0"),
         (&publish(r#""fps":1,"group_frames":1,"frame_bytes":7"#), "line 7: `frame_bytes` is 7"),
