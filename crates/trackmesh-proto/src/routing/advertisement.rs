@@ -51,12 +51,12 @@ impl Router {
     }
 
     /// Queues changed claims. The first claim also starts advertising the path, and the last ends it.
-    pub(super) fn advertise_claims(&mut self, origin: OriginIndex) {
+    pub(super) fn advertise_claims(&mut self, origin: OriginIndex, urgency: Urgency) {
         let advertisement = self.get_advertisement(origin);
-        self.neighbours.broadcast_output(origin, Flag::ClaimsDue, Urgency::Immediate, |_, neighbour| {
+        self.neighbours.broadcast_output(origin, Flag::ClaimsDue, urgency, |_, neighbour| {
             neighbour.has_flag(origin, Flag::Advertised)
         });
-        self.neighbours.broadcast_output(origin, Flag::PathDue, Urgency::Immediate, |index, neighbour| {
+        self.neighbours.broadcast_output(origin, Flag::PathDue, urgency, |index, neighbour| {
             advertisement.is_inconsistent_with(index, neighbour)
         });
     }

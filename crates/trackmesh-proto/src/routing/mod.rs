@@ -32,6 +32,7 @@ use self::metrics::Counters;
 use self::neighbour::Neighbour;
 use self::neighbour_table::{NeighbourIndex, NeighbourTable};
 use self::origin::{OriginIndex, OriginTable};
+use self::replication::ClaimPacer;
 use self::upstream::UpstreamState;
 use crate::status::OriginStatus;
 use crate::{OriginId, Path, Prefix, PrefixSet, RelayConfig, RelayId, SessionId, Timers, Timestamp};
@@ -76,6 +77,7 @@ pub struct Router {
     hop_table: HopTable,
     cover: Cover,
     claim_index: ClaimIndex,
+    claim_pacer: ClaimPacer,
     /// Origins with an unanswered `CLAIMS_REQUEST`.
     claims_request_count: usize,
     clash_detector: ClashDetector,
@@ -100,6 +102,7 @@ impl Router {
             hop_table: HopTable::default(),
             cover: Cover::new(),
             claim_index: ClaimIndex::default(),
+            claim_pacer: ClaimPacer::default(),
             claims_request_count: 0,
             clash_detector: ClashDetector::new(),
             events: VecDeque::new(),
@@ -188,9 +191,9 @@ impl Router {
     }
 
     /// Adds one occurrence of `path` to the tracks that the local claims cover (R5).
-    pub fn add_local_track(&mut self, _now: Timestamp, path: &Path) {
+    pub fn add_local_track(&mut self, now: Timestamp, path: &Path) {
         if let Some(change) = self.cover.add_track(path, &self.origins[OriginIndex::LOCAL].claims) {
-            self.change_local_claims(change);
+            self.change_local_claims(now, change);
         }
     }
 
@@ -205,7 +208,7 @@ impl Router {
             self.handle_origin_timer(now, origin, timer);
         }
         if let Some(change) = self.cover.handle_timeout(now) {
-            self.change_local_claims(change);
+            self.change_local_claims(now, change);
         }
         self.neighbours.handle_timeout(now);
         if self.clash_detector.deadline <= now {

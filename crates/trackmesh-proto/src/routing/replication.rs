@@ -1,6 +1,8 @@
 //! Replicates claims (R5): changes are pushed along advertised paths, and a relay that lacks the
 //! start of a list requests it from one neighbour.
 
+use std::time::Duration;
+
 use super::claims::{MAX_CLAIM_BYTES, MAX_CLAIMS, MAX_TOTAL_CLAIMS, count_claim_bytes};
 use super::cover::ClaimChange;
 use super::message::ClaimSuffix;
@@ -12,8 +14,34 @@ use super::{Router, RoutingEvent};
 use crate::wire::{Reader, WireError};
 use crate::{CloseCode, CloseReason, Prefix, RelayIdError, Timestamp};
 
+/// Claim changes are forwarded at once at up to one per interval, and batched above that rate.
+const PUSH_INTERVAL: Duration = Duration::from_millis(100);
+pub const MAX_PUSH_BURST: u32 = 20;
+
+/// Limits the message rate while thousands of matches start, since every claim crosses every link.
+#[derive(Default)]
+pub struct ClaimPacer {
+    /// When the whole burst is available again.
+    refill_time: Timestamp,
+    last_push_time: Option<Timestamp>,
+}
+
+impl ClaimPacer {
+    /// Changes at one time share a message, so they count as one.
+    fn admit_change(&mut self, now: Timestamp) -> Urgency {
+        if self.last_push_time != Some(now) {
+            if self.refill_time >= now + PUSH_INTERVAL * MAX_PUSH_BURST {
+                return Urgency::Batched { now };
+            }
+            self.refill_time = self.refill_time.max(now) + PUSH_INTERVAL;
+            self.last_push_time = Some(now);
+        }
+        Urgency::Immediate
+    }
+}
+
 impl Router {
-    pub(super) fn change_local_claims(&mut self, change: ClaimChange) {
+    pub(super) fn change_local_claims(&mut self, now: Timestamp, change: ClaimChange) {
         let origin = OriginIndex::LOCAL;
         let claims = &mut self.origins[origin].claims;
         if matches!(change, ClaimChange::Compact(_)) {
@@ -27,7 +55,7 @@ impl Router {
             }
         };
         claims.extend(origin, &mut self.claim_index, prefixes);
-        self.propagate_claims(origin);
+        self.propagate_claims(now, origin);
     }
 
     /// Applies `suffix` if it is newer than the stored list and leaves no hole in it.
@@ -72,7 +100,7 @@ impl Router {
         if is_first_update {
             self.check_origin_id(now, origin);
         }
-        self.propagate_claims(origin);
+        self.propagate_claims(now, origin);
         Ok(())
     }
 
@@ -107,9 +135,10 @@ impl Router {
         }
     }
 
-    fn propagate_claims(&mut self, origin: OriginIndex) {
+    fn propagate_claims(&mut self, now: Timestamp, origin: OriginIndex) {
         self.events.push_back(RoutingEvent::ClaimsChanged { origin: self.origins[origin].id });
-        self.advertise_claims(origin);
+        let urgency = self.claim_pacer.admit_change(now);
+        self.advertise_claims(origin, urgency);
     }
 }
 

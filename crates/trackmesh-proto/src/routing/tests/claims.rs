@@ -4,6 +4,8 @@ use super::network::Network;
 use super::{from_millis, get_metric, parse_path};
 use crate::routing::claims::MAX_CLAIMS;
 use crate::routing::cover::EXPIRY_INTERVAL;
+use crate::routing::neighbour_table::BATCH_DELAY;
+use crate::routing::replication::MAX_PUSH_BURST;
 use crate::routing::{RoutingEvent, Upstream};
 
 /// Returns a chain of three relays whose initial tables have been exchanged.
@@ -98,7 +100,21 @@ fn new_claim_takes_the_one_way_delay_and_does_not_resend_the_list() {
         assert!(network.sum_metric("routing_bytes_sent") - initial_bytes < 120);
         let expected = RoutingEvent::ClaimsChanged { origin: network.nodes[0].origin };
         assert!(network.nodes.iter().all(|node| node.events.contains(&expected)));
+        network.run_for(from_millis(100));
     }
+}
+
+#[test]
+fn sustained_claim_changes_are_batched() {
+    let mut network = build_chain();
+    for index in 0..1_000 {
+        network.add_track(0, &format!("/track-{index}"));
+        network.run_for(from_millis(1));
+    }
+    network.run_for((BATCH_DELAY + from_millis(1)) * 2);
+    network.assert_converged();
+    let message_count = get_metric(&network.nodes[0].router, "routing_messages_sent");
+    assert!(message_count <= u64::from(MAX_PUSH_BURST) + 10 + 50, "{message_count} messages in 1 s");
 }
 
 #[test]
