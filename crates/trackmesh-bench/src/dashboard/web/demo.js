@@ -33,7 +33,9 @@ startPolling(updateTree, () => 300 + 2 * tree.length);
 async function updateProgress() {
   const progress = await getJson("/api/progress");
   const rates = meters.mesh.updateRates([["frames", progress.frames_delivered]]);
-  const latest = progress.black_screen.at(-1);
+  // The newest seconds lack their slowest samples, so their percentiles are too low.
+  const seconds = progress.black_screen.filter(({ second }) => second + 2 <= progress.elapsed_ms / 1000);
+  const latest = seconds.at(-1);
   stoppedRelays = progress.stopped_relays;
   setTexts({
     "relay-count": `${layout.relays.length - stoppedRelays.length} / ${layout.relays.length}`,
@@ -43,7 +45,7 @@ async function updateProgress() {
     "time-left": `${Math.max(0, Math.round((progress.duration_ms - progress.elapsed_ms) / 1000))} s`,
   });
 
-  const listPoints = (field) => progress.black_screen.map((entry) => [entry.second, entry[field]]);
+  const listPoints = (field) => seconds.map((entry) => [entry.second, entry[field]]);
   const maxX = Math.max(10, progress.elapsed_ms / 1000);
   drawChart(getElement("chart"), {
     series: [
@@ -53,7 +55,7 @@ async function updateProgress() {
     markers: progress.kills.map(([atMs]) => ({ x: atMs / 1000, label: "kill" })),
     minX: Math.max(0, maxX - CHART_SECONDS),
     maxX,
-    formatX: (seconds) => `${seconds} s`,
+    formatX: (second) => `${second} s`,
     formatY: formatDuration,
   });
   renderMesh();
