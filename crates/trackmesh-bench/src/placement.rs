@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use trackmesh_trace::Trace;
+use trackmesh_trace::{LinkKind, Trace};
 
 /// Estimated CPU costs for balancing hosts, relative to one published track.
-const LINK_END_LOAD: u64 = 100;
-const SUBSCRIBER_LOAD: u64 = 20;
+const RELAY_LOAD: u64 = 200;
+const SUBSCRIBER_LOAD: u64 = 500;
+/// Hubs and cores.
+const UPSTREAM_TIER_COUNT: usize = 2;
 
 /// Returns the shard of each relay on one machine, balanced by the shards' descriptors.
 pub(crate) fn place_on_local_shards(descriptor_counts: &[u64], shard_count: usize) -> Vec<usize> {
@@ -16,8 +18,8 @@ pub(crate) fn place_on_local_shards(descriptor_counts: &[u64], shard_count: usiz
     balancer.relay_shards
 }
 
-/// Returns the host of each relay. Regions, in order of first appearance, get equal contiguous
-/// blocks of hosts. Within a block, estimated load is proportional to `core_counts`.
+/// Returns the host of each relay. Regions, in order of first appearance, get contiguous blocks of
+/// hosts in proportion to their relays. Within a block, estimated load follows `core_counts`.
 pub(crate) fn place_on_hosts(trace: &Trace, core_counts: Vec<u64>) -> Vec<usize> {
     let mut regions: Vec<&str> = Vec::new();
     for relay in &trace.relays {
@@ -27,23 +29,35 @@ pub(crate) fn place_on_hosts(trace: &Trace, core_counts: Vec<u64>) -> Vec<usize>
     }
     let (loads, host_count) = (estimate_loads(trace), core_counts.len());
     let mut balancer = Balancer::new(&loads, core_counts);
-    for (index, region) in regions.iter().enumerate() {
-        let [start, end] = [index, index + 1].map(|bound| bound * host_count / regions.len());
-        balancer.assign_relays(trace.list_region_relays(region).into(), start..end.max(start + 1));
+    let mut placed_count = 0;
+    for region in regions {
+        let relays = trace.list_region_relays(region);
+        let [start, end] =
+            [placed_count, placed_count + relays.len()].map(|count| count * host_count / loads.len());
+        placed_count += relays.len();
+        balancer.assign_relays(relays.into(), start..end.max(start + 1));
     }
     balancer.relay_shards
 }
 
+/// A relay's load is that of its clients, plus a share of the load of each relay below it.
 fn estimate_loads(trace: &Trace) -> Vec<u64> {
-    let mut loads = vec![1; trace.relays.len()];
-    for relay in trace.links.iter().flat_map(|link| [link.from, link.to]) {
-        loads[relay] += LINK_END_LOAD;
-    }
+    let mut loads = vec![RELAY_LOAD; trace.relays.len()];
     for subscriber in &trace.subscribers {
         loads[subscriber.relays[0]] += SUBSCRIBER_LOAD;
     }
     for publication in &trace.publications {
         loads[trace.publishers[publication.publisher].relays[0]] += 1;
+    }
+    let upstream_links = trace.links.iter().filter(|link| link.kind == LinkKind::Upstream);
+    let mut upstream_counts = vec![0; loads.len()];
+    upstream_links.clone().for_each(|link| upstream_counts[link.from] += 1);
+    let own_loads = loads.clone();
+    for _ in 0..UPSTREAM_TIER_COUNT {
+        let lower_loads = std::mem::replace(&mut loads, own_loads.clone());
+        for link in upstream_links.clone() {
+            loads[link.to] += lower_loads[link.from] / upstream_counts[link.from];
+        }
     }
     loads
 }

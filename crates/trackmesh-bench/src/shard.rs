@@ -43,6 +43,8 @@ pub struct ReplayOptions {
     pub emulates_delay: bool,
     /// Where to keep the relays' logs. `None` discards them at the end.
     pub log_directory: Option<PathBuf>,
+    /// Configuration keys for every relay, beside those that the trace determines.
+    pub relay_settings: toml::Table,
 }
 
 /// One process's share of a replay.

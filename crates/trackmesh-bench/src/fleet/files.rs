@@ -32,7 +32,7 @@ impl<'a> RelayFiles<'a> {
         Ok(Self { shard, log_directory, work_directory })
     }
 
-    /// Writes a configuration with default settings. `peers` are addresses with link costs.
+    /// Writes the relay's configuration. `peers` are addresses with link costs.
     pub fn write_config(&self, relay: usize, peers: &[(SocketAddr, u32)]) -> Result<()> {
         let (declaration, location) = (&self.shard.trace.relays[relay], &self.shard.locations[relay]);
         let directory = self.work_directory.path();
@@ -51,7 +51,9 @@ impl<'a> RelayFiles<'a> {
             },
             "auth": { "token_keys": [directory.join(TOKEN_KEY_FILE_NAME)] },
         });
-        Ok(fs::write(self.get_config_path(relay), toml::to_string(&config)?)?)
+        let mut settings = self.shard.options.relay_settings.clone();
+        settings.extend(toml::Table::try_from(config)?);
+        Ok(fs::write(self.get_config_path(relay), settings.to_string())?)
     }
 
     /// Replaces the relay's certificate and private key with new ones.

@@ -1,14 +1,12 @@
 //! The `bench` commands for a replay on several hosts.
 
-use std::fs;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use trackmesh_bench::hosts::{Credentials, Deployment, HostList, HostOptions, Outage};
 use trackmesh_trace::Trace;
 
-use super::{OutputArgs, RelayArgs, check_writable, read_trace, write_file};
+use super::{OutputArgs, RelayArgs, check_writable, parse_file, read_trace, write_file};
 use crate::error::CliError;
 
 #[derive(clap::Args)]
@@ -115,9 +113,4 @@ impl OutageArgs {
     fn build_deployment(self, trace: Trace, hosts: HostList) -> Result<Deployment, CliError> {
         Deployment::new(trace, hosts, self.power_loss, self.partition).map_err(CliError::usage)
     }
-}
-
-fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> anyhow::Result<T>) -> Result<T, CliError> {
-    let result = fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
-    result.with_context(|| format!("cannot read {path:?}")).map_err(CliError::usage)
 }

@@ -59,6 +59,9 @@ pub struct RelayArgs {
     /// Keep each relay's log in this directory
     #[arg(long, value_name = "DIRECTORY")]
     keep_logs: Option<PathBuf>,
+    /// A relay configuration with settings for every relay, such as `threads` or `[timers]`
+    #[arg(long, value_name = "FILE")]
+    relay_config: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -88,11 +91,13 @@ pub fn run(args: Args) -> Result<(), CliError> {
 
 impl RelayArgs {
     pub fn build_options(self) -> Result<ReplayOptions, CliError> {
+        let relay_settings = self.relay_config.map(|path| parse_file(&path, |text| Ok(text.parse()?)));
         let executable = std::env::current_exe()?;
         Ok(ReplayOptions {
             executable,
             emulates_delay: !self.no_emulated_delay,
             log_directory: self.keep_logs,
+            relay_settings: relay_settings.transpose()?.unwrap_or_default(),
         })
     }
 }
@@ -138,4 +143,9 @@ fn check_writable(path: &Path) -> Result<(), CliError> {
 
 fn write_file(path: &Path, json: String) -> anyhow::Result<()> {
     std::fs::write(path, json + "\n").with_context(|| format!("cannot write report {path:?}"))
+}
+
+fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> anyhow::Result<T>) -> Result<T, CliError> {
+    let result = std::fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    result.with_context(|| format!("cannot read {path:?}")).map_err(CliError::usage)
 }
