@@ -1,0 +1,55 @@
+# The Media over QUIC gateway
+
+## One executable or two
+
+A relay that does not run the gateway must pay nothing for it. I expected that to hold with one
+executable, because unused code is never paged in. It does not: the loader relocates the moq crates'
+vtables in every process. Medians of 30 alternating starts of an idle relay, on a loaded machine, from
+builds a few commits apart:
+
+| | Executable | CPU in the first 300 ms | Private memory | RSS |
+|---|---|---|---|---|
+| linked in (commit `1dec1dd`) | 25.3 MB | 4.8 ms | 880 KiB | 10.4 MiB |
+| `exec` of `trackmesh-gateway` (commit `a2c45c4`) | 14.8 MB | 4.1 ms | 676 KiB | 8.4 MiB |
+
+The cost is small, but it is 400 MiB for 2,000 relays on one machine, so the second design won. `nm` finds
+no moq or aws-lc symbol in `trackmesh`. The price is a second file to copy.
+
+Asking `moq-tokio` for its `ring` feature does not remove aws-lc-rs: it enables rustls's default features
+regardless. Cargo unifies features, so every rustls configuration in the workspace must name its provider.
+The same unification turned on colours in every log, which the end-to-end tests noticed.
+
+## Finding tracks
+
+MoQ publishers serve tracks on request, and mesh publishers push them. Passing demand upstream would need a
+new message in the mesh, and would add the encoder's round trip to every cold join. The gateway reads the
+catalog instead. It walks the JSON rather than using the `hang` types, because extension sections name tracks too.
+
+## Groups
+
+A mesh group is complete when the next begins. A MoQ group has its own number, may overlap others and may be
+aborted. An explicit end message makes the safe outcome the default: a group or track that stops for any other
+reason is aborted. It costs three small records for each group.
+
+## Losing the first frames
+
+A viewer subscribes only after reading the catalog, and audio has one group per frame, so joining at the newest
+group would drop the first frames. Putting a track's first 2 s in mesh group 0 made moq-lite complete. On IETF
+draft 22, the round trip still lost 1 to 10 audio frames at the start, and sometimes the last video frame:
+
+| Cause | Change |
+|---|---|
+| An IETF subscription starts at the newest group when it is set up, and the gateway wrote all of group 0 before that. | Hold the groups after the first for 100 ms. Loss fell to at most 2 frames. |
+| The encoder had begun groups before the gateway subscribed, and sent them newest first or not at all. | Fetch the groups before the first one received. |
+| `moq import` closes an IETF session without sending queued data or the ends of its tracks. | Treat a clean close as the end of each track; an unfinished group is still aborted. |
+
+The gateway cannot recover what the encoder never sent. MPEG-TS releases its last frame only at the end of input,
+so the test feeds fragmented MP4 and keeps the input open for 1 s. After all this, 16 of 16 runs were complete.
+
+## A new encoder
+
+My first version aborted the MoQ track when an epoch was superseded, assuming that an abort is final. The moq
+crates treat it as a route failure: they request the track again, and continue the open group from whatever
+answers. That would join two encoders' frames in one group. An announcement is now bound to one epoch of each
+track, and a new epoch replaces the announcement, with a new first hop. The same test found that a mesh
+subscriber started the older of two live epochs first.
