@@ -144,9 +144,7 @@ impl Reader {
         if from == to {
             return Err(RecordError::from_value("to", require!(record.to), "a relay other than `from`"));
         }
-        let links = &mut self.builder.trace.links;
-        self.links_by_ends.entry((from.min(to), from.max(to))).or_default().push(links.len());
-        links.push(Link {
+        let link = Link {
             from,
             to,
             kind: record.kind.unwrap_or_default(),
@@ -154,7 +152,20 @@ impl Reader {
             rtt: record.rtt_ms.map_or(Ok(0), |rtt_ms| parse_time("rtt_ms", rtt_ms, 0))?,
             mbit_s: record.mbit_s.map(|mbit_s| parse_float("mbit_s", mbit_s, 0.001..=1e9)).transpose()?,
             is_monitored: record.monitor.unwrap_or(false),
-        });
+        };
+        let links = &mut self.builder.trace.links;
+        let indices = self.links_by_ends.entry((from.min(to), from.max(to))).or_default();
+        match indices.iter().map(|index| &links[*index]).find(|other| other.from == from) {
+            Some(other) if *other == link => {}
+            Some(_) => {
+                let expected = "a relay that `from` does not already dial with other settings";
+                return Err(RecordError::from_value("to", require!(record.to), expected));
+            }
+            None => {
+                indices.push(links.len());
+                links.push(link);
+            }
+        }
         Ok(())
     }
 

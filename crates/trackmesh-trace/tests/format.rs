@@ -62,6 +62,11 @@ fn accepts_crlf_byte_order_mark_and_blank_lines() {
 }
 
 #[test]
+fn drops_repeated_link() {
+    assert_eq!(parse_events(DECLARATIONS.lines().nth(1).unwrap()), parse_events(""));
+}
+
+#[test]
 fn reduces_interest_to_union_of_whole_segments() {
     let prefixes = r#"["/m/1/cam","m/1/","/m/17","/m/1-b","/m/1","/cafe\u0301/x","/caf\u00e9"]"#;
     let trace =
@@ -97,6 +102,7 @@ fn names_line_and_value_of_invalid_record() {
         (r#"{"type":"relay","id":"r1"}"#, r#"line 7: `id` is "r1""#),
         (r#"{"type":"relay","id":"../r"}"#, r#"line 7: `id` is "../r""#),
         (r#"{"type":"link","from":"r1","to":"r9"}"#, r#"line 7: `to` is "r9""#),
+        (r#"{"type":"link","from":"r2","to":"r1"}"#, r#"line 7: `to` is "r1""#),
         (r#"{"type":"link","from":"r1","to":"r1"}"#, r#"line 7: `to` is "r1""#),
         (r#"{"type":"link","from":"r1","to":"r2","cost":0}"#, "line 7: `cost` is 0"),
         (
