@@ -6,7 +6,8 @@ use std::time::Duration;
 use crate::Timestamp;
 use crate::wire::{Reader, Record, RecordKind};
 
-const MAX_SEGMENT_BYTES: usize = 64 * 1024;
+/// An offset in a segment fits in 16 bits.
+pub(crate) const MAX_SEGMENT_BYTES: usize = 64 * 1024;
 /// A segment is sized for this much of its track, so a track allocates about once a second.
 const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// Bounds how far a record outlives retention, because a segment expires as a whole.
@@ -53,8 +54,7 @@ impl Segment {
         seq: u64,
         record: &Record<'_>,
         arrival: Timestamp,
-        previous: Option<&Self>,
-    ) -> Self {
+        previous: Option<&Self>, max_bytes: usize) -> Self {
         let record_bytes = Record::MAX_HEADER_BYTES + record.payload.len();
         let (byte_count, record_count, scale) = previous.map_or((record_bytes, 1, 4.0), |previous| {
             let duration = arrival.duration_since(previous.first_arrival).max(TARGET_DURATION / 4);
@@ -62,7 +62,7 @@ impl Segment {
         });
         // The end record is never evicted, so it has a minimal segment of its own.
         let scale = if matches!(record.kind, RecordKind::End { .. }) { 0.0 } else { scale };
-        let capacity = ((byte_count as f32 * scale) as usize).clamp(record_bytes, MAX_SEGMENT_BYTES);
+        let capacity = ((byte_count as f32 * scale) as usize).min(max_bytes).max(record_bytes);
         Self {
             first_seq: seq,
             first_arrival: arrival,
