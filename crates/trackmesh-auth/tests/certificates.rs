@@ -66,6 +66,15 @@ fn proves_the_exact_relay_id_in_a_full_handshake_every_time() {
 }
 
 #[test]
+fn generates_p256_keys() {
+    let authority = generate_authority();
+    for pair in [issue_pair(&authority, "eu-1"), authority.pem] {
+        let key = rcgen::KeyPair::from_pem(pair.private_key.as_str()).unwrap();
+        assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+    }
+}
+
+#[test]
 fn accepts_a_client_without_a_certificate_and_gives_it_no_id() {
     let authority = generate_authority();
     let tls = load_tls(&authority.pem.certificate, &issue_pair(&authority, "eu-1")).unwrap();
