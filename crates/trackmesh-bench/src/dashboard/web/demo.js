@@ -64,6 +64,7 @@ async function updateProgress() {
 function selectTrack(path) {
   [track, tree] = [path, []];
   setTexts({ track });
+  renderViewerControls();
 }
 
 /** Selects a track that one relay sends to many peers. Listing `/` would load the whole mesh. */
@@ -119,13 +120,16 @@ async function updateViewer() {
   const url = `/api/viewers/${getElement("viewer").selectedIndex}`;
   viewerSession = await getJson(url);
   const { interest = [], route_count = 0, payload_bytes = 0 } = viewerSession?.outbound ?? {};
-  const prefix = interest[0]?.prefix;
   const rate = meters.viewer.updateRates([[url, payload_bytes]])[url];
   setTexts({
-    interest: prefix ?? (viewerSession ? "no interest" : "not connected"),
+    interest: interest[0]?.prefix ?? (viewerSession ? "no interest" : "not connected"),
     "viewer-summary": `${formatCount(route_count, "track")}, ${formatBitRate(rate)}`,
   });
+  renderViewerControls();
+}
 
+function renderViewerControls() {
+  const prefix = viewerSession?.outbound.interest[0]?.prefix;
   // A narrower prefix is one segment closer to the selected track.
   const ancestors = track ? listAncestors(track) : [];
   const narrower = ancestors.includes(prefix) && ancestors[ancestors.indexOf(prefix) + 1];
