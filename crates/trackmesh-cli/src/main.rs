@@ -1,6 +1,7 @@
 //! The `trackmesh` command. Data goes to stdout; logs and errors go to stderr.
 
 mod admin_args;
+mod base64_engine;
 mod client_args;
 mod commands;
 mod error;

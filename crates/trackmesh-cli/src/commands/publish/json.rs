@@ -5,20 +5,15 @@ use std::collections::HashMap;
 
 use anyhow::{Context, anyhow};
 use base64::Engine;
-use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use trackmesh::limits::{MAX_BATCH_BYTES, MAX_FRAME_BYTES};
 use trackmesh::{Path, PublishError, Publisher, TrackHandle};
 
+use crate::base64_engine::create_base64_engine;
 use crate::client_args::convert_error;
 use crate::error::CliError;
 use crate::json_lines::{parse_record, spawn_stdin_reader};
-
-const BASE64: GeneralPurpose = GeneralPurpose::new(
-    &base64::alphabet::STANDARD,
-    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
-);
 
 /// One input line. It is a struct because serde buffers the fields of an internally tagged enum.
 #[derive(Deserialize)]
@@ -48,7 +43,12 @@ enum RecordType {
 /// Publishes each line of stdin, no faster than the relay reads.
 pub async fn publish_stdin(publisher: Publisher) -> Result<(), CliError> {
     let runtime = Handle::current();
-    let mut writer = RecordWriter { publisher, live_tracks: HashMap::new(), payload: Vec::new() };
+    let mut writer = RecordWriter {
+        publisher,
+        base64: create_base64_engine(),
+        live_tracks: HashMap::new(),
+        payload: Vec::new(),
+    };
     let mut bytes_since_wait = 0;
     spawn_stdin_reader(move |line| {
         bytes_since_wait += line.len();
@@ -61,14 +61,15 @@ pub async fn publish_stdin(publisher: Publisher) -> Result<(), CliError> {
     .await
 }
 
-struct RecordWriter {
+struct RecordWriter<E> {
     publisher: Publisher,
+    base64: E,
     /// Keyed by canonical path.
     live_tracks: HashMap<String, TrackHandle>,
     payload: Vec<u8>,
 }
 
-impl RecordWriter {
+impl<E: Engine> RecordWriter<E> {
     fn write_record(&mut self, record: Record<'_>) -> Result<(), CliError> {
         match (record.record_type, record.payload) {
             (RecordType::Frame, Some(Base64Text(text))) => {
@@ -89,7 +90,7 @@ impl RecordWriter {
 
     fn decode_payload(&mut self, text: &str) -> anyhow::Result<()> {
         self.payload.clear();
-        BASE64.decode_vec(text, &mut self.payload).context("`payload` is not base64")?;
+        self.base64.decode_vec(text, &mut self.payload).context("`payload` is not base64")?;
         let byte_count = self.payload.len();
         anyhow::ensure!(byte_count <= MAX_FRAME_BYTES, PublishError::FrameTooLarge { byte_count });
         Ok(())

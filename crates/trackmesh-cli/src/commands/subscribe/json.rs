@@ -4,11 +4,11 @@ use std::convert::Infallible;
 use std::io::{self, Write};
 
 use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use serde::Serialize;
 use trackmesh::{CloseReason, Error, Event, Frame, Notification, Path, Subscriber};
 
 use super::edits::EditReader;
+use crate::base64_engine::create_base64_engine;
 use crate::error::CliError;
 use crate::stdout_buffer::StdoutBuffer;
 
@@ -30,7 +30,7 @@ pub async fn print_events(
     subscriber: &mut Subscriber,
     mut edits: EditReader,
 ) -> Result<Infallible, CliError> {
-    let mut stdout = StdoutBuffer::default();
+    let (mut stdout, base64) = (StdoutBuffer::default(), create_base64_engine());
     loop {
         let mut next = tokio::select! {
             biased;
@@ -42,7 +42,7 @@ pub async fn print_events(
                 edits.record_applied_edit();
             }
             match &notification {
-                Notification::Event(event) => encode_event(&mut stdout.bytes, event)?,
+                Notification::Event(event) => encode_event(&mut stdout.bytes, event, &base64)?,
                 Notification::SessionClosed(reason) => encode_close(&mut stdout.bytes, reason)?,
             }
             next = if stdout.is_full() { Ok(None) } else { subscriber.try_receive_notification() };
@@ -55,9 +55,9 @@ pub async fn print_events(
     }
 }
 
-fn encode_event(output: &mut Vec<u8>, event: &Event) -> io::Result<()> {
+fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io::Result<()> {
     let record = match event {
-        Event::Frame(frame) => return encode_frame(output, frame),
+        Event::Frame(frame) => return encode_frame(output, frame, base64),
         Event::EditApplied { edit_id, prefixes } => {
             let mut prefixes: Vec<_> = prefixes.iter().map(Path::as_str).collect();
             prefixes.sort();
@@ -94,13 +94,13 @@ fn encode_record(output: &mut Vec<u8>, record: &Record<'_>) -> io::Result<()> {
 }
 
 /// Encodes the payload in place. As a serde field it would be copied, and scanned for escapes.
-fn encode_frame(output: &mut Vec<u8>, frame: &Frame) -> io::Result<()> {
+fn encode_frame(output: &mut Vec<u8>, frame: &Frame, base64: &impl Engine) -> io::Result<()> {
     let Frame { track, epoch, group, index, payload } = frame;
     output.write_all(br#"{"event":"frame","track":"#)?;
     serde_json::to_writer(&mut *output, track.as_str())?;
     write!(output, r#","epoch":"{epoch}","group":{group},"frame":{index},"payload":""#)?;
     let payload_offset = output.len();
     output.resize(payload_offset + payload.len().div_ceil(3) * 4, 0);
-    BASE64_STANDARD.encode_slice(payload, &mut output[payload_offset..]).map_err(io::Error::other)?;
+    base64.encode_slice(payload, &mut output[payload_offset..]).map_err(io::Error::other)?;
     output.write_all(b"\"}\n")
 }
