@@ -13,7 +13,8 @@ const CONVERGENCE_ALLOWANCE: Duration = Duration::from_millis(500);
 pub struct Timers {
     /// How long a cache keeps records (D1).
     pub retention: Duration,
-    /// The longest time that records of running tracks wait, so that they share a write.
+    /// How long records of running tracks may wait, so that they share a write. It grows up to
+    /// tenfold while the process is short of CPU.
     pub flush_interval: Duration,
     /// The longest time between two reports of bytes read (L1).
     pub heartbeat_interval: Duration,

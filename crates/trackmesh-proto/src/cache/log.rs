@@ -46,7 +46,13 @@ impl Log {
 
     /// Stores `record`. Returns the bytes newly allocated, or `None` if `seq` is already cached.
     #[inline]
-    pub fn insert(&mut self, now: Timestamp, seq: u64, record: &Record<'_>, max_segment_bytes: usize) -> Option<usize> {
+    pub fn insert(
+        &mut self,
+        now: Timestamp,
+        seq: u64,
+        record: &Record<'_>,
+        max_segment_bytes: usize,
+    ) -> Option<usize> {
         let index = self.count_segments_through(seq);
         // A repaired record is at least as late as the records after it (D11).
         let arrival = self.segments.get(index).map_or(now, Segment::first_arrival);

@@ -54,7 +54,9 @@ impl Segment {
         seq: u64,
         record: &Record<'_>,
         arrival: Timestamp,
-        previous: Option<&Self>, max_bytes: usize) -> Self {
+        previous: Option<&Self>,
+        max_bytes: usize,
+    ) -> Self {
         let record_bytes = Record::MAX_HEADER_BYTES + record.payload.len();
         let (byte_count, record_count, scale) = previous.map_or((record_bytes, 1, 4.0), |previous| {
             let duration = arrival.duration_since(previous.first_arrival).max(TARGET_DURATION / 4);

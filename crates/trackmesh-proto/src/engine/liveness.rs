@@ -59,8 +59,11 @@ impl<R: Role> Engine<R> {
             self.next_heartbeat_at = Timestamp::MAX;
         } else if is_heartbeat_due {
             // A heartbeat waits for the flush timer, so that it shares a write with records.
-            self.next_heartbeat_at =
-                now + timers.heartbeat_interval.saturating_sub(timers.flush_interval).max(MIN_CHECK_INTERVAL);
+            self.next_heartbeat_at = now
+                + timers
+                    .heartbeat_interval
+                    .saturating_sub(self.flush_timer.get_interval(&timers))
+                    .max(MIN_CHECK_INTERVAL);
         }
         if self.is_input_paused {
             self.discount_local_stall(Duration::MAX);

@@ -1,11 +1,13 @@
 //! The one implementation of [`crate::Endpoint`]: framing, the handshake, liveness and flushing.
 //! A [`Role`] adds what is particular to a relay, a publisher, a subscriber or a watcher.
 
+mod flush;
 mod input;
 mod liveness;
 mod output;
 mod role;
 
+use self::flush::FlushTimer;
 pub(crate) use self::role::{Role, reject_message};
 use crate::node::Node;
 use crate::session::Session;
@@ -19,8 +21,7 @@ pub(crate) struct Engine<R> {
     session_count: u64,
     next_heartbeat_at: Timestamp,
     next_liveness_check_at: Timestamp,
-    /// Deferred output may go at once from this time on.
-    next_flush_at: Timestamp,
+    flush_timer: FlushTimer,
     is_input_paused: bool,
 }
 
@@ -32,7 +33,7 @@ impl<R: Role> Engine<R> {
             session_count: 0,
             next_heartbeat_at: Timestamp::MAX,
             next_liveness_check_at: Timestamp::MAX,
-            next_flush_at: Timestamp::ZERO,
+            flush_timer: FlushTimer::default(),
             is_input_paused: false,
         }
     }
@@ -78,7 +79,7 @@ impl<R: Role> Engine<R> {
     }
 
     pub fn poll_timeout(&self) -> Timestamp {
-        let flush_at = if self.has_deferred_output() { self.next_flush_at } else { Timestamp::MAX };
+        let flush_at = if self.has_deferred_output() { self.flush_timer.deadline } else { Timestamp::MAX };
         let plane_deadline = self.node.data.poll_timeout().min(self.node.watch.poll_timeout());
         let liveness_deadline = self.next_heartbeat_at.min(self.next_liveness_check_at);
         flush_at.min(plane_deadline).min(liveness_deadline).min(self.role.poll_timeout()).max(self.node.now())

@@ -14,11 +14,7 @@ impl<R: Role> Engine<R> {
 
     pub fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {
         self.advance_clock(now);
-        // One timer serves all sessions. After a quiet interval the first record does not wait.
-        if now >= self.next_flush_at && self.has_deferred_output() {
-            // Counting from the old deadline permits two flushes in a row, so that a heartbeat does not
-            // delay a batch that already waited upstream.
-            self.next_flush_at = now.max(self.next_flush_at + self.node.timers().flush_interval);
+        if self.has_deferred_output() && self.flush_timer.try_flush(now, self.node.timers()) {
             while let Some(slot) = self.node.data.deferred.pop().or_else(|| self.node.watch.deferred.pop()) {
                 self.node.writable.push(slot);
             }

@@ -7,11 +7,11 @@ use super::stage::MAX_STAGED_PAYLOAD_BYTES;
 use super::track::RouteState;
 use super::{Plane, PlaneEvent, TrackId};
 use crate::CloseReason;
+use crate::cache::MAX_SEGMENT_BYTES;
 use crate::limits::{MAX_BATCH_BYTES, MAX_SEQ};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{JoinPoint, Record, RecordKind};
-use crate::cache::MAX_SEGMENT_BYTES;
 
 /// A subscriber keeps only the open group, so small segments are reused while still in the CPU cache.
 const MAX_SUBSCRIBER_SEGMENT_BYTES: usize = 4 * 1024;
@@ -75,8 +75,10 @@ impl Plane {
         is_repair: bool,
     ) -> bool {
         let track = &mut self.tracks[id];
-let max_segment_bytes = if self.has_local_reader { MAX_SUBSCRIBER_SEGMENT_BYTES } else { MAX_SEGMENT_BYTES };
-        let Some(allocated_bytes) = track.log.insert(self.now, seq, &Record { alias: track.alias, ..record }, max_segment_bytes)
+        let max_segment_bytes =
+            if self.has_local_reader { MAX_SUBSCRIBER_SEGMENT_BYTES } else { MAX_SEGMENT_BYTES };
+        let Some(allocated_bytes) =
+            track.log.insert(self.now, seq, &Record { alias: track.alias, ..record }, max_segment_bytes)
         else {
             return false;
         };
