@@ -97,6 +97,11 @@ impl Log {
         self.segments.iter().find(|segment| segment.written_at >= since).map(|segment| segment.seqs().start)
     }
 
+    /// Returns when the oldest cached record arrived.
+    pub fn get_first_arrival(&self) -> Option<Timestamp> {
+        self.segments.front().map(Segment::first_arrival)
+    }
+
     /// Returns when the newest cached record was stored.
     pub fn get_last_write(&self) -> Option<Timestamp> {
         self.segments.back().map(|segment| segment.written_at)

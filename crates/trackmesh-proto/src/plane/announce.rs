@@ -144,6 +144,7 @@ impl Plane {
         let (key, output) =
             (RouteKey { origin, alias: track.alias, epoch: track.epoch }, &mut track.outputs[index]);
         output.changed_at = self.now;
+        track.has_expiring_outputs |= state != Some(RouteState::Active);
         self.channels[output.slot.index()].outbound.state.set_route(&mut output.routes, key, state);
     }
 }

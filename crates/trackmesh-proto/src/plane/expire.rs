@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::evict::Protection;
 use super::track::RouteState;
-use super::{Availability, Plane, TrackId};
+use super::{Availability, Plane, Track, TrackId};
 use crate::slot::Slot;
 use crate::{OriginId, Timestamp};
 
@@ -60,8 +60,12 @@ impl Plane {
 
     fn sweep_track(&mut self, id: TrackId) {
         let (now, retention) = (self.now, self.timers.retention);
-        self.expire_outputs(id);
-        self.evict_segments(id, retention, Protection::OpenAndCurrentGroups);
+        if self.tracks[id].has_expiring_outputs {
+            self.expire_outputs(id);
+        }
+        if self.tracks[id].log.get_first_arrival().is_some_and(|arrival| now >= arrival + retention) {
+            self.evict_segments(id, retention, Protection::OpenAndCurrentGroups);
+        }
         let track = &mut self.tracks[id];
         for source in &mut track.sources {
             let is_awaited =
@@ -85,9 +89,11 @@ impl Plane {
 
     /// Schedules the withdrawal of parked routes, and later drops the cursor (E6).
     fn expire_outputs(&mut self, id: TrackId) {
-        let outputs = &mut self.tracks[id].outputs;
+        let Track { outputs, has_expiring_outputs, .. } = &mut self.tracks[id];
+        *has_expiring_outputs = false;
         outputs.retain(|output| {
             let is_parked = output.routes.has_any(RouteState::Parked);
+            *has_expiring_outputs |= is_parked || output.routes.is_empty();
             let is_unused = output.routes.is_empty() && !output.is_queued;
             if !(is_parked || is_unused) || self.now < output.changed_at + self.timers.park_duration {
                 return true;

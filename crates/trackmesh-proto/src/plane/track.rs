@@ -48,6 +48,8 @@ pub(crate) struct Track {
     pub is_retained: bool,
     /// Whether another track has had the same path during this one's life.
     pub(super) shares_path: bool,
+    /// Whether an output may have a parked route or none, which the sweep expires.
+    pub(super) has_expiring_outputs: bool,
     /// The origins that have offered the track.
     pub(super) origins: SmallVec<[OriginId; 2]>,
     pub sources: SmallVec<[Source; 1]>,
@@ -149,6 +151,7 @@ impl Track {
             local: Availability::Gone,
             deadline: Timestamp::MAX,
             is_retained: false,
+            has_expiring_outputs: false,
             shares_path: false,
             origins: SmallVec::new(),
             sources: SmallVec::new(),
