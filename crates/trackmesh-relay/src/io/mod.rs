@@ -3,6 +3,7 @@
 mod connection;
 mod pool;
 mod scheduler;
+mod worker;
 
 pub(crate) use connection::Connection;
 pub(crate) use pool::IoPool;

@@ -1,5 +1,5 @@
-//! The I/O threads. Any thread serves any session, and system calls and cryptography run without
-//! the lock. One thread does all the work until a backlog pays for waking another.
+//! Starting, waking and parking the I/O threads. Any thread serves any session, and one thread does
+//! all the work until a backlog pays for waking another.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -13,17 +13,14 @@ use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 use trackmesh::transport::read_clock;
-use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::{CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
 
-use super::connection::ReadStatus;
-use super::scheduler::{Job, Scheduler, Transfer};
+use super::scheduler::Scheduler;
+use super::worker::Worker;
 use super::{Connection, OpenSession};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_EVENTS: usize = 1024;
-/// One batch with its TLS framing.
-const READ_BYTES: usize = MAX_BATCH_BYTES + 4096;
 /// Waking a thread costs about as much as one transfer, so this bounds that overhead.
 const TRANSFERS_PER_WAKE: usize = 32;
 /// Attempts to take the lock before sleeping on it. Together they last about as long as a wake-up.
@@ -36,15 +33,15 @@ pub(crate) struct IoPool {
     state: Mutex<State>,
     /// I/O threads that wait for `state`.
     lock_waiter_count: AtomicUsize,
-    /// Locked only by the thread that has [`Job::Poll`].
+    /// Locked only by the thread that has the polling job.
     poller: Mutex<(Poll, Events)>,
     registry: Registry,
     waker: Waker,
     max_threads: usize,
 }
 
-struct State {
-    scheduler: Scheduler,
+pub(super) struct State {
+    pub scheduler: Scheduler,
     /// The deadline of the thread that sleeps in the poller, if one does.
     poller_deadline: Option<Timestamp>,
     thread_count: usize,
@@ -53,7 +50,7 @@ struct State {
     busy_transfer_count: usize,
 }
 
-type StateGuard<'a> = MutexGuard<'a, State>;
+pub(super) type StateGuard<'a> = MutexGuard<'a, State>;
 
 impl IoPool {
     /// Ids that two live relays share are sent to `clashes`.
@@ -119,10 +116,10 @@ impl IoPool {
 
     fn spawn_thread(self: &Arc<Self>) -> io::Result<()> {
         let pool = self.clone();
-        thread::Builder::new().name("trackmesh-io".into()).spawn(move || pool.run_jobs()).map(drop)
+        thread::Builder::new().name("trackmesh-io".into()).spawn(move || Worker::run(&pool)).map(drop)
     }
 
-    fn lock_state(&self) -> StateGuard<'_> {
+    pub(super) fn lock_state(&self) -> StateGuard<'_> {
         self.lock_waiter_count.fetch_add(1, Ordering::Relaxed);
         let mut attempts = (0..LOCK_SPIN_COUNT).inspect(|_| std::hint::spin_loop());
         let state = attempts.find_map(|_| self.state.try_lock()).unwrap_or_else(|| self.state.lock());
@@ -130,24 +127,18 @@ impl IoPool {
         state
     }
 
-    fn run_jobs(self: &Arc<Self>) {
-        let (mut scratch, mut plaintext) = (vec![0; READ_BYTES], Vec::new());
-        let mut state = self.state.lock();
-        loop {
-            plaintext.clear();
-            state = match state.scheduler.take_job(read_clock(), &mut plaintext) {
-                Some(Job::Poll) => self.poll_sockets(state),
-                Some(Job::Transfer(transfer)) => {
-                    self.run_transfer(state, transfer, &mut scratch, &mut plaintext)
-                }
-                None => self.park_thread(state),
-            };
-        }
+    pub(super) fn try_lock_state(&self) -> Option<StateGuard<'_>> {
+        self.state.try_lock()
     }
 
-    fn poll_sockets(&self, mut state: StateGuard<'_>) -> StateGuard<'_> {
+    pub(super) fn is_lock_saturated(&self) -> bool {
+        self.lock_waiter_count.load(Ordering::Relaxed) >= MAX_LOCK_WAITERS
+    }
+
+    /// Runs the polling job. It waits for an event or a timer if `may_sleep` and no task is queued.
+    pub(super) fn poll_sockets(&self, mut state: StateGuard<'_>, may_sleep: bool) {
         let mut timeout = Duration::ZERO;
-        if state.scheduler.count_tasks() == 0 {
+        if may_sleep && state.scheduler.count_tasks() == 0 {
             let deadline = state.scheduler.core.poll_timeout();
             timeout = deadline.duration_since(read_clock());
             (state.poller_deadline, state.busy_transfer_count) = (Some(deadline), 0);
@@ -161,43 +152,16 @@ impl IoPool {
         let mut state = self.lock_state();
         state.poller_deadline = None;
         state.scheduler.finish_poll(events);
-        state
     }
 
-    fn run_transfer<'a>(
-        self: &'a Arc<Self>,
-        state: StateGuard<'_>,
-        mut transfer: Transfer,
-        scratch: &mut [u8],
-        plaintext: &mut Vec<u8>,
-    ) -> StateGuard<'a> {
-        self.share_backlog(state);
-        if transfer.should_write {
-            transfer.connection.write(plaintext);
-            plaintext.clear();
-        }
-        let result = if transfer.should_read {
-            transfer.connection.read(scratch, plaintext)
-        } else {
-            Ok(ReadStatus::Empty)
-        };
-        let mut state = self.lock_state();
-        state.scheduler.finish_transfer(read_clock(), transfer, plaintext, result);
-        if self.lock_waiter_count.load(Ordering::Relaxed) >= MAX_LOCK_WAITERS {
-            self.park_thread(state)
-        } else {
-            state
-        }
-    }
-
-    /// Releases the lock, and wakes or starts another thread if the backlog pays for it.
-    fn share_backlog(self: &Arc<Self>, mut state: StateGuard<'_>) {
-        state.busy_transfer_count += 1;
+    /// Counts `transfer_count` transfers as taken, releases the lock, and wakes or starts another
+    /// thread if the backlog pays for it.
+    pub(super) fn share_backlog(self: &Arc<Self>, mut state: StateGuard<'_>, transfer_count: usize) {
+        state.busy_transfer_count += transfer_count;
         let task_count = state.scheduler.count_tasks();
-        let running_count = state.thread_count - state.parked_threads.len();
         if task_count < 2
             || self.lock_waiter_count.load(Ordering::Relaxed) > 0
-            || state.busy_transfer_count + task_count / running_count < TRANSFERS_PER_WAKE
+            || state.busy_transfer_count + task_count / state.count_running_threads() < TRANSFERS_PER_WAKE
         {
             return;
         }
@@ -213,7 +177,7 @@ impl IoPool {
     }
 
     /// Another thread must be polling, or about to take a job.
-    fn park_thread(&self, mut state: StateGuard<'_>) -> StateGuard<'_> {
+    pub(super) fn park_thread(&self, mut state: StateGuard<'_>) {
         if state.poller_deadline > Some(state.scheduler.core.poll_timeout()) {
             self.wake_poller(&mut state);
         }
@@ -221,9 +185,14 @@ impl IoPool {
         state.parked_threads.push(thread::current());
         drop(state);
         thread::park();
-        let mut state = self.lock_state();
+        // After a spurious wake-up the thread is still listed.
         let id = thread::current().id();
-        state.parked_threads.retain(|thread| thread.id() != id);
-        state
+        self.lock_state().parked_threads.retain(|thread| thread.id() != id);
+    }
+}
+
+impl State {
+    pub fn count_running_threads(&self) -> usize {
+        self.thread_count - self.parked_threads.len()
     }
 }

@@ -41,6 +41,8 @@ pub(super) enum Job {
 pub(super) struct Transfer {
     id: SessionId,
     pub connection: Connection,
+    /// The batch to write, and afterwards the input that was read.
+    pub plaintext: Vec<u8>,
     pub should_write: bool,
     pub should_read: bool,
 }
@@ -103,8 +105,8 @@ impl Scheduler {
         self.core.close_session(now, id, CloseReason::new(CloseCode::ConnectionLost, error.to_string()));
     }
 
-    /// Returns the next job. A transfer's output is appended to `batch`.
-    pub fn take_job(&mut self, now: Timestamp, batch: &mut Vec<u8>) -> Option<Job> {
+    /// Returns the next job. A transfer takes one of the empty `buffers`, if there is any.
+    pub fn take_job(&mut self, now: Timestamp, buffers: &mut Vec<Vec<u8>>) -> Option<Job> {
         loop {
             self.collect_core_events(now);
             match self.queue.pop_front()? {
@@ -117,7 +119,7 @@ impl Scheduler {
                     self.queue.push_back(Task::Poll);
                 }
                 Task::Transfer(id) => {
-                    if let Some(transfer) = self.start_transfer(now, id, batch) {
+                    if let Some(transfer) = self.start_transfer(now, id, buffers) {
                         return Some(Job::Transfer(transfer));
                     }
                 }
@@ -137,16 +139,17 @@ impl Scheduler {
         self.queue.push_back(Task::Timers);
     }
 
+    /// Passes the input of `transfer` to the protocol, and returns its emptied buffer.
     pub fn finish_transfer(
         &mut self,
         now: Timestamp,
         transfer: Transfer,
-        input: &[u8],
         result: io::Result<ReadStatus>,
-    ) {
-        let Transfer { id, connection, .. } = transfer;
-        if !input.is_empty() {
-            self.core.handle_input(now, id, input);
+    ) -> Vec<u8> {
+        let Transfer { id, connection, mut plaintext, .. } = transfer;
+        if !plaintext.is_empty() {
+            self.core.handle_input(now, id, &plaintext);
+            plaintext.clear();
         }
         if let Err(error) = &result {
             self.close_failed_session(now, id, error);
@@ -160,19 +163,32 @@ impl Scheduler {
                 Ok(ReadStatus::Empty) | Err(_) => false,
             };
         });
+        plaintext
     }
 
     /// Returns `None` if the session closed while it was queued.
-    fn start_transfer(&mut self, now: Timestamp, id: SessionId, batch: &mut Vec<u8>) -> Option<Transfer> {
+    fn start_transfer(
+        &mut self,
+        now: Timestamp,
+        id: SessionId,
+        buffers: &mut Vec<Vec<u8>>,
+    ) -> Option<Transfer> {
         let session = self.sessions.get_mut(&id)?;
         let connection = session.connection.take().expect("a queued session has its connection");
+        let mut plaintext = buffers.pop().unwrap_or_default();
         let should_write = session.should_write(&connection);
         if should_write && !connection.is_blocked() {
-            let status = self.core.poll_output(now, id, batch, connection.get_batch_bytes());
+            let status = self.core.poll_output(now, id, &mut plaintext, connection.get_batch_bytes());
             session.has_output = status == OutputStatus::More;
         }
         (session.is_queued, session.is_writable) = (false, false);
-        Some(Transfer { id, connection, should_write, should_read: take(&mut session.is_readable) })
+        Some(Transfer {
+            id,
+            connection,
+            plaintext,
+            should_write,
+            should_read: take(&mut session.is_readable),
+        })
     }
 
     fn collect_core_events(&mut self, now: Timestamp) {
