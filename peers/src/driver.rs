@@ -96,9 +96,11 @@ impl<'a> Driver<'a> {
     /// Starts the publisher, and returns after `warm_up`.
     pub async fn start_publishing(&self, warm_up: Duration) -> Result<Publication> {
         let mut publisher = self.connect_publisher().await?;
+        // Declaring thousands of tracks can keep a relay busy for longer than the warm-up.
+        self.mesh.relays[0].wait_until_idle(SETTLE_DELAY).await?;
         let schedule = Schedule {
             workload: self.workload,
-            first_frame_time: read_clock() + SETTLE_DELAY,
+            first_frame_time: read_clock(),
             warm_up,
             recorders: self.recorders.clone(),
             stop_time: Arc::default(),
@@ -156,7 +158,6 @@ impl Schedule {
         let track_count = self.workload.track_count as u64;
         let mut first_timed_sequence = 0;
         let mut batch = Vec::new();
-        sleep_until(self.first_frame_time).await;
         for sequence in 0.. {
             let round_time = self.wait_for_round(sequence).await;
             if round_time < self.first_frame_time + self.warm_up {

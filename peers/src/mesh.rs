@@ -16,6 +16,7 @@ use crate::systems::{RelaySpec, System};
 
 /// Time for a relay to bind its listeners and dial its peers.
 const START_DELAY: Duration = Duration::from_millis(250);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// For each relay, the indexes of the earlier relays that it dials.
 pub type Topology = &'static [&'static [usize]];
@@ -112,6 +113,18 @@ impl Relay {
     /// Returns the user and system time of all the relay's threads.
     pub fn read_cpu_time(&self) -> Result<Duration> {
         Ok(nix::time::clock_getcpuclockid(self.pid)?.now()?.into())
+    }
+
+    /// Waits until the relay has used under a quarter of a core for `idle_time`.
+    pub async fn wait_until_idle(&self, idle_time: Duration) -> Result<()> {
+        for _ in 0..IDLE_TIMEOUT.div_duration_f64(idle_time) as u32 {
+            let cpu_time = self.read_cpu_time()?;
+            tokio::time::sleep(idle_time).await;
+            if self.read_cpu_time()? - cpu_time < idle_time / 4 {
+                return Ok(());
+            }
+        }
+        bail!("relay {} is still busy after {IDLE_TIMEOUT:?}", self.spec.index)
     }
 
     pub fn read_memory(&self) -> Result<Memory> {

@@ -54,14 +54,9 @@ pub async fn measure_route_memory(environment: &Environment, system: &dyn System
     ])
 }
 
-/// Returns the relay's private memory once it has used under a tenth of a core for [`SETTLE_DELAY`].
+/// Returns the relay's private memory once it is idle.
 async fn read_settled_bytes(driver: &Driver<'_>) -> Result<f64> {
     let relay = &driver.mesh.relays[0];
-    loop {
-        let cpu_time = relay.read_cpu_time()?;
-        tokio::time::sleep(SETTLE_DELAY).await;
-        if relay.read_cpu_time()? - cpu_time < SETTLE_DELAY / 10 {
-            return Ok(relay.read_memory()?.private_mib * f64::from(1 << 20));
-        }
-    }
+    relay.wait_until_idle(SETTLE_DELAY).await?;
+    Ok(relay.read_memory()?.private_mib * f64::from(1 << 20))
 }
