@@ -12,6 +12,7 @@ macro_rules! ensure {
 pub(crate) use ensure;
 
 mod coverage;
+mod delivery;
 mod history;
 mod liveness;
 pub mod mesh;

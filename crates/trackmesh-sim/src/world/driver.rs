@@ -155,9 +155,12 @@ impl World {
     fn schedule_timer(&mut self, node: NodeId, clock: Timestamp) {
         let now = self.now;
         let process = self.get_process_mut(node);
-        let deadline = now + process.core.as_endpoint().poll_timeout().duration_since(clock);
+        let deadline = match process.core.as_endpoint().poll_timeout() {
+            Timestamp::MAX => Timestamp::MAX,
+            timeout => now + timeout.duration_since(clock),
+        };
         let deadline = deadline.min(process.driver.drain_deadline.unwrap_or(Timestamp::MAX));
-        if process.driver.timer.is_none_or(|timer| deadline < timer) {
+        if deadline < process.driver.timer.unwrap_or(Timestamp::MAX) {
             process.driver.timer = Some(deadline);
             self.schedule_task(deadline, Task::Timer(node));
         }

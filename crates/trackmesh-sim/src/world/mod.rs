@@ -29,7 +29,7 @@ pub use pipe::LinkConfig;
 pub use raw_peer::RawPeer;
 use socket::{Connection, Link, SocketId};
 use tap::DuplicateDetector;
-pub use tap::iter_messages;
+pub use tap::take_message;
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Task {

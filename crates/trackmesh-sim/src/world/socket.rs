@@ -34,6 +34,8 @@ pub(super) struct Connection {
 #[derive(Default)]
 pub(super) struct Socket {
     pub output: Pipe,
+    /// The start of a written message, kept only while messages are inspected.
+    pub uninspected_output: Vec<u8>,
     /// `None` before the process accepts the connection and after it closes the socket.
     pub session: Option<SessionId>,
     pub is_closed: bool,

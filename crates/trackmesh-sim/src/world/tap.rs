@@ -15,17 +15,27 @@ pub(super) struct DuplicateDetector {
     duplicate_bytes: u64,
 }
 
-/// Iterates over the messages at the start of `bytes` that are whole and valid.
-pub fn iter_messages(mut bytes: &[u8]) -> impl Iterator<Item = Message<'_>> {
-    std::iter::from_fn(move || {
-        let (message, byte_count) = Message::decode(bytes).ok()??;
-        bytes = &bytes[byte_count..];
-        Some(message)
-    })
+impl DuplicateDetector {
+    fn inspect_payload(&mut self, now: Timestamp, receiver: NodeId, payload: &[u8]) {
+        if let Some(key) = payload.first_chunk()
+            && let Some(sent_at) = self.send_times.insert((receiver, *key), now)
+            && now < sent_at + self.window
+        {
+            self.duplicate_bytes += payload.len() as u64;
+        }
+    }
+}
+
+/// Removes the first message from `bytes`, if it is whole and valid.
+pub fn take_message<'a>(bytes: &mut &'a [u8]) -> Option<Message<'a>> {
+    let (message, byte_count) = Message::decode(bytes).ok()??;
+    *bytes = &bytes[byte_count..];
+    Some(message)
 }
 
 impl World {
     /// Starts to count payloads that are sent to a relay which was sent them within `window`.
+    /// Call it before any connection opens.
     pub fn enable_duplicate_detection(&mut self, window: Duration) {
         self.duplicate_detector =
             Some(DuplicateDetector { window, send_times: FxHashMap::default(), duplicate_bytes: 0 });
@@ -36,11 +46,18 @@ impl World {
         self.duplicate_detector.as_ref().map_or(0, |detector| detector.duplicate_bytes)
     }
 
+    /// Inspects the messages that `batch` completes.
     pub(super) fn inspect_batch(&mut self, socket: SocketId, batch: &[u8]) {
         let [sender, receiver] =
             [socket, socket.get_peer()].map(|end| self.get_link(end).nodes[end.get_side()]);
-        if self.is_verbose {
-            for message in iter_messages(batch) {
+        let detects_duplicates = self.duplicate_detector.is_some() && self.is_relay(receiver);
+        if !(self.is_verbose || detects_duplicates) {
+            return;
+        }
+        let bytes = [&self.get_socket_mut(socket).uninspected_output, batch].concat();
+        let mut remainder = &bytes[..];
+        while let Some(message) = take_message(&mut remainder) {
+            if self.is_verbose {
                 let text = describe_message(&message);
                 self.log_line(format_args!(
                     "{} -> {} {text}",
@@ -48,20 +65,13 @@ impl World {
                     self.get_name(receiver)
                 ));
             }
-        }
-        if self.is_relay(receiver)
-            && let Some(detector) = &mut self.duplicate_detector
-        {
-            for message in iter_messages(batch) {
-                if let Message::Record(record) = message
-                    && let Some(key) = record.payload.first_chunk()
-                    && let Some(sent_at) = detector.send_times.insert((receiver, *key), self.now)
-                    && self.now < sent_at + detector.window
-                {
-                    detector.duplicate_bytes += record.payload.len() as u64;
-                }
+            if let (Message::Record(record), Some(detector)) = (message, &mut self.duplicate_detector)
+                && detects_duplicates
+            {
+                detector.inspect_payload(self.now, receiver, record.payload);
             }
         }
+        self.get_socket_mut(socket).uninspected_output = remainder.to_vec();
     }
 }
 

@@ -31,10 +31,10 @@ impl Listener {
     fn poll_close(&mut self) -> Option<(SessionId, CloseCode)> {
         std::iter::from_fn(|| self.0.poll_session_event()).find_map(|event| {
             let SessionEvent::Closed { session, reason, final_output, .. } = event else { return None };
-            let code = reason.code;
+            let (code, mut output) = (reason.code, &final_output[..]);
             let expected = Message::Session(SessionMessage::Close(reason));
             assert_eq!(
-                world::iter_messages(&final_output).last(),
+                std::iter::from_fn(|| world::take_message(&mut output)).last(),
                 Some(expected),
                 "the peer is told the reason"
             );
