@@ -120,7 +120,7 @@ The second also cut bytes from 912 to 498 MB. Bad news and isolated new claims s
   look-ups.
 - Every relay holds every origin and claim, about 420 B for an origin with one claim before the hop
   lists were shortened. That is small for a relay, and it is what bounds the simulator: 10,000
-  relays that are all origins do not fit in 45 GB.
+  relays that are all origins would need over 45 GB by extrapolation, and were not run.
 - Each edge gets every claim from both of its hubs, which doubles the bytes of a cold start. Pushing
   only from the next hop would need the hub to know who selected it. Not tried.
 
@@ -128,6 +128,11 @@ The second also cut bytes from 912 to 498 MB. Bad news and isolated new claims s
 
 - A restarted relay reported an id clash, because a stalled neighbour still held hop lists with its
   previous incarnation. Only selected paths count now.
+- That fix was incomplete: 3 of 100,000 seeds of the whole-system simulator still reported one. On a
+  backlogged link, a dead relay's bytes outlasted the 2.75 s between the two sightings that confirmed
+  a clash. Elapsed time proves no life, so each incarnation must now answer a probe. A relay on the
+  path that already holds a newer seqno can still answer for a dead one; that needs both conditions
+  at once, and costs only a log line.
 - A link that stalled for over 60 s and resumed produced a loop: stale paths met relays that had
   forgotten their feasible cost. Default timers close such a session after 2 s, but they are
   configurable, so the forget delay is now at least `retention`.

@@ -1,30 +1,53 @@
 //! Reports live relays that share an id (S21).
 //!
-//! A restart also shows two incarnations of one id, until the first times out. A clash is therefore
-//! two incarnations that are both live in two snapshots, taken further apart than that timeout.
+//! A restart also shows two incarnations of one id, for as long as bytes of the first are in flight.
+//! A snapshot therefore probes each incarnation, and a clash is two that answer before the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use super::hops::{HopList, HopTag};
+use super::hops::{HopList, HopListId, HopTag};
 use super::metrics::Counter;
 use super::neighbour_table::NeighbourIndex;
 use super::origin::OriginIndex;
 use super::{Router, RoutingEvent};
-use crate::{RelayId, Timestamp};
+use crate::{OriginId, RelayId, SessionId, Timestamp};
 
-/// The live incarnations of each id that has more than one.
-type Snapshot = BTreeMap<RelayId, BTreeSet<HopTag>>;
+/// A probe for each incarnation of each id that has more than one.
+type Snapshot = BTreeMap<RelayId, BTreeMap<HopTag, Probe>>;
+
+/// A request whose answer shows that an incarnation was live after the snapshot.
+#[derive(Clone, Copy)]
+enum Probe {
+    /// This relay needs no request.
+    Local,
+    Ping {
+        session: SessionId,
+        nonce: u64,
+    },
+    /// The selected path to `origin` ends at the incarnation, or lists it.
+    Seqno {
+        origin: OriginId,
+        seqno: u32,
+        hops: HopListId,
+    },
+}
 
 pub struct ClashDetector {
     /// When the next snapshot is due.
     pub deadline: Timestamp,
     previous: Snapshot,
     reported: Snapshot,
+    snapshot_count: u64,
 }
 
 impl ClashDetector {
     pub fn new() -> Self {
-        Self { deadline: Timestamp::MAX, previous: Snapshot::new(), reported: Snapshot::new() }
+        Self {
+            deadline: Timestamp::MAX,
+            previous: Snapshot::new(),
+            reported: Snapshot::new(),
+            snapshot_count: 0,
+        }
     }
 
     fn request_snapshot(&mut self, now: Timestamp) {
@@ -56,31 +79,38 @@ impl Router {
 
     /// Takes a snapshot, reports new clashes, and schedules another while any is unconfirmed.
     pub(super) fn detect_clashes(&mut self, now: Timestamp) {
+        self.clash_detector.snapshot_count += 1;
         let mut snapshot = self.take_snapshot();
-        let ClashDetector { deadline, previous, reported } = &mut self.clash_detector;
+        let mut answered = std::mem::take(&mut self.clash_detector.previous);
+        answered.values_mut().for_each(|probes| probes.retain(|_, probe| self.is_probe_answered(*probe)));
+        let reported = &mut self.clash_detector.reported;
         reported.retain(|id, _| snapshot.contains_key(id));
-        snapshot.retain(|id, tags| {
-            let has_pair_in =
-                |other: &Snapshot| other.get(id).is_some_and(|other| other.intersection(tags).count() > 1);
+        snapshot.retain(|id, probes| {
+            let has_pair_in = |other: &Snapshot| {
+                other
+                    .get(id)
+                    .is_some_and(|other| other.keys().filter(|tag| probes.contains_key(tag)).count() > 1)
+            };
             if has_pair_in(reported) {
                 return false;
             }
-            let is_confirmed = has_pair_in(previous);
+            let is_confirmed = has_pair_in(&answered);
             if is_confirmed {
-                reported.insert(id.clone(), tags.clone());
+                reported.insert(id.clone(), probes.clone());
                 self.events.push_back(RoutingEvent::RelayIdClash { id: id.clone() });
                 self.counters.increment(Counter::RelayIdClashes);
             }
             !is_confirmed
         });
         let timeout = now + self.timers.unusable_timeout + self.timers.close_timeout;
-        *deadline = if snapshot.is_empty() { Timestamp::MAX } else { timeout };
-        *previous = snapshot;
+        self.clash_detector.deadline = if snapshot.is_empty() { Timestamp::MAX } else { timeout };
+        snapshot.values().flat_map(BTreeMap::values).for_each(|probe| self.send_probe(now, *probe));
+        self.clash_detector.previous = snapshot;
     }
 
     /// Compares the usable neighbours with each other, and this relay with them and the selected paths.
     fn take_snapshot(&self) -> Snapshot {
-        let mut own_tags = BTreeSet::from([self.tag]);
+        let mut snapshot = Snapshot::new();
         for origin in self.origins.list_indexes() {
             let (state, Some((_, path))) = (&self.origins[origin], self.get_selected_path(origin)) else {
                 continue;
@@ -88,13 +118,47 @@ impl Router {
             let origin_tag =
                 (state.relay_id.as_ref() == Some(&self.id)).then(|| HopTag::new(&self.id, state.id));
             let tags = self.hop_table.get(path.hops).tags.iter().copied().chain(origin_tag);
-            own_tags.extend(tags.filter(|tag| tag.is_other_incarnation(self.tag)));
+            for tag in tags.filter(|tag| tag.is_other_incarnation(self.tag)) {
+                let probe =
+                    Probe::Seqno { origin: state.id, seqno: path.seqno.saturating_add(1), hops: path.hops };
+                snapshot.entry(self.id.clone()).or_default().insert(tag, probe);
+            }
         }
-        let mut snapshot = Snapshot::from([(self.id.clone(), own_tags)]);
         for (_, neighbour) in self.neighbours.iter().filter(|(_, neighbour)| neighbour.is_usable) {
-            snapshot.entry(neighbour.id.clone()).or_default().insert(neighbour.tag);
+            let probe = Probe::Ping { session: neighbour.session, nonce: self.clash_detector.snapshot_count };
+            snapshot.entry(neighbour.id.clone()).or_default().insert(neighbour.tag, probe);
         }
-        snapshot.retain(|_, tags| tags.len() > 1);
+        snapshot.entry(self.id.clone()).or_default().insert(self.tag, Probe::Local);
+        snapshot.retain(|_, probes| probes.len() > 1);
         snapshot
+    }
+
+    fn send_probe(&mut self, now: Timestamp, probe: Probe) {
+        match probe {
+            Probe::Local => {}
+            Probe::Ping { session, nonce } => {
+                let neighbour = self.neighbours.find(session).expect("the snapshot is current");
+                self.neighbours[neighbour].due_ping = Some(nonce);
+                self.neighbours.mark_writable(neighbour);
+            }
+            Probe::Seqno { origin, seqno, .. } => {
+                let origin = self.origins.find(origin).expect("the snapshot is current");
+                self.require_seqno(now, origin, seqno);
+            }
+        }
+    }
+
+    fn is_probe_answered(&self, probe: Probe) -> bool {
+        match probe {
+            Probe::Local => true,
+            Probe::Ping { session, nonce } => self
+                .neighbours
+                .find(session)
+                .is_some_and(|index| self.neighbours[index].last_pong == Some(nonce)),
+            Probe::Seqno { origin, seqno, hops } => {
+                let path = self.origins.find(origin).and_then(|origin| self.get_selected_path(origin));
+                path.is_some_and(|(_, path)| path.seqno >= seqno && path.hops == hops)
+            }
+        }
     }
 }

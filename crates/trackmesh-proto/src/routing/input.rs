@@ -85,6 +85,11 @@ impl Router {
                 self.neighbours.queue_output(neighbour, origin, Flag::ClaimsDue, Urgency::Immediate);
             }
             Entry::TableEnd => self.neighbours[neighbour].has_received_table = true,
+            Entry::Ping { nonce } => {
+                self.neighbours[neighbour].due_pong = Some(nonce);
+                self.neighbours.mark_writable(neighbour);
+            }
+            Entry::Pong { nonce } => self.neighbours[neighbour].last_pong = Some(nonce),
         }
         Ok(())
     }

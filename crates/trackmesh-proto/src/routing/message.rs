@@ -20,23 +20,49 @@ const SEQNO_REQUEST: u8 = 3;
 const CLAIMS: u8 = 4;
 const CLAIMS_REQUEST: u8 = 5;
 const TABLE_END: u8 = 6;
+const PING: u8 = 7;
+const PONG: u8 = 8;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Entry<'a> {
     /// Defines the next `hops_index` of this message, counting from 0.
     Hops(HopList),
     /// Replaces the sender's path to `origin`.
-    Path { origin: OriginId, seqno: u32, cost: u64, hops_index: u64, claims_version: u64 },
+    Path {
+        origin: OriginId,
+        seqno: u32,
+        cost: u64,
+        hops_index: u64,
+        claims_version: u64,
+    },
     /// Withdraws the sender's path to `origin`.
-    Retract { origin: OriginId },
+    Retract {
+        origin: OriginId,
+    },
     /// Asks for a path whose seqno is at least `seqno` (R3).
-    SeqnoRequest { origin: OriginId, seqno: u32 },
+    SeqnoRequest {
+        origin: OriginId,
+        seqno: u32,
+    },
     /// Extends or replaces the claim list of `origin` (R5).
-    Claims { origin: OriginId, suffix: ClaimSuffix<'a> },
+    Claims {
+        origin: OriginId,
+        suffix: ClaimSuffix<'a>,
+    },
     /// Asks for the claims that follow `claims_version`.
-    ClaimsRequest { origin: OriginId, claims_version: u64 },
+    ClaimsRequest {
+        origin: OriginId,
+        claims_version: u64,
+    },
     /// Follows the last path of the initial table (L3).
     TableEnd,
+    /// Asks for a `Pong` with the same `nonce`, to tell an id clash from a restart.
+    Ping {
+        nonce: u64,
+    },
+    Pong {
+        nonce: u64,
+    },
 }
 
 /// An origin's claim list from `start_index` to its end.
@@ -92,6 +118,8 @@ impl<'a> Entry<'a> {
                 Self::ClaimsRequest { origin: read_origin(reader)?, claims_version: reader.read_varint()? }
             }
             TABLE_END => Self::TableEnd,
+            PING => Self::Ping { nonce: reader.read_varint()? },
+            PONG => Self::Pong { nonce: reader.read_varint()? },
             value => return Err(WireError::InvalidValue { field: "entry type", value: value.into() }),
         })
     }
@@ -125,6 +153,14 @@ impl<'a> Entry<'a> {
                 write_fields(body, CLAIMS_REQUEST, origin, &[claims_version]);
             }
             Self::TableEnd => body.push(TABLE_END),
+            &Self::Ping { nonce } => {
+                body.push(PING);
+                body.write_varint(nonce);
+            }
+            &Self::Pong { nonce } => {
+                body.push(PONG);
+                body.write_varint(nonce);
+            }
         }
     }
 }

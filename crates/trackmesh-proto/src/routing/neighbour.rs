@@ -50,6 +50,10 @@ pub struct Neighbour {
     pub is_usable: bool,
     pub usable_since: Timestamp,
     pub has_received_table: bool,
+    /// The nonces of the `PING` and `PONG` to send, and of the last `PONG` received.
+    pub due_ping: Option<u64>,
+    pub due_pong: Option<u64>,
+    pub last_pong: Option<u64>,
     /// How many queued origins precede `TABLE_END`; `None` once it is sent.
     pub initial_origin_count: Option<usize>,
     /// `rows` and `flags` are indexed by origin, and grow on the first write.
@@ -71,6 +75,9 @@ impl Neighbour {
             is_usable: true,
             usable_since: now,
             has_received_table: false,
+            due_ping: None,
+            due_pong: None,
+            last_pong: None,
             initial_origin_count: None,
             rows: Vec::new(),
             flags: Vec::new(),
@@ -140,7 +147,9 @@ impl Neighbour {
     }
 
     pub fn has_output(&self) -> bool {
-        !self.queue.is_empty() || self.initial_origin_count.is_some()
+        !self.queue.is_empty()
+            || self.initial_origin_count.is_some()
+            || self.due_ping.or(self.due_pong).is_some()
     }
 
     pub fn peek_queue(&self) -> Option<OriginIndex> {

@@ -145,7 +145,7 @@ impl NeighbourTable {
         Some(self[index].session)
     }
 
-    fn mark_writable(&mut self, index: NeighbourIndex) {
+    pub fn mark_writable(&mut self, index: NeighbourIndex) {
         if !std::mem::replace(&mut self[index].is_writable, true) {
             self.writable.push_back(index);
         }

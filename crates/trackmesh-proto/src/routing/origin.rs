@@ -31,7 +31,7 @@ pub struct Origin {
     pub feasible_cost: u64,
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
     pub cheapest: Option<NeighbourIndex>,
-    /// The highest seqno that a neighbour has requested from this relay.
+    /// The highest seqno that a neighbour, or a probe for an id clash, has requested.
     pub inbound_request_seqno: u32,
     /// The highest seqno that this relay has requested from `cheapest`.
     pub outbound_request_seqno: u32,

@@ -32,6 +32,12 @@ impl Router {
         let neighbour = self.neighbours.find(session).filter(|index| self.neighbours[*index].has_output());
         let Some(neighbour) = neighbour else { return false };
         let (start, mut hops_indexes) = (body.len(), HopsIndexes::default());
+        if let Some(nonce) = self.neighbours[neighbour].due_ping.take() {
+            Entry::Ping { nonce }.encode(body);
+        }
+        if let Some(nonce) = self.neighbours[neighbour].due_pong.take() {
+            Entry::Pong { nonce }.encode(body);
+        }
         loop {
             if self.neighbours[neighbour].initial_origin_count.take_if(|count| *count == 0).is_some() {
                 Entry::TableEnd.encode(body);

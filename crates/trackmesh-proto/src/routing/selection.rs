@@ -86,14 +86,8 @@ impl Router {
         self.update_upstream(now, origin);
     }
 
-    /// Answers a neighbour's `SEQNO_REQUEST`, or forwards it toward the origin.
-    pub(super) fn handle_seqno_request(
-        &mut self,
-        now: Timestamp,
-        origin: OriginIndex,
-        neighbour: NeighbourIndex,
-        seqno: u32,
-    ) {
+    /// Starts raising this relay's seqno for `origin` to `seqno`.
+    pub(super) fn require_seqno(&mut self, now: Timestamp, origin: OriginIndex, seqno: u32) {
         let state = &mut self.origins[origin];
         state.inbound_request_seqno = state.inbound_request_seqno.max(seqno);
         if origin != OriginIndex::LOCAL {
@@ -102,6 +96,17 @@ impl Router {
             state.seqno += 1;
             self.counters.increment(Counter::SeqnoIncrements);
         }
+    }
+
+    /// Answers a neighbour's `SEQNO_REQUEST`, or forwards it toward the origin.
+    pub(super) fn handle_seqno_request(
+        &mut self,
+        now: Timestamp,
+        origin: OriginIndex,
+        neighbour: NeighbourIndex,
+        seqno: u32,
+    ) {
+        self.require_seqno(now, origin, seqno);
         if self.origins[origin].seqno >= seqno {
             self.neighbours.queue_output(neighbour, origin, Flag::PathDue, Urgency::Immediate);
         } else {

@@ -60,3 +60,18 @@ fn s21_restart_beside_a_silent_session_is_served_at_once_and_is_no_clash() {
     network.assert_converged();
     assert_eq!(network.sum_metric("relay_id_clashes"), 0);
 }
+
+/// On a backlogged link, bytes of a dead relay keep its session usable beyond the close timeout.
+#[test]
+fn s21_restart_is_no_clash_however_long_the_old_incarnation_appears_live() {
+    for (dead_node, peer) in [(0, 1), (0, 3), (1, 2), (1, 3)] {
+        let mut network = Network::with_links(&[(0, 1, 10), (1, 2, 10), (2, 3, 10)]);
+        network.add_track(0, "/track");
+        network.run_for(from_millis(100));
+        network.nodes[dead_node].is_alive = false;
+        let restarted = network.add_node(&format!("r{dead_node}"));
+        network.add_link(restarted, peer, 10, from_millis(1));
+        network.run_for(from_millis(30_000));
+        assert_eq!(network.sum_metric("relay_id_clashes"), 0, "node {dead_node}, peer {peer}");
+    }
+}

@@ -54,7 +54,7 @@ fn build_claims(origin: OriginId, base: u64, start_index: u16, prefixes: &[&str]
 #[test]
 fn entries_match_their_fixtures() {
     let [hops, path] = build_path(ORIGIN, &[HopTag(0xaabb)]);
-    let fixtures: [(Entry<'_>, &[u8]); 7] = [
+    let fixtures: [(Entry<'_>, &[u8]); 9] = [
         (hops, &[0, 2, 1, 0xbb, 0xaa, 0, 0, 0, 0, 0, 0]),
         (path, &[1, 1, 2, 3, 4, 5, 6, 7, 8, 3, 0xac, 2, 0, 7]),
         (Entry::Retract { origin: ORIGIN }, &[2, 1, 2, 3, 4, 5, 6, 7, 8]),
@@ -65,6 +65,8 @@ fn entries_match_their_fixtures() {
         ),
         (Entry::ClaimsRequest { origin: ORIGIN, claims_version: 5 }, &[5, 1, 2, 3, 4, 5, 6, 7, 8, 5]),
         (Entry::TableEnd, &[6]),
+        (Entry::Ping { nonce: 3 }, &[7, 3]),
+        (Entry::Pong { nonce: 3 }, &[8, 3]),
     ];
     for (entry, bytes) in fixtures {
         assert_eq!(Entry::decode(&mut Reader::new(bytes)).as_ref(), Ok(&entry));
