@@ -229,3 +229,26 @@ fn s15_rendition_swap_does_not_wait_behind_buffered_video() -> CheckResult {
     assert_eq!(list_close_codes(&simulation, viewer), []);
     simulation.end_faults(seconds(1))
 }
+
+/// P1: the backlog of a failover fits in the tenth of the capacity that is spare, given time.
+#[test]
+fn failover_to_a_nearly_full_link_loses_nothing() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [origin, primary, backup, edge] = add_diamond(&mut simulation.world);
+    simulation.world.update_link(origin, backup, |link| link.bytes_per_second = Some(1_000_000));
+    let publisher = simulation.world.add_publisher("publisher", &[origin]);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
+    simulation.set_interest(subscriber, &["/"]);
+    for index in 0..36 {
+        simulation.run_for(millis(130))?;
+        simulation.publish_track(
+            publisher,
+            &format!("/match/cam-{index}"),
+            TrackPattern::with_frame_bytes(1_000),
+        );
+    }
+
+    simulation.begin_faults();
+    simulation.world.power_off_node(primary);
+    simulation.end_faults(seconds(10))
+}
