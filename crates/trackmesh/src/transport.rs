@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -35,6 +35,27 @@ pub fn read_clock() -> Timestamp {
 /// Returns the instant at which [`read_clock`] reaches `timestamp`.
 pub fn to_instant(timestamp: Timestamp) -> Instant {
     *CLOCK_ZERO + timestamp.duration_since(Timestamp::ZERO)
+}
+
+/// Returns a socket that can bind or dial `address`.
+pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    #[cfg(target_os = "linux")]
+    enlarge_receive_window(&socket)?;
+    Ok(socket)
+}
+
+/// Raises the initial receive window from 64 KiB to 1 MiB, so that a join needs no round trips to
+/// grow it. Linux enlarges the buffer to fit `SO_RCVLOWAT`, and never shrinks it again. `SO_RCVBUF`
+/// would disable autotuning, and is capped at `net.core.rmem_max`.
+#[cfg(target_os = "linux")]
+fn enlarge_receive_window(socket: &TcpSocket) -> nix::Result<()> {
+    use nix::sys::socket::setsockopt;
+    use nix::{libc, setsockopt_impl, sockopt_impl};
+
+    sockopt_impl!(ReceiveLowWatermark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+    setsockopt(socket, ReceiveLowWatermark, &(1 << 20))?;
+    setsockopt(socket, ReceiveLowWatermark, &1)
 }
 
 /// Sets `TCP_NODELAY` and, on Linux, `TCP_NOTSENT_LOWAT`. `socket` is a reference to any TCP stream.
@@ -98,7 +119,7 @@ async fn apply_dial_timeout<S>(dial: impl Future<Output = io::Result<S>>) -> io:
 }
 
 async fn connect_tcp(target: SocketAddr) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(target).await?;
+    let stream = create_socket(target)?.connect(target).await?;
     // With no listener on a local port, the kernel may pick that port as the source. The socket then
     // connects to itself. A reset frees the port for the relay at once, without TIME_WAIT.
     if stream.local_addr()? == target {
