@@ -1,7 +1,8 @@
 //! The state behind the lock: the protocol state machine, and one queue of work for all threads.
 //!
-//! The queue cycles through polling, reads, timers and writes. A session is in it at most once, and
-//! its turn is one batch written and one buffer read, so a busy session cannot starve another.
+//! A session is in the queue at most once, and its turn is one batch written and one buffer read.
+//! One that needs another turn does not wait behind the whole queue: a hub's upstream link may carry
+//! as much as its 400 other links together.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,17 +18,34 @@ use trackmesh_proto::{
 use super::connection::ReadStatus;
 use super::{ClosedSession, Connection, OpenSession};
 
+/// Bounds how long a socket event waits to be noticed while the queue is not empty.
+const TASKS_PER_POLL: usize = 32;
+/// The sessions with one kind of [`Backlog`] share one turn in this many. Reading a full buffer takes
+/// about as long as that many small writes.
+const BACKLOG_TURN_INTERVAL: usize = 8;
+
 pub(super) struct Scheduler {
     pub core: RelayCore,
     sessions: FxHashMap<SessionId, Session>,
     queue: VecDeque<Task>,
+    /// The queued sessions with each kind of [`Backlog`].
+    backlog_counts: [usize; 2],
+    /// `None` while a thread has [`Job::Poll`].
+    tasks_since_poll: Option<usize>,
+    are_timers_queued: bool,
     clashes: mpsc::Sender<RelayId>,
 }
 
 enum Task {
-    Poll,
     Timers,
-    Transfer(SessionId),
+    Transfer(SessionId, Option<Backlog>),
+}
+
+/// What a session's previous turn left undone.
+#[derive(Clone, Copy)]
+enum Backlog {
+    Input,
+    Output,
 }
 
 /// Work that a thread does without the lock.
@@ -56,6 +74,7 @@ struct Session {
     is_writable: bool,
     is_hung_up: bool,
     has_output: bool,
+    backlog: Option<Backlog>,
     /// The close that is reported when `connection` returns.
     close: Option<ClosedSession>,
     established_sender: Option<oneshot::Sender<(String, PeerKind)>>,
@@ -64,7 +83,15 @@ struct Session {
 
 impl Scheduler {
     pub fn new(core: RelayCore, clashes: mpsc::Sender<RelayId>) -> Self {
-        Self { core, sessions: FxHashMap::default(), queue: [Task::Poll].into(), clashes }
+        Self {
+            core,
+            sessions: FxHashMap::default(),
+            queue: VecDeque::new(),
+            backlog_counts: [0; 2],
+            tasks_since_poll: Some(0),
+            are_timers_queued: false,
+            clashes,
+        }
     }
 
     pub fn count_tasks(&self) -> usize {
@@ -86,6 +113,7 @@ impl Scheduler {
             is_writable: false,
             is_hung_up: false,
             has_output: false,
+            backlog: None,
             close: None,
             established_sender: Some(established_sender),
             closed_sender,
@@ -109,16 +137,25 @@ impl Scheduler {
     pub fn take_job(&mut self, now: Timestamp, buffers: &mut Vec<Vec<u8>>) -> Option<Job> {
         loop {
             self.collect_core_events(now);
+            if self
+                .tasks_since_poll
+                .take_if(|count| *count >= TASKS_PER_POLL || self.queue.is_empty())
+                .is_some()
+            {
+                return Some(Job::Poll);
+            }
+            self.tasks_since_poll = self.tasks_since_poll.map(|count| count + 1);
             match self.queue.pop_front()? {
-                Task::Poll => return Some(Job::Poll),
                 Task::Timers => {
+                    self.are_timers_queued = false;
                     if self.core.poll_timeout() <= now {
                         self.core.handle_timeout(now);
-                        self.collect_core_events(now);
                     }
-                    self.queue.push_back(Task::Poll);
                 }
-                Task::Transfer(id) => {
+                Task::Transfer(id, backlog) => {
+                    if let Some(backlog) = backlog {
+                        self.backlog_counts[backlog as usize] -= 1;
+                    }
                     if let Some(transfer) = self.start_transfer(now, id, buffers) {
                         return Some(Job::Transfer(transfer));
                     }
@@ -136,7 +173,10 @@ impl Scheduler {
                 session.is_writable |= event.is_writable();
             });
         }
-        self.queue.push_back(Task::Timers);
+        self.tasks_since_poll = Some(0);
+        if !replace(&mut self.are_timers_queued, true) {
+            self.queue.push_back(Task::Timers);
+        }
     }
 
     /// Passes the input of `transfer` to the protocol, and returns its emptied buffer.
@@ -155,6 +195,9 @@ impl Scheduler {
             self.close_failed_session(now, id, error);
         }
         self.update_session(id, |session| {
+            if matches!(result, Ok(ReadStatus::Full)) {
+                session.backlog = Some(Backlog::Input);
+            }
             session.connection = Some(connection);
             // Events are edge-triggered: new data raises one, but an end of stream already reported does not.
             session.is_readable |= match result {
@@ -181,6 +224,7 @@ impl Scheduler {
             let status = self.core.poll_output(now, id, &mut plaintext, connection.get_batch_bytes());
             session.has_output = status == OutputStatus::More;
         }
+        session.backlog = session.has_output.then_some(Backlog::Output);
         (session.is_queued, session.is_writable) = (false, false);
         Some(Transfer {
             id,
@@ -226,7 +270,11 @@ impl Scheduler {
         } else if (session.is_readable || session.should_write(connection))
             && !replace(&mut session.is_queued, true)
         {
-            self.queue.push_back(Task::Transfer(id));
+            let index = session.backlog.map_or(usize::MAX, |backlog| {
+                self.backlog_counts[backlog as usize] += 1;
+                self.backlog_counts[backlog as usize] * BACKLOG_TURN_INTERVAL
+            });
+            self.queue.insert(index.min(self.queue.len()), Task::Transfer(id, session.backlog));
         }
     }
 }
