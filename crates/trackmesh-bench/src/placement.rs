@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use trackmesh_trace::{LinkKind, Trace};
+use trackmesh_trace::{Action, LinkKind, SECOND, Trace};
 
 /// Estimated CPU costs for balancing hosts, relative to one published track.
 const RELAY_LOAD: u64 = 200;
-const SUBSCRIBER_LOAD: u64 = 500;
+const SUBSCRIBER_LOAD: u64 = 250;
+/// For one edit a second.
+const EDIT_RATE_LOAD: u64 = 250;
 /// Hubs and cores.
 const UPSTREAM_TIER_COUNT: usize = 2;
 
@@ -45,6 +47,12 @@ fn estimate_loads(trace: &Trace) -> Vec<u64> {
     let mut loads = vec![RELAY_LOAD; trace.relays.len()];
     for subscriber in &trace.subscribers {
         loads[subscriber.relays[0]] += SUBSCRIBER_LOAD;
+    }
+    for event in &trace.events {
+        if let Action::Interest { subscriber, .. } = event.action {
+            loads[trace.subscribers[subscriber].relays[0]] +=
+                (EDIT_RATE_LOAD * SECOND).div_ceil(trace.end.max(1));
+        }
     }
     for publication in &trace.publications {
         loads[trace.publishers[publication.publisher].relays[0]] += 1;
