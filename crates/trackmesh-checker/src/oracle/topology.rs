@@ -10,7 +10,8 @@ use trackmesh_trace::{Client, Fault, Micros, Trace};
 pub(crate) struct FaultState {
     is_stopped: Vec<bool>,
     was_stopped: Vec<bool>,
-    pub has_lost_power: Vec<bool>,
+    /// For each relay that loses power, the time by which it certainly has.
+    pub power_loss_times: Vec<Option<Micros>>,
     is_cut: Vec<bool>,
     /// The end of each partition in force, and which relays are inside it.
     partitions: Vec<(Micros, Vec<bool>)>,
@@ -18,11 +19,11 @@ pub(crate) struct FaultState {
 
 impl FaultState {
     pub fn new(trace: &Trace) -> Self {
-        let [is_stopped, was_stopped, has_lost_power] = [(); 3].map(|()| vec![false; trace.relays.len()]);
+        let [is_stopped, was_stopped] = [(); 2].map(|()| vec![false; trace.relays.len()]);
         Self {
             is_stopped,
             was_stopped,
-            has_lost_power,
+            power_loss_times: vec![None; trace.relays.len()],
             is_cut: vec![false; trace.links.len()],
             partitions: Vec::new(),
         }
@@ -41,8 +42,8 @@ impl FaultState {
                 Fault::Restart { relay } | Fault::Resume { relay } => self.is_stopped[relay] = false,
                 Fault::Cut { link } => self.is_cut[link] = true,
                 Fault::Heal { link } => self.is_cut[link] = false,
-                Fault::PowerLoss { ref relays, .. } => {
-                    relays.iter().for_each(|relay| self.has_lost_power[*relay] = true)
+                Fault::PowerLoss { ref relays, until } => {
+                    relays.iter().for_each(|relay| _ = self.power_loss_times[*relay].get_or_insert(until))
                 }
                 Fault::Partition { ref relays, until } => {
                     let mut is_inside = vec![false; self.is_stopped.len()];
@@ -55,7 +56,7 @@ impl FaultState {
     }
 
     pub fn is_running(&self, relay: usize) -> bool {
-        !self.is_stopped[relay] && !self.has_lost_power[relay]
+        !self.is_stopped[relay] && self.power_loss_times[relay].is_none()
     }
 
     /// Iterates over the running relays to which `client` may be connected: its first relay, and
@@ -63,8 +64,9 @@ impl FaultState {
     pub fn list_client_relays<'a>(&'a self, client: &'a Client) -> impl Iterator<Item = usize> + 'a {
         let first_relay = client.relays[0];
         let count = if self.was_stopped[first_relay] { client.relays.len() } else { 1 };
-        let is_available =
-            move |relay: &usize| !self.has_lost_power[first_relay] && self.is_reachable(first_relay, *relay);
+        let is_available = move |relay: &usize| {
+            self.power_loss_times[first_relay].is_none() && self.is_reachable(first_relay, *relay)
+        };
         client.relays[..count].iter().copied().filter(is_available)
     }
 

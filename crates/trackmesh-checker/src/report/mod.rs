@@ -166,7 +166,7 @@ fn check_subscriber_results(oracle: &Oracle, partial: &mut PartialReport) {
     partial.checked_subscribers.iter().for_each(|subscriber| result_counts[*subscriber] += 1);
     let state = &oracle.read_outages().final_state;
     for (client, result_count) in oracle.trace.subscribers.iter().zip(result_counts) {
-        if result_count != 1 && !state.has_lost_power[client.relays[0]] {
+        if result_count != 1 && state.power_loss_times[client.relays[0]].is_none() {
             let describe = || format!("{} has {result_count} results, expected 1", client.id);
             partial.violations.record(ViolationKind::SubscriberNotChecked, describe);
         }

@@ -53,13 +53,20 @@ impl<'a> Join<'a> {
     /// Records a join that had no frame by `until`, when it was uncovered or the replay ended.
     /// If the track ended first, so did the wait.
     pub fn record_incomplete(&self, context: &mut Context, until: Micros, is_uncovered: bool) {
-        if is_uncovered && until <= self.publication.end {
+        let power_loss_time =
+            self.oracle.read_outages().final_state.power_loss_times[self.get_origin(self.publication)];
+        if power_loss_time.is_some_and(|at| at <= self.requested_at) {
+            // The publisher had gone with its host, so the track was not live.
+            return;
+        }
+        let track_end = self.publication.end.min(power_loss_time.unwrap_or(Micros::MAX));
+        if is_uncovered && until <= track_end {
             context.report.censored_join_count += 1;
         } else {
             context.report.incomplete_join_count += 1;
         }
-        let is_unpublished = self.publication.end < self.oracle.trace.end;
-        self.record_sample(context, if is_unpublished { until.min(self.publication.end) } else { until });
+        let has_ended_early = track_end < self.oracle.trace.end;
+        self.record_sample(context, if has_ended_early { until.min(track_end) } else { until });
     }
 
     fn record_sample(&self, context: &mut Context, until: Micros) {

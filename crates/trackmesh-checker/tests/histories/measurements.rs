@@ -53,6 +53,14 @@ fn counts_join_that_never_completes() {
 }
 
 #[test]
+fn ends_track_when_host_of_publisher_has_lost_power() {
+    let events = [json!({"at_ms": 9_000, "type": "power_loss", "relays": ["origin"], "until_ms": 11_000})];
+    assert_join(join_track(History::new(create_checker(&events)), 10_000), 1_000.0);
+    let late_join = join_track(History::new(create_checker(&events)), 11_000);
+    assert_eq!(late_join.build_report().black_screen_ms.all.count, 0);
+}
+
+#[test]
 fn excludes_slow_future_and_already_covered_tracks() {
     let mut slow_track = create_publish(0, "main", "/m/slow");
     slow_track["fps"] = json!(24.9);
