@@ -3,6 +3,8 @@
 mod connection;
 mod pool;
 mod scheduler;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 pub(crate) use connection::Connection;

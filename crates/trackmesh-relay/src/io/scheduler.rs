@@ -57,7 +57,7 @@ pub(super) enum Job {
 }
 
 pub(super) struct Transfer {
-    id: SessionId,
+    pub id: SessionId,
     pub connection: Connection,
     /// The batch to write, and afterwards the input that was read.
     pub plaintext: Vec<u8>,
@@ -121,8 +121,12 @@ impl Scheduler {
         let id = self.core.open_session(now, options);
         self.sessions.insert(id, session);
         // The TLS handshake may have read the first input already.
-        self.update_session(id, |session| session.is_readable = true);
+        self.mark_readable(id);
         OpenSession { id, established, closed }
+    }
+
+    pub fn mark_readable(&mut self, id: SessionId) {
+        self.update_session(id, |session| session.is_readable = true);
     }
 
     pub fn close_all_sessions(&mut self, now: Timestamp, reason: &CloseReason) {
