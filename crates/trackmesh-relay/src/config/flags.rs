@@ -43,7 +43,7 @@ pub struct Flags {
     #[arg(long, env = "TRACKMESH_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
 
-    /// TCP congestion control algorithm, such as bbr or cubic [default: the kernel's]
+    /// TCP congestion control algorithm, such as cubic [default: bbr if allowed, else the kernel's]
     #[arg(long, env = "TRACKMESH_CONGESTION_CONTROL", value_name = "NAME")]
     congestion_control: Option<CongestionControl>,
 

@@ -106,7 +106,8 @@ impl Config {
             listen: get_address(settings.listen, DEFAULT_PORT),
             admin: get_address(settings.admin, 0),
             threads: settings.threads,
-            congestion_control: settings.congestion_control,
+            // Cubic carries under 5 Mbit/s at 100 ms and 0.1% loss (journal/packet-loss.md).
+            congestion_control: settings.congestion_control.or_else(|| "bbr".parse().ok()),
             drain_timeout: settings.drain_timeout.unwrap_or(DEFAULT_DRAIN_TIMEOUT),
             peers: settings.peers,
             tls,

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use tokio::io::AsyncWriteExt;
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 
+use super::congestion::BbrRestartTimer;
+
 /// The batch size of a slow link. A marker waits 33 ms behind it at 1 Mbit/s.
 const MIN_BATCH_BYTES: usize = 4 * 1024;
 /// A batch that the socket takes longer to accept makes the next one smaller.
@@ -29,6 +31,7 @@ pub(crate) struct Connection {
     batch_bytes: usize,
     /// When the socket refused part of the latest batch; `None` once it has accepted all of it.
     blocked_since: Option<Instant>,
+    bbr_restart_timer: BbrRestartTimer,
 }
 
 enum Encoding {
@@ -47,7 +50,13 @@ impl Connection {
             }
             None => Encoding::Plaintext { unsent: Vec::new() },
         };
-        Self { socket, encoding, batch_bytes: MAX_BATCH_BYTES, blocked_since: None }
+        Self {
+            socket,
+            encoding,
+            batch_bytes: MAX_BATCH_BYTES,
+            blocked_since: None,
+            bbr_restart_timer: BbrRestartTimer::start(),
+        }
     }
 
     /// Returns the size of the next batch.
@@ -96,6 +105,8 @@ impl Connection {
             self.batch_bytes = (self.batch_bytes / 4).max(MIN_BATCH_BYTES);
         } else if batch.len() >= self.batch_bytes {
             self.batch_bytes = (self.batch_bytes + self.batch_bytes / 8).min(MAX_BATCH_BYTES);
+        } else if !batch.is_empty() {
+            self.bbr_restart_timer.restart_if_due(&self.socket);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The data path: threads that move bytes between sockets and the protocol state machine.
 
+mod congestion;
 mod connection;
 mod pool;
 mod scheduler;
