@@ -58,7 +58,7 @@ class Testbed(contextlib.ExitStack):
             raise RuntimeError(f"`{command}` exited with status {process.returncode}")
         return output
 
-    def create_link(self, rtt_ms, loss_percent):
+    def create_link(self, rtt_ms, loss_percent, mbit_s):
         for namespace in self.namespaces.values():
             subprocess.run(["ip", "netns", "add", namespace], check=True)
             self.callback(subprocess.run, ["ip", "netns", "delete", namespace])
@@ -67,6 +67,8 @@ class Testbed(contextlib.ExitStack):
         self.spawn_process("origin", f"vde_switch --hub --tap origin --sock {self.directory}/hub", stdin=PIPE)
         time.sleep(1)
         conditions = f"-d {rtt_ms / 2} -l {loss_percent}"
+        if mbit_s:
+            conditions += f" -b {mbit_s * 125_000}"
         self.spawn_process("origin", f"wirefilter -v {self.directory}/hub:tap://edge {conditions}", stdin=PIPE)
         time.sleep(1)
         self.run_command("origin", f"ip link set edge netns {self.namespaces['edge']}")
@@ -160,6 +162,7 @@ def measure_joins(testbed, options):
         testbed.spawn_process("edge", f"trackmesh sub {CLIENT_FLAGS} /steady", stdout=log)
     viewer = Viewer(testbed)
     time.sleep(WARM_UP_SECONDS)
+    warm_up_unusable_count = testbed.sum_metric("trackmesh_sessions_unusable_total")
     viewer.run_edits(options.seconds)
     log = log_path.read_text()
     frame_rates = [int(rate) for rate in re.findall(r"(\d+) frames/s", log)][WARM_UP_SECONDS:]
@@ -173,6 +176,7 @@ def measure_joins(testbed, options):
         "retransmission_percent": testbed.read_retransmission_percent(),
         "gap_count": log.count(" gap "),
         "unusable_count": testbed.sum_metric("trackmesh_sessions_unusable_total"),
+        "warm_up_unusable_count": warm_up_unusable_count,
         "close_count": testbed.sum_metric("trackmesh_session_closes_total"),
     }
 
@@ -183,11 +187,12 @@ def main():
     parser.add_argument("--congestion-control", default="bbr", help="the algorithm on the link")
     parser.add_argument("--loss-percent", type=float, default=0.1, help="packets lost in each direction")
     parser.add_argument("--rtt-ms", type=int, default=100, help="round-trip time of the link")
+    parser.add_argument("--mbit-s", type=int, help="capacity of the link, behind an unbounded buffer")
     parser.add_argument("--tracks", type=int, default=100, help="steady tracks of 50 kbit/s, a multiple of 10")
     parser.add_argument("--seconds", type=int, default=60, help="duration of the edits")
     options = parser.parse_args()
     with Testbed(options.binary) as testbed:
-        testbed.create_link(options.rtt_ms, options.loss_percent)
+        testbed.create_link(options.rtt_ms, options.loss_percent, options.mbit_s)
         testbed.start_relays(options.congestion_control)
         print(json.dumps(vars(options) | measure_joins(testbed, options)))
 
