@@ -38,7 +38,8 @@ impl LogArgs {
             .with_target(false);
         let library_level = match self.log_level {
             LevelFilter::WARN | LevelFilter::INFO => LevelFilter::ERROR,
-            level => level,
+            // Below `info` these libraries print their clients' tokens.
+            level => level.min(LevelFilter::INFO),
         };
         let filter = Targets::new()
             .with_default(self.log_level)
