@@ -1,7 +1,7 @@
 //! Connections, listings and edits. Tracks are one link away from their subscriber.
 
 use anyhow::{Result, ensure};
-use nix::sys::resource::{Resource, UsageWho, getrlimit, getrusage, setrlimit};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use trackmesh::{Path, PrefixSet, Publisher, Subscriber};
 
 use crate::fixture::{Sample, SecureRelay, Stopwatch, receive_frames};
@@ -20,8 +20,10 @@ pub async fn time_connections(subscriber_count: usize) -> Result<Sample> {
     for _ in 0..subscriber_count {
         subscribers.push(relay.connect_subscriber().await?);
     }
-    let peak_kibibytes = getrusage(UsageWho::RUSAGE_SELF)?.max_rss();
-    eprintln!("peak RSS with {subscriber_count} subscribers: {peak_kibibytes} KiB");
+    // `getrusage` would include the peak of the process that started this one.
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let peak_memory = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default();
+    eprintln!("peak RSS with {subscriber_count} subscribers: {}", peak_memory.trim());
     Ok(stopwatch.take_sample(subscriber_count))
 }
 

@@ -21,7 +21,7 @@ async fn main() -> anyhow::Result<()> {
     println!("| Case | Size | Median total | Worst total | Time per item | Client CPU per item |");
     println!("|---|--:|--:|--:|--:|--:|");
     // First, while the heap has no free memory that would hide its growth.
-    run_case("connect subscribers", [1_000, 10_000], control::time_connections).await?;
+    run_case("connect subscribers", [100, 1_000], control::time_connections).await?;
     for (frame_bytes, sizes) in [(200, [200_000, 2_000_000]), (12_500, [4_000, 40_000])] {
         let name = |interface| format!("{interface}, frames of {frame_bytes} B");
         let load = |frame_count| frames::Load { frame_count, frame_bytes };
