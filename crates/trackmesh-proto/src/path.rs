@@ -3,8 +3,8 @@
 use std::borrow::Borrow;
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
 
+use arcstr::ArcStr;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
@@ -14,7 +14,7 @@ use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 /// The text is stored with a trailing slash. A byte prefix is then a whole-segment prefix, and a
 /// path sorts directly before its descendants. That order differs from the order of `as_str`.
 #[derive(Clone, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub struct Path(Arc<str>);
+pub struct Path(ArcStr);
 
 /// A path that selects itself and all its descendants.
 pub type Prefix = Path;
