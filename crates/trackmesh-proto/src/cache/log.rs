@@ -97,6 +97,11 @@ impl Log {
         self.segments.iter().find(|segment| segment.written_at >= since).map(|segment| segment.seqs().start)
     }
 
+    #[inline]
+    pub fn prefetch_tail(&self) {
+        self.segments.back().inspect(|segment| segment.prefetch_tail());
+    }
+
     /// Returns when the oldest cached record arrived.
     pub fn get_first_arrival(&self) -> Option<Timestamp> {
         self.segments.front().map(Segment::first_arrival)

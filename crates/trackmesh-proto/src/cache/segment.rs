@@ -93,6 +93,12 @@ impl Segment {
         size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
+    /// Loads the cache lines that the next append writes to.
+    #[inline]
+    pub(super) fn prefetch_tail(&self) {
+        std::hint::black_box((self.bytes.last().copied(), self.entries.last().copied()));
+    }
+
     #[inline]
     pub(super) fn can_append(&self, seq: u64, record: &Record<'_>, arrival: Timestamp) -> bool {
         self.seqs().end == seq

@@ -54,7 +54,11 @@ impl<R: Role> Engine<R> {
                 input = &input[extension_bytes..];
             }
         }
+        let mut prefetched = 0..0;
         while self.node.find_slot(id).is_some() {
+            if prefetched.next().is_none() {
+                prefetched = 1..self.node.data.prefetch_tracks(slot, input);
+            }
             let Some((message, length)) = Message::decode(input)? else {
                 partial.extend_from_slice(input);
                 self.node.sessions[slot.index()].partial_input = partial;

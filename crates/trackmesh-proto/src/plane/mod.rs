@@ -18,6 +18,7 @@ mod ingest;
 mod learn;
 mod listing;
 mod local;
+mod prefetch;
 mod repair;
 mod request;
 mod respond;
