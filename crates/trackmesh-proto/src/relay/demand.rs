@@ -1,17 +1,13 @@
 //! Deriving upstream interest from downstream interest (R6).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
 use crate::plane::Plane;
 use crate::routing::Router;
 use crate::wire::Edit;
-use crate::{OriginId, Prefix, Timestamp};
-
-/// How long a prefix stays upstream after a client has removed it.
-const LINGER_DURATION: Duration = Duration::from_millis(500);
+use crate::{OriginId, Prefix};
 
 /// The downstream interest of one plane, with nested prefixes kept. The plane holds its union.
 #[derive(Debug, Default)]
@@ -19,7 +15,6 @@ pub(super) struct Demand {
     /// For each remote origin and prefix: how many neighbours want it, plus one if any client does.
     counts: BTreeMap<(OriginId, Prefix), usize>,
     client_prefixes: BTreeMap<Prefix, ClientPrefix>,
-    lingering: VecDeque<(Timestamp, Prefix)>,
 }
 
 #[derive(Debug, Default)]
@@ -39,22 +34,10 @@ impl Demand {
     pub fn apply_edit(&mut self, plane: &mut Plane, router: &Router, edit: &Edit) {
         if edit.origin == OriginId::ANY {
             edit.add.iter().for_each(|prefix| self.add_client_prefix(plane, router, prefix));
-            self.lingering
-                .extend(edit.remove.iter().map(|prefix| (plane.now + LINGER_DURATION, prefix.clone())));
-            self.handle_timeout(plane);
+            edit.remove.iter().for_each(|prefix| self.remove_client_prefix(plane, prefix));
         } else if edit.origin != plane.local_origin {
             edit.add.iter().for_each(|prefix| self.increment_count(plane, edit.origin, prefix));
             edit.remove.iter().for_each(|prefix| self.decrement_count(plane, edit.origin, prefix));
-        }
-    }
-
-    pub fn poll_timeout(&self) -> Timestamp {
-        self.lingering.front().map_or(Timestamp::MAX, |entry| entry.0)
-    }
-
-    pub fn handle_timeout(&mut self, plane: &mut Plane) {
-        while let Some((_, prefix)) = self.lingering.pop_front_if(|entry| entry.0 <= plane.now) {
-            self.remove_client_prefix(plane, &prefix);
         }
     }
 

@@ -233,9 +233,6 @@ impl Role for Relay {
 
     fn handle_timeout(&mut self, node: &mut Node) {
         self.expire_tokens(node);
-        for kind in PlaneKind::ALL {
-            self.demands[kind as usize].handle_timeout(node.get_plane_mut(kind));
-        }
         self.advance_phase(node);
         if node.now() >= self.router.poll_timeout() {
             self.router.handle_timeout(node.now());
@@ -245,10 +242,7 @@ impl Role for Relay {
 
     fn poll_timeout(&self) -> Timestamp {
         let token_deadline = self.token_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
-        self.router
-            .poll_timeout()
-            .min(self.phase.get_deadline())
-            .min(self.demands.iter().map(Demand::poll_timeout).fold(token_deadline, Ord::min))
+        self.router.poll_timeout().min(self.phase.get_deadline()).min(token_deadline)
     }
 
     fn write_control(&mut self, node: &mut Node, session: SessionId, batch: &mut Vec<u8>, max_bytes: usize) {
