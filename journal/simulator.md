@@ -1,0 +1,102 @@
+# The simulator
+
+## Problem
+
+The protocol's rules for parking, expiry, gaps, overload, epochs and liveness all depend on timers, and
+had no executable check. Their bugs need two or three events within a round trip of each other, which
+runs on real processes rarely produce and never reproduce.
+
+## Decisions
+
+**Byte streams, not messages.** The network carries bytes through bounded send buffers and windows, so
+the real framing, batching and backpressure run. A send buffer of one byte makes each message its own
+batch, which puts an edit between any two messages of a listing.
+
+**The scenario declares whether loss is allowed.** Deciding after the fact whether "a live path with
+enough capacity" existed would need a second model of routing and of the cache. Instead the generator
+builds five seeds in eight so that one does, and there any gap fails. The cost: in the other
+three, a gap is checked for exactness only.
+
+**Liveness is checked continuously while the mesh is stable.** A check at the end alone would miss a
+stall that a later edit or expiry happens to clear.
+
+**A scenario is a list of independent actions.** A fault and its repair are one action, so every subset
+is valid and greedy deletion shrinks a failure. Most shrank to a few actions.
+
+**Duplicates are found on the wire.** The first version read the relay's own counter, which is the
+product judging itself. Payloads are now slices of one random buffer, so 16 bytes identify one.
+
+## What it found
+
+The first scenarios passed 4,000 seeds, and the counters showed why: they reached 5 overload gaps. A
+profile for overload, and tracks that end close to faults, gave 477 in 20,000 seeds and the first three
+bugs below. Bugs fixed before the scripted scenarios existed are in the commit history.
+
+| Bug | Found by |
+|---|---|
+| An epoch counted as silent compared with itself, and never started: a permanent black screen | 1 seed in 20,000 |
+| An epoch that waited for its predecessor's tail skipped its first groups with no gap | 6 in 20,000 |
+| On a slow link, `ACK` waited behind records and the receiver closed a working session | The log of the first |
+| A restart behind a backlogged link was reported as two relays with one id | 3 in 100,000 |
+| A slow reader got `expired` gaps into the middle of groups, and no frame for 20 groups | S10 |
+| A newcomer to an oversized group got `expired` instead of `group_too_large` | S17 |
+| A route took 463 bytes; tables doubled as they grew | T10 |
+
+## Where the simulator was wrong
+
+| Wrong assumption | Correction |
+|---|---|
+| A client with a reachable fallback has a live path | It stays with any relay that answers (L1), even an isolated one. `live_path` now keeps each running relay connected. |
+| A covered epoch always starts at group 0 | Not one that was passed over, for half a retention, for an overlapping epoch (D10) |
+| A lost track returns with a gap | Not if only its end record was missing |
+| An ended track cannot be lost | Its publisher may stop while it has the only copy of the tail |
+| A join starts near the newest group written | No relay knows a group whose first frame was lost before the origin |
+| Timestamps order coverage and delivery | A slow reader applies several edits in one instant |
+
+The session soak also grew by about 1.2 MB over 25,000 sessions. That was the simulator's own queue,
+which kept a timer at infinity for each process.
+
+## Deliberate bugs
+
+Each was made alone in a scratch copy, and run against the 1,000 seeds of `cargo test`.
+
+| Bug | Failing seeds | Most frequent violation |
+|---|---|---|
+| The requester cuts at the request, not at the marker | 898 | session closed with `protocol_violation` |
+| Opposite unsent changes do not cancel | 536 | session closed with `unknown_prefix` |
+| The subscriber's cut ignores the added prefixes | 801 | covered track ends as uncovered |
+| Removing a prefix also drops the demand nested in it | 333 | track is stalled |
+| A closed session keeps its demand | 177 | interest outlives its clients |
+| The old upstream keeps the interest after a failover | 346 | interest outlives its clients |
+| Routes are not held (E7) | 79 | interruption without a fault |
+| `SYNCED` does not wait for upstreams | 516 | synced too early |
+| An owed track starts at the newest group | 86 | start skips owed groups |
+| A gap of several groups ends one group early | 24 | frame lost silently |
+| A partial group counts as complete | 9 | frame lost silently |
+| Fragments survive a gap | 4 | corrupt payload |
+| The subscriber forgets finished and lost tracks | 22 | finished track restarts |
+| The oldest epoch wins | 22 | older epoch is delivered; needless gap |
+| The cache may reach twice its budget | 73 | cache exceeds its budget |
+| Records expire at a quarter of retention | 5 | needless gap |
+| An unusable neighbour never becomes usable again | 15 | live track is not started |
+| Watchers list ended tracks | 206 | stale path is listed |
+| A relay never frees a cursor | 976 | gauge leaks |
+| A subscriber never releases a track | 987 | gauge leaks |
+| A change of upstream does not wake blocked readers | 0; 20 of 10,000 | stopped track does not end |
+| Resume cursors are ignored | 0 of 10,000 | `t5_` fails |
+| `WITHDRAW` overtakes cached records | 0 of 10,000 | `s10_slow_subscriber_gets_the_cached_tail_of_a_withdrawn_track` fails |
+
+Three survived the first attempt. Fragments that survive a gap needed fragmented keyframes on
+high-bitrate tracks and small caches in clients. The last two only waste bytes after a fault, or lose
+records where loss is allowed, so they got scripted tests. Listing the bugs also showed that nothing
+checked a client's gauges or which epoch is delivered; both checks were added.
+
+## Cost
+
+The first scenarios took 17 ms of CPU a seed. High bitrates, and listings of 300 tracks in one seed of
+100, raised that; on a machine loaded to twice its cores the final ones take 61 ms. The profile is flat
+apart from the event heap, at 17%.
+
+The session fuzzer ran 83 inputs a second for each job under AddressSanitizer. The protocol crate has no
+`unsafe`, so it runs without the sanitizer, at 160 to 550. A scripted opening gives its peers routes.
+It has found nothing, and has not been tested with deliberate bugs.
