@@ -200,7 +200,9 @@ impl MeshChecker {
         fingerprint: Fingerprint,
     ) {
         let is_recent = |(restarted_at, restarted_relay): &&(Micros, usize)| {
+            // An older session belongs to the previous process, which a lagging replayer kills late.
             [relay, peer].contains(restarted_relay)
+                && restarted_at + session.uptime_ms * MILLISECOND <= at
                 && (*restarted_at..restarted_at + RESTART_WINDOW).contains(&at)
         };
         let Some((restarted_at, _)) = self.sampled_restarts.iter().rfind(is_recent) else { return };
