@@ -40,8 +40,9 @@ pub fn to_instant(timestamp: Timestamp) -> Instant {
 /// Returns a socket that can bind or dial `address`.
 pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // A kernel that refuses an option only grows the window later.
     #[cfg(target_os = "linux")]
-    enlarge_receive_window(&socket)?;
+    let _ = enlarge_receive_window(&socket);
     Ok(socket)
 }
 
@@ -54,8 +55,11 @@ fn enlarge_receive_window(socket: &TcpSocket) -> nix::Result<()> {
     use nix::{libc, setsockopt_impl, sockopt_impl};
 
     sockopt_impl!(ReceiveLowWatermark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+    sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, usize);
     setsockopt(socket, ReceiveLowWatermark, &(1 << 20))?;
-    setsockopt(socket, ReceiveLowWatermark, &1)
+    setsockopt(socket, ReceiveLowWatermark, &1)?;
+    // Older kernels also set the window clamp, which would limit the window to 2 MiB for good.
+    setsockopt(socket, WindowClamp, &0)
 }
 
 /// Sets `TCP_NODELAY` and, on Linux, `TCP_NOTSENT_LOWAT`. `socket` is a reference to any TCP stream.
