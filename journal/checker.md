@@ -38,7 +38,7 @@ Too weak:
   now follows from the deliveries that took place.
 - The cost of an edit counted only the direction of the routes. A flapping prefix then measured 1.9%
   of a snapshot, while resume cursors in the other direction cost 30%. With both directions counted
-  and the relay fixed, it is 0.4 to 0.7%.
+  and the relay fixed, it is 0.15 to 0.72% over six runs.
 
 Too strict, because they demanded what D1 or D10 rule out:
 
