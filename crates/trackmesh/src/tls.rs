@@ -19,8 +19,8 @@ pub const RELAY_SERVER_NAME: &str = "relay.trackmesh";
 pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
-    // The default, P-384, takes several times as long as the rest of a handshake.
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    // P-384 takes longer than the rest of a handshake, and a rustls server selects it whatever the order.
+    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
     Arc::new(provider)
 }
 
