@@ -20,6 +20,10 @@ impl Timestamp {
         self.0
     }
 
+    pub(crate) fn saturating_sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(to_micros(duration)))
+    }
+
     /// Returns the time from `earlier` to `self`, or zero if `earlier` is later.
     pub const fn duration_since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))

@@ -13,8 +13,6 @@ use crate::status::{Metrics, SessionStatus};
 use crate::wire::{PlaneKind, RecordKind, SessionMessage};
 use crate::{ClientConfig, Epoch, OriginId, Path, PeerKind, Timestamp};
 
-/// A relay that dies may not have forwarded what it confirmed in this time, so the next relay gets it again.
-const REPLAY_MARGIN: Duration = Duration::from_secs(1);
 /// How often ended tracks that the relay has not confirmed are examined again.
 const RETIRE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -64,7 +62,7 @@ impl PublisherCore {
             next_retire_at: Timestamp::MAX,
         };
         let mut engine = Client::build_engine(now, config, publisher);
-        engine.node.data.replay_since = Some(now);
+        engine.node.data.confirmed_at = Some(now);
         Self(engine)
     }
 
@@ -152,9 +150,17 @@ impl PublisherCore {
         });
     }
 
-    /// Returns whether a relay has confirmed every record.
+    /// Returns whether records expired, or were skipped for lag, before any relay confirmed them.
+    pub fn has_lost_records(&self) -> bool {
+        self.0.node.data.has_skipped_records
+    }
+
+    /// Returns whether a relay has confirmed every record that is not [lost](Self::has_lost_records).
     pub fn is_flushed(&self) -> bool {
         let (publisher, session) = (&self.0.role.application, self.0.node.sessions.iter().next());
+        if session.is_some_and(|(_, session)| publisher.awaits_fetches(&self.0.node, session)) {
+            return false;
+        }
         session.map_or(publisher.confirmed, |(_, session)| publisher.get_confirmed(session)).write_count
             == publisher.write_count
     }
@@ -206,6 +212,14 @@ struct Publisher {
 }
 
 impl Publisher {
+    /// The previous relay may have been cut off from the mesh while it confirmed records. A publisher
+    /// that may be about to exit therefore gives subscribers time to fetch them through the new one.
+    fn awaits_fetches(&self, node: &Node, session: &Session) -> bool {
+        let is_recent = node.now() < session.opened_at + node.timers().close_timeout;
+        let is_repairing = !node.data.get_channel(session.id.into()).outbound.is_caught_up();
+        self.confirmed.write_count > 0 && !self.ended_tracks.is_empty() && (is_recent || is_repairing)
+    }
+
     fn get_confirmed(&self, session: &Session) -> Checkpoint {
         self.checkpoints
             .range(..=session.bytes_acknowledged)
@@ -236,9 +250,7 @@ impl Application for Publisher {
     fn handle_closed(&mut self, plane: &mut Plane, session: &Session) {
         self.confirmed = self.get_confirmed(session);
         self.checkpoints.clear();
-        let margin_micros = REPLAY_MARGIN.as_micros() as u64;
-        plane.replay_since =
-            Some(Timestamp::from_micros(self.confirmed.time.as_micros().saturating_sub(margin_micros)));
+        plane.confirmed_at = Some(self.confirmed.time);
     }
 
     /// Withdraws the tracks that ended one retention ago, once a relay has had the chance to get them.

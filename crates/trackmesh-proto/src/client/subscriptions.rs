@@ -172,6 +172,9 @@ impl Subscriber {
         let (track, subscription) =
             (&plane.tracks[id], self.subscriptions.get_mut(&id).expect("the caller found it"));
         let Progress::Delivering(delivery) = &mut subscription.progress else { return };
+        if reason == EndReason::Lost {
+            delivery.skip_known_groups(track);
+        }
         delivery.report_gap(track, &mut self.queue);
         subscription.progress = match reason {
             EndReason::Finished => Progress::Finished,

@@ -112,6 +112,11 @@ pub(crate) struct Outbound {
 }
 
 impl Outbound {
+    /// Returns whether the last batch left nothing unsent, and no fetch is unanswered.
+    pub fn is_caught_up(&self) -> bool {
+        self.stage.is_open && self.fetch_count == 0
+    }
+
     /// Returns the bytes of records that have been passed to the driver.
     pub fn count_written_record_bytes(&self) -> u64 {
         self.state.record_bytes - self.stage.bytes.len() as u64

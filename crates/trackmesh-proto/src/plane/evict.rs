@@ -131,10 +131,14 @@ impl Plane {
                 Protection::CurrentSegments => has_cursor,
                 Protection::EndRecord => false,
             };
-            is_needed
+            let is_kept = is_needed
                 || (keeps_open_group && seqs.end > track.join.seq)
                 || (track.is_ended && seqs.contains(&track.join.seq))
-                || self.now < segment.written_at + age_limit
+                || self.now < segment.written_at + age_limit;
+            if !is_kept {
+                self.newest_evicted_write = self.newest_evicted_write.max(Some(segment.written_at));
+            }
+            is_kept
         });
         self.cache_bytes -= freed_bytes;
         freed_bytes

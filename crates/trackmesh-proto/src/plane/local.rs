@@ -38,7 +38,7 @@ impl Plane {
     /// its retention (D6). Any other is held for the grace period, in case the publisher returns.
     pub(super) fn adopt_orphaned_track(&mut self, id: TrackId) {
         let track = &self.tracks[id];
-        let (availability, duration) = if track.is_ended && track.head_seq > track.join.seq {
+        let (availability, duration) = if track.has_end_record() {
             (Availability::Live, self.timers.retention)
         } else {
             (Availability::Held, self.timers.grace_period)
@@ -66,12 +66,16 @@ impl Plane {
     /// Returns the gap for missing records that nobody can supply, starting at `seqs.start` (D2).
     pub(super) fn declare_lost(&self, id: TrackId, seqs: Range<u64>) -> Option<GapRange> {
         let (track, start) = (&self.tracks[id], seqs.start);
-        if track.local != Availability::Live || start >= track.head_seq {
+        // An ended track's withdrawal waits for lagging readers, which then need the gap up to its end.
+        let is_retired = track.has_end_record()
+            && track.local == Availability::Gone
+            && track.origins[..] == [self.local_origin];
+        if !(track.local == Availability::Live || is_retired) || start >= track.head_seq {
             return None;
         }
         let Some(index) = self.group_indexes.get(&id) else {
             // The publisher may be moving to another origin, from which readers can then fetch.
-            if self.now + self.timers.retention < track.deadline + self.timers.close_timeout {
+            if !is_retired && self.now + self.timers.retention < track.deadline + self.timers.close_timeout {
                 return None;
             }
             // An origin knows group numbers only from the records that it has.

@@ -65,8 +65,12 @@ pub(crate) struct Plane {
     local_deadlines: BTreeSet<(Timestamp, TrackId)>,
     /// The group starts of the tracks that this endpoint publishes.
     group_indexes: FxHashMap<TrackId, GroupIndex>,
-    /// On a publisher: new routes start with the records written since this time (D9).
-    pub replay_since: Option<Timestamp>,
+    /// On a publisher: a relay has confirmed the records written before this time (D9).
+    pub confirmed_at: Option<Timestamp>,
+    /// When the newest evicted record was written.
+    newest_evicted_write: Option<Timestamp>,
+    /// On a publisher: whether the live stream has passed over records that no relay confirmed.
+    pub has_skipped_records: bool,
     /// Whether to emit [`PlaneEvent::TrackReadable`].
     pub has_local_reader: bool,
     pub cache_bytes: usize,
@@ -126,7 +130,9 @@ impl Plane {
             upstreams: Upstreams::default(),
             local_deadlines: BTreeSet::new(),
             group_indexes: FxHashMap::default(),
-            replay_since: None,
+            confirmed_at: None,
+            newest_evicted_write: None,
+            has_skipped_records: false,
             has_local_reader: false,
             cache_bytes: 0,
             events: VecDeque::new(),

@@ -104,7 +104,7 @@ impl Plane {
     /// Returns the gap over the open group, if the output is about to join one that is too large (D1).
     #[inline]
     fn skip_oversized_group(&self, track: &Track, output: &Output) -> Option<GapRange> {
-        let (is_publisher, join) = (self.replay_since.is_some(), track.join);
+        let (is_publisher, join) = (self.confirmed_at.is_some(), track.join);
         let is_oversized = track.open_group_bytes as usize > self.limits.max_group_bytes;
         (is_oversized && output.is_joining && output.cursor == join.seq && !is_publisher).then_some(
             GapRange {
@@ -135,6 +135,7 @@ impl Plane {
     /// Writes `gap`, and returns the `seq` after it.
     fn write_gap(&mut self, id: TrackId, fetch_id: u64, gap: GapRange, batch: &mut Vec<u8>) -> u64 {
         let end = gap.seqs.end;
+        self.has_skipped_records |= fetch_id == 0;
         self.statistics.count_gap(gap.reason);
         PlaneMessage::Gap { fetch_id, alias: self.tracks[id].alias, gap }.encode(self.kind, batch);
         end

@@ -176,6 +176,10 @@ impl Track {
         }
     }
 
+    pub(super) fn has_end_record(&self) -> bool {
+        self.is_ended && self.head_seq > self.join.seq
+    }
+
     /// Returns a `seq` below which every record is known to exist.
     #[inline]
     pub fn get_known_end(&self) -> u64 {

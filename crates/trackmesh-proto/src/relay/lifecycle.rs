@@ -8,8 +8,10 @@ use crate::slot::Slot;
 use crate::wire::PlaneKind;
 use crate::{CloseCode, CloseReason, RelayConfig, Timestamp};
 
-/// A relay becomes ready after this time even if a configured peer has not answered (L3). It
-/// covers the four round trips of TCP, TLS, `HELLO` and claims on a 250 ms link.
+/// How often a draining relay checks what its sessions still lack.
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A relay becomes ready after this time (L3). It cannot know which neighbours and publishers will
+/// dial it, so it allows them the longest redial delay and a handshake.
 pub(super) const START_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -18,17 +20,18 @@ pub(super) enum Phase {
         deadline: Timestamp,
     },
     Ready,
-    /// `tail_deadline` is set while the last records of departed publishers may still be in transit.
+    /// `is_flushing` once clients have had the grace period to move.
     Draining {
-        tail_deadline: Option<Timestamp>,
+        next_check_at: Timestamp,
+        is_flushing: bool,
     },
 }
 
 impl Phase {
     pub fn get_deadline(self) -> Timestamp {
         match self {
-            Self::Starting { deadline } | Self::Draining { tail_deadline: Some(deadline) } => deadline,
-            Self::Ready | Self::Draining { tail_deadline: None } => Timestamp::MAX,
+            Self::Starting { deadline } | Self::Draining { next_check_at: deadline, .. } => deadline,
+            Self::Ready => Timestamp::MAX,
         }
     }
 }
@@ -38,8 +41,29 @@ impl Relay {
         match self.phase {
             _ if node.now() < self.phase.get_deadline() => {}
             Phase::Starting { .. } => self.finish_start(node),
-            _ => self.phase = Phase::Draining { tail_deadline: None },
+            Phase::Ready => {}
+            Phase::Draining { is_flushing, .. } => {
+                if !is_flushing {
+                    self.drain_offsets =
+                        node.sessions.iter().map(|(_, session)| (session.id, None)).collect();
+                }
+                self.phase =
+                    Phase::Draining { next_check_at: node.now() + DRAIN_CHECK_INTERVAL, is_flushing: true };
+                self.check_drain_offsets(node);
+            }
         }
+    }
+
+    /// The records of a departed publisher exist only here, so each peer must catch up and confirm once.
+    fn check_drain_offsets(&mut self, node: &Node) {
+        self.drain_offsets.retain(|id, offset| {
+            let Some(slot) = node.find_slot(*id) else { return false };
+            let session = &node.sessions[slot.index()];
+            if node.data.get_channel(slot).outbound.is_caught_up() {
+                offset.get_or_insert(session.bytes_sent);
+            }
+            offset.is_none_or(|offset| session.bytes_acknowledged < offset)
+        });
     }
 
     pub fn apply_config(&mut self, node: &mut Node) {
@@ -63,7 +87,10 @@ impl Relay {
             Phase::Starting { .. } => self.finish_start(node),
             Phase::Ready => {}
         }
-        self.phase = Phase::Draining { tail_deadline: Some(node.now() + self.config.timers.grace_period) };
+        self.phase = Phase::Draining {
+            next_check_at: node.now() + self.config.timers.grace_period,
+            is_flushing: false,
+        };
         self.apply_config(node);
         for session in self.clients.keys() {
             if node.sessions[Slot::from(*session).index()].get_peer().has_fallback {
@@ -77,11 +104,11 @@ impl Relay {
     }
 
     pub fn is_drained(&self, node: &Node) -> bool {
-        let Phase::Draining { tail_deadline } = self.phase else { return false };
+        let Phase::Draining { is_flushing, .. } = self.phase else { return false };
         let has_transit = self.neighbours.values().any(|session| {
             let interest = &node.data.get_channel(Slot::from(*session)).outbound.state.interest;
             interest.iter().any(|(origin, _)| origin != self.origin)
         });
-        node.sessions.is_empty() || (tail_deadline.is_none() && !has_transit)
+        node.sessions.is_empty() || (is_flushing && self.drain_offsets.is_empty() && !has_transit)
     }
 }

@@ -16,8 +16,8 @@ pub(super) struct ListingKey {
     pub origin: OriginId,
 }
 
-/// Each unfinished listing waits for one origin at a time. While the relay is starting, that is
-/// the local origin (L3).
+/// Each unfinished listing waits for one origin at a time. While the relay is starting, a client's
+/// waits for the local origin (L3).
 #[derive(Debug, Default)]
 pub(super) struct ListingWaits {
     is_enabled: bool,
@@ -65,7 +65,9 @@ impl ListingWaits {
         // Edits leave in ascending order of origin, so the last origin tends to answer last.
         let unsynced_origin =
             origins.iter().copied().rfind(|origin| !plane.is_upstream_synced(*origin, &key.prefix));
-        match unsynced_origin.or((!self.is_enabled).then_some(plane.local_origin)) {
+        match unsynced_origin
+            .or((!self.is_enabled && key.origin == OriginId::ANY).then_some(plane.local_origin))
+        {
             Some(origin) => {
                 self.awaited_origins.insert(key.clone(), origin);
                 self.by_awaited_origin.insert((origin, key));

@@ -53,7 +53,7 @@ impl RelayCore {
         self.0.role.iter_neighbours(&self.0.node).any(|session| session.get_peer().name == id)
     }
 
-    /// True once the relay has its neighbours' paths and claims (L3), false while it drains.
+    /// True once neighbours and publishers have had time to connect (L3), false while it drains.
     pub fn is_ready(&self) -> bool {
         self.0.role.phase == lifecycle::Phase::Ready
     }
@@ -63,7 +63,7 @@ impl RelayCore {
         self.0.update(now, Relay::start_drain);
     }
 
-    /// Returns whether moved publishers' tails have had time to leave, and no neighbour routes
+    /// Returns whether every peer has caught up with this relay's records, and no neighbour routes
     /// through this relay. Clients without a fallback are served until the process exits.
     pub fn is_drained(&self) -> bool {
         self.0.role.is_drained(&self.0.node)

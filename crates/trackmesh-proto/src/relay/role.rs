@@ -25,6 +25,9 @@ pub(super) struct Relay {
     pub config: RelayConfig,
     pub origin: OriginId,
     pub phase: Phase,
+    is_transit_enabled: bool,
+    /// While draining: the sessions that may still lack records, with the offset at which they have all.
+    pub drain_offsets: BTreeMap<SessionId, Option<u64>>,
     pub router: Router,
     pub authorizer: Option<Arc<dyn Authorizer>>,
     /// The one session with each neighbouring relay process.
@@ -51,6 +54,8 @@ impl Relay {
             config,
             origin,
             phase: Phase::Starting { deadline: node.now() + START_TIMEOUT },
+            is_transit_enabled: false,
+            drain_offsets: BTreeMap::new(),
             authorizer: None,
             neighbours: BTreeMap::new(),
             clients: FxHashMap::default(),
@@ -111,21 +116,25 @@ impl Relay {
         while let Some(session) = self.router.poll_writable() {
             node.writable.push(session.into());
         }
-        if matches!(self.phase, Phase::Starting { .. })
-            && self.router.count_synced_neighbours() >= self.config.peer_count
-        {
-            self.finish_start(node);
+        if !self.is_transit_enabled && self.router.count_synced_neighbours() >= self.config.peer_count {
+            self.enable_transit(node);
         }
     }
 
-    /// Lets listings finish, and paths through this relay be advertised (L3).
+    fn enable_transit(&mut self, node: &mut Node) {
+        if !std::mem::replace(&mut self.is_transit_enabled, true) {
+            self.router.enable_transit(node.now());
+            self.apply_routing_events(node);
+        }
+    }
+
+    /// Lets clients' listings finish, and paths through this relay be advertised (L3).
     pub fn finish_start(&mut self, node: &mut Node) {
         self.phase = Phase::Ready;
         for kind in PlaneKind::ALL {
             self.listing_waits[kind as usize].enable(node.get_plane_mut(kind), &self.demands[kind as usize]);
         }
-        self.router.enable_transit(node.now());
-        self.apply_routing_events(node);
+        self.enable_transit(node);
     }
 }
 
