@@ -22,12 +22,17 @@ pub(super) struct Sweep {
 impl Plane {
     pub fn poll_timeout(&self) -> Timestamp {
         if self.tracks.len() == 0 {
-            return Timestamp::MAX;
+            return self.handover_deadline;
         }
-        self.local_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0).min(self.sweep.deadline)
+        self.local_deadlines
+            .first()
+            .map_or(Timestamp::MAX, |entry| entry.0)
+            .min(self.sweep.deadline)
+            .min(self.handover_deadline)
     }
 
     pub fn handle_timeout(&mut self) {
+        self.expire_handovers();
         while let Some((_, id)) = self.local_deadlines.first().filter(|entry| entry.0 <= self.now) {
             self.remove_local_track(*id);
         }

@@ -14,6 +14,7 @@ mod channel;
 mod direction;
 mod evict;
 mod expire;
+mod handover;
 mod ingest;
 mod learn;
 mod listing;
@@ -29,13 +30,14 @@ mod track;
 mod track_table;
 mod upstream;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::channel::{Channel, Policy};
 use self::evict::Evictor;
 use self::expire::Sweep;
+use self::handover::Handover;
 use self::respond::InterestIndex;
 pub(crate) use self::track::{Availability, Routes, Track, TrackId};
 use self::track_table::TrackTable;
@@ -59,6 +61,9 @@ pub(crate) struct Plane {
     channels: Vec<Channel>,
     interest_index: InterestIndex,
     upstreams: Upstreams,
+    handovers: BTreeMap<OriginId, Handover>,
+    /// No later than the earliest deadline in `handovers`.
+    handover_deadline: Timestamp,
     sweep: Sweep,
     evictor: Evictor,
     /// Deadlines at which `Track::local` becomes `Gone`.
@@ -128,6 +133,8 @@ impl Plane {
             channels: Vec::new(),
             interest_index: InterestIndex::default(),
             upstreams: Upstreams::default(),
+            handovers: BTreeMap::new(),
+            handover_deadline: Timestamp::MAX,
             local_deadlines: BTreeSet::new(),
             group_indexes: FxHashMap::default(),
             confirmed_at: None,

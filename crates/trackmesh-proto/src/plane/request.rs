@@ -44,6 +44,13 @@ impl OutgoingEdit {
 }
 
 impl Inbound {
+    /// Returns whether a relay has a change for `origin` that no marker has answered yet.
+    pub(super) fn awaits_marker(&self, origin: OriginId) -> bool {
+        self.unsent_changes.range((origin, Prefix::root())..).next().is_some_and(|(key, _)| key.0 == origin)
+            || self.outgoing_edit.as_ref().is_some_and(|outgoing| outgoing.edit.origin == origin)
+            || self.sent_edits.iter().any(|(edit, _)| edit.origin == origin)
+    }
+
     fn take_unsent_edit(&mut self) -> Option<Edit> {
         if self.sent_edits.len() >= MAX_SENT_EDITS {
             return None;
@@ -137,6 +144,7 @@ impl Plane {
         inbound.state.edit_count = edit_id;
         self.statistics.marker_time.record(self.now.duration_since(sent_at));
         self.cut_inbound(slot, &edit)?;
+        self.advance_handover(edit.origin);
         self.events.push_back(PlaneEvent::MarkerReceived);
         Ok(())
     }

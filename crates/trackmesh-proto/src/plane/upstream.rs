@@ -25,6 +25,10 @@ impl Plane {
 
     /// Moves the demand for `origin` to `upstream`. Failover is this ordinary pair of edits (D4).
     pub fn set_upstream(&mut self, origin: OriginId, upstream: Upstream) {
+        if self.handovers.get(&origin).is_some_and(|handover| handover.target == upstream) {
+            return;
+        }
+        self.handovers.remove(&origin);
         if upstream == self.get_upstream(origin) {
             return;
         }

@@ -106,7 +106,14 @@ impl Relay {
             };
             for kind in PlaneKind::ALL.into_iter().filter(|_| origin != self.origin) {
                 let (plane, demand) = (node.get_plane_mut(kind), &mut self.demands[kind as usize]);
-                plane.set_upstream(origin, self.router.get_upstream(origin));
+                match (kind, plane.get_upstream(origin), self.router.get_upstream(origin)) {
+                    (PlaneKind::Data, Upstream::Session(old), target @ Upstream::Session(new))
+                        if old != new && self.router.has_path_through(origin, old) =>
+                    {
+                        plane.start_handover(origin, old.into(), target)
+                    }
+                    (_, _, target) => plane.set_upstream(origin, target),
+                }
                 if has_new_claims {
                     demand.apply_claims(plane, &self.router, origin);
                 }

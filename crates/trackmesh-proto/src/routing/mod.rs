@@ -244,6 +244,14 @@ impl Router {
         }
     }
 
+    /// Returns whether the neighbour on `session` is usable and has a path to `origin`.
+    pub fn has_path_through(&self, origin: OriginId, session: SessionId) -> bool {
+        let neighbour = self.neighbours.find(session).map(|index| &self.neighbours[index]);
+        neighbour
+            .zip(self.origins.find(origin))
+            .is_some_and(|(neighbour, origin)| neighbour.is_usable && neighbour.get_path(origin).is_some())
+    }
+
     /// Returns the claims of a known origin, in which one may contain another. The local origin is always known.
     pub fn get_claims(&self, origin: OriginId) -> Option<&[Prefix]> {
         Some(self.origins[self.origins.find(origin)?].claims.get_prefixes())
