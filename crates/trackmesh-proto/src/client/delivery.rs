@@ -174,10 +174,9 @@ impl Delivery {
         (self.frame_index, self.fragments) = (None, Vec::new());
     }
 
-    /// Counts the groups between the cursor and the newest known group start as lost.
-    pub fn skip_known_groups(&mut self, track: &Track) {
+    /// Counts the undelivered groups of an ended track as lost.
+    pub fn skip_to_end(&mut self, track: &Track) {
         if self.cursor < track.join.seq {
-            self.cursor = track.join.seq;
             self.skip_groups(self.get_first_lost_group(false), track.join.group, GapReason::Expired);
         }
     }

@@ -172,8 +172,8 @@ impl Subscriber {
         let (track, subscription) =
             (&plane.tracks[id], self.subscriptions.get_mut(&id).expect("the caller found it"));
         let Progress::Delivering(delivery) = &mut subscription.progress else { return };
-        if reason == EndReason::Lost {
-            delivery.skip_known_groups(track);
+        if reason == EndReason::Finished {
+            delivery.skip_to_end(track);
         }
         delivery.report_gap(track, &mut self.queue);
         subscription.progress = match reason {
@@ -221,7 +221,11 @@ impl Subscriber {
             Availability::Gone | Availability::Held => {}
         }
         match subscription.interrupted_at.map(|interrupted_at| interrupted_at + retention) {
-            Some(deadline) if now >= deadline => self.end_delivery(plane, id, EndReason::Lost),
+            Some(deadline) if now >= deadline => {
+                // The extent of an ended track is known, so its loss is an exact gap.
+                let reason = if track.is_ended { EndReason::Finished } else { EndReason::Lost };
+                self.end_delivery(plane, id, reason);
+            }
             Some(deadline) => self.schedule_review(id, deadline),
             None => {}
         }

@@ -67,7 +67,8 @@ impl Plane {
     pub(super) fn declare_lost(&self, id: TrackId, seqs: Range<u64>) -> Option<GapRange> {
         let (track, start) = (&self.tracks[id], seqs.start);
         // An ended track's withdrawal waits for lagging readers, which then need the gap up to its end.
-        let is_retired = track.has_end_record()
+        let is_retired = !self.has_local_reader
+            && track.has_end_record()
             && track.local == Availability::Gone
             && track.origins[..] == [self.local_origin];
         if !(track.local == Availability::Live || is_retired) || start >= track.head_seq {

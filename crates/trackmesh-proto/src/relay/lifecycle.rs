@@ -62,7 +62,7 @@ impl Relay {
             if node.data.get_channel(slot).outbound.is_caught_up() {
                 offset.get_or_insert(session.bytes_sent);
             }
-            offset.is_none_or(|offset| session.bytes_acknowledged < offset)
+            session.is_usable && offset.is_none_or(|offset| session.bytes_acknowledged < offset)
         });
     }
 
