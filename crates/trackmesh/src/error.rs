@@ -20,6 +20,11 @@ pub enum Error {
     /// The client was closed, or its runtime has shut down.
     #[error("the client is closed")]
     Closed,
+    /// A publisher has finished, but some of its frames may never have reached a relay.
+    #[error(
+        "frames expired before a relay confirmed them: no relay was reachable, or fast enough, within `retention`"
+    )]
+    FramesLost,
     /// An argument of a publisher's method is invalid. The call changed nothing.
     #[error(transparent)]
     Publish(#[from] PublishError),

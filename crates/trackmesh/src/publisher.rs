@@ -96,21 +96,23 @@ impl Publisher {
         shared.wait_until(|state| (state.role.core.get_unsent_bytes() < MAX_UNSENT_BYTES).then_some(())).await
     }
 
-    /// Waits until a relay has confirmed every record, across reconnects. Cancel-safe.
+    /// Waits until a relay has confirmed every record that has not expired, across reconnects. Cancel-safe.
     pub async fn flush(&self) -> Result<(), Error> {
         self.driver.shared.update(|state, now| state.role.core.request_flush(now));
         self.driver.shared.wait_until(|state| state.role.core.is_flushed().then_some(())).await
     }
 
-    /// Ends every track, waits as [`flush`](Self::flush) does, and closes the session.
+    /// Ends every track, waits as [`flush`](Self::flush) does, and closes the session. It fails with
+    /// [`Error::FramesLost`] if any frame of this publisher expired unconfirmed.
     pub async fn finish(&self) -> Result<(), Error> {
         self.driver.shared.update(|state, now| {
             state.role.is_finishing = true;
             state.role.core.end_all_tracks(now);
         });
         self.flush().await?;
+        let has_lost_records = self.driver.shared.update(|state, _| state.role.core.has_lost_records());
         self.driver.close().await;
-        Ok(())
+        if has_lost_records { Err(Error::FramesLost) } else { Ok(()) }
     }
 
     /// Waits for a session to close, and returns the newest unread reason. A refusal is the error.

@@ -69,7 +69,8 @@ impl Application for Watcher {
             if interest.covers(path) && self.paths.insert(path.clone()) {
                 self.events.push_back(ListingEvent::Added { track: path.clone() });
             }
-        } else if !plane.tracks.iter_epochs(path).any(|id| plane.is_available(id)) && self.paths.remove(path)
+        } else if !plane.tracks.list_epochs_of(id).into_iter().any(|id| plane.is_available(id))
+            && self.paths.remove(path)
         {
             self.events.push_back(ListingEvent::Removed { track: path.clone() });
         }
