@@ -5,6 +5,4 @@ repository=$(cd "$(dirname "$0")/.." && pwd)
 tools_path=$("$repository/peers/install.sh" zenohd nats-server moq-relay)
 cargo build --release --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target" --bin trackmesh
 export PATH="$repository/target/release:$tools_path:$PATH"
-# All Zenoh clients in the load driver share one runtime, whose default of 2 receiving threads would limit them.
-export ZENOH_RUNTIME="(rx: (worker_threads: 16))"
 exec cargo run --release --manifest-path "$repository/peers/Cargo.toml" -- "$@"

@@ -90,6 +90,7 @@ impl Relay {
             .args(["--pdeathsig", "KILL", "taskset", "--cpu-list", cores])
             .arg(command.get_program())
             .args(command.get_args())
+            // This variable tunes the Zenoh clients in the driver.
             .env_remove("ZENOH_RUNTIME")
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
