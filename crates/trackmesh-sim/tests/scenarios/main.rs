@@ -6,6 +6,7 @@ mod common;
 mod control_bytes;
 mod edits;
 mod failover;
+mod lifecycle;
 mod memory;
 mod refusals;
 mod soaks;

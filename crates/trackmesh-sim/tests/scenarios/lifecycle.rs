@@ -1,0 +1,135 @@
+//! Relays that start or drain, paths that improve, and publishers that finish.
+
+use crate::common::*;
+
+const TRACK: &str = "/league/match-17/cam-4/720p";
+
+#[test]
+fn restarted_hub_syncs_a_client_only_after_its_neighbours_have_redialled() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, hub] = ["origin", "hub"].map(|id| world.add_relay(id));
+    world.add_link(origin, hub, LinkConfig::with_delay(millis(10)));
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.begin_faults();
+    simulation.world.crash_node(hub);
+    simulation.run_for(seconds(5))?;
+
+    simulation.world.restart_node(hub);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[hub]);
+    simulation.set_interest(subscriber, &["/"]);
+    assert!(!simulation.world.get_relay(hub).is_ready());
+    let is_synced = |observation: &Observation| {
+        matches!(observation, Observation::Subscriber(trackmesh_proto::Event::Synced { .. }))
+    };
+    for _ in 0..3_000 {
+        simulation.run_for(millis(1))?;
+        if simulation.observations.iter().any(|(_, _, observation)| is_synced(observation)) {
+            assert_eq!(list_transitions(&simulation, subscriber, track).len(), 1);
+            return Ok(());
+        }
+    }
+    panic!("the prefix was not synced within 3 s");
+}
+
+#[test]
+fn move_to_a_cheaper_path_duplicates_nothing() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, _, edge] = add_chain(world, LinkConfig::with_delay(millis(20)));
+    world.add_link(edge, origin, LinkConfig::with_delay(millis(90)));
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("subscriber", &[edge]));
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.run_for(seconds(10))?;
+
+    // The path over two short links arrives first, and the direct one is cheaper.
+    simulation.publish_track(
+        publisher,
+        TRACK,
+        TrackPattern { frame_interval: millis(5), ..TrackPattern::VIDEO },
+    );
+    simulation.run_for(seconds(5))?;
+
+    let sessions = simulation.world.list_sessions(edge);
+    assert_eq!(sessions.iter().filter(|session| session.inbound.frame_count > 0).count(), 2);
+    assert_eq!(simulation.world.sum_relay_counter("duplicate_bytes_received"), 0);
+    Ok(())
+}
+
+#[test]
+fn drain_waits_for_the_records_of_a_departed_publisher() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, edge] =
+        add_chain(world, LinkConfig { bytes_per_second: Some(1_000_000), ..LinkConfig::default() });
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("subscriber", &[edge]));
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.run_for(seconds(2))?;
+    simulation.begin_faults();
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    (0..30).for_each(|_| simulation.write_frame(track, true, 150_000));
+    simulation.end_track(track);
+    simulation.run_for(millis(200))?;
+    assert!(simulation.world.get_publisher(publisher).is_flushed());
+
+    simulation.world.shut_down_node(publisher);
+    simulation.world.drain_relay(origin, seconds(20));
+    simulation.run_for(seconds(7))?;
+
+    assert!(!simulation.world.has_process(origin));
+    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
+    Ok(())
+}
+
+#[test]
+fn publisher_reports_a_loss_only_after_an_outage_longer_than_retention() -> CheckResult {
+    for (outage, is_loss_expected) in [(seconds(5), false), (seconds(14), true)] {
+        let mut simulation = Simulation::new(1);
+        let relay = simulation.world.add_relay("relay");
+        let publisher = simulation.world.add_publisher("publisher", &[relay]);
+        let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(seconds(15))?;
+
+        simulation.begin_faults();
+        simulation.world.cut_link(publisher, relay);
+        simulation.run_for(outage)?;
+        simulation.end_track(track);
+        simulation.world.heal_link(publisher, relay);
+        simulation.run_for(seconds(6))?;
+
+        let core = simulation.world.get_publisher(publisher);
+        assert_eq!((core.is_flushed(), core.has_lost_records()), (true, is_loss_expected));
+    }
+    Ok(())
+}
+
+#[test]
+fn publisher_that_finishes_after_a_move_stays_for_repairs() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, edge, fallback] = add_chain(world, LinkConfig::with_delay(millis(10)));
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin, fallback]), world.add_subscriber("subscriber", &[edge]));
+    simulation.set_interest(subscriber, &["/"]);
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(3))?;
+
+    simulation.begin_faults();
+    simulation.world.cut_link(origin, edge);
+    simulation.run_for(seconds(4))?;
+    simulation.world.crash_node(origin);
+    simulation.end_track(track);
+    for _ in 0..500 {
+        simulation.run_for(millis(10))?;
+        if simulation.world.has_process(publisher) && simulation.world.get_publisher(publisher).is_flushed() {
+            simulation.world.shut_down_node(publisher);
+        }
+    }
+
+    assert!(!simulation.world.has_process(publisher));
+    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "interrupted", "finished"]);
+    Ok(())
+}
