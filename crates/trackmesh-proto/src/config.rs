@@ -14,7 +14,7 @@ pub struct Timers {
     /// How long a cache keeps records (D1).
     pub retention: Duration,
     /// How long records of running tracks may wait, so that they share a write. It grows up to
-    /// tenfold while the process is short of CPU.
+    /// tenfold while the process is short of CPU. A publisher waits half as long.
     pub flush_interval: Duration,
     /// The longest time between two reports of bytes read (L1).
     pub heartbeat_interval: Duration,

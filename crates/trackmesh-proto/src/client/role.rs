@@ -58,7 +58,9 @@ pub(super) struct Client<A> {
 
 impl<A: Application> Client<A> {
     pub fn build_engine(now: Timestamp, config: ClientConfig, application: A) -> Engine<Self> {
-        let node = Node::new(now, OriginId::ANY, &config.timers, &config.limits);
+        // A client's flush is one write, not one for each neighbour, so it can afford a shorter wait.
+        let timers = Timers { flush_interval: config.timers.flush_interval / 2, ..config.timers.clone() };
+        let node = Node::new(now, OriginId::ANY, &timers, &config.limits);
         let (interest, session, unsynced) = Default::default();
         Engine::new(
             node,
