@@ -1,0 +1,44 @@
+# When to flush
+
+## Problem
+
+On a match night most links carry two or three small frames in 4 ms, so writes and wake-ups are most
+of a relay's CPU time. Waiting saves writes and delays every frame on every hop. Joins, markers and
+repairs never wait, so the choice should not touch black-screen time until the CPU runs out.
+
+## Options
+
+`match-night --relays 200 --tracks 30000 --duration 8s` on 32 otherwise idle cores, three seeds. The
+first seed's host was contended.
+
+| Policy | Relay CPU, s | Delivery p99, ms | Black screen p50, ms | p99, ms |
+|---|---|---|---|---|
+| Write at once | 132, 135, 134 | 10, 5.6, 4.9 | 4.4, 3.2, 3.0 | 46, 45, 42 |
+| Fixed 4 ms | 107, 99, 98 | 28, 25, 24 | 4.5, 3.3, 3.3 | 46, 45, 44 |
+| Fixed 16 ms | 61, 57, 53 | 82, 82, 82 | 3.8, 3.3, 3.0 | 25, 41, 41 |
+| 4 ms, growing to 40 ms while timers fire late | 107, 96, 98 | 74, 24, 25 | 8.2, 3.1, 3.2 | 50, 46, 46 |
+
+With four times the viewers, which saturates the machine:
+
+| Policy | Black screen p50, ms | p99, ms |
+|---|---|---|
+| Fixed 4 ms | 20.5, 13.8, 7.7 | 287, 135, 55 |
+| Growing | 16.9, 10.8, 7.8 | 385, 88, 63 |
+
+## Decision
+
+4 ms, because delivery over one relay must stay within 5 ms of the peers'. An operator who can spend
+60 ms of latency saves 45% of the CPU with `flush_interval = "16ms"`.
+
+We expected the growing interval to cut the saturated p99. These runs do not show that: the median
+improves in two of three, and the p99 is noise. It stays because it is inert on an idle machine and
+moves a starved one toward the cheaper rows of the first table.
+
+The p99 of about 45 ms was the same under every policy, so it is not caused by flushing.
+
+## The timer's phase
+
+Restarting the timer from the time of each flush let a heartbeat shift its phase, so a batch that had
+waited at the publisher waited a whole interval again. Counting from the old deadline cut delivery p99
+on loads A, B and C from 12.6, 13.0 and 11.8 ms to 8.8, 8.3 and 8.1 ms (busy machine, the better of
+two rounds), at the same CPU cost.
