@@ -27,7 +27,7 @@ fn sign_claims(signer: &TokenSigner, algorithm: &str, claims: &Value) -> String 
     format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
 }
 
-/// S9: permissions parse paths as routing does.
+/// Permissions parse paths as routing does.
 #[test]
 fn grants_the_normalised_prefixes_of_another_issuer() {
     let (signer, verifier) = generate_keys();

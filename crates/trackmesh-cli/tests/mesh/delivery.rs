@@ -115,7 +115,6 @@ fn ends_tracks_on_sigint_and_sigterm_while_stdin_is_open() {
     }
 }
 
-/// S9.
 #[test]
 fn matches_whole_segments_of_normalised_paths() {
     let (relays, mut subscriber) = start_subscriber("ligue/e\u{301}quipe-1/");

@@ -129,7 +129,6 @@ fn publisher_exits_only_after_a_relay_has_every_record() {
     assert_eq!(subscriber.history.list_frames(TRACKS[0])[1].payload, b"after the crash");
 }
 
-/// S6.
 #[test]
 fn restarted_publisher_starts_a_new_epoch_at_group_zero() {
     let [origin, edge] = start_chain();

@@ -1,4 +1,4 @@
-//! Reports live relays that share an id (S21).
+//! Reports live relays that share an id.
 //!
 //! A restart also shows two incarnations of one id, for as long as bytes of the first are in flight.
 //! A snapshot therefore probes each incarnation, and a clash is two that answer before the next.

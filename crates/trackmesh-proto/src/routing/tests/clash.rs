@@ -1,4 +1,4 @@
-//! S21: two relays with one id.
+//! Two relays with one id.
 
 use super::from_millis;
 use super::network::Network;
