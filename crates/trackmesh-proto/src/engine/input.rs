@@ -31,6 +31,8 @@ impl<R: Role> Engine<R> {
             Err(Close::Local(reason)) => self.node.pending_closes.push((id, reason)),
             Err(Close::Remote(reason)) => self.release_session(id, reason, true),
         }
+        self.node.data.report_edits(slot);
+        self.node.watch.report_edits(slot);
         self.dispatch_events();
         if self.node.sessions.get(slot.index()).is_some_and(|session| !session.is_usable) {
             self.next_liveness_check_at =

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::TrackId;
 use super::direction::DirectionState;
+use super::edit_batch::EditBatch;
 use super::listing::Listings;
 use super::repair::{IncomingRepair, OpenFetch};
 use super::request::OutgoingEdit;
@@ -94,6 +95,8 @@ pub(crate) struct Outbound {
     pub state: DirectionState,
     /// The parts received so far of an edit that spans several messages.
     pub(super) partial_edit: Option<Edit>,
+    /// The applied edits of the input that is being decoded.
+    pub(super) edit_batch: EditBatch,
     /// Markers are due for the edits after this one.
     pub(super) last_marker_id: u64,
     pub(super) last_edit_at: Timestamp,

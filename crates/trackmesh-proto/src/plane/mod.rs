@@ -12,6 +12,7 @@
 mod announce;
 mod channel;
 mod direction;
+mod edit_batch;
 mod evict;
 mod expire;
 mod handover;
@@ -90,7 +91,7 @@ pub(crate) struct Plane {
 /// What a plane reports to the endpoint's role.
 #[derive(Debug)]
 pub(crate) enum PlaneEvent {
-    /// A peer's interest set changed, by its edit or because its session closed.
+    /// A peer's interest set changed, by the edits of one input or because its session closed.
     InterestChanged {
         slot: Slot,
         edit: Edit,
@@ -167,6 +168,7 @@ impl Plane {
 
     /// Removes all that refers to a closed session. It must no longer be any origin's upstream.
     pub fn close_channel(&mut self, slot: Slot) {
+        self.report_edits(slot);
         let channel = std::mem::take(&mut self.channels[slot.index()]);
         self.remove_outbound(slot, channel.outbound);
         self.remove_inbound(slot, channel.inbound);

@@ -170,7 +170,9 @@ impl Plane {
         let (outbound, origin) = (&mut self.channels[slot.index()].outbound, edit.origin);
         outbound.state.apply_cut(&edit)?;
         outbound.listings.apply_edit(&edit, outbound.state.synced.get(origin));
-        for id in self.tracks.list_difference(origin, &edit.remove, outbound.state.interest.get(origin)) {
+        self.interest_index.apply_edit(slot, &edit);
+        let uncovered_ranges = outbound.edit_batch.push_edit(edit, outbound.state.interest.get(origin));
+        for id in self.tracks.list_within_ranges(origin, uncovered_ranges) {
             let track = &self.tracks[id];
             let Ok(index) = track.find_output(slot) else { continue };
             if track.outputs[index].routes.is_active(origin) {
@@ -185,7 +187,6 @@ impl Plane {
             }
         }
         self.urgent.push(slot);
-        self.report_interest_change(slot, edit);
         Ok(())
     }
 
@@ -194,9 +195,10 @@ impl Plane {
         self.interest_index.iter_covering(origin, path).next().is_some()
     }
 
-    fn report_interest_change(&mut self, slot: Slot, edit: Edit) {
-        self.interest_index.apply_edit(slot, &edit);
-        self.events.push_back(PlaneEvent::InterestChanged { slot, edit });
+    /// Reports the net effect of the cuts since the last call. It follows each input.
+    pub fn report_edits(&mut self, slot: Slot) {
+        let edits = self.channels[slot.index()].outbound.edit_batch.take_edits();
+        self.events.extend(edits.map(|edit| PlaneEvent::InterestChanged { slot, edit }));
     }
 
     /// Writes the markers that are due, until `batch` holds `max_bytes`.
@@ -214,10 +216,9 @@ impl Plane {
             track.outputs.remove(track.find_output(slot).expect("`Outbound::tracks` lists the outputs"));
         }
         for (origin, prefixes) in outbound.state.interest.iter() {
-            self.report_interest_change(
-                slot,
-                Edit { origin, remove: prefixes.iter().cloned().collect(), add: Vec::new() },
-            );
+            let edit = Edit { origin, remove: prefixes.iter().cloned().collect(), add: Vec::new() };
+            self.interest_index.apply_edit(slot, &edit);
+            self.events.push_back(PlaneEvent::InterestChanged { slot, edit });
         }
     }
 }

@@ -79,7 +79,19 @@ impl TrackTable {
         excluded: &PrefixSet,
     ) -> Vec<TrackId> {
         let ranges = prefixes.iter().flat_map(|prefix| excluded.list_uncovered_ranges(prefix));
-        ranges.flat_map(|range| self.iter_keys(origin, to_key_range(range))).map(|key| key.1).collect()
+        self.list_within_ranges(origin, ranges)
+    }
+
+    pub(super) fn list_within_ranges(
+        &self,
+        origin: OriginId,
+        ranges: impl IntoIterator<Item = Range<Path>>,
+    ) -> Vec<TrackId> {
+        ranges
+            .into_iter()
+            .flat_map(|range| self.iter_keys(origin, to_key_range(range)))
+            .map(|key| key.1)
+            .collect()
     }
 
     /// Returns the track, which is created if it is new, and records that `origin` offers it.
