@@ -22,5 +22,7 @@ pub const MAX_BATCH_BYTES: usize = 64 * 1024;
 pub const MAX_SEQ: u64 = 1 << 62;
 /// Bounds the unanswered fetches for one track on one session. A requester stays far below it.
 pub const MAX_FETCHES_PER_TRACK: usize = 256;
+/// Bounds the search among the cached epochs of one path. It allows about 45 restarts a second.
+pub const MAX_EPOCHS_PER_PATH: usize = 1024;
 /// A smaller `cache_bytes` is raised to this, because a cache must hold a record to forward it.
 pub const MIN_CACHE_BYTES: usize = 256 * 1024;

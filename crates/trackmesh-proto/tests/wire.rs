@@ -107,6 +107,7 @@ fn names_the_cause_of_malformed_input() {
         (b"\x86\0", "`record flags` has the invalid value 134"),
         (b"\x28\x04\x01\x04\x0a\0", "`record_count` has the invalid value 0"),
         (b"\x20\x81\x80\x02", "message declares 32769 bytes, the limit is 32768"),
+        (b"\x82\0\0\x02", "message declares 2 bytes, the limit is 0"),
         (&[0x80; 10], "integer exceeds 63 bits"),
     ] {
         assert_eq!(Message::decode(input).unwrap_err().to_string(), expected);

@@ -4,6 +4,7 @@ use super::channel::Inbound;
 use super::direction::RouteKey;
 use super::track::{RouteState, Routes, Source};
 use super::{Plane, TrackId};
+use crate::limits::MAX_EPOCHS_PER_PATH;
 use crate::slot::Slot;
 use crate::wire::{Announce, UnparkRun};
 use crate::{CloseCode, CloseReason, OriginId, PeerKind};
@@ -59,6 +60,14 @@ impl Plane {
             (
                 CloseCode::TooManyRoutes,
                 format!("track {path} exceeds the limit of {} routes", policy.max_routes),
+            )
+        } else if policy.peer_kind == Some(PeerKind::Publisher)
+            && self.tracks.iter_epochs(path).count() >= MAX_EPOCHS_PER_PATH
+            && self.tracks.find(path, announce.epoch).is_none()
+        {
+            (
+                CloseCode::TooManyRoutes,
+                format!("track {path} exceeds the limit of {MAX_EPOCHS_PER_PATH} cached epochs"),
             )
         } else {
             return Ok(());

@@ -53,7 +53,9 @@ impl<'a> Record<'a> {
             }
             _ => return Err(WireError::InvalidValue { field: "record flags", value: flags.into() }),
         };
-        let byte_count = reader.read_length(MAX_FRAGMENT_BYTES)?;
+        // An end record is never evicted, so its payload would escape `cache_bytes`.
+        let max_bytes = if flags & END_FLAG == 0 { MAX_FRAGMENT_BYTES } else { 0 };
+        let byte_count = reader.read_length(max_bytes)?;
         Ok(Self { alias, kind, has_more_fragments, payload: reader.read_bytes(byte_count)? })
     }
 

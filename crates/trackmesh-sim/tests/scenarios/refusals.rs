@@ -171,6 +171,36 @@ fn edit_burst_is_limited_to_ten_seconds_of_the_rate() {
 }
 
 #[test]
+fn epochs_of_one_path_are_limited() {
+    let encode_announce = |alias| {
+        let (origin, path, epoch) = (OriginId::ANY, parse_path("/a"), Epoch(alias));
+        let (age, join, is_ended, next_seq) = Default::default();
+        encode_data(PlaneMessage::Announce(Announce {
+            origin,
+            alias,
+            path,
+            epoch,
+            age,
+            join,
+            is_ended,
+            next_seq,
+        }))
+    };
+    let mut listener = Listener::new(Limits::default());
+    let (relay, now) = (&mut listener.0, Timestamp::ZERO);
+    let id =
+        relay.open_session(now, SessionOptions { credential: Credential::Trusted, ..Default::default() });
+    relay.handle_input(now, id, &encode_hello(PeerKind::Publisher));
+    relay.poll_output(now, id, &mut Vec::new(), MAX_BATCH_BYTES);
+    relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: 1 }));
+
+    (0..MAX_EPOCHS_PER_PATH as u64).for_each(|alias| relay.handle_input(now, id, &encode_announce(alias)));
+    assert_eq!(listener.poll_close(), None);
+    listener.0.handle_input(now, id, &encode_announce(MAX_EPOCHS_PER_PATH as u64));
+    assert_eq!(listener.poll_close(), Some((id, TooManyRoutes)));
+}
+
+#[test]
 fn unanswered_fetches_are_limited() {
     let encode_fetch = |fetch_id| {
         let fetch =
