@@ -72,6 +72,7 @@ fn drain_waits_for_the_records_of_a_departed_publisher() -> CheckResult {
     let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
     (0..30).for_each(|_| simulation.write_frame(track, true, 150_000));
     simulation.end_track(track);
+    simulation.world.update_publisher(publisher, |core, now| core.request_flush(now));
     simulation.run_for(millis(200))?;
     assert!(simulation.world.get_publisher(publisher).is_flushed());
 
