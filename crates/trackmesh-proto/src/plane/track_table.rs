@@ -42,7 +42,7 @@ impl TrackTable {
     }
 
     /// Iterates over the tracks whose path is exactly `path`.
-    fn iter_epochs<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = TrackId> + 'a {
+    pub(super) fn iter_epochs<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = TrackId> + 'a {
         let index = self.indexes.get(&OriginId::ANY);
         let keys = index.into_iter().flat_map(|index| index.range((path.clone(), TrackId(0))..));
         keys.take_while(move |key| key.0 == *path).map(|key| key.1)
