@@ -62,7 +62,7 @@ pub struct Gap {
     pub reason: GapReason,
 }
 
-/// Why delivery of a track ended. Only `Finished` implies that the last group is complete.
+/// Why delivery of a track ended. Only `Finished` implies that every group was delivered or in a gap.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, strum::Display, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum EndReason {

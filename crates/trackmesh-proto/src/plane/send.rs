@@ -135,7 +135,8 @@ impl Plane {
     /// Writes `gap`, and returns the `seq` after it.
     fn write_gap(&mut self, id: TrackId, fetch_id: u64, gap: GapRange, batch: &mut Vec<u8>) -> u64 {
         let end = gap.seqs.end;
-        self.has_skipped_records |= fetch_id == 0;
+        self.has_skipped_records |=
+            fetch_id == 0 && (gap.reason == GapReason::Overload || self.evictor.has_evicted_unread_records);
         self.statistics.count_gap(gap.reason);
         PlaneMessage::Gap { fetch_id, alias: self.tracks[id].alias, gap }.encode(self.kind, batch);
         end
