@@ -3,14 +3,13 @@
 
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
-use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 use trackmesh::transport::read_clock;
 use trackmesh_proto::{CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
@@ -30,6 +29,7 @@ const MAX_LOCK_WAITERS: usize = 2;
 
 /// A [`RelayCore`] and the threads that drive it.
 pub(crate) struct IoPool {
+    /// Not a fair mutex: handing it to a sleeping thread stops the relay until that thread gets a core.
     state: Mutex<State>,
     /// I/O threads that wait for `state`.
     lock_waiter_count: AtomicUsize,
@@ -89,7 +89,7 @@ impl IoPool {
 
     /// Calls `read` with the lock held, which stops the data path.
     pub fn read_core<T>(&self, read: impl FnOnce(&RelayCore, Timestamp) -> T) -> T {
-        read(&self.state.lock().scheduler.core, read_clock())
+        read(&lock_mutex(&self.state).scheduler.core, read_clock())
     }
 
     /// Calls `update` with the lock held, then has an I/O thread process its effects.
@@ -102,7 +102,7 @@ impl IoPool {
     }
 
     fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler, Timestamp) -> T) -> T {
-        let mut state = self.state.lock();
+        let mut state = lock_mutex(&self.state);
         let result = update(&mut state.scheduler, read_clock());
         self.wake_poller(&mut state);
         result
@@ -122,13 +122,13 @@ impl IoPool {
     pub(super) fn lock_state(&self) -> StateGuard<'_> {
         self.lock_waiter_count.fetch_add(1, Ordering::Relaxed);
         let mut attempts = (0..LOCK_SPIN_COUNT).inspect(|_| std::hint::spin_loop());
-        let state = attempts.find_map(|_| self.state.try_lock()).unwrap_or_else(|| self.state.lock());
+        let state = attempts.find_map(|_| self.try_lock_state()).unwrap_or_else(|| lock_mutex(&self.state));
         self.lock_waiter_count.fetch_sub(1, Ordering::Relaxed);
         state
     }
 
     pub(super) fn try_lock_state(&self) -> Option<StateGuard<'_>> {
-        self.state.try_lock()
+        self.state.try_lock().ok()
     }
 
     pub(super) fn is_lock_saturated(&self) -> bool {
@@ -144,7 +144,7 @@ impl IoPool {
             (state.poller_deadline, state.busy_transfer_count) = (Some(deadline), 0);
         }
         drop(state);
-        let (poll, events) = &mut *self.poller.lock();
+        let (poll, events) = &mut *lock_mutex(&self.poller);
         while let Err(error) = poll.poll(events, Some(timeout)) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
             timeout = Duration::ZERO;
@@ -195,4 +195,8 @@ impl State {
     pub fn count_running_threads(&self) -> usize {
         self.thread_count - self.parked_threads.len()
     }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics with the lock held")
 }
