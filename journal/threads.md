@@ -1,0 +1,91 @@
+# Dividing a relay's work between threads
+
+## Problem
+
+A 400-neighbour hub needs several cores. 2,000 small relays on one machine need few threads and few
+wake-ups. There is one copy of the protocol logic, so `RelayCore` sits behind one lock, and only TLS
+and system calls can run in parallel.
+
+The workloads:
+
+- **D**, **1 core** and **4 cores**: `peers/run.sh d cores --systems trackmesh`. The last two have 64
+  subscribers.
+- **Hub**: `bench generate restart-cascade --duration 10s`, replayed. It is match-night traffic through
+  two 400-neighbour hubs, each of which is killed once. Percentiles include both failures.
+
+"Quiet" is an otherwise idle 32-core EPYC VM. "Busy" is the same kind of machine with other jobs at
+a load average of 50 to 130, where two equal runs differ by a factor of five or more.
+
+## Sharded sockets against one queue
+
+**Sharded** (last present in `dfcf16e`, removed in `2d0d96c`): each thread has its own epoll and a fixed
+share of the sockets. A thread starts for every 16 sessions. Threads pass each other writable sessions
+through mailboxes.
+
+**One queue** (`2d0d96c`): one epoll, and any thread serves any session. One thread works until 32
+transfers are done or waiting, which pays for waking another.
+
+Quiet, three alternating runs, median and range. No run had a violation or a loss.
+
+| | Sharded | One queue |
+|---|---|---|
+| D, µs per frame | 0.205 (0.196–0.208) | 0.208 (0.188–0.217) |
+| 1 core, M frames/s | 6.5 (6.0–6.8) | 6.5 (5.5–7.0) |
+| 4 cores, M frames/s | 13.9 (13.8–14.2) | 13.2 (12.1–14.5) |
+| Hub, black screen p99, ms | 229 (221–233) | **129** (106–160) |
+| Hub, delivery p50, ms | 51 (49–53) | **31** (29–37) |
+| Hub, delivery p99, ms | 336 (311–344) | **164** (152–201) |
+| Hub, CPU of the busiest relay, s | 14.4 | 13.7 |
+| Hub, CPU of all 401 relays, s | 88 | 98 |
+
+Throughput ties. One queue nearly halves the tail that the main job is judged by, for 11% more CPU over
+the mesh, so it stays. On the 40-relay match night, where no relay is saturated, one run of each gave a
+black-screen p99 of 10.5 and 11.0 ms, and 30.1 and 29.4 s of CPU.
+
+An idle relay has two threads and 0.74 MiB of private memory. With one link it wakes 6 times a second.
+
+## Settings of the one-queue design, each by itself
+
+From the same quiet runs, medians.
+
+| Change | 4 cores, M frames/s | Black screen p50 / p99, ms | Busiest relay's CPU, s |
+|---|---|---|---|
+| None | 13.2 | 34 / 129 | 13.7 |
+| No spinning before sleeping on the lock | 11.7 | 42 / 135 | 10.9 |
+| A thread never parks because others wait for the lock | 16.1 | 34 / 115 | 16.6 |
+| Wake a thread after 8 transfers, not 32 | 15.0 | 34 / 139 | 13.4 |
+
+Parking on contention is a real trade-off: it costs 18% of the 4-core throughput, and saves 17% of a
+hub's CPU at about the same black-screen time. It stays because the hub is the main job, and because
+without it a lock-bound relay can spin on every core of its machine.
+
+## Later changes
+
+These were measured only on the busy machine, so their sizes are uncertain.
+
+**More turns for a session with a backlog (`4f0a65b`).** Equal turns were a wrong guess. A hub read 68 KiB
+from its upstream link for every 400 writes, so after the other hub died that link fell seconds behind
+while cores were idle. Sessions whose turn left work undone now share one turn in eight, and sockets are
+polled every 32 tasks. Black-screen p99 was 2.5 to 5.0 s in four runs without the extra turns, all with
+violations. With them it was 0.75 to 5.9 s in six runs, three of them without a violation.
+
+**Several transfers for each lock acquisition (`7f02682`).** On 4 cores the threads spent 24% of their time
+waiting for the lock, while one `handle_input` held it for 220 µs. A thread now takes up to eight
+transfers, and refills only when the lock is free. 4 cores: 7.6 (5.0–9.2) against 7.3 (4.4–7.8) M
+frames/s, which is within the noise. One quiet run afterwards gave 13.3, so no gain has been shown.
+
+**An unfair mutex.** `parking_lot` hands its lock to a sleeping waiter about every 0.5 ms, and the relay
+stops until that thread gets a core. In four pairs of simultaneous hub runs, `std::sync::Mutex` delivered
+4 to 11% more frames, with a delivery p99 that was 12 to 33% lower.
+
+## What limits scaling
+
+Four cores give 2.0 times one core; the target is 3. On one core, each 64 KiB batch takes 15 µs in
+`poll_output` and 50 µs to encrypt and write, and each 68 KiB of input takes 150 µs in `handle_input`.
+So 27% of the time is under the lock, which allows 3.7 times at best, and queueing for a lock that is
+66% busy takes much of the rest. The next step is for `poll_output` to return references to cached
+segments, so that the copy happens without the lock. That is not built.
+
+The same serial part makes a hub depend on getting a whole core. With other jobs saturating the machine,
+a hub got 5 to 6 s of CPU where it needs 13, about the same with one thread as with many. It then fell
+seconds behind, and the replayer reported late markers, missing tails and expired groups.
