@@ -76,7 +76,8 @@ impl Gateway {
             return Err(GatewayError::MissingCredentials(config.listen));
         }
         // The moq crates use the process's provider. One that is already installed serves as well.
-        let _ = Arc::unwrap_or_clone(trackmesh::transport::create_crypto_provider()).install_default();
+        // The mesh's own provider lacks P-384, and a QUIC client that offers it first fails to connect.
+        let _ = moq_tokio::crypto::install_default();
         let mut quic_config = moq_tokio::listen::Config::default();
         let tls = if let Some(files) = config.certificate {
             quic_config.tls.cert.push(files.certificate_chain);
