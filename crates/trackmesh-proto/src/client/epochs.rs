@@ -26,6 +26,7 @@ pub(super) enum Progress {
 #[derive(Debug)]
 pub(super) struct Subscription {
     pub progress: Progress,
+    pub announced_at: Timestamp,
     /// Since when the delivered track has had no route.
     pub interrupted_at: Option<Timestamp>,
     /// Since when another epoch has been preferable to this delivered one.
@@ -53,7 +54,14 @@ impl Subscription {
             group: track.join.group,
             ..Activity::default()
         };
-        Self { progress, interrupted_at: None, outranked_at: None, review_at: Timestamp::MAX, activity }
+        Self {
+            progress,
+            announced_at: now,
+            interrupted_at: None,
+            outranked_at: None,
+            review_at: Timestamp::MAX,
+            activity,
+        }
     }
 
     pub fn is_delivering(&self) -> bool {

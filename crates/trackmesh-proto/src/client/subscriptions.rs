@@ -249,11 +249,16 @@ impl Subscriber {
             (Some(current), None) => {
                 self.get_subscription(current).outranked_at = None;
                 // An epoch that has long been passed over would start with a gap and stale groups.
-                let min_age = plane.tracks[current].get_age(plane.now).max(plane.timers.retention / 2);
+                let min_age = plane.tracks[current].get_age(plane.now);
                 for id in ids.iter().filter(|id| {
                     !plane.tracks[current].is_ended && plane.tracks[**id].get_age(plane.now) >= min_age
                 }) {
-                    if let progress @ Progress::Owed = &mut self.get_subscription(*id).progress {
+                    // A delayed `ANNOUNCE` makes `current` look younger until its end arrives, so
+                    // the time counts from the announcement and not from the start of the epoch.
+                    if let Subscription { progress: progress @ Progress::Owed, announced_at, .. } =
+                        self.get_subscription(*id)
+                        && plane.now >= *announced_at + plane.timers.retention / 2
+                    {
                         *progress = Progress::Joinable;
                     }
                 }

@@ -60,6 +60,28 @@ fn s10_slow_subscriber_gets_the_cached_tail_of_a_withdrawn_track() -> CheckResul
     Ok(())
 }
 
+#[test]
+fn s10_delayed_announcement_of_an_old_epoch_skips_no_group_of_the_next() -> CheckResult {
+    let mut simulation = Simulation::new(10);
+    let link = LinkConfig { window_bytes: 16 << 10, send_buffer_bytes: 64 << 10, ..LinkConfig::default() };
+    let (subscriber, busy_track) = start_overload(&mut simulation, link)?;
+    let publisher = simulation.oracle.history.get_publication(busy_track).publisher;
+    simulation.oracle.conditions.allows_loss = true;
+    simulation.world.set_read_rate(subscriber, Some(3_000));
+    simulation.run_for(millis(300))?;
+    let old_epoch = simulation.publish_track(publisher, "/clip", TrackPattern::with_frame_bytes(3_000));
+    simulation.run_for(seconds(2))?;
+    simulation.end_track(busy_track);
+    simulation.end_track(old_epoch);
+    let new_epoch = simulation.publish_track(publisher, "/clip", TrackPattern::VIDEO);
+    simulation.run_for(seconds(6))?;
+    simulation.world.set_read_rate(subscriber, None);
+    simulation.end_faults(seconds(15))?;
+
+    assert_eq!(list_transitions(&simulation, subscriber, new_epoch), ["started at 0"]);
+    Ok(())
+}
+
 /// Offers 100 KB/s to a subscriber whose `link` carries 25 KB/s.
 fn start_overload(simulation: &mut Simulation, link: LinkConfig) -> Result<(NodeId, TrackId), Violation> {
     let relay = simulation.world.add_relay("relay");
