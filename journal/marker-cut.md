@@ -39,22 +39,6 @@ route turned out to be exactly `WITHDRAW`, so it has no message of its own.
 - **A restarted hub answered at once.** It dials nobody, so it had "all its neighbours" and gave `ls`
   an empty listing. A relay cannot know who will dial it, so readiness now always takes 1.5 s.
 
-## Marker time in an edit storm
-
-The target is the round trip plus 10 ms. The profile of `edit-storm` is flat: no function has 4%. The
-subscriber is the busiest thread, and starts tracks more slowly than its relay announces them, so a
-marker waited in the socket behind thousands of announcements. One 12 s run each, on an idle machine:
-
-| Pacing of route changes to a subscriber | Marker p99, ms | Black screen p50, ms | p99, ms |
-|---|---|---|---|
-| None | 53 | 6.1 | 90 |
-| 8 µs each (chosen) | 23 | 6.3 | 96 |
-| 20 µs each | 22 | 9.7 | 96 |
-
-Scanning small prefix sets linearly, and skipping the epoch look-up for a path with one epoch, were not
-measured alone. We suspect that what remains is the cut of 5,000 routes, which runs whole at both ends
-before the application sees the event. Making it lazy was not tried.
-
 ## Keeping a removed prefix for 500 ms
 
 Built in 243d554 and removed in e42d04e. `match-night --relays 200 --tracks 30000 --duration 8s`, on

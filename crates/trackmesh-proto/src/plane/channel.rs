@@ -106,8 +106,6 @@ pub(crate) struct Outbound {
     pub(super) listings: Listings,
     /// The tracks that have an output on this session.
     pub(super) tracks: FxHashSet<TrackId>,
-    /// When the peer is expected to have processed the route changes sent so far.
-    pub(super) routes_processed_at: Timestamp,
     pub(super) stage: Stage,
     pub(super) queues: SendQueues,
     pub(super) fetch_jobs: FxHashMap<TrackId, Vec<OpenFetch>>,

@@ -1,20 +1,13 @@
 //! How one session's bandwidth is shared between routes, joins, live records and backlog (D11).
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use super::track::Output;
 use super::{Plane, TrackId};
-use crate::PeerKind;
 use crate::slot::Slot;
-use crate::wire::PlaneKind;
 
 /// A class, and a track within it, yields after about this many bytes.
 const QUANTUM_BYTES: usize = 16 * 1024;
-
-/// A subscriber spends about 8 µs on an announcement of 64 bytes. Any sent faster would wait in its
-/// socket, ahead of later markers.
-const SUBSCRIBER_TIME_PER_ROUTE_BYTE: Duration = Duration::from_nanos(125);
 
 /// A kind of output that competes for a saturated session.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -73,10 +66,7 @@ impl Plane {
     fn select_class(&self, slot: Slot) -> Option<Class> {
         let outbound = &self.get_channel(slot).outbound;
         let runnable = Class::ALL.into_iter().filter(|class| match class {
-            Class::Routes => {
-                outbound.listings.has_output()
-                    && outbound.routes_processed_at <= self.now + self.timers.flush_interval
-            }
+            Class::Routes => outbound.listings.has_output(),
             _ => !outbound.queues.queues[*class as usize].is_empty(),
         });
         runnable.min_by_key(|class| outbound.queues.virtual_times[*class as usize])
@@ -90,7 +80,7 @@ impl Plane {
             let start = batch.len();
             let quantum_end = max_bytes.min(start + QUANTUM_BYTES);
             match class {
-                Class::Routes => self.write_paced_routes(slot, batch, quantum_end),
+                Class::Routes => self.write_routes(slot, batch, quantum_end),
                 _ => self.write_queue(slot, class, batch, quantum_end),
             }
             let virtual_times = &mut self.channels[slot.index()].outbound.queues.virtual_times;
@@ -100,23 +90,8 @@ impl Plane {
         }
         self.channels[slot.index()].outbound.stage.is_open = batch.len() < max_bytes;
         if self.select_class(slot).is_none() {
-            if self.get_channel(slot).outbound.listings.has_output() {
-                self.deferred.push(slot);
-            }
             let queues = &mut self.channels[slot.index()].outbound.queues;
             (queues.virtual_times, queues.waiting_bytes) = Default::default();
-        }
-    }
-
-    /// The flush timer resumes a paced session, so without one there is no pacing.
-    fn write_paced_routes(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
-        let start = batch.len();
-        self.write_routes(slot, batch, max_bytes);
-        let super::Channel { policy, outbound, .. } = &mut self.channels[slot.index()];
-        let is_subscriber = self.kind == PlaneKind::Data && policy.peer_kind == Some(PeerKind::Subscriber);
-        if is_subscriber && !self.timers.flush_interval.is_zero() {
-            let duration = SUBSCRIBER_TIME_PER_ROUTE_BYTE * (batch.len() - start) as u32;
-            outbound.routes_processed_at = self.now.max(outbound.routes_processed_at) + duration;
         }
     }
 
