@@ -39,6 +39,25 @@ route turned out to be exactly `WITHDRAW`, so it has no message of its own.
 - **A restarted hub answered at once.** It dials nobody, so it had "all its neighbours" and gave `ls`
   an empty listing. A relay cannot know who will dial it, so readiness now always takes 1.5 s.
 
+## Marker time in an edit storm: missed
+
+The target is the round trip plus 10 ms. The profile of `edit-storm` is flat: no function has 4%. The
+subscriber starts tracks more slowly than its relay announces them, so a marker waits in the socket
+behind thousands of route changes. We paced them. Three 12 s runs each, side by side on 32 cores:
+
+| Pacing toward a subscriber | Marker p99, ms | Black screen p99, ms |
+|---|---|---|
+| None (kept) | 42, 42, 53 | 82, 88, 86 |
+| 8 µs for each route change | 19, 30, 32 | 96, 96, 96 |
+| 20 µs for each, one run | 22 | 96 |
+| 125 ns for each byte, which spares `UNPARK` (0c44fc0) | 44, 33, 39 | 86, 78, 78 |
+
+Pacing every change costs black-screen time, which matters more, and unparks only a quarter of a
+10,000-route prefix in 20 ms. Pacing by bytes gains too little for a constant tuned to one processor.
+Scanning small prefix sets linearly, and skipping the epoch look-up for a path with one epoch, were not
+measured alone. We suspect that the rest is the cut of 5,000 routes, which runs whole at both ends
+before the application sees the event. Making it lazy was not tried.
+
 ## Keeping a removed prefix for 500 ms
 
 Built in 243d554 and removed in e42d04e. `match-night --relays 200 --tracks 30000 --duration 8s`, on
