@@ -28,6 +28,8 @@ The alternatives in this table were rejected by reasoning, not built.
   touches per-track state. The largest single cost of subscribers is the context switch (18% of their time).
 - When relays saturate one machine, the replayer's publishers fall behind too: lag reached 23 s. The
   report shows it, and such a run measures nothing else.
+- 20,000 subscribers on 20 relays, in several shard processes on one quiet machine, gave no violation and a
+  lag p99 of 84 ms. At a load average near 70 the same trace lagged 1.4 s and had 1,042 violations.
 
 ## Wrong guesses
 

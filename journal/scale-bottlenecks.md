@@ -4,12 +4,16 @@ Run letters are those of `docs/scale.md`. Each figure is one run.
 
 ## One machine: CPU
 
-Run B kept about 18 cores busy in relays with only 500 viewers, and C saturated all 32. The first second of
+Near the `baseline` commit, the trace of run B kept about 18 cores busy in relays with only 500 viewers, and
+that of C saturated all 32, with 5,305 violations. In B, the first second of
 edits had a p99 of 901 ms against 9 to 89 ms afterwards, while the claims of 5,000 matches were still
 flooding (577 MB of control bytes in all). Claim changes are now batched; see `routing.md`.
 
 With 200 relays, p50 was 4 ms and p99 43 to 46 ms, which looks like a delayed acknowledgement. A two-hop
 trace with a 12.5 KB track did not reproduce it (9 ms).
+
+At `87e83bb`, with the larger receive window, batched claims, the adaptive flush and the faster forwarding
+path together, p99 is 9 ms with 200 relays, the relays of B use 12 cores, and C has no violation.
 
 ## 20 hosts: the receive window
 
