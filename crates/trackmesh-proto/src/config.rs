@@ -51,9 +51,10 @@ pub struct Limits {
     pub max_client_prefixes: usize,
     /// Edits per second from one client. A burst may use ten seconds' allowance.
     pub max_client_edit_rate: u32,
-    /// Tracks that one publisher announces at a time.
+    /// Tracks that one publisher announces, or has withdrawn within one retention.
     pub max_client_routes: usize,
-    /// Prefixes, and separately routes, on one session between relays.
+    /// Prefixes, and separately routes, on one session between relays. Also the cached tracks of all
+    /// the publishers of one relay.
     pub max_relay_entries: usize,
     /// Memory for cached records. The oldest records are evicted beyond it (D1).
     pub cache_bytes: usize,

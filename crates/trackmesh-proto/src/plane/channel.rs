@@ -76,6 +76,8 @@ pub(crate) struct Inbound {
     pub(super) sent_edits: VecDeque<(Edit, Timestamp)>,
     /// The tracks that have a source on this session, by the peer's alias.
     pub(super) aliases: FxHashMap<u64, TrackId>,
+    /// When a publisher withdrew each of its tracks that may still be cached, oldest first.
+    pub(super) withdrawal_times: VecDeque<Timestamp>,
     /// The tracks of unanswered fetches, by `fetch_id`.
     pub(super) fetches: FxHashMap<u64, TrackId>,
     pub(super) last_fetch_id: u64,

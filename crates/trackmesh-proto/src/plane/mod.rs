@@ -190,10 +190,7 @@ impl Plane {
             PlaneMessage::Repair { fetch_id, alias, seqs } => self.handle_repair(slot, fetch_id, alias, seqs),
             PlaneMessage::Gap { fetch_id, alias, gap } => self.handle_gap(slot, fetch_id, alias, gap),
             PlaneMessage::Resume { path, epoch, seq } => {
-                let Channel { policy, outbound, .. } = &mut self.channels[slot.index()];
-                if policy.subscribe.covers(&path) {
-                    outbound.resume_cursors.insert(self.now, path, epoch, seq);
-                }
+                self.channels[slot.index()].handle_resume(self.now, path, epoch, seq);
                 Ok(())
             }
             PlaneMessage::Cancelled { fetch_id } => {

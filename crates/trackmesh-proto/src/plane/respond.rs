@@ -17,8 +17,10 @@ use crate::{CloseCode, CloseReason, Epoch, OriginId, Path, Prefix, Timestamp};
 
 /// A burst of edits may use this much of the rate's allowance.
 const EDIT_BURST_DURATION: Duration = Duration::from_secs(10);
-/// Holds the resume cursors of about 600,000 tracks on one session.
-const MAX_RESUME_BYTES: usize = 64 << 20;
+/// Holds the resume cursors of about 600,000 tracks from one relay.
+const MAX_RELAY_RESUME_BYTES: usize = 64 << 20;
+/// Holds the resume cursors of about 20,000 tracks from one client.
+const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
 const RESUME_ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// The sessions that have each prefix in their outbound interest set.
@@ -66,10 +68,7 @@ pub(super) struct ResumeCursors {
 }
 
 impl ResumeCursors {
-    pub fn insert(&mut self, now: Timestamp, path: Path, epoch: Epoch, seq: u64) {
-        if self.byte_count > MAX_RESUME_BYTES {
-            *self = Self::default();
-        }
+    fn insert(&mut self, now: Timestamp, path: Path, epoch: Epoch, seq: u64) {
         let entry_bytes = RESUME_ENTRY_OVERHEAD_BYTES + path.as_str().len();
         if self.cursors.insert((epoch, path), seq).is_none() {
             self.byte_count += entry_bytes;
@@ -88,6 +87,20 @@ impl ResumeCursors {
 }
 
 impl Channel {
+    /// Stores a resume cursor, unless its path is outside the grant. A full table is emptied first.
+    pub(super) fn handle_resume(&mut self, now: Timestamp, path: Path, epoch: Epoch, seq: u64) {
+        if !self.policy.subscribe.covers(&path) {
+            return;
+        }
+        let max_bytes =
+            if self.is_between_relays() { MAX_RELAY_RESUME_BYTES } else { MAX_CLIENT_RESUME_BYTES };
+        let cursors = &mut self.outbound.resume_cursors;
+        if cursors.byte_count >= max_bytes {
+            *cursors = ResumeCursors::default();
+        }
+        cursors.insert(now, path, epoch, seq);
+    }
+
     /// Checks a part against the policy, and returns it joined to the parts before it.
     fn assemble_edit(&mut self, edit_id: u64, mut part: Edit) -> Result<Edit, CloseReason> {
         let is_between_relays = self.is_between_relays();

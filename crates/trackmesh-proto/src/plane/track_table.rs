@@ -31,6 +31,11 @@ impl TrackTable {
         self.tracks.len()
     }
 
+    /// Returns the number of tracks that `origin` has offered.
+    pub(super) fn count_tracks(&self, origin: OriginId) -> usize {
+        self.indexes.get(&origin).map_or(0, BTreeSet::len)
+    }
+
     /// Returns a bound above every track id.
     pub(super) fn capacity(&self) -> usize {
         self.tracks.capacity()

@@ -28,6 +28,17 @@ impl Listener {
         Some(code)
     }
 
+    /// Opens the session of a publisher that has answered the relay's edit.
+    fn open_publisher_session(&mut self) -> SessionId {
+        let (relay, now) = (&mut self.0, Timestamp::ZERO);
+        let id =
+            relay.open_session(now, SessionOptions { credential: Credential::Trusted, ..Default::default() });
+        relay.handle_input(now, id, &encode_hello(PeerKind::Publisher));
+        relay.poll_output(now, id, &mut Vec::new(), MAX_BATCH_BYTES);
+        relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: 1 }));
+        id
+    }
+
     fn poll_close(&mut self) -> Option<(SessionId, CloseCode)> {
         std::iter::from_fn(|| self.0.poll_session_event()).find_map(|event| {
             let SessionEvent::Closed { session, reason, final_output, .. } = event else { return None };
@@ -83,6 +94,22 @@ fn assert_limit(
 
 fn encode_data(message: PlaneMessage) -> Vec<u8> {
     encode_message(Message::Plane(PlaneKind::Data, message))
+}
+
+/// Encodes the announcement of the epoch `alias` of `/a`.
+fn encode_announce(alias: u64) -> Vec<u8> {
+    let (origin, path, epoch) = (OriginId::ANY, parse_path("/a"), Epoch(alias));
+    let (age, join, is_ended, next_seq) = Default::default();
+    encode_data(PlaneMessage::Announce(Announce {
+        origin,
+        alias,
+        path,
+        epoch,
+        age,
+        join,
+        is_ended,
+        next_seq,
+    }))
 }
 
 /// Encodes an edit that adds `text`, which need not be a valid path.
@@ -172,32 +199,64 @@ fn edit_burst_is_limited_to_ten_seconds_of_the_rate() {
 
 #[test]
 fn epochs_of_one_path_are_limited() {
-    let encode_announce = |alias| {
-        let (origin, path, epoch) = (OriginId::ANY, parse_path("/a"), Epoch(alias));
-        let (age, join, is_ended, next_seq) = Default::default();
-        encode_data(PlaneMessage::Announce(Announce {
-            origin,
-            alias,
-            path,
-            epoch,
-            age,
-            join,
-            is_ended,
-            next_seq,
-        }))
-    };
     let mut listener = Listener::new(Limits::default());
-    let (relay, now) = (&mut listener.0, Timestamp::ZERO);
-    let id =
-        relay.open_session(now, SessionOptions { credential: Credential::Trusted, ..Default::default() });
-    relay.handle_input(now, id, &encode_hello(PeerKind::Publisher));
-    relay.poll_output(now, id, &mut Vec::new(), MAX_BATCH_BYTES);
-    relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: 1 }));
-
-    (0..MAX_EPOCHS_PER_PATH as u64).for_each(|alias| relay.handle_input(now, id, &encode_announce(alias)));
+    let id = listener.open_publisher_session();
+    let input: Vec<u8> = (0..MAX_EPOCHS_PER_PATH as u64).flat_map(encode_announce).collect();
+    listener.0.handle_input(Timestamp::ZERO, id, &input);
     assert_eq!(listener.poll_close(), None);
-    listener.0.handle_input(now, id, &encode_announce(MAX_EPOCHS_PER_PATH as u64));
+    listener.0.handle_input(Timestamp::ZERO, id, &encode_announce(MAX_EPOCHS_PER_PATH as u64));
     assert_eq!(listener.poll_close(), Some((id, TooManyRoutes)));
+}
+
+#[test]
+fn withdrawn_tracks_count_toward_the_route_limit_while_they_are_cached() {
+    // A publisher withdraws a track 10 s after its end, and the relay caches it for 10 s more.
+    for (delay, expected_close_count) in [(seconds(15), 1), (seconds(21), 0)] {
+        let world = &mut World::new(1);
+        let relay = add_limited_relay(world, "relay", Limits { max_client_routes: 10, ..Limits::default() });
+        let publisher = world.add_publisher("publisher", &[relay]);
+        create_idle_tracks(world, publisher, "/league", 10);
+        world.update_publisher(publisher, PublisherCore::end_all_tracks);
+        world.run_for(delay);
+        assert_eq!(get_session(world, relay, publisher).inbound.route_count, 0);
+
+        create_idle_tracks(world, publisher, "/cup", 10);
+        world.run_for(seconds(1));
+        assert_eq!(world.get_metrics(relay).closes["too_many_routes"], expected_close_count);
+    }
+}
+
+#[test]
+fn tracks_of_closed_publisher_sessions_are_limited() {
+    let mut listener = Listener::new(Limits { max_relay_entries: 2, ..Limits::default() });
+    let codes = [0, 1, 2, 1].map(|alias| {
+        let id = listener.open_publisher_session();
+        listener.0.handle_input(Timestamp::ZERO, id, &encode_announce(alias));
+        listener.0.close_session(Timestamp::ZERO, id, CloseReason::new(ConnectionLost, ""));
+        listener.poll_close().map(|(_, code)| code)
+    });
+    assert_eq!(codes, [ConnectionLost, ConnectionLost, TooManyRoutes, ConnectionLost].map(Some));
+}
+
+#[test]
+fn resume_cursors_of_a_client_are_bounded_inside_its_grant_and_ignored_outside() {
+    for (prefix, expected_bytes) in [("/league", 1 << 20..3 << 20), ("/cup", 0..16 << 10)] {
+        let encode_resume = |index| {
+            let path = parse_path(&format_track_path(prefix, index));
+            encode_data(PlaneMessage::Resume { path, epoch: Epoch(index as u64), seq: 1 })
+        };
+        let mut input = encode_hello(PeerKind::Subscriber);
+        input.extend((0..200_000).flat_map(encode_resume));
+        let mut listener = Listener::new(Limits::default());
+        listener.0.set_authorizer(Arc::new(LeagueAuthorizer));
+
+        let send_input = || assert_eq!(listener.send_input(Credential::Anonymous, &input), None);
+        let peak_bytes = allocation_counter::measure(send_input).bytes_max;
+        assert!(
+            expected_bytes.contains(&peak_bytes),
+            "{prefix}: {peak_bytes} bytes, expected {expected_bytes:?}"
+        );
+    }
 }
 
 #[test]
