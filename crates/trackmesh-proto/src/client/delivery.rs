@@ -37,6 +37,8 @@ impl EventQueue {
 #[derive(Debug, Default)]
 pub(super) struct Delivery {
     cursor: u64,
+    /// The `seq` at which a running track was joined. Every later group is owed (D1).
+    join_seq: Option<u64>,
     /// The first group that has neither begun nor been reported as lost.
     next_group: u64,
     /// The index of the next frame of group `next_group - 1`, or `None` until a group starts.
@@ -48,24 +50,28 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    /// Reports the start of delivery at `start`.
-    pub fn start(track: &Track, start: JoinPoint, queue: &mut EventQueue) -> Self {
+    /// Reports the start of delivery at `join`, or at record 0 if the whole track is owed.
+    pub fn start(track: &Track, join: Option<JoinPoint>, queue: &mut EventQueue) -> Self {
+        let start = join.unwrap_or_default();
         queue.events.push_back(Event::TrackStarted {
             track: track.path.clone(),
             epoch: track.epoch,
             group: start.group,
         });
-        Self { cursor: start.seq, next_group: start.group, ..Self::default() }
+        Self {
+            cursor: start.seq,
+            join_seq: join.map(|join| join.seq),
+            next_group: start.group,
+            ..Self::default()
+        }
     }
 
     /// Starts the track again at its newest group, or after it if it was already reported as lost.
     pub fn rejoin(&self, track: &Track, queue: &mut EventQueue) -> Self {
         let is_reported = track.join.group < self.get_first_lost_group(false);
-        Self::start(
-            track,
-            if is_reported { JoinPoint { seq: self.cursor, group: self.next_group } } else { track.join },
-            queue,
-        )
+        let join =
+            if is_reported { JoinPoint { seq: self.cursor, group: self.next_group } } else { track.join };
+        Self::start(track, Some(join), queue)
     }
 
     /// Starts a lost track again, with a gap up to its newest group. Returns `None` while the record
@@ -76,12 +82,12 @@ impl Delivery {
             _ if join.seq <= self.cursor => return Some(self.rejoin(&plane.tracks[id], queue)),
             Some(record) => self.get_first_lost_group(record.is_boundary()),
             None => {
-                let gap = plane.resolve_missing(id, &[OriginId::ANY], self.cursor..self.cursor + 1)?;
+                let gap = plane.resolve_missing(id, &[OriginId::ANY], self.cursor..self.cursor + 1, false)?;
                 self.get_first_lost_group(gap.first_group >= self.next_group)
             }
         };
         let start = JoinPoint { seq: join.seq, group: first_group.min(join.group) };
-        let mut delivery = Self::start(&plane.tracks[id], start, queue);
+        let mut delivery = Self::start(&plane.tracks[id], Some(start), queue);
         delivery.skip_groups(start.group, join.group, GapReason::Expired);
         Some(delivery)
     }
@@ -104,7 +110,12 @@ impl Delivery {
                 }
                 self.cursor += 1;
                 self.deliver_record(track, record, queue);
-            } else if let Some(gap) = plane.resolve_missing(id, &[OriginId::ANY], self.cursor..u64::MAX) {
+            } else if let Some(gap) = plane.resolve_missing(
+                id,
+                &[OriginId::ANY],
+                self.cursor..u64::MAX,
+                self.join_seq == Some(self.cursor),
+            ) {
                 self.skip_records(&gap);
             } else {
                 break;

@@ -62,7 +62,7 @@ impl PublisherCore {
             next_retire_at: Timestamp::MAX,
         };
         let mut engine = Client::build_engine(now, config, publisher);
-        engine.node.data.confirmed_at = Some(now);
+        engine.node.data.set_confirmed_time(now);
         Self(engine)
     }
 
@@ -152,7 +152,7 @@ impl PublisherCore {
 
     /// Returns whether records expired, or were skipped for lag, before any relay confirmed them.
     pub fn has_lost_records(&self) -> bool {
-        self.0.node.data.has_skipped_records
+        self.0.node.data.has_skipped_records()
     }
 
     /// Returns whether a relay has confirmed every record that is not [lost](Self::has_lost_records).
@@ -250,7 +250,7 @@ impl Application for Publisher {
     fn handle_closed(&mut self, plane: &mut Plane, session: &Session) {
         self.confirmed = self.get_confirmed(session);
         self.checkpoints.clear();
-        plane.confirmed_at = Some(self.confirmed.time);
+        plane.set_confirmed_time(self.confirmed.time);
     }
 
     /// Withdraws the tracks that ended one retention ago, once a relay has had the chance to get them.

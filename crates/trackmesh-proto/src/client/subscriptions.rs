@@ -15,7 +15,7 @@ use super::role::Application;
 use super::tombstones::Tombstones;
 use crate::node::Node;
 use crate::plane::{Availability, Plane, TrackId};
-use crate::wire::{JoinPoint, PlaneKind};
+use crate::wire::PlaneKind;
 use crate::{OriginId, PeerKind, Prefix, PrefixSet, Timestamp};
 
 /// How often a path with several epochs is examined, and how long a gap may grow unreported.
@@ -284,10 +284,10 @@ impl Subscriber {
         let (track, subscription) =
             (&plane.tracks[id], self.subscriptions.get_mut(&id).expect("it was selected"));
         let delivery = match &subscription.progress {
-            Progress::Owed => Some(Delivery::start(track, JoinPoint::default(), &mut self.queue)),
+            Progress::Owed => Some(Delivery::start(track, None, &mut self.queue)),
             Progress::Superseded(delivery) => Some(delivery.rejoin(track, &mut self.queue)),
             Progress::Lost(delivery) => delivery.restart(plane, id, &mut self.queue),
-            _ => Some(Delivery::start(track, track.join, &mut self.queue)),
+            _ => Some(Delivery::start(track, Some(track.join), &mut self.queue)),
         };
         let Some(delivery) = delivery else { return false };
         subscription.progress = Progress::Delivering(delivery);

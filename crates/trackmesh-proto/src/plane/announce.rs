@@ -1,7 +1,5 @@
 //! Outbound routes: announcements, unparking and withdrawals (E6, E7, D3).
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 
 use super::direction::RouteKey;
@@ -12,9 +10,6 @@ use crate::OriginId;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{Announce, PlaneKind, PlaneMessage, UnparkRun};
-
-/// A relay that dies may not have forwarded what it confirmed in this time, so the next relay gets it again.
-const REPLAY_MARGIN: Duration = Duration::from_secs(1);
 
 impl Plane {
     /// Writes the route changes of one slice of tracks, then `SYNCED` if that completes a listing.
@@ -76,11 +71,9 @@ impl Plane {
             index
         });
         let resume_seq = outbound.resume_cursors.remove(&track.path, track.epoch).unwrap_or(0);
-        let replay_seq = self
-            .confirmed_at
-            .and_then(|time| track.log.find_first_written(time.saturating_sub(REPLAY_MARGIN)));
-        self.has_skipped_records |=
-            outbound.state.synced.len() == 0 && self.newest_evicted_write >= self.confirmed_at;
+        let is_initial_listing = outbound.state.synced.len() == 0;
+        let replay_seq =
+            self.publisher.as_mut().and_then(|publisher| publisher.start_replay(track, is_initial_listing));
         let output = &mut track.outputs[index];
         let (old_cursor, join) = (output.cursor, track.join);
         if !output.routes.has_any(RouteState::Active) {

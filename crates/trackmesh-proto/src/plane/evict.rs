@@ -135,8 +135,8 @@ impl Plane {
                 || (keeps_open_group && seqs.end > track.join.seq)
                 || (track.is_ended && seqs.contains(&track.join.seq))
                 || self.now < segment.written_at + age_limit;
-            if !is_kept {
-                self.newest_evicted_write = self.newest_evicted_write.max(Some(segment.written_at));
+            if !is_kept && let Some(publisher) = &mut self.publisher {
+                publisher.record_eviction(segment.written_at);
             }
             is_kept
         });

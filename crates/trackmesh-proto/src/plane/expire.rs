@@ -33,9 +33,7 @@ impl Plane {
 
     pub fn handle_timeout(&mut self) {
         self.expire_handovers();
-        while let Some((_, id)) = self.local_deadlines.first().filter(|entry| entry.0 <= self.now) {
-            self.remove_local_track(*id);
-        }
+        self.expire_local_states();
         if self.now < self.sweep.deadline {
             return;
         }
@@ -85,10 +83,6 @@ impl Plane {
                 self.remove_origin_if_unused(id, origin);
             }
         }
-        if self.tracks[id].local == Availability::Live && self.tracks[id].deadline != Timestamp::MAX {
-            // Readers of an orphaned track wait for `declare_lost` to permit a gap.
-            self.wake_blocked_outputs(id);
-        }
         self.free_track_if_unused(id);
     }
 
@@ -134,7 +128,7 @@ impl Plane {
     /// Frees a track one retention after its last inbound route has gone (D1).
     fn free_track_if_unused(&mut self, id: TrackId) {
         let track = &mut self.tracks[id];
-        if track.local != Availability::Gone {
+        if track.local.get_availability() != Availability::Gone {
             return;
         }
         let is_unused = track.sources.is_empty();
@@ -142,7 +136,9 @@ impl Plane {
             if is_unused { track.deadline.min(self.now + self.timers.retention) } else { Timestamp::MAX };
         if self.now >= track.deadline && track.outputs.is_empty() && !track.is_retained {
             self.cache_bytes -= self.tracks.remove(id).log.count_allocated_bytes();
-            self.group_indexes.remove(&id);
+            if let Some(publisher) = &mut self.publisher {
+                publisher.group_indexes.remove(&id);
+            }
         }
     }
 }

@@ -136,6 +136,9 @@ impl Plane {
             for fetch_id in source.repairs.iter().flat_map(|repairs| repairs.iter_fetch_ids()) {
                 inbound.fetches.remove(&fetch_id);
             }
+            if source.is_publisher {
+                self.adopt_withdrawn_track(id);
+            }
         }
         if state == RouteState::Active {
             self.refresh_track(id);

@@ -7,44 +7,95 @@ use std::time::Duration;
 use super::{Availability, Plane, TrackId};
 use crate::statistics::Counter;
 use crate::wire::{GapRange, JoinPoint, Record, RecordKind};
-use crate::{Epoch, GapReason, Path, Timestamp};
+use crate::{Epoch, GapReason, Path, Timers, Timestamp};
+
+/// What this endpoint does for a track by itself.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum LocalState {
+    /// Nothing: only sessions supply the track.
+    Absent,
+    /// It is a publisher's own track, or an origin's entry in the watch plane.
+    Offered,
+    /// Its publisher left before its end, and has the grace period to return (E7).
+    Interrupted,
+    /// Its publisher left after its end, and has one close timeout to reach another origin, from
+    /// which readers can fetch the records that this one lacks.
+    AwaitingPublisher,
+    /// It stays announced for the rest of one retention, and missing records are lost (D2, D6).
+    Orphaned,
+    /// It has ended, and its withdrawal waits for lagging readers, which need a gap up to its end.
+    Retired,
+}
+
+impl LocalState {
+    pub fn get_availability(self) -> Availability {
+        match self {
+            Self::Absent | Self::Retired => Availability::Gone,
+            Self::Interrupted => Availability::Held,
+            Self::Offered | Self::AwaitingPublisher | Self::Orphaned => Availability::Live,
+        }
+    }
+
+    /// Returns how long the state lasts and the state that follows, if it has a timeout.
+    fn get_timeout(self, timers: &Timers) -> Option<(Duration, Self)> {
+        match self {
+            Self::Absent | Self::Offered | Self::Retired => None,
+            Self::Interrupted => Some((timers.grace_period, Self::Absent)),
+            Self::AwaitingPublisher => Some((timers.close_timeout, Self::Orphaned)),
+            Self::Orphaned => Some((timers.retention.saturating_sub(timers.close_timeout), Self::Retired)),
+        }
+    }
+}
 
 impl Plane {
     /// Offers a track until [`Self::remove_local_track`].
     pub fn insert_local_track(&mut self, path: Path, epoch: Epoch, age: Duration) -> TrackId {
         let id = self.tracks.insert(self.local_origin, path, epoch);
         self.tracks[id].observe_age(self.now, age);
-        if self.tracks[id].local != Availability::Live {
-            self.set_local_availability(id, Availability::Live, Timestamp::MAX);
+        if self.tracks[id].local != LocalState::Offered {
+            self.set_local_state(id, LocalState::Offered);
         }
         id
     }
 
     pub fn remove_local_track(&mut self, id: TrackId) {
-        self.set_local_availability(id, Availability::Gone, Timestamp::MAX);
+        self.set_local_state(id, LocalState::Retired);
     }
 
-    fn set_local_availability(&mut self, id: TrackId, availability: Availability, deadline: Timestamp) {
+    fn set_local_state(&mut self, id: TrackId, state: LocalState) {
         let track = &mut self.tracks[id];
         self.local_deadlines.remove(&(track.deadline, id));
-        if deadline != Timestamp::MAX {
-            self.local_deadlines.insert((deadline, id));
+        (track.local, track.deadline) = (state, Timestamp::MAX);
+        if let Some((timeout, _)) = state.get_timeout(&self.timers) {
+            track.deadline = self.now + timeout;
+            self.local_deadlines.insert((track.deadline, id));
         }
-        (track.local, track.deadline) = (availability, deadline);
         self.refresh_track(id);
     }
 
-    /// Takes over a track whose publisher's session has closed. An ended track stays announced for
-    /// its retention (D6). Any other is held for the grace period, in case the publisher returns.
+    pub(super) fn expire_local_states(&mut self) {
+        while let Some(&(_, id)) = self.local_deadlines.first().filter(|entry| entry.0 <= self.now) {
+            let timeout = self.tracks[id].local.get_timeout(&self.timers);
+            let (_, next_state) = timeout.expect("a state with a deadline has a timeout");
+            self.set_local_state(id, next_state);
+        }
+    }
+
+    /// Takes over a track whose publisher's session has closed.
     pub(super) fn adopt_orphaned_track(&mut self, id: TrackId) {
-        let track = &self.tracks[id];
-        let (availability, duration) = if track.has_end_record() {
-            (Availability::Live, self.timers.retention)
-        } else {
-            (Availability::Held, self.timers.grace_period)
-        };
         self.statistics.increment(Counter::TracksOrphaned);
-        self.set_local_availability(id, availability, self.now + duration);
+        let is_complete = self.tracks[id].has_end_record();
+        self.set_local_state(
+            id,
+            if is_complete { LocalState::AwaitingPublisher } else { LocalState::Interrupted },
+        );
+    }
+
+    /// Takes over an ended track that its publisher has withdrawn.
+    pub(super) fn adopt_withdrawn_track(&mut self, id: TrackId) {
+        if self.tracks[id].local == LocalState::Absent && self.tracks[id].has_end_record() {
+            self.set_local_state(id, LocalState::Retired);
+        }
     }
 
     /// Appends a record to a track that this endpoint publishes.
@@ -57,8 +108,10 @@ impl Plane {
         payload: &[u8],
     ) {
         let seq = self.tracks[id].head_seq;
-        if let RecordKind::GroupStart { group } = kind {
-            self.group_indexes.entry(id).or_default().push(JoinPoint { seq, group });
+        if let RecordKind::GroupStart { group } = kind
+            && let Some(publisher) = &mut self.publisher
+        {
+            publisher.group_indexes.entry(id).or_default().push(JoinPoint { seq, group });
         }
         self.insert_record(id, seq, Record { alias: 0, kind, has_more_fragments, payload }, false);
     }
@@ -66,38 +119,20 @@ impl Plane {
     /// Returns the gap for missing records that nobody can supply, starting at `seqs.start` (D2).
     pub(super) fn declare_lost(&self, id: TrackId, seqs: Range<u64>) -> Option<GapRange> {
         let (track, start) = (&self.tracks[id], seqs.start);
-        // An ended track's withdrawal waits for lagging readers, which then need the gap up to its end.
-        let is_retired = !self.has_local_reader
-            && track.has_end_record()
-            && track.local == Availability::Gone
-            && track.origins[..] == [self.local_origin];
-        if !(track.local == Availability::Live || is_retired) || start >= track.head_seq {
+        let is_last_source = match track.local {
+            LocalState::Absent | LocalState::Interrupted | LocalState::AwaitingPublisher => false,
+            LocalState::Offered | LocalState::Orphaned => true,
+            LocalState::Retired => track.origins[..] == [self.local_origin],
+        };
+        if !is_last_source || start >= track.head_seq {
             return None;
         }
-        let Some(index) = self.group_indexes.get(&id) else {
-            // The publisher may be moving to another origin, from which readers can then fetch.
-            if !is_retired && self.now + self.timers.retention < track.deadline + self.timers.close_timeout {
-                return None;
-            }
-            // An origin knows group numbers only from the records that it has.
-            let next = track.log.find_next_boundary(start)?;
-            let last_group = next.group.saturating_sub(1);
-            return Some(GapRange {
-                seqs: start..next.seq,
-                first_group: 0,
-                last_group,
-                reason: GapReason::PublisherLost,
-            });
-        };
-        let end = track.log.find_next_cached(start).unwrap_or(track.head_seq).min(seqs.end);
-        let (end, last_group) = match index.find_group(end - 1) {
-            Some(last_group) => (end, last_group),
-            None => {
-                let next = track.log.find_next_boundary(start).unwrap_or(index.get_oldest());
-                (next.seq, next.group - 1)
-            }
-        };
-        let first_group = index.find_group(start).unwrap_or(0);
-        Some(GapRange { seqs: start..end, first_group, last_group, reason: GapReason::Expired })
+        if let Some(publisher) = &self.publisher {
+            return publisher.build_gap(id, track, seqs);
+        }
+        // An origin knows group numbers only from the records that it has.
+        let next = track.log.find_next_boundary(start)?;
+        let last_group = next.group.saturating_sub(1);
+        Some(GapRange { seqs: start..next.seq, first_group: 0, last_group, reason: GapReason::PublisherLost })
     }
 }

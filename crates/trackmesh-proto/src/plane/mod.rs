@@ -21,6 +21,7 @@ mod learn;
 mod listing;
 mod local;
 mod prefetch;
+mod publishing;
 mod repair;
 mod request;
 mod respond;
@@ -33,17 +34,15 @@ mod upstream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rustc_hash::FxHashMap;
-
 pub(crate) use self::channel::{Channel, Policy};
 use self::evict::Evictor;
 use self::expire::Sweep;
 use self::handover::Handover;
+use self::publishing::PublisherState;
 use self::respond::InterestIndex;
 pub(crate) use self::track::{Availability, Routes, Track, TrackId};
 use self::track_table::TrackTable;
 use self::upstream::Upstreams;
-use crate::cache::GroupIndex;
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
 use crate::wire::{Edit, PlaneKind, PlaneMessage};
@@ -67,16 +66,10 @@ pub(crate) struct Plane {
     handover_deadline: Timestamp,
     sweep: Sweep,
     evictor: Evictor,
-    /// Deadlines at which `Track::local` becomes `Gone`.
+    /// Deadlines at which `Track::local` moves to its next state.
     local_deadlines: BTreeSet<(Timestamp, TrackId)>,
-    /// The group starts of the tracks that this endpoint publishes.
-    group_indexes: FxHashMap<TrackId, GroupIndex>,
-    /// On a publisher: a relay has confirmed the records written before this time (D9).
-    pub confirmed_at: Option<Timestamp>,
-    /// When the newest evicted record was written.
-    newest_evicted_write: Option<Timestamp>,
-    /// On a publisher: whether the live stream has passed over records that no relay confirmed.
-    pub has_skipped_records: bool,
+    /// `None` on a relay, a subscriber or a watcher.
+    publisher: Option<PublisherState>,
     /// Whether to emit [`PlaneEvent::TrackReadable`].
     pub has_local_reader: bool,
     pub cache_bytes: usize,
@@ -137,10 +130,7 @@ impl Plane {
             handovers: BTreeMap::new(),
             handover_deadline: Timestamp::MAX,
             local_deadlines: BTreeSet::new(),
-            group_indexes: FxHashMap::default(),
-            confirmed_at: None,
-            newest_evicted_write: None,
-            has_skipped_records: false,
+            publisher: None,
             has_local_reader: false,
             cache_bytes: 0,
             events: VecDeque::new(),

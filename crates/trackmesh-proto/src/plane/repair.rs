@@ -7,7 +7,7 @@ use super::{Plane, PlaneEvent, TrackId};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{Fetch, GapRange, PlaneMessage};
-use crate::{CloseReason, OriginId, Timestamp};
+use crate::{CloseReason, GapReason, OriginId, Timestamp};
 
 /// Further holes wait for one of these to end. Far below `limits::MAX_FETCHES_PER_TRACK`.
 const MAX_OUTSTANDING_FETCHES: usize = 32;
@@ -57,17 +57,21 @@ impl Plane {
     /// Returns the gap that starts there. Otherwise the record is on its way, fetched if necessary.
     ///
     /// A gap serves only a reader at its first record, for which its group numbers are exact.
+    /// `group_too_large` serves only a reader that `is_joining`: its sender cannot know who is owed
+    /// the group, and the records still exist (D1).
     pub fn resolve_missing(
         &mut self,
         id: TrackId,
         origins: &[OriginId],
         seqs: Range<u64>,
+        is_joining: bool,
     ) -> Option<GapRange> {
         let track = &self.tracks[id];
         let is_requested = |origin: OriginId| origins.iter().any(|requested| requested.matches(origin));
         let list_routes = || self.iter_live_routes(track).filter(|(_, origin)| is_requested(*origin));
         let stored_gap = list_routes()
             .flat_map(|(source, _)| source.repairs.iter().flat_map(|repairs| &repairs.gaps))
+            .filter(|(_, gap)| is_joining || gap.reason != GapReason::GroupTooLarge)
             .find(|(_, gap)| gap.seqs.start == seqs.start)
             .map(|(_, gap)| gap.clone());
         let best_route = list_routes().max_by_key(|(source, _)| source.next_seq);

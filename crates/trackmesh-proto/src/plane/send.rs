@@ -93,7 +93,7 @@ impl Plane {
                 skipped
             } else {
                 let origins: SmallVec<[OriginId; 2]> = output.routes.iter_active().collect();
-                self.resolve_missing(id, &origins, output.cursor..u64::MAX)
+                self.resolve_missing(id, &origins, output.cursor..u64::MAX, output.is_joining)
             };
             let Some(gap) = gap else { return false };
             self.tracks[id].outputs[index].cursor = self.write_gap(id, 0, gap, batch);
@@ -104,7 +104,7 @@ impl Plane {
     /// Returns the gap over the open group, if the output is about to join one that is too large (D1).
     #[inline]
     fn skip_oversized_group(&self, track: &Track, output: &Output) -> Option<GapRange> {
-        let (is_publisher, join) = (self.confirmed_at.is_some(), track.join);
+        let (is_publisher, join) = (self.publisher.is_some(), track.join);
         let is_oversized = track.open_group_bytes as usize > self.limits.max_group_bytes;
         (is_oversized && output.is_joining && output.cursor == join.seq && !is_publisher).then_some(
             GapRange {
@@ -135,8 +135,10 @@ impl Plane {
     /// Writes `gap`, and returns the `seq` after it.
     fn write_gap(&mut self, id: TrackId, fetch_id: u64, gap: GapRange, batch: &mut Vec<u8>) -> u64 {
         let end = gap.seqs.end;
-        self.has_skipped_records |=
-            fetch_id == 0 && (gap.reason == GapReason::Overload || self.evictor.has_evicted_unread_records);
+        if let Some(publisher) = &mut self.publisher {
+            publisher.has_skipped_records |= fetch_id == 0
+                && (gap.reason == GapReason::Overload || self.evictor.has_evicted_unread_records);
+        }
         self.statistics.count_gap(gap.reason);
         PlaneMessage::Gap { fetch_id, alias: self.tracks[id].alias, gap }.encode(self.kind, batch);
         end
@@ -179,7 +181,7 @@ impl Plane {
                 PlaneMessage::Repair { fetch_id: job.fetch_id, alias: track.alias, seqs }
                     .encode(self.kind, batch);
                 write_run(&run, &mut self.channels[slot.index()].outbound.state, &mut self.statistics, batch);
-            } else if let Some(gap) = self.resolve_missing(id, &[job.origin], job.seqs.clone()) {
+            } else if let Some(gap) = self.resolve_missing(id, &[job.origin], job.seqs.clone(), false) {
                 job.seqs.start = self.write_gap(id, job.fetch_id, gap, batch);
             } else {
                 return;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::local::LocalState;
 use super::repair::Repairs;
 use super::reserve_tightly;
 use crate::cache::Log;
@@ -40,9 +41,8 @@ pub(crate) struct Track {
     /// Payload received at or after `join`.
     pub(super) open_group_bytes: u32,
     pub log: Log,
-    /// The availability that this endpoint provides itself, without a session.
-    pub(super) local: Availability,
-    /// When `local` lapses or, once it has, when the track is freed if nothing refers to it.
+    pub(super) local: LocalState,
+    /// When `local` times out. In a state that offers nothing, the unused track is then freed.
     pub(super) deadline: Timestamp,
     /// Whether the role refers to the track by id, which keeps it from being freed.
     pub is_retained: bool,
@@ -148,7 +148,7 @@ impl Track {
             head_seq: 0,
             open_group_bytes: 0,
             log: Log::default(),
-            local: Availability::Gone,
+            local: LocalState::Absent,
             deadline: Timestamp::MAX,
             is_retained: false,
             has_expiring_outputs: false,

@@ -103,8 +103,9 @@ impl Plane {
         if self.iter_live_routes(track).any(|(_, other)| origin.matches(other)) {
             return Availability::Live;
         }
-        if origin.matches(self.local_origin) && track.local != Availability::Gone {
-            return track.local;
+        let local = track.local.get_availability();
+        if origin.matches(self.local_origin) && local != Availability::Gone {
+            return local;
         }
         let is_held = track.origins.iter().filter(|other| origin.matches(**other)).any(|other| {
             let is_demanded = *other == OriginId::ANY || self.get_demand(*other).covers(&track.path);

@@ -1,6 +1,6 @@
 //! The safety of one track's events at one subscriber (P1, P4, D7, D8).
 
-use trackmesh_proto::{EndReason, Frame, Gap, Timestamp};
+use trackmesh_proto::{EndReason, Frame, Gap, GapReason, Timestamp};
 
 use super::{CheckResult, Context, Position, Publication};
 
@@ -9,6 +9,7 @@ use super::{CheckResult, Context, Position, Publication};
 pub(super) struct Delivery {
     pub path: String,
     pub started_at: Timestamp,
+    pub first_group: u64,
     /// Every frame before this position has been delivered, reported lost or skipped by the start.
     pub cursor: Position,
     pub interrupted_at: Option<Timestamp>,
@@ -104,6 +105,11 @@ impl Track<'_> {
         let is_exact = (cursor.group..=first_lost.position.group).contains(&gap.first_group)
             && self.publication.find_frame(Position { group: gap.last_group, index: 0 }).is_some();
         ensure!(is_exact, "inexact gap", "{gap:?} at cursor {cursor:?}");
+        ensure!(
+            gap.reason != GapReason::GroupTooLarge || gap.first_group == delivery.first_group,
+            "owed group is too large",
+            "{gap:?} in {delivery:?}"
+        );
         // The group that a subscriber joins may be older than retention, and expires when it closes.
         let conditions = self.context.conditions;
         let is_expired_join = first_lost.written_at <= self.covered_since

@@ -50,6 +50,7 @@ impl SubscriberModel {
             let delivery = Delivery {
                 path: path.into(),
                 started_at: context.now,
+                first_group: group,
                 cursor,
                 interrupted_at: None,
                 end_reason: None,

@@ -262,3 +262,34 @@ fn s14_traffic_leaves_a_link_that_is_silent_in_either_direction() -> CheckResult
     }
     simulation.end_faults(RECOVERY_TIME)
 }
+
+/// The outage spans the start of group 1 of one track, and of group 0 of another.
+#[test]
+fn oversized_group_that_began_during_an_outage_is_recovered() -> CheckResult {
+    for failed_index in 0..3 {
+        for inject_fault in [World::crash_node, World::pause_node] {
+            let mut simulation = Simulation::new(1);
+            let world = &mut simulation.world;
+            let limits = Limits { max_group_bytes: 64 << 10, ..Limits::default() };
+            let relays = ["origin", "transit", "edge"].map(|id| add_limited_relay(world, id, limits.clone()));
+            relays.windows(2).for_each(|pair| world.add_link(pair[1], pair[0], LinkConfig::default()));
+            let publisher = world.add_publisher("publisher", &relays[..1]);
+            let subscriber = world.add_subscriber("subscriber", &relays[2..]);
+            let pattern = TrackPattern { group_frames: 200, ..TrackPattern::with_frame_bytes(8_000) };
+            simulation.set_interest(subscriber, &["/"]);
+            simulation.run_for(seconds(2))?;
+            simulation.publish_track(publisher, TRACK, pattern);
+            simulation.run_for(millis(7_500))?;
+
+            simulation.begin_faults();
+            inject_fault(&mut simulation.world, relays[failed_index]);
+            simulation.publish_track(publisher, "/league/match-17/cam-5/720p", pattern);
+            simulation.run_for(seconds(3))?;
+            simulation.world.restart_node(relays[failed_index]);
+            simulation.end_faults(RECOVERY_TIME)?;
+
+            assert!(list_gaps(&simulation, subscriber).is_empty());
+        }
+    }
+    Ok(())
+}
