@@ -29,6 +29,7 @@ fn writes_valid_trace_at_any_size() {
         regions: Some(8),
         ..Options::new(Scenario::MatchNight)
     });
+    variants.push(Options { hubs: 64, ..Options::new(Scenario::MatchNight) });
     variants.push(Options { silent: true, ..Options::new(Scenario::Diamond) });
     for variant in variants {
         for (relay_count, track_count) in
@@ -83,6 +84,22 @@ fn full_scale_mesh_has_eight_regions_and_kills_hub_with_400_neighbours() {
     let round_trips: BTreeSet<_> =
         trace.links.iter().map(|link| link.rtt / MILLISECOND).filter(|rtt| *rtt > 0).collect();
     assert!(round_trips.first() == Some(&20) && round_trips.range(220..=250).count() > 0, "{round_trips:?}");
+}
+
+#[test]
+fn links_each_edge_to_all_hubs_and_each_core_to_all_regions() {
+    let options =
+        Options { relays: Some(2_000), subscribers: Some(1), hubs: 20, ..Options::new(Scenario::MatchNight) };
+    let trace = generate_trace(&options).unwrap();
+    let find_relay = |id: &str| trace.relays.iter().position(|relay| relay.id == id).unwrap();
+    assert_eq!(count_neighbours(&trace, find_relay("eu-west-edge-1")), 20);
+    assert_eq!(count_neighbours(&trace, find_relay("oceania-edge-1")), 6);
+    assert!(count_neighbours(&trace, list_killed_relays(&trace)[0]) >= 400);
+    for core in (0..trace.relays.len()).filter(|relay| trace.relays[*relay].id.contains("core")) {
+        let ends = trace.links.iter().map(|link| [link.from, link.to]).filter(|ends| ends.contains(&core));
+        let regions: BTreeSet<_> = ends.flatten().map(|relay| &trace.relays[relay].region).collect();
+        assert_eq!(regions.len(), 8, "{}", trace.relays[core].id);
+    }
 }
 
 #[test]

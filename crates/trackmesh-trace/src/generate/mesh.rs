@@ -1,5 +1,6 @@
-//! The tiered mesh of every scenario: peered cores, pairs of hubs, and dual-homed edges.
+//! The tiered mesh of every scenario: peered cores, and clusters of hubs with multi-homed edges.
 
+use super::options::Sizes;
 use crate::{Link, LinkKind, MILLISECOND, Relay, Trace};
 
 /// Each region's name, share of the relays, latitude and longitude.
@@ -14,10 +15,11 @@ pub(super) const REGIONS: [(&str, usize, f64, f64); 8] = [
     ("oceania", 6, -33.9, 151.2),
 ];
 const MAX_HUB_NEIGHBOURS: usize = 400;
-/// Two hubs and two edges.
-const MIN_CLUSTER_SIZE: usize = 4;
-/// Two cores and a cluster.
-const MIN_REGION_SIZE: usize = 2 + MIN_CLUSTER_SIZE;
+/// The fewest hubs or cores that survive one failure.
+pub(super) const MIN_TIER_SIZE: usize = 2;
+/// Cores, hubs and edges.
+const TIER_COUNT: usize = 3;
+const MIN_REGION_SIZE: usize = TIER_COUNT * MIN_TIER_SIZE;
 /// Exceeds the cost of any path that avoids edges.
 const EDGE_TRANSIT_COST: u32 = 1_000;
 pub(super) const LOCAL_LINK_COST: u32 = 10;
@@ -25,7 +27,7 @@ pub(super) const LOCAL_LINK_COST: u32 = 10;
 #[derive(Clone, Default)]
 pub(super) struct Region {
     cores: Vec<usize>,
-    /// Pairs of hubs. The first two edges are linked to the first pair.
+    /// The first two edges are linked to the first two hubs.
     pub hubs: Vec<usize>,
     /// Never empty.
     pub edges: Vec<usize>,
@@ -33,7 +35,7 @@ pub(super) struct Region {
 
 impl Region {
     /// Returns edges, hubs and cores. In each tier, a relay and its partner can replace each other.
-    pub fn list_tiers(&self) -> [&[usize]; 3] {
+    pub fn list_tiers(&self) -> [&[usize]; TIER_COUNT] {
         [&self.edges, &self.hubs, &self.cores]
     }
 }
@@ -44,13 +46,9 @@ pub(super) fn list_with_partner(tier: &[usize], index: usize) -> Vec<usize> {
     [tier[index]].into_iter().chain(partner.copied()).collect()
 }
 
-/// Adds `relay_count` relays and their links to `trace`. The first region is the largest.
-pub(super) fn build_mesh(
-    trace: &mut Trace,
-    relay_count: usize,
-    region_count: usize,
-    has_delay: bool,
-) -> Vec<Region> {
+/// Adds the relays and their links to `trace`. The first region is the largest.
+pub(super) fn build_mesh(trace: &mut Trace, sizes: Sizes, has_delay: bool) -> Vec<Region> {
+    let Sizes { relay_count, region_count, hub_count, .. } = sizes;
     let region_count = region_count.min(relay_count / MIN_REGION_SIZE).max(1);
     let weights = REGIONS[..region_count].iter().map(|(_, weight, _, _)| weight);
     let spare_count = relay_count.saturating_sub(region_count * MIN_REGION_SIZE);
@@ -60,11 +58,14 @@ pub(super) fn build_mesh(
     sizes[0] = relay_count - sizes[1..].iter().sum::<usize>();
 
     let mut regions: Vec<Region> = Vec::new();
-    for (index, size) in sizes.into_iter().enumerate() {
-        let region = build_region(trace, REGIONS[index].0, size, if region_count > 1 { 2 } else { 0 });
+    for (index, &size) in sizes.iter().enumerate() {
+        let hub_count = (hub_count * size).div_ceil(sizes[0]).min(size / TIER_COUNT).max(MIN_TIER_SIZE);
+        let core_count = if region_count > 1 { hub_count } else { 0 };
+        let region = build_region(trace, REGIONS[index].0, size, hub_count, core_count);
         for (other_index, other_region) in regions.iter().enumerate() {
             let rtt_ms = estimate_rtt_ms(index, other_index);
-            for (&core, &other_core) in region.cores.iter().zip(&other_region.cores) {
+            // An earlier region has at least as many cores, so every core of both gets a link.
+            for (&core, &other_core) in region.cores.iter().cycle().zip(&other_region.cores) {
                 let link = add_link(trace, core, other_core, LinkKind::Peer);
                 link.cost = rtt_ms;
                 link.rtt = if has_delay { u64::from(rtt_ms) * MILLISECOND } else { 0 };
@@ -75,7 +76,7 @@ pub(super) fn build_mesh(
     regions
 }
 
-fn build_region(trace: &mut Trace, name: &str, size: usize, core_count: usize) -> Region {
+fn build_region(trace: &mut Trace, name: &str, size: usize, hub_count: usize, core_count: usize) -> Region {
     let mut region = Region::default();
     // Adds `count` relays to `tier` that dial `upstreams`, and each other if they are peers.
     let mut add_relays = |tier: &mut Vec<usize>, role: &str, count: usize, upstreams: &[usize]| {
@@ -102,13 +103,14 @@ fn build_region(trace: &mut Trace, name: &str, size: usize, core_count: usize) -
     let mut remaining_count = size - core_count;
     while remaining_count > 0 {
         // A remainder that is too small for its own hubs joins the last cluster.
-        let cluster_size = if remaining_count < full_cluster_size + MIN_CLUSTER_SIZE {
-            remaining_count
-        } else {
-            full_cluster_size
-        };
-        let hubs =
-            add_relays(&mut region.hubs, "hub", if cluster_size < MIN_CLUSTER_SIZE { 0 } else { 2 }, &cores);
+        let cluster_size =
+            if remaining_count < full_cluster_size + hub_count.pow(2).min(full_cluster_size / 2) {
+                remaining_count
+            } else {
+                full_cluster_size
+            };
+        let has_hubs = cluster_size >= hub_count + MIN_TIER_SIZE;
+        let hubs = add_relays(&mut region.hubs, "hub", if has_hubs { hub_count } else { 0 }, &cores);
         add_relays(&mut region.edges, "edge", cluster_size - hubs.len(), &hubs);
         remaining_count -= cluster_size;
     }

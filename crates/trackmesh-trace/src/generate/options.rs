@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 
-use super::mesh::REGIONS;
+use super::mesh::{MIN_TIER_SIZE, REGIONS};
 use crate::RecordError;
 use crate::error::check_range;
 
@@ -47,6 +47,9 @@ pub struct Options {
     /// Largest number of regions, 1 to 8 [default: one for ten relays; 1 for restart-cascade]
     #[arg(long, value_name = "N")]
     pub regions: Option<usize>,
+    /// Hubs that each edge of the largest region is linked to, and that region's cores. Other regions have fewer in proportion
+    #[arg(long, value_name = "N", default_value_t = MIN_TIER_SIZE)]
+    pub hubs: usize,
     /// Length of the trace [default: 30s]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub duration: Option<Duration>,
@@ -81,6 +84,7 @@ impl Options {
             origins: None,
             subscribers: None,
             regions: None,
+            hubs: MIN_TIER_SIZE,
             duration: None,
             fps_scale: 1.0,
             publish_rate: DEFAULT_PUBLISH_RATE,
@@ -100,6 +104,7 @@ pub(super) struct Sizes {
     pub origin_count: usize,
     pub viewer_count: usize,
     pub region_count: usize,
+    pub hub_count: usize,
     pub duration_ms: u64,
 }
 
@@ -142,6 +147,7 @@ impl Sizes {
             )?,
             viewer_count: check_range("--subscribers", viewer_count, 0..=max_viewer_count)?,
             region_count: check_range("--regions", region_count, 1..=REGIONS.len())?,
+            hub_count: check_range("--hubs", options.hubs, MIN_TIER_SIZE..=64)?,
             duration_ms: duration.as_millis() as u64,
         })
     }

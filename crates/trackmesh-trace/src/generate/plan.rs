@@ -36,8 +36,7 @@ pub(super) struct Plan {
 impl Plan {
     pub fn new(options: &Options, sizes: Sizes) -> Self {
         let mut builder = TraceBuilder::default();
-        let regions =
-            build_mesh(&mut builder.trace, sizes.relay_count, sizes.region_count, options.link_delay);
+        let regions = build_mesh(&mut builder.trace, sizes, options.link_delay);
         let rng = fastrand::Rng::with_seed(options.seed);
         Self { sizes, regions, rng, builder, fps_scale: options.fps_scale, actions: Vec::new() }
     }
