@@ -12,6 +12,11 @@ const MAX_LOAD_FACTOR: f32 = 10.0;
 /// With these, the factor settles where about one timer in twenty is late.
 const LATE_MULTIPLIER: f32 = 1.5;
 const PUNCTUAL_MULTIPLIER: f32 = 0.98;
+/// With more sessions than this, consecutive flushes serve them in round-robin order. At the default
+/// interval that is 25,000 writes a second, which is a third of a core.
+const SESSIONS_PER_FLUSH: usize = 100;
+/// Bounds the delay that the round robin adds, in intervals.
+const MAX_FLUSHES_PER_CYCLE: usize = 4;
 
 /// A rate limit on flushes, whose interval grows while the process is short of CPU. Fewer writes
 /// then leave room for joins, which never wait for this timer (`journal/flush-policy.md`).
@@ -24,12 +29,28 @@ pub(super) struct FlushTimer {
 }
 
 impl FlushTimer {
-    pub fn get_interval(&self, timers: &Timers) -> Duration {
+    fn get_interval(&self, timers: &Timers) -> Duration {
         timers
             .flush_interval
             .mul_f32(self.load_factor)
-            .min(timers.heartbeat_interval / 4)
+            .min(get_delay_limit(timers))
             .max(timers.flush_interval)
+    }
+
+    /// Returns the number of flushes in which each of `session_count` sessions has one turn.
+    fn count_cycle_flushes(&self, timers: &Timers, session_count: usize) -> usize {
+        let affordable_count = get_delay_limit(timers).div_duration_f32(self.get_interval(timers)) as usize;
+        session_count.div_ceil(SESSIONS_PER_FLUSH).min(affordable_count).clamp(1, MAX_FLUSHES_PER_CYCLE)
+    }
+
+    /// Returns how many of `session_count` sessions one flush serves.
+    pub fn get_session_quota(&self, timers: &Timers, session_count: usize) -> usize {
+        session_count.div_ceil(self.count_cycle_flushes(timers, session_count)).max(SESSIONS_PER_FLUSH)
+    }
+
+    /// Returns the longest time for which output waits.
+    pub fn get_max_delay(&self, timers: &Timers, session_count: usize) -> Duration {
+        self.get_interval(timers) * self.count_cycle_flushes(timers, session_count) as u32
     }
 
     /// Returns whether waiting output may be written now, and if so restarts the timer.
@@ -48,6 +69,11 @@ impl FlushTimer {
     }
 }
 
+/// Heartbeats wait for the timer too, so its own adjustments stay well below their interval.
+fn get_delay_limit(timers: &Timers) -> Duration {
+    timers.heartbeat_interval / 4
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -59,6 +85,20 @@ mod tests {
             while timer.try_flush(now, &timers) {}
         }
         timer.get_interval(&timers).as_micros()
+    }
+
+    #[test]
+    fn divides_many_sessions_between_a_bounded_number_of_flushes() {
+        let (mut timer, timers) = (FlushTimer::default(), Timers::default());
+        let get_schedule = |timer: &FlushTimer, count| {
+            (timer.get_session_quota(&timers, count), timer.get_max_delay(&timers, count).as_millis())
+        };
+        assert_eq!(get_schedule(&timer, 3), (100, 4));
+        assert_eq!(get_schedule(&timer, 150), (100, 8));
+        assert_eq!(get_schedule(&timer, 400), (100, 16));
+        assert_eq!(get_schedule(&timer, 16_000), (4_000, 16));
+        run_flushes(&mut timer, 30, Duration::from_millis(3));
+        assert_eq!(timer.get_session_quota(&timers, 400), 400);
     }
 
     #[test]

@@ -62,7 +62,7 @@ impl<R: Role> Engine<R> {
             self.next_heartbeat_at = now
                 + timers
                     .heartbeat_interval
-                    .saturating_sub(self.flush_timer.get_interval(&timers))
+                    .saturating_sub(self.flush_timer.get_max_delay(&timers, self.node.sessions.len()))
                     .max(MIN_CHECK_INTERVAL);
         }
         if self.is_input_paused {

@@ -15,8 +15,12 @@ impl<R: Role> Engine<R> {
     pub fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {
         self.advance_clock(now);
         if self.has_deferred_output() && self.flush_timer.try_flush(now, self.node.timers()) {
-            while let Some(slot) = self.node.data.deferred.pop().or_else(|| self.node.watch.deferred.pop()) {
-                self.node.writable.push(slot);
+            let node = &mut self.node;
+            for _ in 0..self.flush_timer.get_session_quota(node.timers(), node.sessions.len()) {
+                let Some(slot) = node.watch.deferred.pop().or_else(|| node.data.deferred.pop()) else {
+                    break;
+                };
+                node.writable.push(slot);
             }
         }
         let node = &mut self.node;
