@@ -15,8 +15,8 @@ const PUNCTUAL_MULTIPLIER: f32 = 0.98;
 /// With more sessions than this, consecutive flushes serve them in round-robin order. At the default
 /// interval that is 25,000 writes a second, which is a third of a core.
 const SESSIONS_PER_FLUSH: usize = 100;
-/// Bounds the delay that the round robin adds, in intervals.
-const MAX_FLUSHES_PER_CYCLE: usize = 4;
+/// Bounds the round robin, because a late group start delays the joins that need it.
+const MAX_CYCLE_DURATION: Duration = Duration::from_millis(16);
 
 /// A rate limit on flushes, whose interval grows while the process is short of CPU. Fewer writes
 /// then leave room for joins, which never wait for this timer (`journal/flush-policy.md`).
@@ -39,8 +39,9 @@ impl FlushTimer {
 
     /// Returns the number of flushes in which each of `session_count` sessions has one turn.
     fn count_cycle_flushes(&self, timers: &Timers, session_count: usize) -> usize {
-        let affordable_count = get_delay_limit(timers).div_duration_f32(self.get_interval(timers)) as usize;
-        session_count.div_ceil(SESSIONS_PER_FLUSH).min(affordable_count).clamp(1, MAX_FLUSHES_PER_CYCLE)
+        let max_duration = MAX_CYCLE_DURATION.min(get_delay_limit(timers));
+        let max_count = max_duration.div_duration_f64(self.get_interval(timers)) as usize;
+        session_count.div_ceil(SESSIONS_PER_FLUSH).min(max_count).max(1)
     }
 
     /// Returns how many of `session_count` sessions one flush serves.
