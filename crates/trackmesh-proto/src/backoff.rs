@@ -5,8 +5,9 @@ use std::time::Duration;
 const INITIAL_CEILING: Duration = Duration::from_millis(20);
 /// Keeps close timeout + redial + convergence below half of the default retention (L4).
 pub(crate) const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
-/// A session that lasts this long resets the backoff.
-const STABLE_SESSION_DURATION: Duration = Duration::from_secs(5);
+/// A session that lasts this long resets the backoff. Its duration already limits the dial rate, and
+/// a further delay would waste the time for which an intermittent path works.
+const STABLE_SESSION_DURATION: Duration = Duration::from_millis(500);
 
 /// Capped exponential backoff, with jitter from the first retry.
 #[derive(Debug)]

@@ -64,6 +64,11 @@ pub enum CloseCode {
 }
 
 impl CloseCode {
+    /// Returns whether the peer made no progress (L1).
+    pub(crate) fn is_timeout(self) -> bool {
+        matches!(self, Self::HandshakeTimeout | Self::ReceiveTimeout | Self::SendTimeout)
+    }
+
     /// Returns whether the client's own request caused the close, so reconnecting would repeat it.
     pub fn is_refusal(self) -> bool {
         use CloseCode::*;

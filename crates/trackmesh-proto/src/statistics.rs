@@ -34,6 +34,8 @@ pub(crate) enum Counter {
     /// Bytes evicted before their retention because the cache was over budget.
     CacheBytesEvicted,
     TracksOrphaned,
+    TracksInherited,
+    StandbysPromoted,
     SessionsUnusable,
     LocalStalls,
 }

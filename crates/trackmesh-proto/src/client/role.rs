@@ -54,6 +54,8 @@ pub(super) struct Client<A> {
     unsynced: BTreeSet<Prefix>,
     /// When tracks count as interrupted, unless a session is established first.
     grace_deadline: Timestamp,
+    /// Until this time, a silent relay gets the whole close timeout although there is a fallback (L1).
+    hold_down_deadline: Timestamp,
 }
 
 impl<A: Application> Client<A> {
@@ -72,6 +74,7 @@ impl<A: Application> Client<A> {
                 renewal: Renewal::Done,
                 unsynced,
                 grace_deadline: Timestamp::MAX,
+                hold_down_deadline: Timestamp::ZERO,
             },
         )
     }
@@ -223,6 +226,11 @@ impl<A: Application> Role for Client<A> {
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.session = None;
+        if reason.code.is_timeout() {
+            // With one timeout, a client could reach each of two relays just as it falls silent.
+            let (now, duration) = (node.now(), node.timers().retention / 2);
+            self.hold_down_deadline = if now < self.hold_down_deadline { now } else { now + duration };
+        }
         self.interest.handle_closed();
         self.application.handle_closed(node.get_plane_mut(A::PLANE), session);
         if self.renewal != Renewal::Done {
@@ -238,8 +246,12 @@ impl<A: Application> Role for Client<A> {
         }
     }
 
-    fn get_close_timeout(&self, timers: &Timers) -> Duration {
-        if self.config.has_fallback { timers.unusable_timeout } else { timers.close_timeout }
+    fn get_close_timeout(&self, now: Timestamp, _session: &Session, timers: &Timers) -> Duration {
+        if self.config.has_fallback && now >= self.hold_down_deadline {
+            timers.unusable_timeout
+        } else {
+            timers.close_timeout
+        }
     }
 
     fn handle_timeout(&mut self, node: &mut Node) {

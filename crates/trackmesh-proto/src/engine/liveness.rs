@@ -68,7 +68,6 @@ impl<R: Role> Engine<R> {
         if self.is_input_paused {
             self.discount_local_stall(Duration::MAX);
         }
-        let close_timeout = self.role.get_close_timeout(&timers);
         let (mut next_check_at, mut changes) = (Timestamp::MAX, Vec::new());
         for (_, session) in &mut self.node.sessions {
             if is_heartbeat_due && session.peer.is_some() {
@@ -77,6 +76,7 @@ impl<R: Role> Engine<R> {
                 self.node.data.trim_channel(session.id.into());
             }
             let (since, code) = session.get_last_progress(now, timers.heartbeat_interval);
+            let close_timeout = self.role.get_close_timeout(now, session, &timers);
             let is_usable = now < since + timers.unusable_timeout;
             if now >= since + close_timeout {
                 let detail = format!("the peer made no progress for {close_timeout:?}");

@@ -44,9 +44,8 @@ pub(crate) trait Role {
     /// Called before the planes forget the session.
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
 
-    fn get_close_timeout(&self, timers: &Timers) -> Duration {
-        timers.close_timeout
-    }
+    /// Returns how long the peer of `session` may be silent (L1).
+    fn get_close_timeout(&self, now: Timestamp, session: &Session, timers: &Timers) -> Duration;
 
     fn handle_timeout(&mut self, node: &mut Node);
 

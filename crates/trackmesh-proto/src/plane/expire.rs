@@ -21,18 +21,17 @@ pub(super) struct Sweep {
 
 impl Plane {
     pub fn poll_timeout(&self) -> Timestamp {
+        let upstream_deadline = self.handover_deadline.min(self.standbys.get_deadline());
         if self.tracks.len() == 0 {
-            return self.handover_deadline;
+            return upstream_deadline;
         }
-        self.local_deadlines
-            .first()
-            .map_or(Timestamp::MAX, |entry| entry.0)
-            .min(self.sweep.deadline)
-            .min(self.handover_deadline)
+        let local_deadline = self.local_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
+        local_deadline.min(self.sweep.deadline).min(upstream_deadline)
     }
 
     pub fn handle_timeout(&mut self) {
         self.expire_handovers();
+        self.check_standbys();
         self.expire_local_states();
         if self.now < self.sweep.deadline {
             return;

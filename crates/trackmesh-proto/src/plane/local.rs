@@ -1,13 +1,15 @@
 //! Tracks that this endpoint offers without an upstream session: a publisher's own, an origin's
-//! after their publisher has gone, and an origin's entries in the watch plane.
+//! after their publisher has gone, a relay's after their origin has gone, and an origin's entries
+//! in the watch plane.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use super::{Availability, Plane, TrackId};
+use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{GapRange, JoinPoint, Record, RecordKind};
-use crate::{Epoch, GapReason, Path, Timers, Timestamp};
+use crate::{Epoch, GapReason, OriginId, Path, Timers, Timestamp};
 
 /// What this endpoint does for a track by itself.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -25,6 +27,9 @@ pub(super) enum LocalState {
     Orphaned,
     /// It has ended, and its withdrawal waits for lagging readers, which need a gap up to its end.
     Retired,
+    /// It has ended, and the session with its origin has closed. It stays announced under that origin
+    /// for one retention, or until a reader needs a record that is not cached (D6).
+    Inherited,
 }
 
 impl LocalState {
@@ -32,7 +37,7 @@ impl LocalState {
         match self {
             Self::Absent | Self::Retired => Availability::Gone,
             Self::Interrupted => Availability::Held,
-            Self::Offered | Self::AwaitingPublisher | Self::Orphaned => Availability::Live,
+            Self::Offered | Self::AwaitingPublisher | Self::Orphaned | Self::Inherited => Availability::Live,
         }
     }
 
@@ -41,6 +46,7 @@ impl LocalState {
         match self {
             Self::Absent | Self::Offered | Self::Retired => None,
             Self::Interrupted => Some((timers.grace_period, Self::Absent)),
+            Self::Inherited => Some((timers.retention, Self::Absent)),
             Self::AwaitingPublisher => Some((timers.close_timeout, Self::Orphaned)),
             Self::Orphaned => Some((timers.retention.saturating_sub(timers.close_timeout), Self::Retired)),
         }
@@ -98,6 +104,26 @@ impl Plane {
         }
     }
 
+    /// Takes over the ended tracks of the neighbour `origin`, whose session in `slot` is closing.
+    pub fn inherit_ended_tracks(&mut self, slot: Slot, origin: OriginId) {
+        for id in self.tracks.iter_within(origin, &Path::root()).collect::<Vec<_>>() {
+            let track = &self.tracks[id];
+            if track.local == LocalState::Absent
+                && track.has_end_record()
+                && track.get_active_source(slot, origin).is_some()
+            {
+                self.statistics.increment(Counter::TracksInherited);
+                self.set_local_state(id, LocalState::Inherited);
+            }
+        }
+    }
+
+    /// Returns whether peers may still be fetching records of which this relay has the only copy.
+    pub fn is_serving_orphans(&self) -> bool {
+        !self.local_deadlines.is_empty()
+            && self.last_fetch_at.is_some_and(|time| self.now < time + self.timers.grace_period)
+    }
+
     /// Appends a record to a track that this endpoint publishes.
     #[inline]
     pub fn publish_record(
@@ -117,14 +143,24 @@ impl Plane {
     }
 
     /// Returns the gap for missing records that nobody can supply, starting at `seqs.start` (D2).
-    pub(super) fn declare_lost(&self, id: TrackId, seqs: Range<u64>) -> Option<GapRange> {
+    pub(super) fn declare_lost(
+        &mut self,
+        id: TrackId,
+        seqs: Range<u64>,
+        is_local_requested: bool,
+    ) -> Option<GapRange> {
         let (track, start) = (&self.tracks[id], seqs.start);
         let is_last_source = match track.local {
             LocalState::Absent | LocalState::Interrupted | LocalState::AwaitingPublisher => false,
             LocalState::Offered | LocalState::Orphaned => true,
+            LocalState::Inherited => {
+                // Another relay may have the records, so the route is withdrawn instead.
+                self.set_local_state(id, LocalState::Absent);
+                return None;
+            }
             LocalState::Retired => track.origins[..] == [self.local_origin],
         };
-        if !is_last_source || start >= track.head_seq {
+        if !(is_last_source && is_local_requested) || start >= track.head_seq {
             return None;
         }
         if let Some(publisher) = &self.publisher {

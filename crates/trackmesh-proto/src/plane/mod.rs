@@ -28,6 +28,7 @@ mod respond;
 mod schedule;
 mod send;
 mod stage;
+mod standby;
 mod track;
 mod track_table;
 mod upstream;
@@ -40,6 +41,7 @@ use self::expire::Sweep;
 use self::handover::Handover;
 use self::publishing::PublisherState;
 use self::respond::InterestIndex;
+use self::standby::Standbys;
 pub(crate) use self::track::{Availability, Routes, Track, TrackId};
 use self::track_table::TrackTable;
 use self::upstream::Upstreams;
@@ -61,6 +63,7 @@ pub(crate) struct Plane {
     channels: Vec<Channel>,
     interest_index: InterestIndex,
     upstreams: Upstreams,
+    standbys: Standbys,
     handovers: BTreeMap<OriginId, Handover>,
     /// No later than the earliest deadline in `handovers`.
     handover_deadline: Timestamp,
@@ -68,6 +71,8 @@ pub(crate) struct Plane {
     evictor: Evictor,
     /// Deadlines at which `Track::local` moves to its next state.
     local_deadlines: BTreeSet<(Timestamp, TrackId)>,
+    /// When a peer last sent `FETCH`.
+    last_fetch_at: Option<Timestamp>,
     /// `None` on a relay, a subscriber or a watcher.
     publisher: Option<PublisherState>,
     /// Whether to emit [`PlaneEvent::TrackReadable`].
@@ -127,9 +132,11 @@ impl Plane {
             channels: Vec::new(),
             interest_index: InterestIndex::default(),
             upstreams: Upstreams::default(),
+            standbys: Standbys::default(),
             handovers: BTreeMap::new(),
             handover_deadline: Timestamp::MAX,
             local_deadlines: BTreeSet::new(),
+            last_fetch_at: None,
             publisher: None,
             has_local_reader: false,
             cache_bytes: 0,
@@ -159,6 +166,7 @@ impl Plane {
     /// Removes all that refers to a closed session. It must no longer be any origin's upstream.
     pub fn close_channel(&mut self, slot: Slot) {
         self.report_edits(slot);
+        self.standbys.remove_session(slot);
         let channel = std::mem::take(&mut self.channels[slot.index()]);
         self.remove_outbound(slot, channel.outbound);
         self.remove_inbound(slot, channel.inbound);
@@ -176,7 +184,10 @@ impl Plane {
             PlaneMessage::Unpark { origin, runs } => self.handle_unpark(slot, origin, &runs),
             PlaneMessage::Withdraw { origin, alias } => self.handle_withdraw(slot, origin, alias),
             _ if self.kind == PlaneKind::Watch => Err(CloseReason::violation("a watch carries no records")),
-            PlaneMessage::Fetch(fetch) => self.handle_fetch(slot, fetch),
+            PlaneMessage::Fetch(fetch) => {
+                self.last_fetch_at = Some(self.now);
+                self.handle_fetch(slot, fetch)
+            }
             PlaneMessage::Repair { fetch_id, alias, seqs } => self.handle_repair(slot, fetch_id, alias, seqs),
             PlaneMessage::Gap { fetch_id, alias, gap } => self.handle_gap(slot, fetch_id, alias, gap),
             PlaneMessage::Resume { path, epoch, seq } => {

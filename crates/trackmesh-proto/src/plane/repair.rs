@@ -84,10 +84,8 @@ impl Plane {
             let origin = if source.is_publisher { OriginId::ANY } else { origin };
             self.request_fetch(source.slot, id, origin, seqs.start..end);
             None
-        } else if is_requested(self.local_origin) {
-            self.declare_lost(id, seqs)
         } else {
-            None
+            self.declare_lost(id, seqs, is_requested(self.local_origin))
         }
     }
 

@@ -190,6 +190,11 @@ impl Track {
         self.sources.iter().find(|source| source.slot == slot)
     }
 
+    /// Returns the source on the session in `slot`, if its route from `origin` is active.
+    pub(super) fn get_active_source(&self, slot: Slot, origin: OriginId) -> Option<&Source> {
+        self.get_source(slot).filter(|source| source.routes.is_active(origin))
+    }
+
     #[inline]
     pub(super) fn get_source_mut(&mut self, slot: Slot) -> Option<&mut Source> {
         self.sources.iter_mut().find(|source| source.slot == slot)

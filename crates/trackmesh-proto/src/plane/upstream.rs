@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::direction::InterestSet;
+use super::local::LocalState;
 use super::schedule::Class;
 use super::track::{RouteState, Source};
 use super::{Availability, Plane, PlaneEvent, Track, TrackId};
@@ -33,7 +34,16 @@ impl Plane {
             return;
         }
         let prefixes: Vec<Prefix> = self.get_demand(origin).iter().cloned().collect();
-        prefixes.iter().for_each(|prefix| self.request_upstream_change(origin, prefix.clone(), false));
+        match self.get_upstream(origin) {
+            // `Pending` follows a session that has closed, or that a handover stops.
+            Upstream::Session(old) if upstream != Upstream::Pending => self.start_standby(old.into(), origin),
+            _ => {
+                prefixes.iter().for_each(|prefix| self.request_upstream_change(origin, prefix.clone(), false))
+            }
+        }
+        if let Upstream::Session(session) = upstream {
+            self.promote_standby(session.into(), origin);
+        }
         match upstream {
             Upstream::Unreachable => self.upstreams.by_origin.remove(&origin),
             _ => self.upstreams.by_origin.insert(origin, upstream),
@@ -84,6 +94,7 @@ impl Plane {
     }
 
     /// Iterates over the active routes that come from a publisher or from their origin's upstream.
+    /// The standbys of an unreachable origin count as its upstream.
     pub(super) fn iter_live_routes<'a>(
         &'a self,
         track: &'a Track,
@@ -92,6 +103,9 @@ impl Plane {
             source.routes.iter_active().filter_map(move |origin| match self.get_upstream(origin) {
                 _ if source.is_publisher => Some((source, self.local_origin)),
                 Upstream::Session(session) if Slot::from(session) == source.slot => Some((source, origin)),
+                Upstream::Unreachable if self.standbys.contains(source.slot, origin) => {
+                    Some((source, origin))
+                }
                 _ => None,
             })
         })
@@ -104,12 +118,21 @@ impl Plane {
             return Availability::Live;
         }
         let local = track.local.get_availability();
-        if origin.matches(self.local_origin) && local != Availability::Gone {
+        let applies_to_origin = if track.local == LocalState::Inherited {
+            origin != self.local_origin
+        } else {
+            origin.matches(self.local_origin)
+        };
+        if applies_to_origin && local != Availability::Gone {
             return local;
         }
         let is_held = track.origins.iter().filter(|other| origin.matches(**other)).any(|other| {
             let is_demanded = *other == OriginId::ANY || self.get_demand(*other).covers(&track.path);
-            is_demanded && !self.is_upstream_synced(*other, &track.path)
+            let is_standby = |source: &Source| {
+                source.routes.is_active(*other) && self.standbys.contains(source.slot, *other)
+            };
+            is_demanded
+                && (!self.is_upstream_synced(*other, &track.path) || track.sources.iter().any(is_standby))
         });
         if is_held { Availability::Held } else { Availability::Gone }
     }

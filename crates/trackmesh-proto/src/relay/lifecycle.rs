@@ -20,7 +20,7 @@ pub(super) enum Phase {
         deadline: Timestamp,
     },
     Ready,
-    /// `is_flushing` once clients have had the grace period to move.
+    /// `is_flushing` once clients have had the grace period to move, and fetches of orphans have ceased.
     Draining {
         next_check_at: Timestamp,
         is_flushing: bool,
@@ -47,8 +47,9 @@ impl Relay {
                     self.drain_offsets =
                         node.sessions.iter().map(|(_, session)| (session.id, None)).collect();
                 }
+                let is_flushing = !node.data.is_serving_orphans();
                 self.phase =
-                    Phase::Draining { next_check_at: node.now() + DRAIN_CHECK_INTERVAL, is_flushing: true };
+                    Phase::Draining { next_check_at: node.now() + DRAIN_CHECK_INTERVAL, is_flushing };
                 self.check_drain_offsets(node);
             }
         }

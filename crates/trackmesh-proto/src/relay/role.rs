@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -18,7 +19,8 @@ use crate::session::Session;
 use crate::slot::Slot;
 use crate::wire::{Edit, Hello, PlaneKind, SessionMessage};
 use crate::{
-    CloseReason, OriginId, PeerKind, Prefix, PrefixSet, RelayConfig, SessionEvent, SessionId, Timestamp,
+    CloseReason, OriginId, PeerKind, Prefix, PrefixSet, RelayConfig, SessionEvent, SessionId, Timers,
+    Timestamp,
 };
 
 pub(super) struct Relay {
@@ -32,6 +34,8 @@ pub(super) struct Relay {
     pub authorizer: Option<Arc<dyn Authorizer>>,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
+    /// Until when the link to each neighbour whose session has timed out counts as intermittent.
+    hold_down_deadlines: FxHashMap<OriginId, Timestamp>,
     pub clients: FxHashMap<SessionId, Client>,
     pub token_deadlines: BTreeSet<(Timestamp, SessionId)>,
     /// For each session, the `GRANT` or `LINK_COST` that is still to be sent.
@@ -58,6 +62,7 @@ impl Relay {
             drain_offsets: BTreeMap::new(),
             authorizer: None,
             neighbours: BTreeMap::new(),
+            hold_down_deadlines: FxHashMap::default(),
             clients: FxHashMap::default(),
             token_deadlines: BTreeSet::new(),
             unsent_messages: BTreeMap::new(),
@@ -111,6 +116,13 @@ impl Relay {
                         if old != new && self.router.has_path_through(origin, old) =>
                     {
                         plane.start_handover(origin, old.into(), target)
+                    }
+                    (_, _, Upstream::Unreachable) => {
+                        plane.set_upstream(origin, Upstream::Unreachable);
+                        plane.set_standbys_loop_free(
+                            origin,
+                            self.router.are_upstreams_loop_free(plane.now, origin),
+                        );
                     }
                     (_, _, target) => plane.set_upstream(origin, target),
                 }
@@ -237,14 +249,27 @@ impl Role for Relay {
         }
     }
 
-    fn handle_closed(&mut self, node: &mut Node, session: &Session, _reason: &CloseReason) {
+    fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.remove_client(session.id);
         if self.is_neighbour(session) {
             self.neighbours.remove(&session.get_peer().origin);
+            if reason.code.is_timeout() {
+                self.hold_down_deadlines.retain(|_, deadline| node.now() < *deadline);
+                self.hold_down_deadlines
+                    .insert(session.get_peer().origin, node.now() + node.timers().retention);
+            }
+            node.data.inherit_ended_tracks(session.id.into(), session.get_peer().origin);
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
+    }
+
+    /// An intermittent link keeps its session for longer: a new session and its repairs may need
+    /// more time than the link works for between two outages.
+    fn get_close_timeout(&self, now: Timestamp, session: &Session, timers: &Timers) -> Duration {
+        let deadline = session.peer.as_ref().and_then(|peer| self.hold_down_deadlines.get(&peer.origin));
+        timers.close_timeout * if deadline.is_some_and(|deadline| now < *deadline) { 2 } else { 1 }
     }
 
     fn handle_timeout(&mut self, node: &mut Node) {

@@ -29,6 +29,8 @@ pub struct Origin {
     pub seqno: u32,
     /// The lowest cost that this relay has had at `seqno`, with its `transit_cost` (R3).
     pub feasible_cost: u64,
+    /// When `seqno` or `feasible_cost` last changed, apart from the first selection.
+    pub feasibility_changed_at: Option<Timestamp>,
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
     pub cheapest: Option<NeighbourIndex>,
     /// The highest seqno that a neighbour, or a probe for an id clash, has requested.
@@ -51,6 +53,7 @@ impl Origin {
             distance: 0,
             seqno: 0,
             feasible_cost: u64::MAX,
+            feasibility_changed_at: None,
             cheapest: None,
             inbound_request_seqno: 0,
             outbound_request_seqno: 0,

@@ -59,7 +59,7 @@ impl Router {
         let previous_distance = state.next_hop.map(|_| state.distance);
         state.next_hop = selected.map(|candidate| candidate.neighbour);
         if let Some(Candidate { path, distance, .. }) = selected {
-            let cost = distance + u64::from(self.transit_cost);
+            let (cost, previous_cost) = (distance + u64::from(self.transit_cost), state.feasible_cost);
             // A newer seqno makes backups that have the older one infeasible, so it is adopted on demand.
             let needs_seqno = state.inbound_request_seqno > state.seqno || cost > state.feasible_cost;
             if path.seqno > state.seqno && needs_seqno {
@@ -67,6 +67,11 @@ impl Router {
             }
             state.feasible_cost = state.feasible_cost.min(cost);
             state.distance = distance;
+            if previous_cost != u64::MAX
+                && (state.seqno, state.feasible_cost) != (previous_seqno, previous_cost)
+            {
+                state.feasibility_changed_at = Some(now);
+            }
         }
         let has_new_hops =
             change.is_some_and(|change| change.has_new_hops) && changed_neighbour == state.next_hop;

@@ -7,7 +7,7 @@ use super::neighbour::Flag;
 use super::neighbour_table::NeighbourIndex;
 use super::origin::OriginIndex;
 use super::{Router, RoutingEvent};
-use crate::Timestamp;
+use crate::{OriginId, Timestamp};
 
 /// Lets a neighbour that lost its path find another before interest leaves it.
 pub const SETTLE_DELAY: Duration = Duration::from_millis(40);
@@ -42,6 +42,14 @@ pub enum OriginTimer {
 }
 
 impl Router {
+    /// Returns whether every recent upstream of `origin` was selected at the current `seqno` and
+    /// feasible cost. Interest that stays on such upstreams forms no loop (R3, R8).
+    pub fn are_upstreams_loop_free(&self, now: Timestamp, origin: OriginId) -> bool {
+        let changed_at =
+            self.origins.find(origin).and_then(|index| self.origins[index].feasibility_changed_at);
+        changed_at.is_none_or(|time| now >= time + self.timers.retention)
+    }
+
     /// Moves the upstream of a remote origin to its next hop, or starts the timer that applies.
     pub(super) fn update_upstream(&mut self, now: Timestamp, origin: OriginIndex) {
         let state = &self.origins[origin];

@@ -36,7 +36,8 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub(super) fn inject(&self, world: &mut World, duration: Duration) {
+    /// Starts a fault that will be repaired after `duration`.
+    pub fn inject(&self, world: &mut World, duration: Duration) {
         match *self {
             Self::Crash(node) => world.crash_node(node),
             Self::PowerLoss(node) => world.power_off_node(node),
@@ -67,7 +68,7 @@ impl Fault {
         }
     }
 
-    pub(super) fn repair(&self, world: &mut World) {
+    pub fn repair(&self, world: &mut World) {
         match *self {
             Self::Crash(node) | Self::PowerLoss(node) | Self::Drain(node) | Self::Exit(node) => {
                 world.restart_node(node)

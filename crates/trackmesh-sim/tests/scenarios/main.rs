@@ -1,6 +1,7 @@
 //! Scripted scenarios. The oracle checks every event of a `Simulation`, so each test asserts only
 //! what is specific to it. By default the oracle allows no gap, no stall and no closed session.
 
+mod alternation;
 mod backpressure;
 mod common;
 mod control_bytes;
