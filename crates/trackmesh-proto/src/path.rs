@@ -19,6 +19,9 @@ pub struct Path(ArcStr);
 /// A path that selects itself and all its descendants.
 pub type Prefix = Path;
 
+/// Ranges of paths, each under one origin.
+pub(crate) type PathRanges = rangemap::RangeSet<(crate::OriginId, Path)>;
+
 /// Text that is not a valid path.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 #[non_exhaustive]

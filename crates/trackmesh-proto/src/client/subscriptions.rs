@@ -14,6 +14,7 @@ use super::interest::Request;
 use super::role::Application;
 use super::tombstones::Tombstones;
 use crate::node::Node;
+use crate::path::PathRanges;
 use crate::plane::{Availability, Plane, TrackId};
 use crate::wire::PlaneKind;
 use crate::{OriginId, PeerKind, Prefix, PrefixSet, Timestamp};
@@ -26,6 +27,8 @@ pub(super) struct Subscriber {
     /// The covered tracks that have a route or are being delivered.
     subscriptions: FxHashMap<TrackId, Subscription>,
     coverage: Coverage,
+    /// The paths that have been uncovered since a subscription was last inserted.
+    uncovered_paths: PathRanges,
     tombstones: Tombstones,
     reviews: BTreeSet<(Timestamp, TrackId)>,
     /// Newly announced tracks. They start after the run of announcements, which may include a younger epoch.
@@ -39,7 +42,12 @@ impl Application for Subscriber {
 
     fn handle_applied(&mut self, plane: &mut Plane, request: &Request, interest: &PrefixSet) {
         self.start_new_tracks(plane);
-        let mut uncovered = plane.tracks.list_difference(OriginId::ANY, &request.edit.remove, interest);
+        let mut uncovered = plane.tracks.list_difference(
+            OriginId::ANY,
+            &request.edit.remove,
+            interest,
+            &mut self.uncovered_paths,
+        );
         uncovered.retain(|id| self.subscriptions.contains_key(id));
         uncovered.iter().for_each(|id| self.report_gap(plane, *id));
         self.queue
@@ -97,7 +105,7 @@ impl Subscriber {
         self.subscriptions.get_mut(&id).expect("the caller found the subscription")
     }
 
-    /// Returns false if the track is not live or not covered.
+    /// Returns false if the track is not live, is not covered, or has ended with nothing to deliver.
     fn insert_subscription(&mut self, plane: &mut Plane, id: TrackId) -> bool {
         let is_live = plane.get_availability(id, OriginId::ANY) == Availability::Live;
         let track = &mut plane.tracks[id];
@@ -105,6 +113,10 @@ impl Subscriber {
             return false;
         };
         let is_owed = plane.now.duration_since(covered_since) >= track.get_age(plane.now);
+        if track.is_ended && !is_owed && !self.tombstones.is_lost(&track.path, track.epoch, covered_since) {
+            return false;
+        }
+        self.uncovered_paths.clear();
         let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
         let progress = progress.unwrap_or(if is_owed { Progress::Owed } else { Progress::Joinable });
         track.is_retained = true;
@@ -238,7 +250,7 @@ impl Subscriber {
 
     /// Ends or starts one delivery among the epochs `ids`. Returns whether another step may follow.
     fn switch_epoch(&mut self, plane: &mut Plane, ids: &[TrackId]) -> bool {
-        let epochs: SmallVec<[_; 2]> = ids.iter().map(|id| (*id, &self.subscriptions[id])).collect();
+        let epochs: SmallVec<[_; 8]> = ids.iter().map(|id| (*id, &self.subscriptions[id])).collect();
         let current =
             epochs.iter().find(|(_, subscription)| subscription.is_delivering()).map(|entry| entry.0);
         let selected = select_epoch(plane, &epochs).filter(|id| Some(*id) != current);

@@ -14,6 +14,8 @@ const MAX_OLD_TOMBSTONES: usize = 16_384;
 pub(super) struct Tombstones {
     by_track: BTreeMap<(Epoch, Path), (Timestamp, Progress)>,
     by_age: BTreeMap<(Timestamp, Epoch), Path>,
+    /// When the latest tombstone of a lost track was created.
+    last_lost_at: Option<Timestamp>,
 }
 
 impl Tombstones {
@@ -25,6 +27,9 @@ impl Tombstones {
         epoch: Epoch,
         progress: Progress,
     ) {
+        if matches!(progress, Progress::Lost(_)) {
+            self.last_lost_at = Some(now);
+        }
         self.by_track.insert((epoch, path.clone()), (now, progress));
         self.by_age.insert((now, epoch), path.clone());
         while self.by_age.len() > MAX_OLD_TOMBSTONES
@@ -34,6 +39,12 @@ impl Tombstones {
             let ((_, epoch), path) = oldest.remove_entry();
             self.by_track.remove(&(epoch, path));
         }
+    }
+
+    /// Returns whether a track was lost while its path has been covered.
+    pub fn is_lost(&self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> bool {
+        Some(covered_since) <= self.last_lost_at
+            && matches!(self.by_track.get(&(epoch, path.clone())), Some((time, Progress::Lost(_))) if covered_since <= *time)
     }
 
     /// Removes a track's tombstone. That of an unfinished track counts only if the path has been covered ever since.

@@ -84,7 +84,8 @@ impl Plane {
         }
         let can_unpark = output.routes.get(origin) == Some(RouteState::Parked)
             && output.cursor == old_cursor.max(join.seq)
-            && !track.is_ended;
+            // `UNPARK` cannot say that a track has ended, so the peer must have its end record.
+            && (!track.is_ended || old_cursor > join.seq);
         let (alias, next_seq) = (track.alias, output.cursor);
         if let Some(unparked) = unparked.filter(|_| can_unpark) {
             let join = (join.seq >= old_cursor.max(1)).then_some(join);

@@ -14,6 +14,7 @@ use super::request::OutgoingEdit;
 use super::respond::ResumeCursors;
 use super::schedule::SendQueues;
 use super::stage::Stage;
+use crate::path::PathRanges;
 use crate::wire::Edit;
 use crate::{Limits, OriginId, PeerKind, Prefix, PrefixSet, Timestamp};
 
@@ -72,6 +73,10 @@ pub(crate) struct Inbound {
     /// A client's unsent edits, each of which gets its own marker.
     pub(super) unsent_edits: VecDeque<Edit>,
     pub(super) outgoing_edit: Option<OutgoingEdit>,
+    /// The paths whose resume cursors an earlier edit in `unsent_edits` has carried.
+    pub(super) resumed_paths: PathRanges,
+    /// The paths that have been cut since a route was last activated.
+    pub(super) parked_paths: PathRanges,
     /// Edits that await their markers, with the time at which each was sent.
     pub(super) sent_edits: VecDeque<(Edit, Timestamp)>,
     /// The tracks that have a source on this session, by the peer's alias.

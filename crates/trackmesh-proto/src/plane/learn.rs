@@ -3,6 +3,7 @@
 use super::channel::Inbound;
 use super::direction::RouteKey;
 use super::track::{RouteState, Routes, Source};
+use super::track_table::SLICE_TRACK_COUNT;
 use super::{Plane, TrackId};
 use crate::limits::MAX_EPOCHS_PER_PATH;
 use crate::slot::Slot;
@@ -96,6 +97,9 @@ impl Plane {
         origin: OriginId,
         runs: &[UnparkRun],
     ) -> Result<(), CloseReason> {
+        let aliases = runs.iter().flat_map(|run| run.alias..run.alias + run.count).take(SLICE_TRACK_COUNT);
+        let ids = aliases.filter_map(|alias| self.get_channel(slot).inbound.aliases.get(&alias).copied());
+        self.tracks.prefetch_routes(&Vec::from_iter(ids));
         for run in runs {
             for alias in run.alias..run.alias + run.count {
                 let (id, state) = self.find_inbound_route(slot, origin, alias)?;
@@ -118,6 +122,7 @@ impl Plane {
     fn activate_inbound_route(&mut self, slot: Slot, id: TrackId, origin: OriginId, min_next_seq: u64) {
         let source = self.set_inbound_route(slot, id, origin, Some(RouteState::Active));
         source.next_seq = source.next_seq.max(min_next_seq);
+        self.channels[slot.index()].inbound.parked_paths.clear();
         self.refresh_track(id);
     }
 

@@ -5,14 +5,11 @@ use std::ops::{Bound, Range};
 
 use smallvec::SmallVec;
 
-use super::track_table::{TrackKey, TrackTable, to_key_range};
+use super::track_table::{SLICE_TRACK_COUNT, TrackKey, TrackTable, to_key_range};
 use super::{Plane, PlaneEvent, TrackId};
 use crate::slot::Slot;
 use crate::wire::{Edit, PlaneMessage};
 use crate::{OriginId, Prefix, PrefixSet};
-
-/// Tracks examined in one turn of a listing: about 16 KiB of announcements.
-const SLICE_TRACK_COUNT: usize = 256;
 
 type Scope = (OriginId, Prefix);
 
@@ -106,6 +103,7 @@ impl Listings {
             );
         }
         slice.extend(std::iter::from_fn(|| self.changed_tracks.pop_first()).take(SLICE_TRACK_COUNT));
+        tracks.prefetch_routes(slice.make_contiguous());
     }
 
     pub fn pop_track(&mut self) -> Option<TrackId> {

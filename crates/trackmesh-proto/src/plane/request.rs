@@ -3,11 +3,13 @@
 use super::channel::Inbound;
 use super::direction::RouteKey;
 use super::track::RouteState;
-use super::{Availability, Plane, PlaneEvent, TrackId};
+use super::track_table::SLICE_TRACK_COUNT;
+use super::{Availability, Plane, PlaneEvent, Track, TrackId};
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
+use crate::path::PathRanges;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::wire::{Edit, PlaneMessage};
+use crate::wire::{Edit, PlaneKind, PlaneMessage};
 use crate::{CloseCode, CloseReason, OriginId, PeerKind, Prefix, PrefixSet};
 
 /// Bounds the edits that await markers. Further changes merge until a marker arrives.
@@ -123,11 +125,20 @@ impl Plane {
         // Resume cursors would reveal other publishers' paths.
         if channel.policy.peer_kind != Some(PeerKind::Publisher) {
             let removed: PrefixSet = edit.remove.iter().cloned().collect();
-            resumed_tracks = self.tracks.list_difference(edit.origin, &edit.add, &removed);
-            resumed_tracks.retain(|id| {
-                let track = &self.tracks[*id];
-                track.head_seq > track.get_source(slot).map_or(0, |source| source.next_seq)
+            let ids = self.tracks.list_difference(
+                edit.origin,
+                &edit.add,
+                &removed,
+                &mut channel.inbound.resumed_paths,
+            );
+            // An ended track starts at its end record, which is smaller than a resume cursor.
+            resumed_tracks = self.tracks.filter_tracks(&ids, |track| {
+                !track.has_end_record()
+                    && track.head_seq > track.get_source(slot).map_or(0, |source| source.next_seq)
             });
+        }
+        if channel.inbound.unsent_edits.is_empty() {
+            channel.inbound.resumed_paths.clear();
         }
         Some(OutgoingEdit { edit, resumed_tracks, written_count: 0 })
     }
@@ -151,15 +162,21 @@ impl Plane {
 
     /// Applies the cut at the requester. Routes that it parks are held downstream (E7).
     pub fn cut_inbound(&mut self, slot: Slot, edit: &Edit) -> Result<(), CloseReason> {
-        let (state, origin) = (&mut self.channels[slot.index()].inbound.state, edit.origin);
+        let (Inbound { state, parked_paths, .. }, origin) =
+            (&mut self.channels[slot.index()].inbound, edit.origin);
         state.apply_cut(edit)?;
-        for id in self.tracks.list_difference(origin, &edit.remove, state.interest.get(origin)) {
-            let track = &mut self.tracks[id];
-            let epoch = track.epoch;
-            if let Some(source) = track.get_source_mut(slot).filter(|source| source.routes.is_active(origin))
-            {
-                let key = RouteKey { origin, alias: source.alias, epoch };
-                state.set_route(&mut source.routes, key, Some(RouteState::Parked));
+        let ids = self.tracks.list_difference(origin, &edit.remove, state.interest.get(origin), parked_paths);
+        for slice in ids.chunks(SLICE_TRACK_COUNT) {
+            self.tracks.prefetch_tracks(slice);
+            for id in slice {
+                let track = &mut self.tracks[*id];
+                let epoch = track.epoch;
+                if let Some(source) =
+                    track.get_source_mut(slot).filter(|source| source.routes.is_active(origin))
+                {
+                    let key = RouteKey { origin, alias: source.alias, epoch };
+                    state.set_route(&mut source.routes, key, Some(RouteState::Parked));
+                }
             }
         }
         Ok(())
@@ -181,10 +198,21 @@ impl Plane {
         // No route is held for a publisher's listing.
         let listed_tracks = match channel.policy.peer_kind {
             Some(PeerKind::Publisher) => Vec::new(),
-            _ => self.tracks.list_difference(origin, std::slice::from_ref(&prefix), state.synced.get(origin)),
+            _ => {
+                let (prefixes, synced) = (std::slice::from_ref(&prefix), state.synced.get(origin));
+                self.tracks.list_difference(origin, prefixes, synced, &mut PathRanges::new())
+            }
         };
         state.synced.update(origin, |synced| synced.insert(prefix.clone()));
-        for id in listed_tracks {
+        // A track that has gone matters only to its readers. A watcher does not mark those that it reads.
+        let is_read = |track: &Track| {
+            self.kind == PlaneKind::Watch
+                || track.is_retained
+                || track.outputs.iter().any(|output| output.routes.has_any(RouteState::Active))
+        };
+        let is_listed =
+            |track: &Track| track.get_source(slot).is_some_and(|source| source.routes.is_active(origin));
+        for id in self.tracks.filter_tracks(&listed_tracks, |track| !is_listed(track) && is_read(track)) {
             if self.get_availability(id, origin) == Availability::Gone {
                 self.refresh_track(id);
             }

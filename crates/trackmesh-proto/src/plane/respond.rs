@@ -9,7 +9,8 @@ use smallvec::SmallVec;
 use super::channel::{Channel, Outbound};
 use super::schedule::Class;
 use super::track::RouteState;
-use super::{Plane, PlaneEvent};
+use super::track_table::SLICE_TRACK_COUNT;
+use super::{Plane, PlaneEvent, TrackId};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{Edit, PlaneMessage};
@@ -185,7 +186,16 @@ impl Plane {
         outbound.listings.apply_edit(&edit, outbound.state.synced.get(origin));
         self.interest_index.apply_edit(slot, &edit);
         let uncovered_ranges = outbound.edit_batch.push_edit(edit, outbound.state.interest.get(origin));
-        for id in self.tracks.list_within_ranges(origin, uncovered_ranges) {
+        let ranges = uncovered_ranges.into_iter();
+        let ids = Vec::from_iter(ranges.flat_map(|range| self.tracks.iter_range(origin, range)));
+        ids.chunks(SLICE_TRACK_COUNT).for_each(|slice| self.park_routes(slot, origin, slice));
+        self.urgent.push(slot);
+        Ok(())
+    }
+
+    fn park_routes(&mut self, slot: Slot, origin: OriginId, ids: &[TrackId]) {
+        self.tracks.prefetch_routes(ids);
+        for id in ids.iter().copied() {
             let track = &self.tracks[id];
             let Ok(index) = track.find_output(slot) else { continue };
             if track.outputs[index].routes.is_active(origin) {
@@ -194,13 +204,12 @@ impl Plane {
                 }
                 self.set_outbound_route(id, index, origin, Some(RouteState::Parked));
                 self.statistics.increment(Counter::RoutesParked);
-            } else if track.outputs[index].routes.get(origin).is_some() {
+            } else if track.outputs[index].routes.get(origin).is_some() && !track.sources.is_empty() {
                 // The park duration runs from the last coverage, even one too brief to unpark the route.
+                // A track without a source is exempt, or repeated edits would keep it for ever.
                 self.tracks[id].outputs[index].changed_at = self.now;
             }
         }
-        self.urgent.push(slot);
-        Ok(())
     }
 
     /// Returns whether some peer's interest for `origin` covers `path`.

@@ -1,14 +1,19 @@
 //! The tracks of a plane, indexed by origin and path.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::{Track, TrackId};
+use crate::path::PathRanges;
 use crate::{Epoch, OriginId, Path, Prefix, PrefixSet};
+
+/// Tracks in one step of work that grows with a table: about 16 KiB of announcements, or 0.5 ms.
+pub(super) const SLICE_TRACK_COUNT: usize = 256;
 
 /// A position in the path order of one origin's tracks.
 pub(super) type TrackKey = (Path, TrackId);
@@ -18,6 +23,8 @@ pub(crate) struct TrackTable {
     tracks: Slab<Track>,
     /// The index of [`OriginId::ANY`] has every track.
     indexes: FxHashMap<OriginId, BTreeSet<TrackKey>>,
+    /// Links the tracks of a path in a cycle, if it has several.
+    next_epochs: FxHashMap<TrackId, TrackId>,
     next_alias: u64,
 }
 
@@ -54,8 +61,9 @@ impl TrackTable {
     }
 
     /// Lists the tracks that have the path of track `id`, which is one of them.
-    pub fn list_epochs_of(&self, id: TrackId) -> SmallVec<[TrackId; 2]> {
-        if self[id].shares_path { self.iter_epochs(&self[id].path).collect() } else { smallvec![id] }
+    pub fn list_epochs_of(&self, id: TrackId) -> SmallVec<[TrackId; 8]> {
+        let get_next = |other: &TrackId| self.next_epochs.get(other).copied().filter(|next| *next != id);
+        std::iter::successors(Some(id), get_next).collect()
     }
 
     pub fn find(&self, path: &Path, epoch: Epoch) -> Option<TrackId> {
@@ -72,38 +80,64 @@ impl TrackTable {
 
     /// Iterates, in path order, over the tracks of `origin` within `prefix`.
     pub fn iter_within(&self, origin: OriginId, prefix: &Prefix) -> impl Iterator<Item = TrackId> + use<'_> {
-        self.iter_keys(origin, to_key_range(prefix.clone()..prefix.to_upper_bound())).map(|key| key.1)
+        self.iter_range(origin, prefix.clone()..prefix.to_upper_bound())
+    }
+
+    pub(super) fn iter_range(&self, origin: OriginId, paths: Range<Path>) -> impl Iterator<Item = TrackId> {
+        self.iter_keys(origin, to_key_range(paths)).map(|key| key.1)
     }
 
     /// Lists the tracks of `origin` that `prefixes` cover and `excluded` does not. It visits no
     /// other track, so an edit that keeps its coverage costs nothing per route.
+    ///
+    /// It skips the paths in `visited`, and adds large ranges to it, so that a burst of wide edits
+    /// costs as much as one.
     pub fn list_difference(
         &self,
         origin: OriginId,
         prefixes: &[Prefix],
         excluded: &PrefixSet,
+        visited: &mut PathRanges,
     ) -> Vec<TrackId> {
-        let ranges = prefixes.iter().flat_map(|prefix| excluded.list_uncovered_ranges(prefix));
-        self.list_within_ranges(origin, ranges)
+        let mut ids = Vec::new();
+        for range in prefixes.iter().flat_map(|prefix| excluded.list_uncovered_ranges(prefix)) {
+            let (range, old_count) = ((origin, range.start)..(origin, range.end), ids.len());
+            for gap in visited.gaps(&range) {
+                ids.extend(self.iter_range(origin, gap.start.1..gap.end.1));
+            }
+            if ids.len() > old_count.max(SLICE_TRACK_COUNT) {
+                visited.insert(range);
+            }
+        }
+        ids
     }
 
-    pub(super) fn list_within_ranges(
-        &self,
-        origin: OriginId,
-        ranges: impl IntoIterator<Item = Range<Path>>,
-    ) -> Vec<TrackId> {
-        ranges
-            .into_iter()
-            .flat_map(|range| self.iter_keys(origin, to_key_range(range)))
-            .map(|key| key.1)
-            .collect()
+    /// Loads the tracks `ids` into the CPU cache. The misses overlap, because no branch depends on them.
+    pub fn prefetch_tracks(&self, ids: &[TrackId]) {
+        for track in ids.iter().filter_map(|id| self.get(*id)) {
+            black_box((track.sources.len(), track.origins.len(), track.head_seq, track.is_ended));
+        }
+    }
+
+    /// Like [`Self::prefetch_tracks`], and also loads each track's path and outputs.
+    pub(super) fn prefetch_routes(&self, ids: &[TrackId]) {
+        self.prefetch_tracks(ids);
+        for track in ids.iter().filter_map(|id| self.get(*id)) {
+            black_box((track.path.is_root(), track.outputs.first().map(|output| output.slot)));
+        }
+    }
+
+    /// Lists those of `ids` whose tracks satisfy `predicate`.
+    pub(super) fn filter_tracks(&self, ids: &[TrackId], predicate: impl Fn(&Track) -> bool) -> Vec<TrackId> {
+        let slices = ids.chunks(SLICE_TRACK_COUNT).inspect(|slice| self.prefetch_tracks(slice));
+        slices.flatten().copied().filter(|id| predicate(&self[*id])).collect()
     }
 
     /// Returns the track, which is created if it is new, and records that `origin` offers it.
     pub(super) fn insert(&mut self, origin: OriginId, path: Path, epoch: Epoch) -> TrackId {
-        let epochs: SmallVec<[TrackId; 2]> = self.iter_epochs(&path).collect();
+        let epochs: SmallVec<[TrackId; 8]> = self.iter_epochs(&path).collect();
         let id = epochs.iter().copied().find(|id| self[*id].epoch == epoch);
-        let id = id.unwrap_or_else(|| self.create_track(path, epoch, &epochs));
+        let id = id.unwrap_or_else(|| self.create_track(path, epoch, epochs.last().copied()));
         let track = &mut self.tracks[id.0 as usize];
         if !track.origins.contains(&origin) {
             track.origins.push(origin);
@@ -114,15 +148,19 @@ impl TrackTable {
         id
     }
 
-    fn create_track(&mut self, path: Path, epoch: Epoch, other_epochs: &[TrackId]) -> TrackId {
+    fn create_track(&mut self, path: Path, epoch: Epoch, other_epoch: Option<TrackId>) -> TrackId {
+        // Epochs share the text of their path, which saves memory, and cache misses in the indexes.
+        let path = other_epoch.map_or(path, |other| self[other].path.clone());
         if self.tracks.len() == self.tracks.capacity() {
             self.tracks.reserve_exact(super::compute_growth(self.tracks.len()));
         }
         let id = TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias)) as u32);
         self.next_alias += 1;
         self.indexes.entry(OriginId::ANY).or_default().insert((path, id));
-        self[id].shares_path = !other_epochs.is_empty();
-        other_epochs.iter().for_each(|other| self[*other].shares_path = true);
+        if let Some(other) = other_epoch {
+            let next = self.next_epochs.insert(other, id).unwrap_or(other);
+            self.next_epochs.insert(id, next);
+        }
         id
     }
 
@@ -132,13 +170,19 @@ impl TrackTable {
     }
 
     pub(super) fn remove(&mut self, id: TrackId) -> Track {
+        match self.list_epochs_of(id)[1..] {
+            [] => None,
+            [other] => self.next_epochs.remove(&other),
+            [next, .., previous] => self.next_epochs.insert(previous, next),
+        };
+        self.next_epochs.remove(&id);
         let track = self.tracks.remove(id.0 as usize);
         let key = (track.path.clone(), id);
         for origin in track.origins.iter().chain([&OriginId::ANY]) {
             self.remove_key(*origin, &key);
         }
         if self.tracks.is_empty() {
-            self.tracks = Slab::new();
+            (self.tracks, self.next_epochs) = Default::default();
         }
         track
     }
