@@ -24,6 +24,7 @@ pub trait Endpoint {
     fn open_session(&mut self, now: Timestamp, options: SessionOptions) -> SessionId;
 
     /// Decodes `input`, which may end inside a message. Invalid input closes the session.
+    /// Of input that takes long to process, up to 256 KiB are kept for `handle_timeout`, which is then due.
     fn handle_input(&mut self, now: Timestamp, session: SessionId, input: &[u8]);
 
     /// Closes `session`. Use [`crate::CloseCode::ConnectionLost`] when the transport has failed.
@@ -37,7 +38,8 @@ pub trait Endpoint {
     fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId>;
 
     /// Appends output to `batch` until it holds `max_bytes`. The last message may exceed that
-    /// size by up to [`crate::limits::MAX_MESSAGE_BYTES`].
+    /// size by up to [`crate::limits::MAX_MESSAGE_BYTES`]. The work of one call is bounded too, so
+    /// [`OutputStatus::More`] may come with a short or empty batch.
     fn poll_output(
         &mut self,
         now: Timestamp,

@@ -21,11 +21,13 @@ pub(crate) struct Session {
     pub opened_at: Timestamp,
     /// The start of a message whose end has not arrived.
     pub partial_input: Vec<u8>,
+    /// Input that waits for its turn to be decoded. It is not yet in `bytes_read`.
+    pub input_backlog: Vec<u8>,
     pub bytes_read: u64,
     pub bytes_sent: u64,
     /// How many of `bytes_sent` the peer has reported as read.
     pub bytes_acknowledged: u64,
-    last_input_at: Timestamp,
+    pub last_input_at: Timestamp,
     /// When `bytes_acknowledged` last grew, or last fell behind `bytes_sent`.
     last_progress_at: Timestamp,
     last_ack_at: Timestamp,
@@ -44,6 +46,7 @@ impl Session {
             has_sent_hello: false,
             opened_at: now,
             partial_input: Vec::new(),
+            input_backlog: Vec::new(),
             bytes_read: 0,
             bytes_sent: 0,
             bytes_acknowledged: 0,
@@ -64,11 +67,6 @@ impl Session {
     pub fn get_link_cost(&self) -> u32 {
         let peer_cost = self.peer.as_ref().and_then(|peer| peer.link_cost);
         self.options.link_cost.filter(|cost| *cost != 0).max(peer_cost).unwrap_or(DEFAULT_LINK_COST)
-    }
-
-    pub fn count_input(&mut self, now: Timestamp, byte_count: usize) {
-        self.bytes_read += byte_count as u64;
-        self.last_input_at = now;
     }
 
     pub fn count_output(&mut self, now: Timestamp, byte_count: usize) {

@@ -9,6 +9,11 @@ use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 /// A partial message is extended in steps that start at this size and double.
 const MIN_EXTENSION_BYTES: usize = 512;
 
+/// A read may hold thousands of route changes. Other sessions get a turn after about 1 ms of them.
+const SLICE_STEP_COUNT: u64 = 512;
+/// Bounds the input of one session that waits for its next slice.
+const MAX_BACKLOG_BYTES: usize = 256 * 1024;
+
 /// Why input processing stopped.
 enum Close {
     Local(CloseReason),
@@ -25,9 +30,43 @@ impl<R: Role> Engine<R> {
     pub fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
         self.advance_clock(now);
         let Some(slot) = self.node.find_slot(id).filter(|_| !input.is_empty()) else { return };
-        self.node.sessions[slot.index()].count_input(now, input.len());
-        match self.decode_input(id, input) {
-            Ok(()) => {}
+        self.node.sessions[slot.index()].last_input_at = now;
+        self.process_input(slot, input, MAX_BACKLOG_BYTES);
+    }
+
+    /// Decodes one more slice of each session's backlog.
+    pub(super) fn process_backlogs(&mut self) {
+        for slot in Vec::from_iter(std::iter::from_fn(|| self.backlogged.pop())) {
+            self.process_backlog(slot, MAX_BACKLOG_BYTES);
+        }
+    }
+
+    pub(super) fn process_backlog(&mut self, slot: Slot, max_backlog_bytes: usize) {
+        if self.node.sessions.get(slot.index()).is_some_and(|session| !session.input_backlog.is_empty()) {
+            self.process_input(slot, &[], max_backlog_bytes);
+        }
+    }
+
+    /// Decodes one slice of the backlog and `input`, and more if over `max_backlog_bytes` would remain.
+    fn process_input(&mut self, slot: Slot, input: &[u8], max_backlog_bytes: usize) {
+        let session = &mut self.node.sessions[slot.index()];
+        let (id, mut backlog) = (session.id, std::mem::take(&mut session.input_backlog));
+        let input = if backlog.is_empty() {
+            input
+        } else {
+            backlog.extend_from_slice(input);
+            &backlog
+        };
+        match self.decode_input(id, input, max_backlog_bytes) {
+            Ok(remainder) => {
+                if let Some(session) = self.node.sessions.get_mut(slot.index()) {
+                    session.bytes_read += (input.len() - remainder.len()) as u64;
+                    if !remainder.is_empty() {
+                        session.input_backlog = remainder.to_vec();
+                        self.backlogged.push(slot);
+                    }
+                }
+            }
             Err(Close::Local(reason)) => self.node.pending_closes.push((id, reason)),
             Err(Close::Remote(reason)) => self.release_session(id, reason, true),
         }
@@ -36,14 +75,19 @@ impl<R: Role> Engine<R> {
         self.dispatch_events();
         if self.node.sessions.get(slot.index()).is_some_and(|session| !session.is_usable) {
             self.next_liveness_check_at =
-                self.next_liveness_check_at.min(now + self.node.timers().flush_interval);
+                self.next_liveness_check_at.min(self.node.now() + self.node.timers().flush_interval);
         }
         self.node.data.enforce_budget();
     }
 
-    /// Decodes in place, and copies only a message that spans two inputs.
-    fn decode_input(&mut self, id: SessionId, mut input: &[u8]) -> Result<(), Close> {
-        let slot = Slot::from(id);
+    /// Decodes in place, and copies only a message that spans two inputs. Returns the backlog.
+    fn decode_input<'a>(
+        &mut self,
+        id: SessionId,
+        mut input: &'a [u8],
+        max_backlog_bytes: usize,
+    ) -> Result<&'a [u8], Close> {
+        let (slot, slice_end) = (Slot::from(id), self.step_count + SLICE_STEP_COUNT);
         let mut partial = std::mem::take(&mut self.node.sessions[slot.index()].partial_input);
         while !partial.is_empty() && !input.is_empty() {
             let old_length = partial.len();
@@ -58,6 +102,9 @@ impl<R: Role> Engine<R> {
         }
         let mut prefetched = 0..0;
         while self.node.find_slot(id).is_some() {
+            if self.step_count >= slice_end && input.len() <= max_backlog_bytes {
+                return Ok(input);
+            }
             if prefetched.next().is_none() {
                 prefetched = 1..self.node.data.prefetch_tracks(slot, input);
             }
@@ -69,7 +116,7 @@ impl<R: Role> Engine<R> {
             self.handle_message(id, message, length)?;
             input = &input[length..];
         }
-        Ok(())
+        Ok(&[])
     }
 
     #[inline]
@@ -79,6 +126,7 @@ impl<R: Role> Engine<R> {
             Message::Record(record) => self.node.data.handle_record(id.into(), record, length)?,
             message => {
                 self.node.data.statistics.add(Counter::ControlBytesReceived, length as u64);
+                self.step_count += 1;
                 self.handle_control(id, message)?;
             }
         }

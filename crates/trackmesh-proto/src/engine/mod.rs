@@ -10,8 +10,9 @@ mod role;
 use self::flush::FlushTimer;
 pub(crate) use self::role::{Role, reject_message};
 use crate::node::Node;
+use crate::plane::PlaneEvent;
 use crate::session::Session;
-use crate::slot::Slot;
+use crate::slot::{Slot, SlotQueue};
 use crate::wire::{PlaneKind, SessionMessage};
 use crate::{CloseReason, SessionEvent, SessionId, SessionOptions, Timestamp};
 
@@ -23,6 +24,10 @@ pub(crate) struct Engine<R> {
     next_liveness_check_at: Timestamp,
     flush_timer: FlushTimer,
     is_input_paused: bool,
+    /// Counts control messages and changes to tracks, as a measure of work.
+    step_count: u64,
+    /// Sessions with input that is not yet decoded.
+    backlogged: SlotQueue,
 }
 
 impl<R: Role> Engine<R> {
@@ -35,6 +40,8 @@ impl<R: Role> Engine<R> {
             next_liveness_check_at: Timestamp::MAX,
             flush_timer: FlushTimer::default(),
             is_input_paused: false,
+            step_count: 0,
+            backlogged: SlotQueue::default(),
         }
     }
 
@@ -65,11 +72,16 @@ impl<R: Role> Engine<R> {
     }
 
     pub fn close_session(&mut self, now: Timestamp, session: SessionId, reason: CloseReason) {
+        self.advance_clock(now);
+        if let Some(slot) = self.node.find_slot(session) {
+            self.process_backlog(slot, 0);
+        }
         self.update(now, |_, node| node.pending_closes.push((session, reason)));
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
+        self.process_backlogs();
         self.check_liveness();
         self.update(now, |_, node| {
             node.data.handle_timeout();
@@ -79,6 +91,9 @@ impl<R: Role> Engine<R> {
     }
 
     pub fn poll_timeout(&self) -> Timestamp {
+        if !self.backlogged.is_empty() {
+            return self.node.now();
+        }
         let flush_at = if self.has_deferred_output() { self.flush_timer.deadline } else { Timestamp::MAX };
         let plane_deadline = self.node.data.poll_timeout().min(self.node.watch.poll_timeout());
         let liveness_deadline = self.next_heartbeat_at.min(self.next_liveness_check_at);
@@ -90,6 +105,7 @@ impl<R: Role> Engine<R> {
     fn dispatch_events(&mut self) {
         loop {
             if let Some(event) = self.node.data.events.pop_front() {
+                self.step_count += u64::from(matches!(event, PlaneEvent::TrackChanged(_)));
                 self.role.handle_plane_event(&mut self.node, PlaneKind::Data, event);
             } else if let Some(event) = self.node.watch.events.pop_front() {
                 self.role.handle_plane_event(&mut self.node, PlaneKind::Watch, event);

@@ -60,7 +60,9 @@ impl<R: Role> Engine<R> {
         node.data.write_tracks(slot, batch, max_bytes);
         node.watch.write_tracks(slot, batch, max_bytes);
 
-        let has_more = batch.len() >= max_bytes;
+        let outbounds = [&node.data, &node.watch].map(|plane| &plane.get_channel(slot).outbound);
+        let has_more = batch.len() >= max_bytes
+            || outbounds.iter().any(|outbound| outbound.is_cutting() || outbound.has_route_changes());
         if !has_more {
             let stream_bytes = node.sessions[slot.index()].bytes_sent + (batch.len() - start) as u64;
             self.role.handle_idle(node, stream_bytes, batch);

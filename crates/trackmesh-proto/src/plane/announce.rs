@@ -13,16 +13,19 @@ use crate::wire::{Announce, PlaneKind, PlaneMessage, UnparkRun};
 
 impl Plane {
     /// Writes the route changes of one slice of tracks, then `SYNCED` if that completes a listing.
-    pub(super) fn write_routes(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+    /// Returns the number of tracks visited.
+    pub(super) fn write_routes(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) -> usize {
         self.channels[slot.index()].outbound.listings.fill_slice(&self.tracks);
-        let mut unparked = Vec::new();
+        let (mut unparked, mut visit_count) = (Vec::new(), 0);
         while batch.len() < max_bytes
             && let Some(id) = self.channels[slot.index()].outbound.listings.pop_track()
         {
             self.reconcile_routes(slot, id, batch, &mut unparked);
+            visit_count += 1;
         }
         write_unparks(self.kind, unparked, batch);
         self.write_synced(slot, batch);
+        visit_count
     }
 
     /// Brings a track's routes on one session into line with its availability. It is idempotent.

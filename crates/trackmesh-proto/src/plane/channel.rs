@@ -104,6 +104,10 @@ pub(crate) struct Outbound {
     pub(super) partial_edit: Option<Edit>,
     /// The applied edits of the input that is being decoded.
     pub(super) edit_batch: EditBatch,
+    /// Paths that have lost coverage, and whose routes are still to be parked.
+    pub(super) pending_cut: PathRanges,
+    /// When `pending_cut` ceases to be done in slices.
+    pub(super) cut_deadline: Timestamp,
     /// Markers are due for the edits after this one.
     pub(super) last_marker_id: u64,
     pub(super) last_edit_at: Timestamp,
@@ -124,7 +128,16 @@ pub(crate) struct Outbound {
 impl Outbound {
     /// Returns whether the last batch left nothing unsent, and no fetch is unanswered.
     pub fn is_caught_up(&self) -> bool {
-        self.stage.is_open && self.fetch_count == 0
+        self.stage.is_open && self.fetch_count == 0 && !self.has_route_changes()
+    }
+
+    /// Returns whether a cut is unfinished. Until then, the session gets no route change or record.
+    pub fn is_cutting(&self) -> bool {
+        !self.pending_cut.is_empty()
+    }
+
+    pub fn has_route_changes(&self) -> bool {
+        self.listings.has_output()
     }
 
     /// Returns the bytes of records that have been passed to the driver.

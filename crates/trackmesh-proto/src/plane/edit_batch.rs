@@ -1,13 +1,10 @@
-//! The edits in one input of one session. An input may hold thousands, so they share all work that
-//! grows with the number of tracks or origins.
+//! The edits in one input of one session. An input may hold hundreds, so the role sees only their net
+//! effect, and does the work that grows with the number of origins once.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
-
-use rangemap::RangeSet;
 
 use crate::wire::Edit;
-use crate::{OriginId, Path, Prefix, PrefixSet};
+use crate::{OriginId, Prefix};
 
 #[derive(Debug, Default)]
 pub(super) struct EditBatch(BTreeMap<OriginId, NetEdit>);
@@ -16,26 +13,13 @@ pub(super) struct EditBatch(BTreeMap<OriginId, NetEdit>);
 struct NetEdit {
     remove: Vec<Prefix>,
     add: BTreeSet<Prefix>,
-    /// Only output activates a route, so these paths have no active route until the input ends.
-    uncovered_paths: RangeSet<Path>,
 }
 
 impl EditBatch {
-    /// Adds `edit`, whose result is `interest`. Returns the paths that it uncovers and no earlier edit did.
-    pub fn push_edit(&mut self, edit: Edit, interest: &PrefixSet) -> Vec<Range<Path>> {
-        let (net, mut new_ranges) = (self.0.entry(edit.origin).or_default(), Vec::new());
-        for prefix in edit.remove {
-            for range in interest.list_uncovered_ranges(&prefix).into_iter().filter(|range| !range.is_empty())
-            {
-                new_ranges.extend(net.uncovered_paths.gaps(&range));
-                net.uncovered_paths.insert(range);
-            }
-            if !net.add.remove(&prefix) {
-                net.remove.push(prefix);
-            }
-        }
+    pub fn push_edit(&mut self, edit: Edit) {
+        let net = self.0.entry(edit.origin).or_default();
+        net.remove.extend(edit.remove.into_iter().filter(|prefix| !net.add.remove(prefix)));
         net.add.extend(edit.add);
-        new_ranges
     }
 
     /// Returns one edit for each origin. A prefix that was removed and added again is in both lists,
@@ -49,20 +33,19 @@ impl EditBatch {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::PrefixSet;
 
     #[test]
     fn merges_repeated_widening_and_narrowing() {
         let [wide, narrow] = ["/league", "/league/match-17"].map(|prefix| prefix.parse::<Prefix>().unwrap());
         let [wide_set, narrow_set] = [&wide, &narrow].map(|prefix| PrefixSet::from_iter([prefix.clone()]));
-        let (mut batch, mut ranges) = (EditBatch::default(), Vec::new());
+        let mut batch = EditBatch::default();
         for _ in 0..3 {
-            ranges.extend(batch.push_edit(Edit::between(&narrow_set, &wide_set), &wide_set));
-            ranges.extend(batch.push_edit(Edit::between(&wide_set, &narrow_set), &narrow_set));
+            batch.push_edit(Edit::between(&narrow_set, &wide_set));
+            batch.push_edit(Edit::between(&wide_set, &narrow_set));
         }
 
-        assert_eq!(ranges, narrow_set.list_uncovered_ranges(&wide));
         let expected = Edit { origin: OriginId::ANY, remove: vec![narrow.clone()], add: vec![narrow] };
         assert_eq!(Vec::from_iter(batch.take_edits()), [expected]);
-        assert_eq!(batch.push_edit(Edit::between(&wide_set, &narrow_set), &narrow_set), ranges);
     }
 }

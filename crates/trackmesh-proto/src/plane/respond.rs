@@ -1,6 +1,7 @@
 //! The responder's side of edits: validation, the cut and markers (E2 to E4).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -18,6 +19,10 @@ use crate::{CloseCode, CloseReason, Epoch, OriginId, Path, Prefix, Timestamp};
 
 /// A burst of edits may use this much of the rate's allowance.
 const EDIT_BURST_DURATION: Duration = Duration::from_secs(10);
+/// Parking is cheaper than announcing, so a turn has several slices.
+const CUT_TURN_TRACK_COUNT: usize = 4 * SLICE_TRACK_COUNT;
+/// Bounds how long a session's records wait for cuts, on a relay so busy that turns are far apart.
+const MAX_CUT_DURATION: Duration = Duration::from_millis(10);
 /// Holds the resume cursors of about 600,000 tracks from one relay.
 const MAX_RELAY_RESUME_BYTES: usize = 64 << 20;
 /// Holds the resume cursors of about 20,000 tracks from one client.
@@ -185,12 +190,41 @@ impl Plane {
         outbound.state.apply_cut(&edit)?;
         outbound.listings.apply_edit(&edit, outbound.state.synced.get(origin));
         self.interest_index.apply_edit(slot, &edit);
-        let uncovered_ranges = outbound.edit_batch.push_edit(edit, outbound.state.interest.get(origin));
-        let ranges = uncovered_ranges.into_iter();
-        let ids = Vec::from_iter(ranges.flat_map(|range| self.tracks.iter_range(origin, range)));
-        ids.chunks(SLICE_TRACK_COUNT).for_each(|slice| self.park_routes(slot, origin, slice));
+        let interest = outbound.state.interest.get(origin);
+        let ranges =
+            Vec::from_iter(edit.remove.iter().flat_map(|prefix| interest.list_uncovered_ranges(prefix)));
+        outbound.edit_batch.push_edit(edit);
         self.urgent.push(slot);
+        let iter_tracks = |range: &Range<Path>| self.tracks.iter_range(origin, range.clone());
+        let ids = Vec::from_iter(ranges.iter().flat_map(iter_tracks).take(SLICE_TRACK_COUNT));
+        if ids.len() < SLICE_TRACK_COUNT {
+            self.park_routes(slot, origin, &ids);
+            return Ok(());
+        }
+        if !outbound.is_cutting() {
+            (outbound.cut_deadline, outbound.stage.is_open) = (self.now + MAX_CUT_DURATION, false);
+        }
+        let ranges = ranges.into_iter().filter(|range| iter_tracks(range).next().is_some());
+        outbound.pending_cut.extend(ranges.map(|range| (origin, range.start)..(origin, range.end)));
         Ok(())
+    }
+
+    /// Parks some routes of a large cut, whose marker has not waited for them. Returns whether the
+    /// cut is finished.
+    pub(super) fn advance_cut(&mut self, slot: Slot) -> bool {
+        let mut visit_count = 0;
+        loop {
+            let outbound = &mut self.channels[slot.index()].outbound;
+            let Some(Range { start, end }) = outbound.pending_cut.first().cloned() else { return true };
+            if visit_count >= CUT_TURN_TRACK_COUNT && self.now < outbound.cut_deadline {
+                return false;
+            }
+            let origin = start.0;
+            let (ids, slice_end) = self.tracks.list_slice(origin, start.1.clone()..end.1);
+            outbound.pending_cut.remove(start..(origin, slice_end));
+            self.park_routes(slot, origin, &ids);
+            visit_count += ids.len();
+        }
     }
 
     fn park_routes(&mut self, slot: Slot, origin: OriginId, ids: &[TrackId]) {

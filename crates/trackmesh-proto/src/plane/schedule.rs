@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::track::Output;
+use super::track_table::SLICE_TRACK_COUNT;
 use super::{Plane, TrackId};
 use crate::slot::Slot;
 
@@ -63,24 +64,28 @@ impl Plane {
         self.urgent.push(output.slot);
     }
 
-    fn select_class(&self, slot: Slot) -> Option<Class> {
+    fn select_class(&self, slot: Slot, may_write_routes: bool) -> Option<Class> {
         let outbound = &self.get_channel(slot).outbound;
         let runnable = Class::ALL.into_iter().filter(|class| match class {
-            Class::Routes => outbound.listings.has_output(),
+            Class::Routes => may_write_routes && outbound.listings.has_output(),
             _ => !outbound.queues.queues[*class as usize].is_empty(),
         });
         runnable.min_by_key(|class| outbound.queues.virtual_times[*class as usize])
     }
 
-    /// Writes route changes and records until `batch` holds `max_bytes` or there are no more.
+    /// Writes records, and at most one slice of route changes, until `batch` holds `max_bytes`.
     pub fn write_tracks(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+        if !self.advance_cut(slot) {
+            return;
+        }
+        let mut visit_count = 0;
         while batch.len() < max_bytes
-            && let Some(class) = self.select_class(slot)
+            && let Some(class) = self.select_class(slot, visit_count < SLICE_TRACK_COUNT)
         {
             let start = batch.len();
             let quantum_end = max_bytes.min(start + QUANTUM_BYTES);
             match class {
-                Class::Routes => self.write_routes(slot, batch, quantum_end),
+                Class::Routes => visit_count += self.write_routes(slot, batch, quantum_end).max(1),
                 _ => self.write_queue(slot, class, batch, quantum_end),
             }
             let virtual_times = &mut self.channels[slot.index()].outbound.queues.virtual_times;
@@ -89,7 +94,7 @@ impl Plane {
             virtual_times[class as usize] = (batch.len() - start) as u64 * class.get_cost();
         }
         self.channels[slot.index()].outbound.stage.is_open = batch.len() < max_bytes;
-        if self.select_class(slot).is_none() {
+        if self.select_class(slot, true).is_none() {
             let queues = &mut self.channels[slot.index()].outbound.queues;
             (queues.virtual_times, queues.waiting_bytes) = Default::default();
         }

@@ -83,8 +83,26 @@ impl TrackTable {
         self.iter_range(origin, prefix.clone()..prefix.to_upper_bound())
     }
 
-    pub(super) fn iter_range(&self, origin: OriginId, paths: Range<Path>) -> impl Iterator<Item = TrackId> {
+    pub(super) fn iter_range(
+        &self,
+        origin: OriginId,
+        paths: Range<Path>,
+    ) -> impl Iterator<Item = TrackId> + use<'_> {
         self.iter_keys(origin, to_key_range(paths)).map(|key| key.1)
+    }
+
+    /// Lists about one slice of the tracks of `origin` in `paths`. Returns them with the path before
+    /// which the list is complete.
+    pub(super) fn list_slice(&self, origin: OriginId, paths: Range<Path>) -> (Vec<TrackId>, Path) {
+        let (mut ids, mut last_path) = (Vec::new(), None);
+        for (path, id) in self.iter_keys(origin, to_key_range(paths.clone())) {
+            if ids.len() >= SLICE_TRACK_COUNT && last_path != Some(path) {
+                return (ids, path.clone());
+            }
+            ids.push(*id);
+            last_path = Some(path);
+        }
+        (ids, paths.end)
     }
 
     /// Lists the tracks of `origin` that `prefixes` cover and `excluded` does not. It visits no

@@ -116,9 +116,14 @@ impl<R: Role> Shared<R> {
         state.driver_waker.get_or_insert_with(|| context.waker().clone());
         state.deadline = state.role.get_endpoint().poll_timeout();
         let deadline = to_instant(state.deadline.min(now + MAX_SLEEP_DURATION)).into();
+        let is_due = state.deadline <= now;
         drop(state);
         if has_progress {
             self.progress.notify_waiters();
+        }
+        if is_due {
+            // The timer would wait for its next tick, up to 1 ms.
+            return context.waker().wake_by_ref();
         }
         if timer.deadline() != deadline {
             timer.as_mut().reset(deadline);
