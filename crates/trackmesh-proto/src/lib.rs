@@ -19,6 +19,7 @@ mod path;
 mod plane;
 mod prefix_set;
 mod relay;
+mod route_window;
 pub mod routing;
 mod session;
 mod slot;

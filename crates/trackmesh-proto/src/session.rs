@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::route_window::RouteWindow;
 use crate::wire::Hello;
 use crate::{CloseCode, CloseReason, SessionId, SessionOptions, Timestamp};
 
@@ -31,6 +32,7 @@ pub(crate) struct Session {
     /// When `bytes_acknowledged` last grew, or last fell behind `bytes_sent`.
     last_progress_at: Timestamp,
     last_ack_at: Timestamp,
+    pub route_window: RouteWindow,
     pub is_usable: bool,
     pub is_ack_due: bool,
     /// Whether the driver has been told that there is output.
@@ -53,6 +55,7 @@ impl Session {
             last_input_at: now,
             last_progress_at: now,
             last_ack_at: now,
+            route_window: RouteWindow::default(),
             is_usable: true,
             is_ack_due: false,
             is_writable: false,
@@ -94,6 +97,7 @@ impl Session {
             self.get_send_progress(now, heartbeat_interval)
         };
         (self.bytes_acknowledged, self.last_ack_at) = (bytes_read, now);
+        self.route_window.handle_ack(now, bytes_read);
         Ok(())
     }
 

@@ -141,7 +141,10 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Close(reason)), _) => return Err(Close::Remote(reason)),
             (Message::Session(SessionMessage::Hello(hello)), false) => self.handle_hello(id, hello)?,
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
-                session.handle_ack(now, bytes_read, self.node.data.timers.heartbeat_interval)?
+                session.handle_ack(now, bytes_read, self.node.data.timers.heartbeat_interval)?;
+                if self.node.data.get_channel(slot).outbound.has_route_changes() {
+                    self.node.writable.push(slot);
+                }
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;

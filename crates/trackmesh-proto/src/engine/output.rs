@@ -5,7 +5,7 @@ use super::{Engine, Role};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::SessionMessage;
-use crate::{OutputStatus, SessionId, Timestamp};
+use crate::{OutputStatus, PeerKind, SessionId, Timestamp};
 
 impl<R: Role> Engine<R> {
     pub(super) fn has_deferred_output(&self) -> bool {
@@ -56,15 +56,30 @@ impl<R: Role> Engine<R> {
         node.watch.write_edits(slot, batch, max_bytes);
         node.data.write_fetches(slot, batch, max_bytes);
         // A watch listing gets a quarter of a batch, and whatever the data plane leaves.
-        node.watch.write_tracks(slot, batch, batch.len() + max_bytes.saturating_sub(batch.len()) / 4);
-        node.data.write_tracks(slot, batch, max_bytes);
-        node.watch.write_tracks(slot, batch, max_bytes);
+        node.watch.write_tracks(slot, batch, batch.len() + max_bytes.saturating_sub(batch.len()) / 4, true);
+        let session = &mut node.sessions[slot.index()];
+        let is_window_open = session.route_window.is_open(now);
+        node.data.write_tracks(slot, batch, max_bytes, is_window_open);
+        node.watch.write_tracks(slot, batch, max_bytes, true);
 
-        let outbounds = [&node.data, &node.watch].map(|plane| &plane.get_channel(slot).outbound);
+        let [data, watch] = [&node.data, &node.watch].map(|plane| &plane.get_channel(slot).outbound);
         let has_more = batch.len() >= max_bytes
-            || outbounds.iter().any(|outbound| outbound.is_cutting() || outbound.has_route_changes());
-        if !has_more {
-            let stream_bytes = node.sessions[slot.index()].bytes_sent + (batch.len() - start) as u64;
+            || data.is_cutting()
+            || watch.is_cutting()
+            || watch.has_route_changes()
+            || (is_window_open && data.has_route_changes());
+        let stream_bytes = session.bytes_sent + (batch.len() - start) as u64;
+        if session.peer.as_ref().is_some_and(|peer| peer.kind == PeerKind::Subscriber)
+            // A full batch may end inside a staged record.
+            && data.count_written_record_bytes() == data.state.record_bytes
+            && session.route_window.try_probe(now, stream_bytes, data.state.route_change_count)
+        {
+            SessionMessage::Ping.encode(batch);
+        }
+        if !has_more && data.has_route_changes() {
+            // The window opens with an `ACK` or, at a later flush, because its probes have timed out.
+            node.data.deferred.push(slot);
+        } else if !has_more {
             self.role.handle_idle(node, stream_bytes, batch);
         }
         let record_bytes =

@@ -71,7 +71,7 @@ pub(crate) struct DirectionState {
     pub route_count: usize,
     pub(super) parked_route_count: usize,
     route_digest: u64,
-    route_change_count: u64,
+    pub route_change_count: u64,
     /// Edits applied, which is also the `edit_id` of the latest.
     pub(super) edit_count: u64,
     pub(super) crossing_edit_count: u64,

@@ -74,13 +74,19 @@ impl Plane {
     }
 
     /// Writes records, and at most one slice of route changes, until `batch` holds `max_bytes`.
-    pub fn write_tracks(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+    pub fn write_tracks(
+        &mut self,
+        slot: Slot,
+        batch: &mut Vec<u8>,
+        max_bytes: usize,
+        may_write_routes: bool,
+    ) {
         if !self.advance_cut(slot) {
             return;
         }
         let mut visit_count = 0;
         while batch.len() < max_bytes
-            && let Some(class) = self.select_class(slot, visit_count < SLICE_TRACK_COUNT)
+            && let Some(class) = self.select_class(slot, may_write_routes && visit_count < SLICE_TRACK_COUNT)
         {
             let start = batch.len();
             let quantum_end = max_bytes.min(start + QUANTUM_BYTES);

@@ -1,0 +1,55 @@
+//! Flow control for the route changes that a relay sends to a subscriber (E9).
+//!
+//! Starting a track takes a subscriber longer than announcing it takes the relay, and the socket
+//! buffers hold tens of thousands of route changes. A marker would wait behind them all.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Timestamp;
+
+/// A `PING` follows the batch that brings the route changes since the last one to this count.
+const PROBE_CHANGE_COUNT: u64 = 128;
+/// With this many, the subscriber has one batch to work on while its answer to another travels.
+const MAX_OVERDUE_PROBES: usize = 2;
+/// A probe that is overdue for longer waits for a slow link or application, which would starve listings.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+const MAX_PROBES: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct RouteWindow {
+    /// The stream offset and the send time of each unanswered `PING`.
+    probes: VecDeque<(u64, Timestamp)>,
+    /// The session's count of route changes at the latest probe.
+    probed_change_count: u64,
+    /// A probe is overdue only after this time, so distance alone never closes the window.
+    min_round_trip: Option<Duration>,
+}
+
+impl RouteWindow {
+    /// Returns whether route changes may be sent.
+    pub fn is_open(&self, now: Timestamp) -> bool {
+        let Some(round_trip) = self.min_round_trip else { return true };
+        let overdue = round_trip + Duration::from_micros(1)..round_trip + PROBE_TIMEOUT;
+        let ages = self.probes.iter().map(|(_, sent_at)| now.duration_since(*sent_at));
+        ages.filter(|age| overdue.contains(age)).count() < MAX_OVERDUE_PROBES
+    }
+
+    /// Returns whether a `PING` is due at `offset`, after `change_count` route changes, and if so records it.
+    pub fn try_probe(&mut self, now: Timestamp, offset: u64, change_count: u64) -> bool {
+        let is_due =
+            change_count >= self.probed_change_count + PROBE_CHANGE_COUNT && self.probes.len() < MAX_PROBES;
+        if is_due {
+            self.probed_change_count = change_count;
+            self.probes.push_back((offset, now));
+        }
+        is_due
+    }
+
+    pub fn handle_ack(&mut self, now: Timestamp, bytes_read: u64) {
+        while let Some((_, sent_at)) = self.probes.pop_front_if(|(offset, _)| *offset < bytes_read) {
+            let round_trip = now.duration_since(sent_at);
+            self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+        }
+    }
+}
