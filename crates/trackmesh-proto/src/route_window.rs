@@ -53,3 +53,27 @@ impl RouteWindow {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closes_only_while_probes_are_overdue_and_not_timed_out() {
+        let to_time = |milliseconds| Timestamp::ZERO + Duration::from_millis(milliseconds);
+        let mut window = RouteWindow::default();
+        for index in 1..=4 {
+            assert!(!window.try_probe(to_time(0), index, index * PROBE_CHANGE_COUNT - 1));
+            assert!(window.try_probe(to_time(0), index, index * PROBE_CHANGE_COUNT));
+        }
+        assert!(window.is_open(to_time(99)));
+
+        window.handle_ack(to_time(100), 2);
+        assert_eq!(
+            [100, 101, 149, 150].map(|time| window.is_open(to_time(time))),
+            [true, false, false, true]
+        );
+        window.handle_ack(to_time(110), 4);
+        assert!(window.is_open(to_time(110)));
+    }
+}

@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::{Track, TrackId};
 use crate::path::PathRanges;
@@ -62,6 +62,9 @@ impl TrackTable {
 
     /// Lists the tracks that have the path of track `id`, which is one of them.
     pub fn list_epochs_of(&self, id: TrackId) -> SmallVec<[TrackId; 8]> {
+        if !self[id].shares_path {
+            return smallvec![id];
+        }
         let get_next = |other: &TrackId| self.next_epochs.get(other).copied().filter(|next| *next != id);
         std::iter::successors(Some(id), get_next).collect()
     }
@@ -178,6 +181,7 @@ impl TrackTable {
         if let Some(other) = other_epoch {
             let next = self.next_epochs.insert(other, id).unwrap_or(other);
             self.next_epochs.insert(id, next);
+            (self[id].shares_path, self[other].shares_path) = (true, true);
         }
         id
     }

@@ -22,10 +22,20 @@ impl Listener {
     fn send_input(&mut self, credential: Credential, input: &[u8]) -> Option<CloseCode> {
         let id =
             self.0.open_session(Timestamp::ZERO, SessionOptions { credential, ..SessionOptions::default() });
-        self.0.handle_input(Timestamp::ZERO, id, input);
+        self.process_input(id, input);
         let (session, code) = self.poll_close()?;
         assert_eq!((session, self.poll_close()), (id, None));
         Some(code)
+    }
+
+    /// Passes `input` to the relay, and runs the timers that decode its later slices.
+    fn process_input(&mut self, id: SessionId, input: &[u8]) {
+        for chunk in input.chunks(8192) {
+            self.0.handle_input(Timestamp::ZERO, id, chunk);
+            while self.0.poll_timeout() == Timestamp::ZERO {
+                self.0.handle_timeout(Timestamp::ZERO);
+            }
+        }
     }
 
     /// Opens the session of a publisher that has answered the relay's edit.
@@ -202,9 +212,9 @@ fn epochs_of_one_path_are_limited() {
     let mut listener = Listener::new(Limits::default());
     let id = listener.open_publisher_session();
     let input: Vec<u8> = (0..MAX_EPOCHS_PER_PATH as u64).flat_map(encode_announce).collect();
-    listener.0.handle_input(Timestamp::ZERO, id, &input);
+    listener.process_input(id, &input);
     assert_eq!(listener.poll_close(), None);
-    listener.0.handle_input(Timestamp::ZERO, id, &encode_announce(MAX_EPOCHS_PER_PATH as u64));
+    listener.process_input(id, &encode_announce(MAX_EPOCHS_PER_PATH as u64));
     assert_eq!(listener.poll_close(), Some((id, TooManyRoutes)));
 }
 
@@ -231,7 +241,7 @@ fn tracks_of_closed_publisher_sessions_are_limited() {
     let mut listener = Listener::new(Limits { max_relay_entries: 2, ..Limits::default() });
     let codes = [0, 1, 2, 1].map(|alias| {
         let id = listener.open_publisher_session();
-        listener.0.handle_input(Timestamp::ZERO, id, &encode_announce(alias));
+        listener.process_input(id, &encode_announce(alias));
         listener.0.close_session(Timestamp::ZERO, id, CloseReason::new(ConnectionLost, ""));
         listener.poll_close().map(|(_, code)| code)
     });
