@@ -62,8 +62,17 @@ fn encodes_plane_messages() {
     let (origin, path, epoch, alias) = (OriginId(9), parse_path("/a"), Epoch(5), 4);
     let (join, age) = (JoinPoint { seq: 60, group: 2 }, Duration::from_micros(100));
     let edit = Edit { origin, remove: vec![path.clone()], add: vec![parse_path("/a/b")] };
-    let announce =
-        Announce { origin, alias, path: path.clone(), epoch, age, join, is_ended: false, next_seq: 61 };
+    let announce = Announce {
+        origin,
+        alias,
+        path: path.clone(),
+        epoch,
+        age,
+        join,
+        is_ended: false,
+        is_abandoned: true,
+        next_seq: 61,
+    };
     let runs = [(1, 1, None), (4, 3, None), (7, 1, Some(join))].map(|(alias, count, join)| UnparkRun {
         alias,
         count,
@@ -81,7 +90,7 @@ fn encodes_plane_messages() {
         (PlaneMessage::Resume { path, epoch, seq: 61 }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
         (
             PlaneMessage::Announce(announce),
-            b"\x24\x19\x09\0\0\0\0\0\0\0\x04\x02/a\x05\0\0\0\0\0\0\0\x64\x3c\x02\0\x3d",
+            b"\x24\x19\x09\0\0\0\0\0\0\0\x04\x02/a\x05\0\0\0\0\0\0\0\x64\x3c\x02\x02\x3d",
         ),
         (
             PlaneMessage::Unpark { origin, runs: runs.into() },

@@ -122,6 +122,18 @@ impl Simulation {
         self.due_frames.clear();
     }
 
+    /// Stops the sources of one running publisher, and ends its tracks if `ends_tracks`.
+    pub fn stop_writing(&mut self, publisher: NodeId, ends_tracks: bool) {
+        for track in (0..self.sources.len()).map(TrackId) {
+            if self.oracle.history.get_publication(track).publisher == publisher {
+                self.sources[track.0].1.max_frame_count = 0;
+                if ends_tracks {
+                    self.end_track(track);
+                }
+            }
+        }
+    }
+
     /// Replaces the interest of a subscriber or a watcher with the union of `prefixes`.
     pub fn set_interest(&mut self, client: NodeId, prefixes: &[&str]) {
         self.world.log_line(format_args!("{} requests {prefixes:?}", self.world.get_name(client)));
@@ -177,7 +189,7 @@ impl Simulation {
     /// Passes unread observations to the oracle, which learns from them that a process has stopped.
     pub fn check_observations(&mut self) -> CheckResult {
         while let Some((node, observation)) = self.world.poll_observation() {
-            let result = self.oracle.check_observation(self.world.now(), node, &observation);
+            let result = self.oracle.check_observation(&self.world, node, &observation);
             result.map_err(|violation| violation.add_context(&self.world, node))?;
             self.observations.push((self.world.now(), node, observation));
         }

@@ -69,7 +69,7 @@ pub enum ScriptedPlaneMessage {
     Marker,
     Synced,
     Resume { seq: Number },
-    Announce { alias: Number, age: Number, join: [Number; 2], is_ended: bool, next_seq: Number },
+    Announce { alias: Number, age: Number, join: [Number; 2], is_ended: bool, is_abandoned: bool, next_seq: Number },
     Unpark { alias: Number, join: Option<[Number; 2]> },
     Withdraw { alias: Number },
     Fetch { fetch_id: Number, seqs: [Number; 2] },
@@ -86,7 +86,7 @@ impl ScriptedMessage<'_> {
             alias: zero,
             age: zero,
             join: [zero; 2],
-            is_ended: false,
+            is_ended: false, is_abandoned: false,
             next_seq: Number(2),
         };
         let edit = ScriptedPlaneMessage::Edit { is_last: true, remove: None, is_added: true };
@@ -196,10 +196,10 @@ impl SessionState {
             }
             Scripted::Synced => PlaneMessage::Synced { origin, prefix: path },
             Scripted::Resume { seq } => PlaneMessage::Resume { path, epoch, seq: seq.to_u64() },
-            Scripted::Announce { alias, age, join, is_ended, next_seq } => {
+            Scripted::Announce { alias, age, join, is_ended, is_abandoned, next_seq } => {
                 let (age, join) = (Duration::from_micros(age.to_u64()), to_join(join));
                 let [alias, next_seq] = [alias, next_seq].map(Number::to_u64);
-                PlaneMessage::Announce(Announce { origin, alias, path, epoch, age, join, is_ended, next_seq })
+                PlaneMessage::Announce(Announce { origin, alias, path, epoch, age, join, is_ended, is_abandoned, next_seq })
             }
             Scripted::Unpark { alias, join } => {
                 let run = UnparkRun { alias: alias.to_u64() % 8, count: 1, join: join.map(to_join) };

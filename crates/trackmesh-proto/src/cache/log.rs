@@ -32,6 +32,15 @@ impl Log {
         self.segments.get(self.count_segments_through(missing_seq)).map(|segment| segment.seqs().start)
     }
 
+    /// Iterates over the ranges of `seq` that are missing below the newest cached record.
+    pub fn iter_holes(&self) -> impl Iterator<Item = std::ops::Range<u64>> {
+        let starts = std::iter::once(0).chain(self.segments.iter().map(|segment| segment.seqs().end));
+        starts
+            .zip(&self.segments)
+            .map(|(start, next)| start..next.seqs().start)
+            .filter(|hole| !hole.is_empty())
+    }
+
     /// Returns the first cached group start or end record above `missing_seq`.
     pub fn find_next_boundary(&self, missing_seq: u64) -> Option<JoinPoint> {
         let mut seqs =

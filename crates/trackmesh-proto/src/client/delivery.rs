@@ -192,6 +192,10 @@ impl Delivery {
         }
     }
 
+    pub fn get_cursor(&self) -> u64 {
+        self.cursor
+    }
+
     pub fn has_pending_gap(&self) -> bool {
         self.pending_gap.is_some()
     }

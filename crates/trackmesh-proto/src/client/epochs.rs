@@ -68,6 +68,14 @@ impl Subscription {
         matches!(self.progress, Progress::Delivering(_))
     }
 
+    /// Returns whether the track has known records that are still to be delivered.
+    pub fn is_owed_records(&self, track: &Track) -> bool {
+        match &self.progress {
+            Progress::Delivering(delivery) => delivery.get_cursor() < track.get_known_end(),
+            progress => matches!(progress, Progress::Owed),
+        }
+    }
+
     pub fn sample_activity(&mut self, now: Timestamp, track: &Track) {
         let activity = &mut self.activity;
         if std::mem::replace(&mut activity.head_seq, track.head_seq) != track.head_seq {
@@ -92,6 +100,14 @@ pub(super) fn select_epoch(plane: &Plane, epochs: &[(TrackId, &Subscription)]) -
         Progress::Finished => false,
         Progress::Joinable | Progress::Superseded(_) if plane.tracks[*id].is_ended => false,
         Progress::Delivering(_) => subscription.interrupted_at.is_none(),
+        // The tail of an abandoned epoch never displaces a running epoch, or follows a younger one.
+        Progress::Owed if plane.get_availability(*id, OriginId::ANY) == Availability::Abandoned => {
+            let mut others = epochs
+                .iter()
+                .filter(|(other, _)| plane.is_available(*other))
+                .map(|(other, _)| &plane.tracks[*other]);
+            others.all(|other| other.is_ended && other.start_micros < plane.tracks[*id].start_micros)
+        }
         _ => plane.get_availability(*id, OriginId::ANY) == Availability::Live,
     });
     let is_silent = |id: TrackId, subscription: &Subscription| {

@@ -11,7 +11,7 @@ use crate::plane::{Plane, TrackId};
 use crate::session::Session;
 use crate::status::{Metrics, SessionStatus};
 use crate::wire::{PlaneKind, RecordKind, SessionMessage};
-use crate::{ClientConfig, Epoch, OriginId, Path, PeerKind, Timestamp};
+use crate::{ClientConfig, Epoch, OriginId, Path, PeerKind, Timers, Timestamp};
 
 /// How often ended tracks that the relay has not confirmed are examined again.
 const RETIRE_INTERVAL: Duration = Duration::from_millis(250);
@@ -213,11 +213,14 @@ struct Publisher {
 
 impl Publisher {
     /// The previous relay may have been cut off from the mesh while it confirmed records. A publisher
-    /// that may be about to exit therefore gives subscribers time to fetch them through the new one.
+    /// that may be about to exit therefore gives the new one time to fetch them.
     fn awaits_fetches(&self, node: &Node, session: &Session) -> bool {
-        let is_recent = node.now() < session.opened_at + node.timers().close_timeout;
+        let Timers { retention, close_timeout, .. } = *node.timers();
+        let Some((last_end, _)) = self.ended_tracks.back() else { return false };
+        let deadline =
+            (session.opened_at.max(last_end.time) + close_timeout).min(session.opened_at + retention);
         let is_repairing = !node.data.get_channel(session.id.into()).outbound.is_caught_up();
-        self.confirmed.write_count > 0 && !self.ended_tracks.is_empty() && (is_recent || is_repairing)
+        self.confirmed.write_count > 0 && (node.now() < deadline || is_repairing)
     }
 
     fn get_confirmed(&self, session: &Session) -> Checkpoint {

@@ -105,15 +105,20 @@ impl Subscriber {
         self.subscriptions.get_mut(&id).expect("the caller found the subscription")
     }
 
-    /// Returns false if the track is not live, is not covered, or has ended with nothing to deliver.
+    /// Returns false if the track is not announced, is not covered, or has stopped with nothing to deliver.
     fn insert_subscription(&mut self, plane: &mut Plane, id: TrackId) -> bool {
-        let is_live = plane.get_availability(id, OriginId::ANY) == Availability::Live;
+        let availability = plane.get_availability(id, OriginId::ANY);
+        let is_abandoned = availability == Availability::Abandoned;
+        let is_announced = is_abandoned || availability == Availability::Live;
         let track = &mut plane.tracks[id];
-        let Some(covered_since) = self.coverage.get_start(&track.path).filter(|_| is_live) else {
+        let Some(covered_since) = self.coverage.get_start(&track.path).filter(|_| is_announced) else {
             return false;
         };
         let is_owed = plane.now.duration_since(covered_since) >= track.get_age(plane.now);
-        if track.is_ended && !is_owed && !self.tombstones.is_lost(&track.path, track.epoch, covered_since) {
+        if (track.is_ended || is_abandoned)
+            && !is_owed
+            && !self.tombstones.is_lost(&track.path, track.epoch, covered_since)
+        {
             return false;
         }
         self.uncovered_paths.clear();
@@ -157,17 +162,27 @@ impl Subscriber {
     /// Delivers a track's new records. Returns whether its path needs a review.
     #[inline]
     fn advance_delivery(&mut self, plane: &mut Plane, id: TrackId) -> bool {
-        match self.subscriptions.get_mut(&id).map(|subscription| &mut subscription.progress) {
-            Some(Progress::Delivering(delivery)) => {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
+        match &mut subscription.progress {
+            Progress::Delivering(delivery) => {
+                let old_cursor = delivery.get_cursor();
                 let is_finished = delivery.advance(plane, id, &mut self.queue);
+                let is_abandoned =
+                    plane.tracks[id].sources.iter().any(|source| source.routes.is_abandoned(OriginId::ANY));
+                // The last records of an abandoned track are followed by a new interruption.
+                if is_abandoned && delivery.get_cursor() > old_cursor {
+                    subscription.interrupted_at = None;
+                }
                 if is_finished {
                     self.end_delivery(plane, id, EndReason::Finished);
-                } else if delivery.has_pending_gap() {
+                } else if delivery.has_pending_gap()
+                    || (is_abandoned && subscription.interrupted_at.is_none())
+                {
                     self.schedule_review(id, plane.now + REVIEW_INTERVAL);
                 }
                 is_finished
             }
-            progress => matches!(progress, Some(Progress::Lost(_))),
+            progress => matches!(progress, Progress::Lost(_)),
         }
     }
 
@@ -219,9 +234,12 @@ impl Subscriber {
         let (now, retention, track) = (plane.now, plane.timers.retention, &plane.tracks[id]);
         let subscription = self.subscriptions.get_mut(&id).expect("the caller found the subscription");
         subscription.sample_activity(now, track);
-        match plane.get_availability(id, OriginId::ANY) {
+        let availability = plane.get_availability(id, OriginId::ANY);
+        let awaits_tail = availability == Availability::Abandoned && subscription.is_owed_records(track);
+        match availability {
+            _ if awaits_tail => subscription.interrupted_at = None,
             Availability::Live => subscription.interrupted_at = None,
-            Availability::Gone if subscription.interrupted_at.is_none() => {
+            Availability::Gone | Availability::Abandoned if subscription.interrupted_at.is_none() => {
                 if let Progress::Delivering(delivery) = &mut subscription.progress {
                     delivery.report_gap(track, &mut self.queue);
                     subscription.interrupted_at = Some(now);
@@ -230,7 +248,7 @@ impl Subscriber {
                         .push_back(Event::TrackInterrupted { track: track.path.clone(), epoch: track.epoch });
                 }
             }
-            Availability::Gone | Availability::Held => {}
+            Availability::Gone | Availability::Abandoned | Availability::Held => {}
         }
         match subscription.interrupted_at.map(|interrupted_at| interrupted_at + retention) {
             Some(deadline) if now >= deadline => {
@@ -241,7 +259,7 @@ impl Subscriber {
             Some(deadline) => self.schedule_review(id, deadline),
             None => {}
         }
-        if plane.is_available(id) || self.subscriptions[&id].is_delivering() {
+        if availability >= Availability::Held || awaits_tail || self.subscriptions[&id].is_delivering() {
             return true;
         }
         self.remove_subscription(plane, id, true);

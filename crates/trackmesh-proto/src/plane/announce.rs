@@ -44,12 +44,16 @@ impl Plane {
         let mut remaining: SmallVec<[(OriginId, Availability); 2]> = SmallVec::new();
         for origin in origins.iter().copied() {
             let (track, availability) = (&self.tracks[id], self.get_availability(id, origin));
-            if availability == Availability::Live
-                && track.get_outbound_route(slot, origin) != Some(RouteState::Active)
+            if track.needs_announcement(slot, origin, availability)
                 && self.get_channel(slot).outbound.state.interest.get(origin).covers(&track.path)
             {
+                if availability == Availability::Abandoned && self.defer_route_change(slot, id, origin) {
+                    continue;
+                }
                 // `UNPARK` is written later, so it must be the track's only message in this slice.
-                self.activate_route(slot, id, origin, batch, (origins.len() == 1).then_some(unparked));
+                let is_abandoned = availability == Availability::Abandoned;
+                let unparked = (origins.len() == 1 && !is_abandoned).then_some(&mut *unparked);
+                self.activate_route(slot, id, origin, is_abandoned, batch, unparked);
             } else {
                 remaining.push((origin, availability));
             }
@@ -64,6 +68,7 @@ impl Plane {
         slot: Slot,
         id: TrackId,
         origin: OriginId,
+        is_abandoned: bool,
         batch: &mut Vec<u8>,
         unparked: Option<&mut Vec<(OriginId, UnparkRun)>>,
     ) {
@@ -97,7 +102,8 @@ impl Plane {
         } else {
             let (path, epoch, age, is_ended) =
                 (track.path.clone(), track.epoch, track.get_age(self.now), track.is_ended);
-            let announce = Announce { origin, alias, path, epoch, age, join, is_ended, next_seq };
+            let announce =
+                Announce { origin, alias, path, epoch, age, join, is_ended, is_abandoned, next_seq };
             PlaneMessage::Announce(announce).encode(self.kind, batch);
             self.statistics.increment(Counter::RoutesAnnounced);
         }
@@ -105,6 +111,20 @@ impl Plane {
             self.enqueue_output(id, index, Class::Join);
         }
         self.set_outbound_route(id, index, origin, Some(RouteState::Active));
+        if is_abandoned {
+            self.tracks[id].outputs[index].routes.mark_abandoned(origin);
+        }
+    }
+
+    /// Returns whether an active route has records queued, and if so examines it again after them.
+    /// They may exist nowhere else, so they go before any message that interrupts the track.
+    fn defer_route_change(&mut self, slot: Slot, id: TrackId, origin: OriginId) -> bool {
+        let Ok(index) = self.tracks[id].find_output(slot) else { return false };
+        let output = &mut self.tracks[id].outputs[index];
+        let is_deferred = output.is_queued && output.routes.is_active(origin);
+        output.is_withdrawal_deferred |= is_deferred;
+        self.statistics.add(Counter::WithdrawalsDeferred, is_deferred.into());
+        is_deferred
     }
 
     fn withdraw_route_if_due(
@@ -122,16 +142,16 @@ impl Plane {
                 Counter::RoutesForgotten
             }
             Some(RouteState::Active) if availability == Availability::Gone => {
-                // Cached records may exist nowhere else, so they go before the withdrawal.
-                if output.is_queued && self.get_availability(id, OriginId::ANY) != Availability::Live {
-                    self.tracks[id].outputs[index].is_withdrawal_deferred = true;
-                    return self.statistics.increment(Counter::WithdrawalsDeferred);
+                if self.get_availability(id, OriginId::ANY) != Availability::Live
+                    && self.defer_route_change(slot, id, origin)
+                {
+                    return;
                 }
                 Counter::RoutesWithdrawn
             }
             _ => return,
         };
-        if output.has_fetches {
+        if self.tracks[id].outputs[index].has_fetches {
             self.enqueue_output(id, index, Class::Backlog);
         }
         self.statistics.increment(counter);

@@ -15,14 +15,16 @@ impl Plane {
         let withdrawal_times = &mut self.channels[slot.index()].inbound.withdrawal_times;
         while withdrawal_times.pop_front_if(|time| self.now >= *time + self.timers.retention).is_some() {}
         self.check_announce(slot, &announce)?;
-        let Announce { origin, alias, path, epoch, age, join, is_ended, next_seq } = announce;
+        let Announce { origin, alias, path, epoch, age, join, is_ended, is_abandoned, next_seq } = announce;
         let channel = &mut self.channels[slot.index()];
         let is_publisher = channel.policy.peer_kind == Some(PeerKind::Publisher);
         let id = self.tracks.insert(if is_publisher { self.local_origin } else { origin }, path, epoch);
         let track = &mut self.tracks[id];
         let is_consistent = match track.get_source(slot) {
             Some(source) => {
-                source.alias == alias && !source.routes.is_active(origin) && source.next_seq <= next_seq
+                let is_repeated =
+                    source.routes.is_active(origin) && source.routes.is_abandoned(origin) == is_abandoned;
+                source.alias == alias && !is_repeated && source.next_seq <= next_seq
             }
             None => !channel.inbound.aliases.contains_key(&alias),
         };
@@ -46,7 +48,7 @@ impl Plane {
         track.observe_age(self.now, age);
         track.observe_join_point(join);
         track.is_ended |= is_ended;
-        self.activate_inbound_route(slot, id, origin, next_seq);
+        self.activate_inbound_route(slot, id, origin, next_seq, is_abandoned);
         Ok(())
     }
 
@@ -59,6 +61,8 @@ impl Plane {
             (CloseCode::MalformedPath, "`/` is not a track path".into())
         } else if !state.interest.get(announce.origin).covers(path) {
             (CloseCode::ProtocolViolation, format!("ANNOUNCE of track {path} is outside the interest set"))
+        } else if announce.is_abandoned && policy.peer_kind == Some(PeerKind::Publisher) {
+            (CloseCode::ProtocolViolation, format!("a publisher announces track {path} as abandoned"))
         } else if !policy.publish.covers(path) {
             (CloseCode::Unauthorized, format!("track {path} is outside the publish grant"))
         } else if state.route_count + state.parked_route_count + withdrawn_count >= policy.max_routes {
@@ -113,15 +117,25 @@ impl Plane {
                 }
                 let join = run.join.unwrap_or_default();
                 track.observe_join_point(join);
-                self.activate_inbound_route(slot, id, origin, join.seq);
+                self.activate_inbound_route(slot, id, origin, join.seq, false);
             }
         }
         Ok(())
     }
 
-    fn activate_inbound_route(&mut self, slot: Slot, id: TrackId, origin: OriginId, min_next_seq: u64) {
+    fn activate_inbound_route(
+        &mut self,
+        slot: Slot,
+        id: TrackId,
+        origin: OriginId,
+        min_next_seq: u64,
+        is_abandoned: bool,
+    ) {
         let source = self.set_inbound_route(slot, id, origin, Some(RouteState::Active));
         source.next_seq = source.next_seq.max(min_next_seq);
+        if is_abandoned {
+            source.routes.mark_abandoned(origin);
+        }
         self.channels[slot.index()].inbound.parked_paths.clear();
         self.refresh_track(id);
     }

@@ -20,6 +20,9 @@ pub(super) enum LocalState {
     Offered,
     /// Its publisher left before its end, and has the grace period to return (E7).
     Interrupted,
+    /// Its publisher has not returned. It stays announced for the rest of one retention, or until a
+    /// reader needs a record that is not cached.
+    Abandoned,
     /// Its publisher left after its end, and has one close timeout to reach another origin, from
     /// which readers can fetch the records that this one lacks.
     AwaitingPublisher,
@@ -36,6 +39,7 @@ impl LocalState {
     pub fn get_availability(self) -> Availability {
         match self {
             Self::Absent | Self::Retired => Availability::Gone,
+            Self::Abandoned => Availability::Abandoned,
             Self::Interrupted => Availability::Held,
             Self::Offered | Self::AwaitingPublisher | Self::Orphaned | Self::Inherited => Availability::Live,
         }
@@ -45,7 +49,8 @@ impl LocalState {
     fn get_timeout(self, timers: &Timers) -> Option<(Duration, Self)> {
         match self {
             Self::Absent | Self::Offered | Self::Retired => None,
-            Self::Interrupted => Some((timers.grace_period, Self::Absent)),
+            Self::Interrupted => Some((timers.grace_period, Self::Abandoned)),
+            Self::Abandoned => Some((timers.retention.saturating_sub(timers.grace_period), Self::Absent)),
             Self::Inherited => Some((timers.retention, Self::Absent)),
             Self::AwaitingPublisher => Some((timers.close_timeout, Self::Orphaned)),
             Self::Orphaned => Some((timers.retention.saturating_sub(timers.close_timeout), Self::Retired)),
@@ -99,7 +104,9 @@ impl Plane {
 
     /// Takes over an ended track that its publisher has withdrawn.
     pub(super) fn adopt_withdrawn_track(&mut self, id: TrackId) {
-        if self.tracks[id].local == LocalState::Absent && self.tracks[id].has_end_record() {
+        if matches!(self.tracks[id].local, LocalState::Absent | LocalState::Abandoned)
+            && self.tracks[id].has_end_record()
+        {
             self.set_local_state(id, LocalState::Retired);
         }
     }
@@ -153,8 +160,9 @@ impl Plane {
         let is_last_source = match track.local {
             LocalState::Absent | LocalState::Interrupted | LocalState::AwaitingPublisher => false,
             LocalState::Offered | LocalState::Orphaned => true,
-            LocalState::Inherited => {
-                // Another relay may have the records, so the route is withdrawn instead.
+            LocalState::Abandoned if !is_local_requested => false,
+            LocalState::Abandoned | LocalState::Inherited => {
+                // The publisher or another relay may have the records, so the route is withdrawn instead.
                 self.set_local_state(id, LocalState::Absent);
                 return None;
             }

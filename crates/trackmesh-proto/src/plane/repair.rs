@@ -74,7 +74,8 @@ impl Plane {
             .filter(|(_, gap)| is_joining || gap.reason != GapReason::GroupTooLarge)
             .find(|(_, gap)| gap.seqs.start == seqs.start)
             .map(|(_, gap)| gap.clone());
-        let best_route = list_routes().max_by_key(|(source, _)| source.next_seq);
+        let best_route = list_routes()
+            .max_by_key(|(source, origin)| (!source.routes.is_abandoned(*origin), source.next_seq));
         if stored_gap.is_some() {
             self.statistics.increment(Counter::GapsForwarded);
             stored_gap
@@ -86,6 +87,13 @@ impl Plane {
             None
         } else {
             self.declare_lost(id, seqs, is_requested(self.local_origin))
+        }
+    }
+
+    /// Fetches from the publisher in `slot` every record of a track that the cache lacks (D9).
+    pub fn backfill_track(&mut self, slot: Slot, id: TrackId) {
+        for seqs in self.tracks[id].log.iter_holes().collect::<Vec<_>>() {
+            self.request_fetch(slot, id, OriginId::ANY, seqs);
         }
     }
 

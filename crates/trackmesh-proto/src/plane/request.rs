@@ -208,6 +208,8 @@ impl Plane {
         let is_read = |track: &Track| {
             self.kind == PlaneKind::Watch
                 || track.is_retained
+                // A held route may have hidden an abandoned one.
+                || track.origins.len() > 1
                 || track.outputs.iter().any(|output| output.routes.has_any(RouteState::Active))
         };
         let is_listed =

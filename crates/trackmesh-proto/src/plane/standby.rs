@@ -146,9 +146,10 @@ impl Plane {
         self.iter_covered_tracks(origin, prefixes).filter(move |id| {
             let track = &self.tracks[*id];
             track.get_active_source(slot, origin).is_some()
-                && self
-                    .iter_live_routes(track)
-                    .all(|(_, other)| self.get_upstream(other) == Upstream::Unreachable)
+                && self.iter_live_routes(track).all(|(source, other)| {
+                    self.get_upstream(other) == Upstream::Unreachable
+                        || (other != origin && source.routes.is_abandoned(other))
+                })
         })
     }
 

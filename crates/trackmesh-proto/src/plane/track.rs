@@ -21,6 +21,8 @@ pub(crate) struct TrackId(pub u32);
 pub(crate) enum Availability {
     /// It is withdrawn wherever it is announced.
     Gone,
+    /// It has no publisher. It is announced as such, for the readers that are owed its last records.
+    Abandoned,
     /// It stays announced, and is not announced anew.
     Held,
     Live,
@@ -62,7 +64,7 @@ pub(crate) struct Track {
 pub(crate) struct Source {
     pub slot: Slot,
     /// Whether the peer is a publisher, whose routes belong to the local origin.
-    pub(super) is_publisher: bool,
+    pub is_publisher: bool,
     /// The peer's number for the track.
     pub(super) alias: u64,
     /// The `seq` of the next live record.
@@ -86,7 +88,7 @@ pub(crate) struct Output {
     /// Whether the first frame since activation is still to be sent.
     pub(super) is_joining: bool,
     pub(super) has_fetches: bool,
-    /// Whether a withdrawal waits for cached records to be sent.
+    /// Whether a withdrawal, or the announcement of an abandoned route, waits for cached records to be sent.
     pub(super) is_withdrawal_deferred: bool,
 }
 
@@ -100,7 +102,15 @@ pub(super) enum RouteState {
 /// The routes of one track in one direction of a session. There are several only while a
 /// publisher moves between origins (D9).
 #[derive(Debug, Default)]
-pub(crate) struct Routes(SmallVec<[(OriginId, RouteState); 1]>);
+pub(crate) struct Routes(SmallVec<[Route; 1]>);
+
+#[derive(Debug)]
+struct Route {
+    origin: OriginId,
+    state: RouteState,
+    /// Whether the route is active, and its latest `ANNOUNCE` had `is_abandoned`.
+    is_abandoned: bool,
+}
 
 impl Routes {
     pub(super) fn is_empty(&self) -> bool {
@@ -108,7 +118,7 @@ impl Routes {
     }
 
     pub(super) fn get(&self, origin: OriginId) -> Option<RouteState> {
-        self.0.iter().find(|route| route.0 == origin).map(|route| route.1)
+        self.0.iter().find(|route| route.origin == origin).map(|route| route.state)
     }
 
     pub(super) fn is_active(&self, origin: OriginId) -> bool {
@@ -117,20 +127,29 @@ impl Routes {
 
     #[inline]
     pub(super) fn has_any(&self, state: RouteState) -> bool {
-        self.0.iter().any(|route| route.1 == state)
+        self.0.iter().any(|route| route.state == state)
     }
 
     /// Iterates over the origins of the active routes, the most recently activated last.
     pub fn iter_active(&self) -> impl Iterator<Item = OriginId> {
-        self.0.iter().filter(|route| route.1 == RouteState::Active).map(|route| route.0)
+        self.0.iter().filter(|route| route.state == RouteState::Active).map(|route| route.origin)
+    }
+
+    #[inline]
+    pub fn is_abandoned(&self, origin: OriginId) -> bool {
+        self.0.iter().any(|route| route.origin == origin && route.is_abandoned)
+    }
+
+    pub(super) fn mark_abandoned(&mut self, origin: OriginId) {
+        self.0.iter_mut().for_each(|route| route.is_abandoned |= route.origin == origin);
     }
 
     /// Sets or removes the route of `origin`, and returns its previous state.
     pub(super) fn replace(&mut self, origin: OriginId, state: Option<RouteState>) -> Option<RouteState> {
-        let index = self.0.iter().position(|route| route.0 == origin);
-        let previous = index.map(|index| self.0.remove(index).1);
+        let index = self.0.iter().position(|route| route.origin == origin);
+        let previous = index.map(|index| self.0.remove(index).state);
         if let Some(state) = state {
-            self.0.push((origin, state));
+            self.0.push(Route { origin, state, is_abandoned: false });
         }
         previous
     }
@@ -176,7 +195,7 @@ impl Track {
         }
     }
 
-    pub(super) fn has_end_record(&self) -> bool {
+    pub fn has_end_record(&self) -> bool {
         self.is_ended && self.head_seq > self.join.seq
     }
 
@@ -205,8 +224,18 @@ impl Track {
         self.outputs.binary_search_by_key(&slot, |output| output.slot)
     }
 
-    pub(super) fn get_outbound_route(&self, slot: Slot, origin: OriginId) -> Option<RouteState> {
-        self.outputs[self.find_output(slot).ok()?].routes.get(origin)
+    /// Returns whether the session lacks an active route from `origin` that states `availability`.
+    pub(super) fn needs_announcement(
+        &self,
+        slot: Slot,
+        origin: OriginId,
+        availability: Availability,
+    ) -> bool {
+        let is_abandoned = availability == Availability::Abandoned;
+        let is_current =
+            |routes: &Routes| routes.is_active(origin) && routes.is_abandoned(origin) == is_abandoned;
+        (is_abandoned || availability == Availability::Live)
+            && !self.find_output(slot).is_ok_and(|index| is_current(&self.outputs[index].routes))
     }
 
     pub(super) fn insert_output(&mut self, index: usize, slot: Slot) {

@@ -114,32 +114,46 @@ impl Plane {
     /// Returns the availability of a track from `origin`, or the best of all for [`OriginId::ANY`].
     pub fn get_availability(&self, id: TrackId, origin: OriginId) -> Availability {
         let track = &self.tracks[id];
-        if self.iter_live_routes(track).any(|(_, other)| origin.matches(other)) {
-            return Availability::Live;
+        let (mut has_publisher, mut is_abandoned) = (false, false);
+        for (source, other) in self.iter_live_routes(track) {
+            match (source.routes.is_abandoned(other), origin.matches(other)) {
+                (false, true) => return Availability::Live,
+                (false, false) => has_publisher = true,
+                (true, is_match) => is_abandoned |= is_match,
+            }
         }
-        let local = track.local.get_availability();
-        let applies_to_origin = if track.local == LocalState::Inherited {
-            origin != self.local_origin
-        } else {
-            origin.matches(self.local_origin)
+        let has_local_state = match track.local {
+            LocalState::Inherited => origin != self.local_origin,
+            _ => origin.matches(self.local_origin),
         };
-        if applies_to_origin && local != Availability::Gone {
-            return local;
+        let local = if has_local_state { track.local.get_availability() } else { Availability::Gone };
+        if local >= Availability::Held {
+            local
+        } else if track
+            .origins
+            .iter()
+            .any(|other| origin.matches(*other) && self.is_route_held(track, *other))
+        {
+            Availability::Held
+        } else if (is_abandoned || local == Availability::Abandoned) && !has_publisher {
+            Availability::Abandoned
+        } else {
+            Availability::Gone
         }
-        let is_held = track.origins.iter().filter(|other| origin.matches(**other)).any(|other| {
-            let is_demanded = *other == OriginId::ANY || self.get_demand(*other).covers(&track.path);
-            let is_standby = |source: &Source| {
-                source.routes.is_active(*other) && self.standbys.contains(source.slot, *other)
-            };
-            is_demanded
-                && (!self.is_upstream_synced(*other, &track.path) || track.sources.iter().any(is_standby))
-        });
-        if is_held { Availability::Held } else { Availability::Gone }
+    }
+
+    /// Returns whether the route from `origin` is in demand, and an upstream may yet supply it.
+    fn is_route_held(&self, track: &Track, origin: OriginId) -> bool {
+        let is_standby =
+            |source: &Source| source.routes.is_active(origin) && self.standbys.contains(source.slot, origin);
+        (origin == OriginId::ANY || self.get_demand(origin).covers(&track.path))
+            && (!self.is_upstream_synced(origin, &track.path) || track.sources.iter().any(is_standby))
+            && self.iter_live_routes(track).all(|(_, other)| other != origin)
     }
 
     /// Returns whether the track is live or held for any origin.
     pub fn is_available(&self, id: TrackId) -> bool {
-        self.get_availability(id, OriginId::ANY) != Availability::Gone
+        self.get_availability(id, OriginId::ANY) >= Availability::Held
     }
 
     pub fn refresh_tracks(&mut self, origin: OriginId, prefix: &Prefix) {
@@ -171,10 +185,10 @@ impl Plane {
                 self.channels[output.slot.index()].outbound.listings.insert_changed_track(id);
                 self.urgent.push(output.slot);
             }
-        } else if availability == Availability::Live {
+        } else if availability != Availability::Held {
             for (prefix, slots) in self.interest_index.iter_covering(origin, &track.path) {
                 for slot in slots {
-                    if track.get_outbound_route(*slot, origin) != Some(RouteState::Active) {
+                    if track.needs_announcement(*slot, origin, availability) {
                         let outbound = &mut self.channels[slot.index()].outbound;
                         if outbound.state.synced.get(origin).covers(&track.path) {
                             outbound.listings.insert_changed_track(id);

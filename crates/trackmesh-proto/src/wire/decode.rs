@@ -80,16 +80,7 @@ fn decode_body(
             epoch: Epoch(reader.read_u64()?),
             seq: reader.read_bounded("seq", MAX_SEQ)?,
         }),
-        MessageType::Announce => in_plane(PlaneMessage::Announce(Announce {
-            origin: read_origin(reader)?,
-            alias: reader.read_bounded("alias", MAX_SEQ - 1)?,
-            path: reader.read_path()?,
-            epoch: Epoch(reader.read_u64()?),
-            age: Duration::from_micros(reader.read_bounded("age", MAX_SEQ)?),
-            join: read_join_point(reader)?,
-            is_ended: read_bool(reader, "is_ended")?,
-            next_seq: reader.read_bounded("next_seq", MAX_SEQ)?,
-        })),
+        MessageType::Announce => in_plane(PlaneMessage::Announce(read_announce(reader)?)),
         MessageType::Unpark => {
             in_plane(PlaneMessage::Unpark { origin: read_origin(reader)?, runs: read_unpark_runs(reader)? })
         }
@@ -178,6 +169,17 @@ fn read_link_cost(reader: &mut Reader<'_>) -> Result<Option<u32>, WireError> {
 fn read_prefixes<T: FromIterator<Prefix>>(reader: &mut Reader<'_>) -> Result<T, WireError> {
     let mut indexes = 0..reader.read_varint()?;
     std::iter::from_fn(|| indexes.next().map(|_| reader.read_path())).collect()
+}
+
+fn read_announce(reader: &mut Reader<'_>) -> Result<Announce, WireError> {
+    let origin = read_origin(reader)?;
+    let alias = reader.read_bounded("alias", MAX_SEQ - 1)?;
+    let (path, epoch) = (reader.read_path()?, Epoch(reader.read_u64()?));
+    let age = Duration::from_micros(reader.read_bounded("age", MAX_SEQ)?);
+    let (join, flags) = (read_join_point(reader)?, reader.read_bounded("flags", 3)?);
+    let (is_ended, is_abandoned) = (flags & 1 != 0, flags & 2 != 0);
+    let next_seq = reader.read_bounded("next_seq", MAX_SEQ)?;
+    Ok(Announce { origin, alias, path, epoch, age, join, is_ended, is_abandoned, next_seq })
 }
 
 fn read_join_point(reader: &mut Reader<'_>) -> Result<JoinPoint, WireError> {

@@ -114,7 +114,7 @@ impl PlaneMessage {
                 body.write_u64(announce.epoch.0);
                 write_duration(body, announce.age);
                 write_join_point(body, announce.join);
-                body.push(announce.is_ended.into());
+                body.push(u8::from(announce.is_ended) | u8::from(announce.is_abandoned) << 1);
                 body.write_varint(announce.next_seq);
                 MessageType::Announce
             }

@@ -194,7 +194,7 @@ pub struct JoinPoint {
     pub group: u64,
 }
 
-/// Activates a route (D3).
+/// Activates a route (D3), or changes `is_abandoned` of an active one.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Announce {
     pub origin: OriginId,
@@ -204,6 +204,8 @@ pub struct Announce {
     pub age: Duration,
     pub join: JoinPoint,
     pub is_ended: bool,
+    /// Whether the publisher has left without ending the track (E7).
+    pub is_abandoned: bool,
     /// The `seq` of the next live record.
     pub next_seq: u64,
 }

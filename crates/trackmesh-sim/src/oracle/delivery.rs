@@ -149,8 +149,10 @@ impl Track<'_> {
             }
             EndReason::Lost => {
                 ensure!(delivery.interrupted_at.is_some(), "lost without an interruption", "{self}");
+                let is_complete =
+                    self.publication.is_abandoned() && self.publication.find_frame(delivery.cursor).is_none();
                 ensure!(
-                    self.context.conditions.allows_loss || self.publication.is_orphaned,
+                    self.context.conditions.allows_loss || self.publication.is_orphaned || is_complete,
                     "needless loss",
                     "{self}"
                 );
@@ -169,6 +171,8 @@ impl Track<'_> {
 
     /// Returns whether the rest of the track may have ceased to exist.
     fn may_be_lost(&self) -> bool {
-        self.publication.is_orphaned || (self.publication.is_finished && self.context.conditions.allows_loss)
+        self.publication.is_orphaned
+            || self.publication.is_abandoned()
+            || (self.publication.is_finished && self.context.conditions.allows_loss)
     }
 }

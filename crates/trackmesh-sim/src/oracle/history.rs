@@ -48,7 +48,9 @@ pub struct Publication {
     pub stopped_at: Option<Timestamp>,
     /// Whether the publisher ended the track.
     pub is_finished: bool,
-    /// Whether the publisher stopped while it still retained records, perhaps their only copy.
+    /// The process that answers for the records: the publisher or, once that has flushed and stopped, its relay.
+    holder: Option<NodeId>,
+    /// Whether the holder stopped while it still retained records, perhaps their only copy.
     pub is_orphaned: bool,
     /// Whether another epoch of the path was live at the same time.
     pub is_overlapped: bool,
@@ -57,6 +59,11 @@ pub struct Publication {
 impl Publication {
     pub fn is_live(&self) -> bool {
         self.stopped_at.is_none()
+    }
+
+    /// Returns whether the publisher stopped without ending the track.
+    pub fn is_abandoned(&self) -> bool {
+        !self.is_live() && !self.is_finished
     }
 
     /// Returns the first frame at or after `position`.
@@ -116,6 +123,7 @@ impl History {
             frames: Vec::new(),
             stopped_at: None,
             is_finished: false,
+            holder: Some(publisher),
             is_orphaned: false,
             is_overlapped,
         });
@@ -147,9 +155,18 @@ impl History {
         self.publications[track.0].is_finished = true;
     }
 
-    pub(super) fn stop_publisher(&mut self, now: Timestamp, publisher: NodeId, retention: Duration) {
-        for publication in self.publications.iter_mut().filter(|entry| entry.publisher == publisher) {
-            publication.is_orphaned |= *publication.stopped_at.get_or_insert(now) + retention > now;
+    /// Makes `relay` the holder of the records of `publisher`, which is about to stop.
+    pub(super) fn transfer_publications(&mut self, now: Timestamp, publisher: NodeId, relay: NodeId) {
+        for publication in self.publications.iter_mut().filter(|entry| entry.holder == Some(publisher)) {
+            publication.stopped_at.get_or_insert(now);
+            publication.holder = Some(relay);
+        }
+    }
+
+    pub(super) fn stop_holder(&mut self, now: Timestamp, node: NodeId, retention: Duration) {
+        for publication in self.publications.iter_mut().filter(|entry| entry.holder == Some(node)) {
+            publication.is_orphaned = *publication.stopped_at.get_or_insert(now) + retention > now;
+            publication.holder = None;
         }
     }
 }

@@ -86,13 +86,18 @@ impl SubscriberModel {
         track: &Publication,
     ) -> CheckResult {
         let is_owed = covered_since < track.created_at
-            && track.is_finished
             && !(track.is_overlapped
                 || track.is_orphaned
                 || track.frames.is_empty()
                 || context.conditions.allows_loss);
         let delivery = self.deliveries.get(&track.epoch);
-        let is_delivered = delivery.is_some_and(|delivery| delivery.end_reason == Some(EndReason::Finished));
+        let is_delivered = delivery.is_some_and(|delivery| {
+            if track.is_finished {
+                delivery.end_reason == Some(EndReason::Finished)
+            } else {
+                track.find_frame(delivery.cursor).is_none()
+            }
+        });
         ensure!(
             !is_owed || is_delivered,
             "owed track is missed",

@@ -22,9 +22,10 @@ mod watcher;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trackmesh_proto::limits::MIN_CACHE_BYTES;
 use trackmesh_proto::{CloseCode, SessionEvent, Timers, Timestamp};
 
-use crate::{NodeId, Observation, World};
+use crate::{NodeConfig, NodeId, Observation, World};
 pub use coverage::{is_within, remove_nested};
 pub use history::{History, Position, Publication, TrackId, WrittenFrame};
 use subscriber::SubscriberModel;
@@ -119,10 +120,11 @@ impl Oracle {
     /// Checks the safety of one observation.
     pub fn check_observation(
         &mut self,
-        now: Timestamp,
+        world: &World,
         node: NodeId,
         observation: &Observation,
     ) -> CheckResult {
+        let now = world.now();
         let context = Context { now, history: &self.history, conditions: &self.conditions };
         match observation {
             Observation::Subscriber(event) => {
@@ -132,8 +134,16 @@ impl Oracle {
                 self.watchers.entry(node).or_default().check_event(&context, event)
             }
             Observation::Session(event) => self.check_session_event(event),
+            Observation::Flushed(relay) => {
+                // The cache budget always wins (D1), even over the only copy of a record.
+                if matches!(world.get_config(*relay), NodeConfig::Relay(config) if config.limits.cache_bytes > MIN_CACHE_BYTES)
+                {
+                    self.history.transfer_publications(now, node, *relay);
+                }
+                Ok(())
+            }
             Observation::Stopped => {
-                self.history.stop_publisher(now, node, self.conditions.retention);
+                self.history.stop_holder(now, node, self.conditions.retention);
                 self.subscribers.remove(&node);
                 self.watchers.remove(&node);
                 Ok(())

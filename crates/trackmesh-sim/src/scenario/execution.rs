@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Action, ActionKind, Profile, Scenario};
+use super::{Action, ActionKind, Fault, Profile, Scenario};
 use crate::oracle::ensure;
 use crate::oracle::mesh::{self, Gauges};
 use crate::{CheckResult, NodeConfig, NodeId, Simulation, millis, seconds};
@@ -157,6 +157,11 @@ fn run_actions(simulation: &mut Simulation, actions: &[Action]) -> CheckResult {
                 world.log_line(format_args!("== {fault:?} for {:?}", actions[index].duration));
                 fault.inject(world, actions[index].duration.unwrap_or_default());
                 simulation.begin_faults();
+                if let Fault::FlushedExit { publisher, ends_tracks } = *fault
+                    && simulation.world.is_running(publisher)
+                {
+                    simulation.stop_writing(publisher, ends_tracks);
+                }
             }
             ActionKind::Publish { publisher, .. } if is_end => {
                 ending_tracks.extend(tracks[index].map(|track| (*publisher, track)));

@@ -21,6 +21,11 @@ pub enum Fault {
     Drain(NodeId),
     /// A publisher closes its session and exits.
     Exit(NodeId),
+    /// A publisher stops writing, perhaps ends its tracks, and exits once it is flushed.
+    FlushedExit {
+        publisher: NodeId,
+        ends_tracks: bool,
+    },
     TokenRenewal(NodeId),
     Pause(NodeId),
     ConnectionReset([NodeId; 2]),
@@ -46,7 +51,10 @@ impl Fault {
             Self::TokenRenewal(subscriber) if world.is_running(subscriber) => {
                 world.update_subscriber(subscriber, |core, now| core.renew_token(now, String::new()));
             }
-            Self::TokenRenewal(_) => {}
+            Self::FlushedExit { publisher, .. } if world.is_running(publisher) => {
+                world.flush_publisher(publisher, duration)
+            }
+            Self::TokenRenewal(_) | Self::FlushedExit { .. } => {}
             Self::Pause(node) => world.pause_node(node),
             Self::ConnectionReset([node, peer]) => world.reset_connections(node, peer),
             Self::Cut([first, second]) => world.cut_link(first, second),
@@ -70,9 +78,11 @@ impl Fault {
 
     pub fn repair(&self, world: &mut World) {
         match *self {
-            Self::Crash(node) | Self::PowerLoss(node) | Self::Drain(node) | Self::Exit(node) => {
-                world.restart_node(node)
-            }
+            Self::Crash(node)
+            | Self::PowerLoss(node)
+            | Self::Drain(node)
+            | Self::Exit(node)
+            | Self::FlushedExit { publisher: node, .. } => world.restart_node(node),
             Self::Pause(node) => world.resume_node(node),
             Self::ConnectionReset(_) | Self::CostChange(..) | Self::TokenRenewal(_) => {}
             Self::Cut([first, second]) => world.heal_link(first, second),
@@ -141,8 +151,8 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
     let is_node_allowed =
         |node: NodeId| may_disconnect || (topology.backbone_count..topology.relay_count).contains(&node.0);
     let is_link_allowed = may_disconnect || !link.is_backbone;
-    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 13 } else { 0 };
-    match rng.u8(first_kind..15) {
+    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 15 } else { 0 };
+    match rng.u8(first_kind..17) {
         0 | 1 => is_node_allowed(node).then_some(Fault::Crash(node)),
         2 => is_node_allowed(node).then_some(Fault::PowerLoss(node)),
         3 => is_node_allowed(relay).then_some(Fault::Drain(relay)),
@@ -160,7 +170,8 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
         10 => (link.nodes[0].0 < topology.relay_count).then(|| Fault::CostChange(ends, rng.u32(1..100))),
         11 => may_disconnect.then_some(Fault::Exit(publisher)),
         12 => Some(Fault::TokenRenewal(subscriber)),
-        13 => {
+        13 | 14 => may_disconnect.then(|| Fault::FlushedExit { publisher, ends_tracks: rng.bool() }),
+        15 => {
             profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &[3_000, 10_000, 50_000])))
         }
         _ => may_disconnect.then(|| Fault::SlowReader(subscriber, choose_item(rng, &[0, 3_000, 20_000]))),

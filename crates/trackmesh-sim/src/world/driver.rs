@@ -148,8 +148,13 @@ impl World {
     }
 
     fn is_drain_complete(&mut self, node: NodeId) -> bool {
-        let deadline = self.get_process_mut(node).driver.drain_deadline;
-        deadline.is_some_and(|deadline| deadline <= self.now || self.get_relay(node).is_drained())
+        let (now, process) = (self.now, self.get_process_mut(node));
+        process.driver.drain_deadline.is_some_and(|deadline| match &process.core {
+            _ if deadline <= now => true,
+            Core::Relay(core) => core.is_drained(),
+            Core::Publisher(core) => core.is_flushed(),
+            _ => false,
+        })
     }
 
     fn schedule_timer(&mut self, node: NodeId, clock: Timestamp) {

@@ -20,6 +20,7 @@ impl World {
 
     /// Closes every session with `shutdown` and ends the process.
     pub fn shut_down_node(&mut self, node: NodeId) {
+        self.report_flush(node);
         let Some(process) = &mut self.nodes[node.0].process else { return };
         let clock = process.read_clock(self.now);
         for session in process.driver.sockets.keys() {
@@ -38,6 +39,13 @@ impl World {
             let deadline = self.now + timeout;
             self.get_process_mut(relay).driver.drain_deadline.get_or_insert(deadline);
         }
+    }
+
+    /// Starts to flush a running publisher, which shuts down once it is flushed or after `timeout`.
+    pub fn flush_publisher(&mut self, publisher: NodeId, timeout: Duration) {
+        self.update_publisher(publisher, |core, now| core.request_flush(now));
+        let deadline = self.now + timeout;
+        self.get_process_mut(publisher).driver.drain_deadline.get_or_insert(deadline);
     }
 
     /// Starts a new process with the node's configuration, after crashing any existing one.
@@ -141,8 +149,19 @@ impl World {
         }
     }
 
+    fn report_flush(&mut self, node: NodeId) {
+        if let Some(Process { core: Core::Publisher(core), .. }) = &self.nodes[node.0].process
+            && core.is_flushed()
+            && !core.has_lost_records()
+        {
+            let relay = self.iter_connections().find(|ends| ends[0].0 == node).map(|ends| ends[1].0);
+            relay.into_iter().for_each(|relay| self.record_observation(node, Observation::Flushed(relay)));
+        }
+    }
+
     fn stop_process(&mut self, node: NodeId, failure: Option<Failure>) {
         self.start_added_nodes();
+        self.report_flush(node);
         let Some(Process { driver, .. }) = self.nodes[node.0].process.take() else { return };
         self.log_line(format_args!("{} stops with failure {failure:?}", self.get_name(node)));
         self.nodes[node.0].is_powered_off = failure == Some(Failure::Silent);

@@ -53,6 +53,8 @@ pub enum Observation {
     Session(SessionEvent),
     Subscriber(Event),
     Watcher(ListingEvent),
+    /// A publisher is about to stop, and this relay has confirmed all its records.
+    Flushed(NodeId),
     /// The process crashed or exited.
     Stopped,
 }
@@ -148,6 +150,7 @@ pub(super) struct DriverState {
     pub is_paused: bool,
     /// Bytes per second that the process reads from each socket; `None` is unlimited.
     pub read_rate: Option<u64>,
+    /// When a draining relay or a flushing publisher exits at the latest.
     pub drain_deadline: Option<Timestamp>,
 }
 

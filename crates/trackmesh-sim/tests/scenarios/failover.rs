@@ -293,3 +293,42 @@ fn oversized_group_that_began_during_an_outage_is_recovered() -> CheckResult {
     }
     Ok(())
 }
+
+/// One track is running when the partition begins, and the other begins during it.
+#[test]
+fn records_of_a_crashed_publisher_arrive_after_a_partition() -> CheckResult {
+    for cut_hop in 0..3 {
+        let mut simulation = Simulation::new(1);
+        let [origin, transit, edge] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
+        let publisher = simulation.world.add_publisher("publisher", &[origin]);
+        let [subscriber, newcomer] =
+            ["subscriber", "newcomer"].map(|name| simulation.world.add_subscriber(name, &[edge]));
+        simulation.set_interest(subscriber, &["/"]);
+        simulation.run_for(seconds(2))?;
+        let old_track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(millis(1_800))?;
+
+        simulation.begin_faults();
+        let nodes = [origin, transit, edge, subscriber];
+        simulation.world.cut_link(nodes[cut_hop], nodes[cut_hop + 1]);
+        let new_track =
+            simulation.publish_track(publisher, "/league/match-17/cam-5/720p", TrackPattern::VIDEO);
+        simulation.run_for(millis(420))?;
+        simulation.world.crash_node(publisher);
+        simulation.run_for(millis(4_500))?;
+        simulation.world.heal_link(nodes[cut_hop], nodes[cut_hop + 1]);
+        simulation.set_interest(newcomer, &["/"]);
+        simulation.end_faults(seconds(15))?;
+
+        for track in [old_track, new_track] {
+            let frame_count = simulation.oracle.history.get_publication(track).frames.len();
+            assert_eq!(list_delays(&simulation, subscriber, track).len(), frame_count);
+            assert!(
+                list_transitions(&simulation, subscriber, track)
+                    .ends_with(&["interrupted".into(), "lost".into()])
+            );
+            assert!(list_transitions(&simulation, newcomer, track).is_empty());
+        }
+    }
+    Ok(())
+}

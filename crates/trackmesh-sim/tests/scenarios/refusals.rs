@@ -109,7 +109,7 @@ fn encode_data(message: PlaneMessage) -> Vec<u8> {
 /// Encodes the announcement of the epoch `alias` of `/a`.
 fn encode_announce(alias: u64) -> Vec<u8> {
     let (origin, path, epoch) = (OriginId::ANY, parse_path("/a"), Epoch(alias));
-    let (age, join, is_ended, next_seq) = Default::default();
+    let (age, join, is_ended, is_abandoned, next_seq) = Default::default();
     encode_data(PlaneMessage::Announce(Announce {
         origin,
         alias,
@@ -118,6 +118,7 @@ fn encode_announce(alias: u64) -> Vec<u8> {
         age,
         join,
         is_ended,
+        is_abandoned,
         next_seq,
     }))
 }
