@@ -65,17 +65,49 @@ pub enum ScriptedMessage<'a> {
 
 #[derive(Arbitrary, Debug)]
 pub enum ScriptedPlaneMessage {
-    Edit { is_last: bool, remove: Option<SmallPath>, is_added: bool },
+    Edit {
+        is_last: bool,
+        remove: Option<SmallPath>,
+        is_added: bool,
+    },
     Marker,
     Synced,
-    Resume { seq: Number },
-    Announce { alias: Number, age: Number, join: [Number; 2], is_ended: bool, is_abandoned: bool, next_seq: Number },
-    Unpark { alias: Number, join: Option<[Number; 2]> },
-    Withdraw { alias: Number },
-    Fetch { fetch_id: Number, seqs: [Number; 2] },
-    Repair { fetch_id: Number, alias: Number, seqs: [Number; 2] },
-    Gap { fetch_id: Number, alias: Number, seqs: [Number; 2], groups: [Number; 2] },
-    Cancelled { fetch_id: Number },
+    Resume {
+        seq: Number,
+    },
+    Announce {
+        alias: Number,
+        age: Number,
+        join: [Number; 2],
+        is_ended: bool,
+        is_abandoned: bool,
+        next_seq: Number,
+    },
+    Unpark {
+        alias: Number,
+        join: Option<[Number; 2]>,
+    },
+    Withdraw {
+        alias: Number,
+    },
+    Fetch {
+        fetch_id: Number,
+        seqs: [Number; 2],
+    },
+    Repair {
+        fetch_id: Number,
+        alias: Number,
+        seqs: [Number; 2],
+    },
+    Gap {
+        fetch_id: Number,
+        alias: Number,
+        seqs: [Number; 2],
+        groups: [Number; 2],
+    },
+    Cancelled {
+        fetch_id: Number,
+    },
 }
 
 impl ScriptedMessage<'_> {
@@ -86,7 +118,8 @@ impl ScriptedMessage<'_> {
             alias: zero,
             age: zero,
             join: [zero; 2],
-            is_ended: false, is_abandoned: false,
+            is_ended: false,
+            is_abandoned: false,
             next_seq: Number(2),
         };
         let edit = ScriptedPlaneMessage::Edit { is_last: true, remove: None, is_added: true };
@@ -199,7 +232,17 @@ impl SessionState {
             Scripted::Announce { alias, age, join, is_ended, is_abandoned, next_seq } => {
                 let (age, join) = (Duration::from_micros(age.to_u64()), to_join(join));
                 let [alias, next_seq] = [alias, next_seq].map(Number::to_u64);
-                PlaneMessage::Announce(Announce { origin, alias, path, epoch, age, join, is_ended, is_abandoned, next_seq })
+                PlaneMessage::Announce(Announce {
+                    origin,
+                    alias,
+                    path,
+                    epoch,
+                    age,
+                    join,
+                    is_ended,
+                    is_abandoned,
+                    next_seq,
+                })
             }
             Scripted::Unpark { alias, join } => {
                 let run = UnparkRun { alias: alias.to_u64() % 8, count: 1, join: join.map(to_join) };

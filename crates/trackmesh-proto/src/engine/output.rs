@@ -78,7 +78,10 @@ impl<R: Role> Engine<R> {
         }
         if !has_more && data.has_route_changes() {
             // The window opens with an `ACK` or, at a later flush, because its probes have timed out.
-            node.data.deferred.push(slot);
+            // With no flush interval that flush would be a busy loop, so the heartbeat replaces it.
+            if !node.timers().flush_interval.is_zero() {
+                node.data.deferred.push(slot);
+            }
         } else if !has_more {
             self.role.handle_idle(node, stream_bytes, batch);
         }
