@@ -88,9 +88,14 @@ impl Subscription {
 
     /// Returns whether this delivered epoch, outranked since `outranked_at`, must now give way.
     pub fn has_tail_timed_out(&self, plane: &Plane, id: TrackId, outranked_at: Timestamp) -> bool {
-        // An ended track is certain to finish, so its repairs get as long as they can succeed.
-        let timeout = if plane.tracks[id].is_ended { plane.timers.retention } else { TAIL_TIMEOUT };
-        self.interrupted_at.is_some() || plane.now >= outranked_at + timeout
+        let deadline = match (plane.tracks[id].is_ended, self.interrupted_at) {
+            // An ended track is certain to finish, so its repairs get as long as they can succeed.
+            (true, None) => outranked_at + plane.timers.retention,
+            // Routes change one at a time, so the successor may be about to go too.
+            (true, Some(interrupted_at)) => outranked_at.max(interrupted_at) + TAIL_TIMEOUT,
+            (false, _) => outranked_at + TAIL_TIMEOUT,
+        };
+        plane.now >= deadline
     }
 }
 

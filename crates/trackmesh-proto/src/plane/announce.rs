@@ -18,9 +18,9 @@ impl Plane {
         self.channels[slot.index()].outbound.listings.fill_slice(&self.tracks);
         let (mut unparked, mut visit_count) = (Vec::new(), 0);
         while batch.len() < max_bytes
-            && let Some(id) = self.channels[slot.index()].outbound.listings.pop_track()
+            && let Some((id, is_sorted)) = self.channels[slot.index()].outbound.listings.pop_track()
         {
-            self.reconcile_routes(slot, id, batch, &mut unparked);
+            self.reconcile_routes(slot, id, is_sorted, batch, &mut unparked);
             visit_count += 1;
         }
         write_unparks(self.kind, unparked, batch);
@@ -33,6 +33,7 @@ impl Plane {
         &mut self,
         slot: Slot,
         id: TrackId,
+        is_sorted: bool,
         batch: &mut Vec<u8>,
         unparked: &mut Vec<(OriginId, UnparkRun)>,
     ) {
@@ -47,6 +48,9 @@ impl Plane {
             if track.needs_announcement(slot, origin, availability)
                 && self.get_channel(slot).outbound.state.interest.get(origin).covers(&track.path)
             {
+                if !is_sorted && self.schedule_older_epochs(slot, id) {
+                    return;
+                }
                 if availability == Availability::Abandoned && self.defer_route_change(slot, id, origin) {
                     continue;
                 }
@@ -61,6 +65,27 @@ impl Plane {
         for (origin, availability) in remaining {
             self.withdraw_route_if_due(slot, id, origin, availability, batch);
         }
+    }
+
+    /// If a track is new to the session and other epochs of its path have no active route there,
+    /// queues them all, oldest first, and returns true. A subscriber that has started one epoch
+    /// would pass over an older one (D10).
+    fn schedule_older_epochs(&mut self, slot: Slot, id: TrackId) -> bool {
+        if !self.tracks[id].shares_path || self.tracks[id].find_output(slot).is_ok() {
+            return false;
+        }
+        let mut ids = self.tracks.list_epochs_of(id);
+        ids.retain(|other| {
+            let track = &self.tracks[*other];
+            !track
+                .find_output(slot)
+                .is_ok_and(|index| track.outputs[index].routes.has_any(RouteState::Active))
+        });
+        if ids.len() > 1 {
+            ids.sort_unstable_by_key(|other| (self.tracks[*other].start_micros, self.tracks[*other].alias));
+            self.channels[slot.index()].outbound.listings.prepend_epochs(&ids);
+        }
+        ids.len() > 1
     }
 
     fn activate_route(

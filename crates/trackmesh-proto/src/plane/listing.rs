@@ -25,6 +25,8 @@ pub(super) struct Listings {
     changed_tracks: BTreeSet<TrackId>,
     /// The tracks of the current turn.
     slice: VecDeque<TrackId>,
+    /// How many tracks at the front of `slice` are sorted epochs.
+    sorted_count: usize,
 }
 
 #[derive(Debug)]
@@ -106,8 +108,17 @@ impl Listings {
         tracks.prefetch_routes(slice.make_contiguous());
     }
 
-    pub fn pop_track(&mut self) -> Option<TrackId> {
-        self.slice.pop_front()
+    /// Returns the next track, and whether it comes from [`Self::prepend_epochs`].
+    pub fn pop_track(&mut self) -> Option<(TrackId, bool)> {
+        let is_sorted = self.sorted_count > 0;
+        self.sorted_count -= usize::from(is_sorted);
+        Some((self.slice.pop_front()?, is_sorted))
+    }
+
+    /// Makes the sorted epochs `ids` of one path the next tracks of the turn.
+    pub fn prepend_epochs(&mut self, ids: &[TrackId]) {
+        ids.iter().rev().for_each(|id| self.slice.push_front(*id));
+        self.sorted_count += ids.len();
     }
 
     /// Ends the turn if its slice is empty. Returns the listing's scope and `synced_origins` if it has

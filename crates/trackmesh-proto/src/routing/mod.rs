@@ -1,4 +1,4 @@
-//! Paths to origins, their claims, and the next hop for interest (R1 to R7 in `docs/routing.md`).
+//! Paths to origins, their claims, and the next hop for interest (R1 to R8 in `docs/routing.md`).
 //!
 //! A path enters in `input`, is stored in its `neighbour`, competes in `selection`, is queued by
 //! `advertisement` and leaves through `output`. `upstream` moves interest after the selection.

@@ -9,5 +9,6 @@ mod edits;
 mod failover;
 mod lifecycle;
 mod memory;
+mod outages;
 mod refusals;
 mod soaks;

@@ -1,0 +1,124 @@
+//! What begins or ends during an outage, and must still arrive after it (P1).
+
+use trackmesh_proto::Limits;
+
+use crate::common::*;
+
+const TRACK: &str = "/league/match-17/cam-4/720p";
+
+/// The outage spans the start of group 1 of one track, and of group 0 of another.
+#[test]
+fn oversized_group_that_began_during_an_outage_is_recovered() -> CheckResult {
+    for failed_index in 0..3 {
+        for inject_fault in [World::crash_node, World::pause_node] {
+            let mut simulation = Simulation::new(1);
+            let world = &mut simulation.world;
+            let limits = Limits { max_group_bytes: 64 << 10, ..Limits::default() };
+            let relays = ["origin", "transit", "edge"].map(|id| add_limited_relay(world, id, limits.clone()));
+            relays.windows(2).for_each(|pair| world.add_link(pair[1], pair[0], LinkConfig::default()));
+            let publisher = world.add_publisher("publisher", &relays[..1]);
+            let subscriber = world.add_subscriber("subscriber", &relays[2..]);
+            let pattern = TrackPattern { group_frames: 200, ..TrackPattern::with_frame_bytes(8_000) };
+            simulation.set_interest(subscriber, &["/"]);
+            simulation.run_for(seconds(2))?;
+            simulation.publish_track(publisher, TRACK, pattern);
+            simulation.run_for(millis(7_500))?;
+
+            simulation.begin_faults();
+            inject_fault(&mut simulation.world, relays[failed_index]);
+            simulation.publish_track(publisher, "/league/match-17/cam-5/720p", pattern);
+            simulation.run_for(seconds(3))?;
+            simulation.world.restart_node(relays[failed_index]);
+            simulation.end_faults(RECOVERY_TIME)?;
+
+            assert!(list_gaps(&simulation, subscriber).is_empty());
+        }
+    }
+    Ok(())
+}
+
+/// One track is running when the partition begins, and the other begins during it.
+#[test]
+fn records_of_a_crashed_publisher_arrive_after_a_partition() -> CheckResult {
+    for cut_hop in 0..3 {
+        let mut simulation = Simulation::new(1);
+        let [origin, transit, edge] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
+        let publisher = simulation.world.add_publisher("publisher", &[origin]);
+        let [subscriber, newcomer] =
+            ["subscriber", "newcomer"].map(|name| simulation.world.add_subscriber(name, &[edge]));
+        simulation.set_interest(subscriber, &["/"]);
+        simulation.run_for(seconds(2))?;
+        let old_track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(millis(1_800))?;
+
+        simulation.begin_faults();
+        let nodes = [origin, transit, edge, subscriber];
+        simulation.world.cut_link(nodes[cut_hop], nodes[cut_hop + 1]);
+        let new_track =
+            simulation.publish_track(publisher, "/league/match-17/cam-5/720p", TrackPattern::VIDEO);
+        simulation.run_for(millis(420))?;
+        simulation.world.crash_node(publisher);
+        simulation.run_for(millis(4_500))?;
+        simulation.world.heal_link(nodes[cut_hop], nodes[cut_hop + 1]);
+        simulation.set_interest(newcomer, &["/"]);
+        simulation.end_faults(seconds(15))?;
+
+        for track in [old_track, new_track] {
+            let frame_count = simulation.oracle.history.get_publication(track).frames.len();
+            assert_eq!(list_delays(&simulation, subscriber, track).len(), frame_count);
+            assert!(
+                list_transitions(&simulation, subscriber, track)
+                    .ends_with(&["interrupted".into(), "lost".into()])
+            );
+            assert!(list_transitions(&simulation, newcomer, track).is_empty());
+        }
+    }
+    Ok(())
+}
+
+/// Each message is a read of its own, so the epochs of the path are withdrawn and announced one by
+/// one. The run is long enough for relays to reuse the table entries of earlier epochs.
+#[test]
+fn successive_epochs_all_arrive_after_an_outage() -> CheckResult {
+    for (seed, is_between_epochs) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut simulation = Simulation::new(seed);
+        let world = &mut simulation.world;
+        let link = LinkConfig {
+            send_buffer_bytes: 1,
+            bytes_per_second: Some(1_000_000),
+            ..LinkConfig::with_delay(millis(10))
+        };
+        let [origin, edge] = add_chain(world, link);
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = add_linked_subscriber(world, edge, link, None);
+        simulation.set_interest(subscriber, &["/"]);
+        simulation.run_for(seconds(2))?;
+        simulation.begin_faults();
+
+        let mut frame_count = 0;
+        for step in 0..seed + 4 {
+            let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+            simulation.run_for(millis(300))?;
+            if step == seed && !is_between_epochs {
+                simulation.world.cut_link(origin, edge);
+            }
+            simulation.run_for(millis(430))?;
+            simulation.end_track(track);
+            frame_count += simulation.oracle.history.get_publication(track).frames.len();
+            if step == seed && is_between_epochs {
+                simulation.run_for(millis(50))?;
+                simulation.world.cut_link(origin, edge);
+            }
+        }
+        simulation.publish_track(
+            publisher,
+            TRACK,
+            TrackPattern { max_frame_count: 1, ..TrackPattern::VIDEO },
+        );
+        simulation.world.heal_link(origin, edge);
+        simulation.end_faults(RECOVERY_TIME)?;
+
+        assert_eq!(count_frames(&simulation, subscriber), frame_count + 1, "seed {seed}");
+    }
+    Ok(())
+}
