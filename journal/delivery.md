@@ -45,11 +45,3 @@ visits the track again for each neighbour, on another core, and cache misses are
   duplicated frames with no fault. A move from a working upstream now waits for its marker.
 - Our first fix for a lagging reader of an ended track let *subscribers* declare records lost, since
   they share the code. The simulator caught it in 12 of 6,000 seeds.
-
-## Unsolved: paths that stall in turn
-
-If the two transit relays of a diamond are paused in turn for about 0.8 s, interest reaches each one
-as its pause begins, and groups expire with a gap notice. We tried a 900 ms unusable timeout after every
-other recovery. It fixed pauses of 0.77 to 0.85 s and lost groups at 0.92 to 1.0 s instead, so it was
-not kept. Any fixed timeout has such a window; a fix probably has to leave interest on the silent
-upstream until the new one delivers, at the price of duplicates.

@@ -1,0 +1,47 @@
+# Records that are owed after an outage
+
+## Oversized groups
+
+A subscriber got `group_too_large` for a group that began during an outage. The obvious fix, not
+treating a resume cursor as a join, misses two cases: a restarted relay has no cursor, and neither has
+a subscriber whose track began in the outage. Only the subscriber knows what it is owed. The gap is
+therefore advice: a joining reader takes it, and any other fetches. The wire format did not change.
+
+## A publisher that has gone
+
+The oracle excused every loss from a stopped publisher. It now names a holder for each track, and a
+flushed publisher passes that role to its relay. Random publishers are rarely flushed by chance, so
+a flushed exit became a fault of its own. Eight of 8,000 seeds then failed, and the outside check
+found the same loss on real processes: an origin withdrew an unended track after 900 ms, although
+it cached the tail for 10 s.
+
+| Option | Verdict |
+|---|---|
+| Keep the route live for one retention | `TrackInterrupted` would be 10 s late, and newcomers would start a dead track |
+| Announce it again to whoever sends a resume cursor | Fails for a restarted relay, and for a track that began in the outage |
+| The origin writes an end record | The publisher may continue the track elsewhere |
+| A flag in `ANNOUNCE` (E7) | Chosen |
+
+The flag is on the route, not the track. With two origins, flags on the track would keep each other
+clear around a cycle. A relay drops an abandoned route while it has a live one, or the old origin's
+tree would carry the new origin's records for 10 s.
+
+A publisher that finished after a move stayed for 2 s so that subscribers could fetch. One that was
+cut off for those 2 s got `publisher_lost`. Replaying the whole cache at each move would send 10 s of
+every track, so the origin fetches its holes only when a track ends.
+
+## Epochs
+
+An interrupted epoch was superseded the moment that a younger one looked live. Routes are withdrawn
+and announced one at a time, so that moment occurred at both ends of an outage. It now gets the same
+500 ms as any other, which delays a restarted encoder by as much.
+
+The test for that found a silent loss. Listings follow table indexes, which are reused, so after
+about 20 s of churn the live epoch was announced before its ended predecessors, and those were never
+started. Relays now announce the epochs of a path oldest first.
+
+## State
+
+Who may declare a record lost was inferred from three flags and arithmetic on a deadline. It is now
+one enum, `LocalState`, to which these fixes added two states. Its deadline stays a separate field:
+an enum with a payload would take 16 bytes where the two fields take 9.

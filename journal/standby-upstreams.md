@@ -1,0 +1,61 @@
+# Paths that fail in turn, and the tail of a lost origin
+
+## Problem
+
+An outside check on real processes lost frames in two ways. With the transit relays of a diamond
+paused in turn for 0.8 s, interest reached each one just as its pause began. And when an origin
+drained, the second relay dropped its interest 900 ms after the retraction, while records were still
+arriving. Both have one cause: interest left a neighbour that still had something to give.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A 900 ms unusable timeout after every other recovery | Fixed pauses of 0.77 to 0.85 s, and lost at 0.92 to 1.0 s instead |
+| Keep the old upstream until the new one is synced | Not built. The hole before the join point needs a fetch, one round trip later, so the window would move again. |
+| Keep it for a fixed 2 s | Not built. Every old upstream that recovers would send up to 2 s twice. |
+| Keep it until the new one is synced *and* repaired (R8) | Chosen. Each release then proves that the relay has caught up. |
+
+## Measurements
+
+The simulator ran 271 periods from 0.3 to 3 s, for 30 s each, with three failures: a pause of the
+transit relay, and a cut above or below it. Each cell is the runs with a loss, of 813. Each row adds
+to the one above. Round trips are for each of the two links of a path.
+
+| Change | Relays, 60 ms | Relays, 250 ms | Subscriber, 60 ms | Subscriber, 250 ms | Publisher, 60 ms | Publisher, 250 ms |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 26 | about 190 | 47 | 304 | not run | not run |
+| Standbys | 0 | 13 | 47 | 304 | 24 | 123 |
+| Backoff resets after 0.5 s; a client's second timeout is 2 s | 0 | 22 | 0 | 54 | 0 | 0 |
+| A relay's second timeout is 4 s | 0 | 0 | 0 | 38 | 0 | 0 |
+
+- Clients lost frames even at 2 ms, with periods near 1.4 s, which nobody had reported. Sessions shorter
+  than 5 s never reset the backoff, so the client waited through the time in which its next relay worked.
+- The two client changes were not measured apart. Two timeouts work where 750 and 900 ms did not,
+  because they differ by more than a catch-up takes.
+- Just above 2 s, each cut closed the session, and reconnecting at 250 ms used up the whole period.
+  We first kept the longer timeout for 60 s; the test of single silent cuts rightly refused that.
+- A subscriber at 250 ms still loses frames, with notice, at periods of 0.90 to 0.98 s and 1.98 to
+  2.13 s; at 120 ms it does not. With links of 100 KB/s for 15 KB/s of tracks, a publisher lost in one
+  run. A client has one session, so it has no standby; a second session would be the full fix.
+- On real processes, the 0.8 s pause went from 1,062 frames and four gaps to all 2,633, at most 0.8 s late.
+- Duplicate bytes stayed at 0.000% in `match-night` (40 relays, with and without link delay) and
+  `edit-storm`, one run each. A paused relay reads the removal before it writes.
+
+## Cycles
+
+We guessed that cycles of standbys would be too rare to matter, and gave every unreachable origin a
+timeout of one retention. Two of 6,000 seeds then kept interest for ever: the publisher had moved, and
+its records from the new origin counted as progress of the old one. Progress now counts only for
+tracks that no upstream offers, and the long timeout needs the feasibility order.
+
+## The tail
+
+Standbys carry the records of announced routes. With thousands of short tracks, the announcements
+themselves outlast the drain, and a relay announces only live routes.
+
+| Option | Verdict |
+|---|---|
+| The draining origin stays for one retention | Every drain after a publisher's exit would take 10 s |
+| Its neighbours become origins of the ended tracks | Floods a new origin for each neighbour |
+| Its neighbours keep announcing them under the old origin (D6) | Chosen. The drain also waits until fetches have ceased. |
