@@ -20,8 +20,8 @@ const MAX_PROBES: usize = 64;
 pub(crate) struct RouteWindow {
     /// The stream offset and the send time of each unanswered `PING`.
     probes: VecDeque<(u64, Timestamp)>,
-    /// The session's count of route changes at the latest probe.
-    probed_change_count: u64,
+    /// The count of route changes at which a probe is due. The first measures an idle subscriber.
+    next_probe_count: u64,
     /// A probe is overdue only after this time, so distance alone never closes the window.
     min_round_trip: Option<Duration>,
 }
@@ -37,10 +37,9 @@ impl RouteWindow {
 
     /// Returns whether a `PING` is due at `offset`, after `change_count` route changes, and if so records it.
     pub fn try_probe(&mut self, now: Timestamp, offset: u64, change_count: u64) -> bool {
-        let is_due =
-            change_count >= self.probed_change_count + PROBE_CHANGE_COUNT && self.probes.len() < MAX_PROBES;
+        let is_due = change_count >= self.next_probe_count && self.probes.len() < MAX_PROBES;
         if is_due {
-            self.probed_change_count = change_count;
+            self.next_probe_count = change_count + PROBE_CHANGE_COUNT;
             self.probes.push_back((offset, now));
         }
         is_due
@@ -63,8 +62,8 @@ mod tests {
         let to_time = |milliseconds| Timestamp::ZERO + Duration::from_millis(milliseconds);
         let mut window = RouteWindow::default();
         for index in 1..=4 {
-            assert!(!window.try_probe(to_time(0), index, index * PROBE_CHANGE_COUNT - 1));
             assert!(window.try_probe(to_time(0), index, index * PROBE_CHANGE_COUNT));
+            assert!(!window.try_probe(to_time(0), index, index * PROBE_CHANGE_COUNT + 1));
         }
         assert!(window.is_open(to_time(99)));
 

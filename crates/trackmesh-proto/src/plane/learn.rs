@@ -204,7 +204,7 @@ impl Plane {
         for id in inbound.iter_tracks() {
             if self.remove_source(slot, id).is_publisher {
                 self.adopt_orphaned_track(id);
-            } else {
+            } else if self.needs_refresh(&self.tracks[id]) {
                 self.refresh_track(id);
             }
         }

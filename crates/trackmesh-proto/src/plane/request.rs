@@ -9,7 +9,7 @@ use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
 use crate::path::PathRanges;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::wire::{Edit, PlaneKind, PlaneMessage};
+use crate::wire::{Edit, PlaneMessage};
 use crate::{CloseCode, CloseReason, OriginId, PeerKind, Prefix, PrefixSet};
 
 /// Bounds the edits that await markers. Further changes merge until a marker arrives.
@@ -204,17 +204,11 @@ impl Plane {
             }
         };
         state.synced.update(origin, |synced| synced.insert(prefix.clone()));
-        // A track that has gone matters only to its readers. A watcher does not mark those that it reads.
-        let is_read = |track: &Track| {
-            self.kind == PlaneKind::Watch
-                || track.is_retained
-                // A held route may have hidden an abandoned one.
-                || track.origins.len() > 1
-                || track.outputs.iter().any(|output| output.routes.has_any(RouteState::Active))
-        };
         let is_listed =
             |track: &Track| track.get_source(slot).is_some_and(|source| source.routes.is_active(origin));
-        for id in self.tracks.filter_tracks(&listed_tracks, |track| !is_listed(track) && is_read(track)) {
+        for id in
+            self.tracks.filter_tracks(&listed_tracks, |track| !is_listed(track) && self.needs_refresh(track))
+        {
             if self.get_availability(id, origin) == Availability::Gone {
                 self.refresh_track(id);
             }

@@ -9,6 +9,7 @@ use super::track::{RouteState, Source};
 use super::{Availability, Plane, PlaneEvent, Track, TrackId};
 use crate::routing::Upstream;
 use crate::slot::Slot;
+use crate::wire::PlaneKind;
 use crate::{OriginId, Prefix, PrefixSet};
 
 #[derive(Debug, Default)]
@@ -157,9 +158,20 @@ impl Plane {
     }
 
     pub fn refresh_tracks(&mut self, origin: OriginId, prefix: &Prefix) {
-        for id in self.tracks.iter_within(origin, prefix).collect::<Vec<_>>() {
+        let ids = Vec::from_iter(self.tracks.iter_within(origin, prefix));
+        for id in self.tracks.filter_tracks(&ids, |track| self.needs_refresh(track)) {
             self.refresh_track(id);
         }
+    }
+
+    /// Returns false for a track that nobody offers or reads, which no change of upstream affects.
+    pub(super) fn needs_refresh(&self, track: &Track) -> bool {
+        // A watcher does not mark the tracks that it reads.
+        self.kind == PlaneKind::Watch
+            || track.is_retained
+            || track.local != LocalState::Absent
+            || track.sources.iter().any(|source| source.routes.has_any(RouteState::Active))
+            || track.outputs.iter().any(|output| output.routes.has_any(RouteState::Active))
     }
 
     /// Schedules the announcements, withdrawals and fetches that a change of availability requires.

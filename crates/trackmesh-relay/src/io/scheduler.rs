@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem::{replace, take};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -20,6 +21,8 @@ use super::{ClosedSession, Connection, OpenSession};
 
 /// Bounds how long a socket event waits to be noticed while the queue is not empty.
 const TASKS_PER_POLL: usize = 32;
+/// The same bound for long tasks, such as thousands of announcements.
+const MAX_POLL_INTERVAL: Duration = Duration::from_micros(500);
 /// The sessions with one kind of [`Backlog`] share one turn in this many. Reading a full buffer takes
 /// about as long as that many small writes.
 const BACKLOG_TURN_INTERVAL: usize = 8;
@@ -32,6 +35,7 @@ pub(super) struct Scheduler {
     backlog_counts: [usize; 2],
     /// `None` while a thread has [`Job::Poll`].
     tasks_since_poll: Option<usize>,
+    poll_deadline: Timestamp,
     are_timers_queued: bool,
     clashes: mpsc::Sender<RelayId>,
 }
@@ -89,6 +93,7 @@ impl Scheduler {
             queue: VecDeque::new(),
             backlog_counts: [0; 2],
             tasks_since_poll: Some(0),
+            poll_deadline: Timestamp::MAX,
             are_timers_queued: false,
             clashes,
         }
@@ -141,11 +146,11 @@ impl Scheduler {
     pub fn take_job(&mut self, now: Timestamp, buffers: &mut Vec<Vec<u8>>) -> Option<Job> {
         loop {
             self.collect_core_events(now);
-            if self
-                .tasks_since_poll
-                .take_if(|count| *count >= TASKS_PER_POLL || self.queue.is_empty())
-                .is_some()
-            {
+            if self.tasks_since_poll == Some(0) {
+                self.poll_deadline = now + MAX_POLL_INTERVAL;
+            }
+            let is_poll_due = self.queue.is_empty() || now >= self.poll_deadline;
+            if self.tasks_since_poll.take_if(|count| is_poll_due || *count >= TASKS_PER_POLL).is_some() {
                 return Some(Job::Poll);
             }
             self.tasks_since_poll = self.tasks_since_poll.map(|count| count + 1);

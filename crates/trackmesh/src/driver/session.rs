@@ -46,15 +46,19 @@ impl Session {
         Self { id, stream, timer, output: Vec::new(), written_bytes: 0, is_established: false }
     }
 
-    /// Reads at most one batch and writes at most one, then yields so that other tasks run.
+    /// Reads at most one batch, between two writes, then yields so that other tasks run.
     pub fn poll_closed<R: Role>(
         &mut self,
         context: &mut Context<'_>,
         shared: &Shared<R>,
     ) -> Poll<CloseReason> {
-        let was_input_paused = shared.lock().role.is_input_paused();
-        let has_more_input = !was_input_paused && self.read_input(context, shared);
+        let mut state = shared.lock();
+        let was_input_paused = state.role.is_input_paused();
+        // An edit travels to the relay while the input is processed.
+        self.encode_output(&mut state, read_clock(), self.output.is_empty());
+        drop(state);
         let has_room = self.flush_output(context);
+        let has_more_input = !was_input_paused && self.read_input(context, shared);
 
         let mut state = shared.lock();
         let now = read_clock();
@@ -126,12 +130,8 @@ impl Session {
         has_room: bool,
     ) -> Option<CloseReason> {
         state.run_timers(now);
+        self.encode_output(state, now, has_room);
         let endpoint = state.role.get_endpoint();
-        state.is_output_due |= endpoint.poll_writable(now).is_some();
-        if state.is_output_due && has_room {
-            let status = endpoint.poll_output(now, self.id, &mut self.output, MAX_BATCH_BYTES);
-            state.is_output_due = status == OutputStatus::More || endpoint.poll_writable(now).is_some();
-        }
         if state.is_close_requested {
             endpoint.close_session(now, self.id, CloseReason::new(CloseCode::Shutdown, "the client closed"));
         }
@@ -146,6 +146,15 @@ impl Session {
             }
         }
         None
+    }
+
+    fn encode_output<R: Role>(&mut self, state: &mut State<R>, now: Timestamp, has_room: bool) {
+        let endpoint = state.role.get_endpoint();
+        state.is_output_due |= endpoint.poll_writable(now).is_some();
+        if state.is_output_due && has_room {
+            let status = endpoint.poll_output(now, self.id, &mut self.output, MAX_BATCH_BYTES);
+            state.is_output_due = status == OutputStatus::More || endpoint.poll_writable(now).is_some();
+        }
     }
 
     /// Writes pending output. Returns whether the stream has room for more.
