@@ -9,8 +9,8 @@ use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 /// A partial message is extended in steps that start at this size and double.
 const MIN_EXTENSION_BYTES: usize = 512;
 
-/// A read may hold thousands of route changes. Other sessions get a turn after about 1 ms of them.
-const SLICE_STEP_COUNT: u64 = 512;
+/// A read may hold thousands of route changes. Other sessions get a turn after about 0.5 ms of them.
+const SLICE_STEP_COUNT: u64 = 256;
 /// Bounds the input of one session that waits for its next slice.
 const MAX_BACKLOG_BYTES: usize = 256 * 1024;
 

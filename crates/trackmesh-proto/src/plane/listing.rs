@@ -92,6 +92,9 @@ impl Listings {
             self.runnable.range((start, Bound::Unbounded)).next().or(self.runnable.first()).cloned();
         if let Some(scope) = &self.last_served {
             let listing = self.by_scope.get_mut(scope).expect("a runnable listing exists");
+            // New tracks are known to be live, whereas the index may hold thousands that are not.
+            let new_count = SLICE_TRACK_COUNT / if listing.ranges.is_empty() { 1 } else { 2 };
+            slice.extend(std::iter::from_fn(|| listing.new_tracks.pop_first()).take(new_count));
             while let Some(range) = listing.ranges.pop() {
                 let mut keys = tracks.iter_keys(scope.0, range.clone());
                 slice.extend(keys.by_ref().take(SLICE_TRACK_COUNT - slice.len()).map(|key| key.1));
@@ -100,9 +103,6 @@ impl Listings {
                     break;
                 }
             }
-            slice.extend(
-                std::iter::from_fn(|| listing.new_tracks.pop_first()).take(SLICE_TRACK_COUNT - slice.len()),
-            );
         }
         slice.extend(std::iter::from_fn(|| self.changed_tracks.pop_first()).take(SLICE_TRACK_COUNT));
         tracks.prefetch_routes(slice.make_contiguous());

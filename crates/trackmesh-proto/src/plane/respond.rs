@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::channel::{Channel, Outbound};
 use super::schedule::Class;
 use super::track::RouteState;
-use super::track_table::SLICE_TRACK_COUNT;
+use super::track_table::{SLICE_TRACK_COUNT, TURN_TRACK_COUNT};
 use super::{Plane, PlaneEvent, TrackId};
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -19,8 +19,6 @@ use crate::{CloseCode, CloseReason, Epoch, OriginId, Path, Prefix, Timestamp};
 
 /// A burst of edits may use this much of the rate's allowance.
 const EDIT_BURST_DURATION: Duration = Duration::from_secs(10);
-/// Parking is cheaper than announcing, so a turn has several slices.
-const CUT_TURN_TRACK_COUNT: usize = 4 * SLICE_TRACK_COUNT;
 /// Bounds how long a session's records wait for cuts, on a relay so busy that turns are far apart.
 const MAX_CUT_DURATION: Duration = Duration::from_millis(10);
 /// Holds the resume cursors of about 600,000 tracks from one relay.
@@ -216,7 +214,7 @@ impl Plane {
         loop {
             let outbound = &mut self.channels[slot.index()].outbound;
             let Some(Range { start, end }) = outbound.pending_cut.first().cloned() else { return true };
-            if visit_count >= CUT_TURN_TRACK_COUNT && self.now < outbound.cut_deadline {
+            if visit_count >= TURN_TRACK_COUNT && self.now < outbound.cut_deadline {
                 return false;
             }
             let origin = start.0;

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 
 use super::track::Output;
-use super::track_table::SLICE_TRACK_COUNT;
+use super::track_table::TURN_TRACK_COUNT;
 use super::{Plane, TrackId};
 use crate::slot::Slot;
 
 /// A class, and a track within it, yields after about this many bytes.
 const QUANTUM_BYTES: usize = 16 * 1024;
+/// After this many route changes, a batch starts no further slice of a listing.
+const TURN_CHANGE_COUNT: u64 = 192;
 
 /// A kind of output that competes for a saturated session.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -73,25 +75,30 @@ impl Plane {
         runnable.min_by_key(|class| outbound.queues.virtual_times[*class as usize])
     }
 
-    /// Writes records, and at most one slice of route changes, until `batch` holds `max_bytes`.
+    /// Writes records, and a bounded number of route changes, until `batch` holds `max_bytes`.
     pub fn write_tracks(
         &mut self,
         slot: Slot,
         batch: &mut Vec<u8>,
         max_bytes: usize,
-        may_write_routes: bool,
+        mut may_write_routes: bool,
     ) {
         if !self.advance_cut(slot) {
             return;
         }
-        let mut visit_count = 0;
+        let count_changes = |plane: &Self| plane.get_channel(slot).outbound.state.route_change_count;
+        let (max_change_count, mut visit_count) = (count_changes(self) + TURN_CHANGE_COUNT, 0);
         while batch.len() < max_bytes
-            && let Some(class) = self.select_class(slot, may_write_routes && visit_count < SLICE_TRACK_COUNT)
+            && let Some(class) = self.select_class(slot, may_write_routes)
         {
             let start = batch.len();
             let quantum_end = max_bytes.min(start + QUANTUM_BYTES);
             match class {
-                Class::Routes => visit_count += self.write_routes(slot, batch, quantum_end).max(1),
+                Class::Routes => {
+                    visit_count += self.write_routes(slot, batch, quantum_end).max(1);
+                    may_write_routes =
+                        visit_count < TURN_TRACK_COUNT && count_changes(self) < max_change_count;
+                }
                 _ => self.write_queue(slot, class, batch, quantum_end),
             }
             let virtual_times = &mut self.channels[slot.index()].outbound.queues.virtual_times;

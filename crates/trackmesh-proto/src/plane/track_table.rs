@@ -14,6 +14,8 @@ use crate::{Epoch, OriginId, Path, Prefix, PrefixSet};
 
 /// Tracks in one step of work that grows with a table: about 16 KiB of announcements, or 0.5 ms.
 pub(super) const SLICE_TRACK_COUNT: usize = 256;
+/// Bounds the tracks that a listing or a cut visits for one batch, before other sessions get a turn.
+pub(super) const TURN_TRACK_COUNT: usize = 4 * SLICE_TRACK_COUNT;
 
 /// A position in the path order of one origin's tracks.
 pub(super) type TrackKey = (Path, TrackId);
