@@ -11,7 +11,9 @@ use crate::Timestamp;
 /// A `PING` follows the batch that brings the route changes since the last one to this count.
 const PROBE_CHANGE_COUNT: u64 = 128;
 /// With this many, the subscriber has one batch to work on while its answer to another travels.
-const MAX_OVERDUE_PROBES: usize = 2;
+const MAX_DUE_PROBES: usize = 2;
+/// A probe is due this long before its earliest answer. In 1 ms, a relay can send 10 ms of work.
+const PROBE_LEAD_TIME: Duration = Duration::from_millis(2);
 /// A probe that is overdue for longer waits for a slow link or application, which would starve listings.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_PROBES: usize = 64;
@@ -22,7 +24,7 @@ pub(crate) struct RouteWindow {
     probes: VecDeque<(u64, Timestamp)>,
     /// The count of route changes at which a probe is due. The first measures an idle subscriber.
     next_probe_count: u64,
-    /// A probe is overdue only after this time, so distance alone never closes the window.
+    /// Probes that are still travelling do not count, so the window grows with distance.
     min_round_trip: Option<Duration>,
 }
 
@@ -30,9 +32,9 @@ impl RouteWindow {
     /// Returns whether route changes may be sent.
     pub fn is_open(&self, now: Timestamp) -> bool {
         let Some(round_trip) = self.min_round_trip else { return true };
-        let overdue = round_trip + Duration::from_micros(1)..round_trip + PROBE_TIMEOUT;
+        let due_ages = round_trip.saturating_sub(PROBE_LEAD_TIME)..round_trip + PROBE_TIMEOUT;
         let ages = self.probes.iter().map(|(_, sent_at)| now.duration_since(*sent_at));
-        ages.filter(|age| overdue.contains(age)).count() < MAX_OVERDUE_PROBES
+        ages.filter(|age| due_ages.contains(age)).count() < MAX_DUE_PROBES
     }
 
     /// Returns whether a `PING` is due at `offset`, after `change_count` route changes, and if so records it.
@@ -58,7 +60,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn closes_only_while_probes_are_overdue_and_not_timed_out() {
+    fn closes_only_while_probes_are_due_and_not_timed_out() {
         let to_time = |milliseconds| Timestamp::ZERO + Duration::from_millis(milliseconds);
         let mut window = RouteWindow::default();
         for index in 1..=4 {
@@ -68,10 +70,7 @@ mod tests {
         assert!(window.is_open(to_time(99)));
 
         window.handle_ack(to_time(100), 2);
-        assert_eq!(
-            [100, 101, 149, 150].map(|time| window.is_open(to_time(time))),
-            [true, false, false, true]
-        );
+        assert_eq!([97, 98, 149, 150].map(|time| window.is_open(to_time(time))), [true, false, false, true]);
         window.handle_ack(to_time(110), 4);
         assert!(window.is_open(to_time(110)));
     }
