@@ -21,8 +21,6 @@ use crate::{OriginId, PeerKind, Prefix, PrefixSet, Timestamp};
 
 /// How often a path with several epochs is examined, and how long a gap may grow unreported.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
-/// If an edit uncovers more tracks, the application gets `EditApplied` before they are ended.
-const MAX_IMMEDIATE_ENDS: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Subscriber {
@@ -35,8 +33,6 @@ pub(super) struct Subscriber {
     reviews: BTreeSet<(Timestamp, TrackId)>,
     /// Newly announced tracks. They start after the run of announcements, which may include a younger epoch.
     new_tracks: Vec<TrackId>,
-    /// Tracks that the latest edit uncovered. They end before any other event.
-    uncovered_tracks: Vec<TrackId>,
     pub queue: EventQueue,
 }
 
@@ -45,7 +41,7 @@ impl Application for Subscriber {
     const PLANE: PlaneKind = PlaneKind::Data;
 
     fn handle_applied(&mut self, plane: &mut Plane, request: &Request, interest: &PrefixSet) {
-        self.process_deferred_tracks(plane);
+        self.start_new_tracks(plane);
         let mut uncovered = plane.tracks.list_difference(
             OriginId::ANY,
             &request.edit.remove,
@@ -58,19 +54,18 @@ impl Application for Subscriber {
             .events
             .push_back(Event::EditApplied { edit_id: request.edit_id, prefixes: interest.clone() });
         self.coverage.apply_edit(&request.edit, request.requested_at, interest);
-        self.uncovered_tracks = uncovered;
-        if self.uncovered_tracks.len() <= MAX_IMMEDIATE_ENDS {
-            self.end_uncovered_tracks(plane);
+        for id in uncovered {
+            self.end_delivery(plane, id, EndReason::Uncovered);
+            self.remove_subscription(plane, id, false);
         }
     }
 
     fn handle_synced(&mut self, plane: &mut Plane, prefix: Prefix) {
-        self.process_deferred_tracks(plane);
+        self.start_new_tracks(plane);
         self.queue.events.push_back(Event::Synced { prefix });
     }
 
     fn handle_track_changed(&mut self, plane: &mut Plane, id: TrackId, _interest: &PrefixSet) {
-        self.end_uncovered_tracks(plane);
         if self.subscriptions.contains_key(&id) {
             self.review_path(plane, id);
         } else if self.insert_subscription(plane, id) {
@@ -80,7 +75,7 @@ impl Application for Subscriber {
 
     #[inline]
     fn handle_track_readable(&mut self, plane: &mut Plane, id: TrackId) {
-        self.process_deferred_tracks(plane);
+        self.start_new_tracks(plane);
         if self.advance_delivery(plane, id) {
             self.review_path(plane, id);
         }
@@ -88,7 +83,7 @@ impl Application for Subscriber {
 
     fn handle_timeout(&mut self, node: &mut Node) {
         let plane = &mut node.data;
-        self.process_deferred_tracks(plane);
+        self.start_new_tracks(plane);
         while let Some((_, id)) = self.reviews.first().copied().filter(|entry| entry.0 <= plane.now) {
             self.reviews.pop_first();
             self.get_subscription(id).review_at = Timestamp::MAX;
@@ -98,7 +93,7 @@ impl Application for Subscriber {
     }
 
     fn poll_timeout(&self) -> Timestamp {
-        if !(self.new_tracks.is_empty() && self.uncovered_tracks.is_empty()) {
+        if !self.new_tracks.is_empty() {
             return Timestamp::ZERO;
         }
         self.reviews.first().map_or(Timestamp::MAX, |entry| entry.0)
@@ -147,16 +142,7 @@ impl Subscriber {
     }
 
     #[inline]
-    fn end_uncovered_tracks(&mut self, plane: &mut Plane) {
-        for id in std::mem::take(&mut self.uncovered_tracks) {
-            self.end_delivery(plane, id, EndReason::Uncovered);
-            self.remove_subscription(plane, id, false);
-        }
-    }
-
-    #[inline]
-    fn process_deferred_tracks(&mut self, plane: &mut Plane) {
-        self.end_uncovered_tracks(plane);
+    fn start_new_tracks(&mut self, plane: &mut Plane) {
         for id in std::mem::take(&mut self.new_tracks) {
             if self.subscriptions.contains_key(&id) {
                 self.review_path(plane, id);

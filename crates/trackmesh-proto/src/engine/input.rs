@@ -3,7 +3,7 @@
 use super::{Engine, Role};
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::wire::{Hello, Message, PlaneMessage, SessionMessage};
+use crate::wire::{Hello, Message, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
@@ -152,13 +152,7 @@ impl<R: Role> Engine<R> {
             }
             (Message::Session(message), true) => self.role.handle_message(&mut self.node, id, message)?,
             (Message::Plane(plane, message), true) => {
-                let is_marker = matches!(message, PlaneMessage::Marker { .. });
-                self.node.get_plane_mut(plane).handle_message(slot, message)?;
-                if R::IS_CLIENT && is_marker {
-                    // Work that the role defers ends the slice, so that the driver can report the marker first.
-                    self.dispatch_events();
-                    self.step_count += if self.role.poll_timeout() <= now { SLICE_STEP_COUNT } else { 0 };
-                }
+                self.node.get_plane_mut(plane).handle_message(slot, message)?
             }
             _ => return Err(CloseReason::violation("the first message must be HELLO").into()),
         }
