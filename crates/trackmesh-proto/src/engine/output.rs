@@ -55,6 +55,23 @@ impl<R: Role> Engine<R> {
         node.data.write_edits(slot, batch, max_bytes);
         node.watch.write_edits(slot, batch, max_bytes);
         node.data.write_fetches(slot, batch, max_bytes);
+        let has_more = self.write_tracks(slot, batch, start, max_bytes);
+
+        let node = &mut self.node;
+        let record_bytes =
+            node.data.get_channel(slot).outbound.count_written_record_bytes() - old_record_bytes;
+        node.data.statistics.add(Counter::ControlBytesSent, (batch.len() - start) as u64 - record_bytes);
+        let session = &mut node.sessions[slot.index()];
+        session.count_output(now, batch.len() - start);
+        session.is_writable = has_more;
+        self.dispatch_events();
+        if has_more { OutputStatus::More } else { OutputStatus::Idle }
+    }
+
+    /// Writes route changes and records, and returns whether more output is due. The session's output
+    /// begins at `start` in `batch`.
+    fn write_tracks(&mut self, slot: Slot, batch: &mut Vec<u8>, start: usize, max_bytes: usize) -> bool {
+        let (now, node) = (self.node.now(), &mut self.node);
         // A watch listing gets a quarter of a batch, and whatever the data plane leaves.
         node.watch.write_tracks(slot, batch, batch.len() + max_bytes.saturating_sub(batch.len()) / 4, true);
         let session = &mut node.sessions[slot.index()];
@@ -85,14 +102,7 @@ impl<R: Role> Engine<R> {
         } else if !has_more {
             self.role.handle_idle(node, stream_bytes, batch);
         }
-        let record_bytes =
-            node.data.get_channel(slot).outbound.count_written_record_bytes() - old_record_bytes;
-        node.data.statistics.add(Counter::ControlBytesSent, (batch.len() - start) as u64 - record_bytes);
-        let session = &mut node.sessions[slot.index()];
-        session.count_output(now, batch.len() - start);
-        session.is_writable = has_more;
-        self.dispatch_events();
-        if has_more { OutputStatus::More } else { OutputStatus::Idle }
+        has_more
     }
 
     /// Writes staged records, then `HELLO`, `ACK` and markers, where they are due.
