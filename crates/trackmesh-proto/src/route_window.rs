@@ -13,7 +13,7 @@ const PROBE_CHANGE_COUNT: u64 = 128;
 /// With this many, the subscriber has one batch to work on while its answer to another travels.
 const MAX_DUE_PROBES: usize = 2;
 /// A probe is due this long before its earliest answer. In 1 ms, a relay can send 10 ms of work.
-const PROBE_LEAD_TIME: Duration = Duration::from_millis(2);
+const PROBE_LEAD_TIME: Duration = Duration::from_millis(1);
 /// A probe that is overdue for longer waits for a slow link or application, which would starve listings.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_PROBES: usize = 64;
@@ -70,7 +70,7 @@ mod tests {
         assert!(window.is_open(to_time(99)));
 
         window.handle_ack(to_time(100), 2);
-        assert_eq!([97, 98, 149, 150].map(|time| window.is_open(to_time(time))), [true, false, false, true]);
+        assert_eq!([98, 99, 149, 150].map(|time| window.is_open(to_time(time))), [true, false, false, true]);
         window.handle_ack(to_time(110), 4);
         assert!(window.is_open(to_time(110)));
     }
