@@ -24,7 +24,7 @@ to the one above. Round trips are for each of the two links of a path.
 
 | Change | Relays, 60 ms | Relays, 250 ms | Subscriber, 60 ms | Subscriber, 250 ms | Publisher, 60 ms | Publisher, 250 ms |
 |---|--:|--:|--:|--:|--:|--:|
-| None | 26 | about 190 | 47 | 304 | not run | not run |
+| None | 26 | 193 | 47 | 304 | not run | not run |
 | Standbys | 0 | 13 | 47 | 304 | 24 | 123 |
 | Backoff resets after 0.5 s; a client's second timeout is 2 s | 0 | 22 | 0 | 54 | 0 | 0 |
 | A relay's second timeout is 4 s | 0 | 0 | 0 | 38 | 0 | 0 |
@@ -38,9 +38,13 @@ to the one above. Round trips are for each of the two links of a path.
 - A subscriber at 250 ms still loses frames, with notice, at periods of 0.90 to 0.98 s and 1.98 to
   2.13 s; at 120 ms it does not. With links of 100 KB/s for 15 KB/s of tracks, a publisher lost in one
   run. A client has one session, so it has no standby; a second session would be the full fix.
+  Two long timeouts in a row, instead of one, raised the subscriber's 38 to 61.
 - On real processes, the 0.8 s pause went from 1,062 frames and four gaps to all 2,633, at most 0.8 s late.
 - Duplicate bytes stayed at 0.000% in `match-night` (40 relays, with and without link delay) and
-  `edit-storm`, one run each. A paused relay reads the removal before it writes.
+  `edit-storm`, one run each. With `--rolling-restart` they went from 0.575% to 0.673%, in one run
+  each, with the changes of `owed-records.md` included.
+- The price: an old upstream that finds a new path at once sends the records of the stall, about 0.8 s
+  of each track after a silent cut, before its removal arrives.
 
 ## Cycles
 

@@ -2,6 +2,7 @@
 
 use trackmesh_proto::limits::MIN_CACHE_BYTES;
 use trackmesh_proto::{CloseCode, Event, Gap, GapReason, Limits, ListingEvent};
+use trackmesh_sim::scenario::Fault;
 
 use crate::common::*;
 
@@ -222,6 +223,39 @@ fn t5_failover_does_not_resend_the_open_group() -> CheckResult {
 
     assert_eq!(simulation.world.get_duplicate_bytes(), 0);
     assert_at_most("stall after a crash", get_max_delay(&simulation, subscriber, track), millis(70));
+    Ok(())
+}
+
+/// With a cut, `primary` finds a new path through `edge`, whose standby closes a cycle of interest (R8).
+#[test]
+fn t5_standby_duplicates_at_most_the_records_of_the_stall() -> CheckResult {
+    for is_cut in [false, true] {
+        let mut simulation = Simulation::new(5);
+        simulation.world.enable_duplicate_detection(seconds(60));
+        let [origin, primary, _, edge] = add_diamond(&mut simulation.world);
+        let publisher = simulation.world.add_publisher("publisher", &[origin]);
+        let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(millis(10_500))?;
+
+        simulation.begin_faults();
+        let fault = if is_cut { Fault::Cut([origin, primary]) } else { Fault::Pause(primary) };
+        let count_edits = |world: &World| world.get_metrics(edge).counters["edits_sent"];
+        let old_edit_count = count_edits(&simulation.world);
+        fault.inject(&mut simulation.world, seconds(1));
+        simulation.run_for(seconds(1))?;
+
+        // One edit adds the interest at `backup`, and one removes it from `primary`.
+        assert_eq!(count_edits(&simulation.world) - old_edit_count, 2);
+        simulation.run_for(seconds(5))?;
+        // `primary` gets the 20 frames of the stall from `edge`, and sends them back.
+        assert_at_most(
+            "duplicate bytes",
+            simulation.world.get_duplicate_bytes(),
+            if is_cut { 2 * 20 * 200 } else { 0 },
+        );
+    }
     Ok(())
 }
 

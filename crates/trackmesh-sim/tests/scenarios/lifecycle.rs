@@ -79,9 +79,14 @@ fn check_tail_arrives(
     let pattern = TrackPattern { max_frame_count: 0, ..TrackPattern::VIDEO };
     simulation.publish_track(publisher, TRACK, pattern);
     simulation.run_for(claim_time)?;
-    for index in 0..track_count {
-        let track =
-            simulation.publish_track(publisher, &format!("/league/match-17/{index:0>900}/720p"), pattern);
+    let paths = (0..track_count).map(|index| format!("/league/match-17/{index:0>900}/720p"));
+    let tracks: Vec<TrackId> =
+        paths.map(|path| simulation.publish_track(publisher, &path, pattern)).collect();
+    if !claim_time.is_zero() {
+        // The first hop then gets every record on the live stream, and fetches nothing.
+        simulation.run_for(millis(100))?;
+    }
+    for track in tracks {
         (0..30).for_each(|_| simulation.write_frame(track, true, frame_bytes));
     }
     simulation.end_all_tracks();
