@@ -130,6 +130,6 @@ impl Dialler {
     }
 
     fn set_link_cost(&self, id: SessionId, cost: Option<NonZeroU32>) {
-        self.relay.pool.update_core(|core, now| core.set_link_cost(now, id, cost.map(NonZeroU32::get)));
+        self.relay.driver.update_core(|core, now| core.set_link_cost(now, id, cost.map(NonZeroU32::get)));
     }
 }

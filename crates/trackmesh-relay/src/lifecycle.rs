@@ -62,7 +62,7 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     }
     acceptor.abort();
     drop(diallers);
-    relay.pool.close_all_sessions(&CloseReason::new(CloseCode::Draining, "the relay is shutting down"));
+    relay.driver.close_all_sessions(&CloseReason::new(CloseCode::Draining, "the relay is shutting down"));
     let _ = timeout(LINGER_TIMEOUT, relay.open_connections.closed()).await;
     tracing::info!("stopped");
     Ok(())
@@ -84,10 +84,10 @@ fn reload_config(relay: &Relay) {
 
 async fn drain_traffic(relay: &Relay) {
     let drain_timeout = relay.get_config().drain_timeout;
-    relay.pool.update_core(|core, now| core.start_drain(now));
+    relay.driver.update_core(|core, now| core.start_drain(now));
     tracing::info!(?drain_timeout, "draining");
     let wait_until_drained = async {
-        while !relay.pool.read_core(|core, _| core.is_drained()) {
+        while !relay.driver.read_core(|core, _| core.is_drained()) {
             sleep(DRAIN_POLL_INTERVAL).await;
         }
     };

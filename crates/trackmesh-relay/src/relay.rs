@@ -17,13 +17,13 @@ use trackmesh_proto::{
 };
 
 use crate::Config;
-use crate::io::{Connection, IoPool};
+use crate::io::{Connection, IoDriver};
 use crate::rate_limit::log_limited;
 
 const MAX_QUEUED_CLASHES: usize = 16;
 
 pub(crate) struct Relay {
-    pub pool: Arc<IoPool>,
+    pub driver: Arc<IoDriver>,
     /// The peer's relay id on each established link.
     pub neighbours: watch::Sender<FxHashMap<SessionId, String>>,
     /// Has one receiver for each session's connection, until that connection is closed.
@@ -49,10 +49,10 @@ impl Relay {
         core.set_authorizer(config.clone());
         let (clash_sender, clashes) = mpsc::channel(MAX_QUEUED_CLASHES);
         tokio::spawn(log_clashes(clashes));
-        let pool = IoPool::new(core, max_threads, clash_sender)?;
+        let driver = IoDriver::new(core, max_threads, clash_sender)?;
         let (neighbours, open_connections) = Default::default();
         Ok(Arc::new(Self {
-            pool,
+            driver,
             neighbours,
             open_connections,
             config,
@@ -69,7 +69,7 @@ impl Relay {
     pub fn set_config(&self, config: Config) {
         let protocol_config = build_protocol_config(&config, self.bound_admin_address);
         *self.config.0.lock() = Arc::new(config);
-        self.pool.update_core(|core, now| core.update_config(now, protocol_config));
+        self.driver.update_core(|core, now| core.update_config(now, protocol_config));
     }
 
     /// Takes `stream` out of the tokio runtime, and returns it with what it proves about the peer.
@@ -108,7 +108,7 @@ impl trackmesh_admin::Relay for Relay {
     }
 
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp)) {
-        self.pool.read_core(inspect);
+        self.driver.read_core(inspect);
     }
 }
 

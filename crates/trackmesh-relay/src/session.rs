@@ -31,7 +31,7 @@ impl Session {
         options: SessionOptions,
         address: String,
     ) -> Self {
-        let open = relay.pool.open_session(connection, options);
+        let open = relay.driver.open_session(connection, options);
         let connection_guard = relay.open_connections.subscribe();
         Self { relay: relay.clone(), open, address, peer_kind: None, connection_guard }
     }
@@ -60,7 +60,7 @@ impl Session {
     pub async fn wait_for_close(mut self) -> (String, CloseReason) {
         self.wait_for_hello().await;
         let (closed, connection) =
-            (&mut self.open.closed).await.expect("the pool reports the close of every session");
+            (&mut self.open.closed).await.expect("the driver reports the close of every session");
         self.log_close(&closed);
         let ClosedSession { peer, reason, final_output, .. } = closed;
         self.relay.neighbours.send_if_modified(|neighbours| neighbours.remove(&self.open.id).is_some());
@@ -99,5 +99,5 @@ impl Session {
 }
 
 pub(crate) fn close_session(relay: &Relay, id: SessionId, code: CloseCode, detail: &str) {
-    relay.pool.update_core(|core, now| core.close_session(now, id, CloseReason::new(code, detail)));
+    relay.driver.update_core(|core, now| core.close_session(now, id, CloseReason::new(code, detail)));
 }

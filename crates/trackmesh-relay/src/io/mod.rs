@@ -2,18 +2,18 @@
 
 mod congestion;
 mod connection;
+mod driver;
 mod pool;
 mod scheduler;
 #[cfg(test)]
 mod tests;
-mod worker;
 
 pub(crate) use connection::Connection;
-pub(crate) use pool::IoPool;
+pub(crate) use driver::IoDriver;
 use tokio::sync::oneshot;
 use trackmesh_proto::{CloseReason, PeerKind, SessionId};
 
-/// A session that the pool drives, and the notifications of its two state changes.
+/// A session of the driver, and the notifications of its two state changes.
 pub(crate) struct OpenSession {
     pub id: SessionId,
     /// The peer's name and kind. The sender is dropped if the session closes first.

@@ -1,202 +1,174 @@
-//! Starting, waking and parking the I/O threads. Any thread serves any session, and one thread does
-//! all the work until a backlog pays for waking another.
+//! Runs transfers, which are the system calls and the cryptography. The protocol thread runs them
+//! itself until a backlog pays for waking a worker.
 
 use std::io;
-use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Registry, Token, Waker};
-use tokio::sync::mpsc;
-use trackmesh::transport::read_clock;
-use trackmesh_proto::{CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
+use crossbeam_queue::SegQueue;
+use mio::Waker;
+use trackmesh_proto::limits::MAX_BATCH_BYTES;
 
-use super::scheduler::Scheduler;
-use super::worker::Worker;
-use super::{Connection, OpenSession};
+use super::connection::ReadStatus;
+use super::scheduler::Transfer;
 
-const WAKER_TOKEN: Token = Token(usize::MAX);
-const MAX_EVENTS: usize = 1024;
-/// Waking a thread costs about as much as one transfer, so this bounds that overhead.
-const TRANSFERS_PER_WAKE: usize = 32;
-/// Attempts to take the lock before sleeping on it. Together they last about as long as a wake-up.
-const LOCK_SPIN_COUNT: usize = 1000;
-/// When this many threads wait for the lock, it is the bottleneck, and the thread that has it parks.
-const MAX_LOCK_WAITERS: usize = 2;
+/// One batch with its TLS framing.
+const READ_BYTES: usize = MAX_BATCH_BYTES + 4096;
+/// The duration of a small transfer, and of waking a thread.
+const MIN_TRANSFER_DURATION: Duration = Duration::from_micros(15);
+/// The work, done or queued, that pays for waking a worker.
+const WORK_PER_WAKE: Duration = Duration::from_micros(500);
+/// Keeps a worker busy while the protocol thread processes a large input.
+const PENDING_TRANSFERS_PER_WORKER: usize = 8;
+/// How long a thread polls an empty queue before it sleeps.
+const SPIN_DURATION: Duration = Duration::from_micros(50);
 
-/// A [`RelayCore`] and the threads that drive it.
-pub(crate) struct IoPool {
-    /// Not a fair mutex: handing it to a sleeping thread stops the relay until that thread gets a core.
-    state: Mutex<State>,
-    /// I/O threads that wait for `state`.
-    lock_waiter_count: AtomicUsize,
-    /// Locked only by the thread that has the polling job.
-    poller: Mutex<(Poll, Events)>,
-    registry: Registry,
-    waker: Waker,
-    max_threads: usize,
+type FinishedTransfer = (Transfer, io::Result<ReadStatus>);
+
+/// The protocol thread's end of the pool.
+pub(super) struct TransferPool {
+    shared: Arc<Shared>,
+    workers: Vec<Thread>,
+    /// Transfers that were submitted and not yet popped.
+    outstanding_count: usize,
+    /// The protocol thread's time in transfers since it last slept or woke a worker.
+    inline_duration: Duration,
+    scratch: Vec<u8>,
 }
 
-pub(super) struct State {
-    pub scheduler: Scheduler,
-    /// The deadline of the thread that sleeps in the poller, if one does.
-    poller_deadline: Option<Timestamp>,
-    thread_count: usize,
-    parked_threads: Vec<Thread>,
-    /// Transfers since a thread was last woken or ran out of work.
-    busy_transfer_count: usize,
+/// A session has at most one transfer, which bounds both queues.
+struct Shared {
+    pending: SegQueue<Transfer>,
+    finished: SegQueue<FinishedTransfer>,
+    /// Indexed by worker, whether or not it has been started.
+    is_running: Box<[AtomicBool]>,
+    running_count: AtomicUsize,
+    /// Whether the next finished transfer must interrupt the protocol thread's poll.
+    should_wake_poller: AtomicBool,
+    waker: Arc<Waker>,
 }
 
-pub(super) type StateGuard<'a> = MutexGuard<'a, State>;
-
-impl IoPool {
-    /// Ids that two live relays share are sent to `clashes`.
-    pub fn new(core: RelayCore, max_threads: usize, clashes: mpsc::Sender<RelayId>) -> io::Result<Arc<Self>> {
-        let poll = Poll::new()?;
-        let pool = Arc::new(Self {
-            state: Mutex::new(State {
-                scheduler: Scheduler::new(core, clashes),
-                poller_deadline: None,
-                thread_count: 1,
-                parked_threads: Vec::new(),
-                busy_transfer_count: 0,
+impl TransferPool {
+    pub fn new(max_workers: usize, waker: Arc<Waker>) -> Self {
+        let (pending, finished, running_count, should_wake_poller) = Default::default();
+        let is_running = (0..max_workers).map(|_| AtomicBool::new(false)).collect();
+        Self {
+            shared: Arc::new(Shared {
+                pending,
+                finished,
+                is_running,
+                running_count,
+                should_wake_poller,
+                waker,
             }),
-            lock_waiter_count: AtomicUsize::new(0),
-            registry: poll.registry().try_clone()?,
-            waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
-            poller: Mutex::new((poll, Events::with_capacity(MAX_EVENTS))),
-            max_threads,
-        });
-        pool.spawn_thread()?;
-        Ok(pool)
-    }
-
-    /// Starts a session on `connection`. Closing the socket ends its registration.
-    pub fn open_session(&self, connection: Connection, options: SessionOptions) -> OpenSession {
-        let descriptor = connection.as_raw_fd();
-        self.update_scheduler(|scheduler, now| {
-            let session = scheduler.open_session(now, connection, options);
-            let (token, interest) = (Token(session.id.0 as usize), Interest::READABLE | Interest::WRITABLE);
-            if let Err(error) = self.registry.register(&mut SourceFd(&descriptor), token, interest) {
-                scheduler.close_failed_session(now, session.id, &error);
-            }
-            session
-        })
-    }
-
-    /// Calls `read` with the lock held, which stops the data path.
-    pub fn read_core<T>(&self, read: impl FnOnce(&RelayCore, Timestamp) -> T) -> T {
-        read(&lock_mutex(&self.state).scheduler.core, read_clock())
-    }
-
-    /// Calls `update` with the lock held, then has an I/O thread process its effects.
-    pub fn update_core(&self, update: impl FnOnce(&mut RelayCore, Timestamp)) {
-        self.update_scheduler(|scheduler, now| update(&mut scheduler.core, now));
-    }
-
-    pub fn close_all_sessions(&self, reason: &CloseReason) {
-        self.update_scheduler(|scheduler, now| scheduler.close_all_sessions(now, reason));
-    }
-
-    fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler, Timestamp) -> T) -> T {
-        let mut state = lock_mutex(&self.state);
-        let result = update(&mut state.scheduler, read_clock());
-        self.wake_poller(&mut state);
-        result
-    }
-
-    fn wake_poller(&self, state: &mut State) {
-        if state.poller_deadline.take().is_some() {
-            self.waker.wake().expect("the waker's descriptor is open");
+            workers: Vec::new(),
+            outstanding_count: 0,
+            inline_duration: Duration::ZERO,
+            scratch: vec![0; READ_BYTES],
         }
     }
 
-    fn spawn_thread(self: &Arc<Self>) -> io::Result<()> {
-        let pool = self.clone();
-        thread::Builder::new().name("trackmesh-io".into()).spawn(move || Worker::run(&pool)).map(drop)
-    }
-
-    pub(super) fn lock_state(&self) -> StateGuard<'_> {
-        self.lock_waiter_count.fetch_add(1, Ordering::Relaxed);
-        let mut attempts = (0..LOCK_SPIN_COUNT).inspect(|_| std::hint::spin_loop());
-        let state = attempts.find_map(|_| self.try_lock_state()).unwrap_or_else(|| lock_mutex(&self.state));
-        self.lock_waiter_count.fetch_sub(1, Ordering::Relaxed);
-        state
-    }
-
-    pub(super) fn try_lock_state(&self) -> Option<StateGuard<'_>> {
-        self.state.try_lock().ok()
-    }
-
-    pub(super) fn is_lock_saturated(&self) -> bool {
-        self.lock_waiter_count.load(Ordering::Relaxed) >= MAX_LOCK_WAITERS
-    }
-
-    /// Runs the polling job. It waits for an event or a timer if `may_sleep` and no task is queued.
-    pub(super) fn poll_sockets(&self, mut state: StateGuard<'_>, may_sleep: bool) {
-        let mut timeout = Duration::ZERO;
-        if may_sleep && state.scheduler.count_tasks() == 0 {
-            let deadline = state.scheduler.core.poll_timeout();
-            timeout = deadline.duration_since(read_clock());
-            (state.poller_deadline, state.busy_transfer_count) = (Some(deadline), 0);
-        }
-        drop(state);
-        let (poll, events) = &mut *lock_mutex(&self.poller);
-        while let Err(error) = poll.poll(events, Some(timeout)) {
-            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
-            timeout = Duration::ZERO;
-        }
-        let mut state = self.lock_state();
-        state.poller_deadline = None;
-        state.scheduler.finish_poll(events);
-    }
-
-    /// Counts `transfer_count` transfers as taken, releases the lock, and wakes or starts another
-    /// thread if the backlog pays for it.
-    pub(super) fn share_backlog(self: &Arc<Self>, mut state: StateGuard<'_>, transfer_count: usize) {
-        state.busy_transfer_count += transfer_count;
-        let task_count = state.scheduler.count_tasks();
-        if task_count < 2
-            || self.lock_waiter_count.load(Ordering::Relaxed) > 0
-            || state.busy_transfer_count + task_count / state.count_running_threads() < TRANSFERS_PER_WAKE
+    /// Queues `transfer`, behind which `task_count` tasks wait, and runs any that no worker has room for.
+    pub fn submit_transfer(&mut self, transfer: Transfer, task_count: usize) {
+        self.shared.pending.push(transfer);
+        self.outstanding_count += 1;
+        while self.shared.pending.len()
+            > self.shared.running_count.load(SeqCst) * PENDING_TRANSFERS_PER_WORKER
         {
-            return;
-        }
-        state.busy_transfer_count = 0;
-        if state.poller_deadline.is_some() {
-            self.wake_poller(&mut state);
-        } else if let Some(thread) = state.parked_threads.pop() {
-            drop(state);
-            thread.unpark();
-        } else if state.thread_count < self.max_threads {
-            state.thread_count += usize::from(self.spawn_thread().is_ok());
+            let work = self.inline_duration + MIN_TRANSFER_DURATION * task_count as u32;
+            if task_count == 0 || work < WORK_PER_WAKE || !self.wake_worker() {
+                self.run_pending_transfer();
+            }
         }
     }
 
-    /// Another thread must be polling, or about to take a job.
-    pub(super) fn park_thread(&self, mut state: StateGuard<'_>) {
-        if state.poller_deadline > Some(state.scheduler.core.poll_timeout()) {
-            self.wake_poller(&mut state);
+    pub fn pop_finished(&mut self) -> Option<FinishedTransfer> {
+        self.shared.finished.pop().inspect(|_| self.outstanding_count -= 1)
+    }
+
+    /// Runs a pending transfer if there is one. Returns true if the caller may block in its poll,
+    /// which any transfer that is still running will interrupt.
+    pub fn prepare_sleep(&mut self) -> bool {
+        if self.outstanding_count > 0 {
+            self.run_pending_transfer();
+            let Shared { finished, should_wake_poller, .. } = &*self.shared;
+            if spin_until_queued(finished) {
+                return false;
+            }
+            should_wake_poller.store(true, SeqCst);
+            return finished.is_empty();
         }
-        state.busy_transfer_count = 0;
-        state.parked_threads.push(thread::current());
-        drop(state);
-        thread::park();
-        // After a spurious wake-up the thread is still listed.
-        let id = thread::current().id();
-        self.lock_state().parked_threads.retain(|thread| thread.id() != id);
+        self.inline_duration = Duration::ZERO;
+        true
+    }
+
+    fn run_pending_transfer(&mut self) {
+        let start = Instant::now();
+        self.shared.run_pending_transfer(&mut self.scratch);
+        self.inline_duration += start.elapsed();
+    }
+
+    /// Returns false if every worker is running, or a thread cannot be started.
+    fn wake_worker(&mut self) -> bool {
+        let shared = self.shared.clone();
+        let Some(index) = shared.is_running.iter().position(|flag| !flag.load(SeqCst)) else { return false };
+        if index == self.workers.len() {
+            let builder = thread::Builder::new().name("trackmesh-io".into());
+            let Ok(handle) = builder.spawn(move || shared.run_worker(index)) else { return false };
+            self.workers.push(handle.thread().clone());
+        }
+        self.inline_duration = Duration::ZERO;
+        self.shared.running_count.fetch_add(1, SeqCst);
+        self.shared.is_running[index].store(true, SeqCst);
+        self.workers[index].unpark();
+        true
     }
 }
 
-impl State {
-    pub fn count_running_threads(&self) -> usize {
-        self.thread_count - self.parked_threads.len()
+impl Shared {
+    /// A transfer that is queued as the worker parks is run by the protocol thread.
+    fn run_worker(&self, index: usize) {
+        let mut scratch = vec![0; READ_BYTES];
+        loop {
+            while !self.is_running[index].load(SeqCst) {
+                thread::park();
+            }
+            while spin_until_queued(&self.pending) {
+                self.run_pending_transfer(&mut scratch);
+                if self.should_wake_poller.swap(false, SeqCst) {
+                    self.waker.wake().expect("the waker's descriptor is open");
+                }
+            }
+            self.running_count.fetch_sub(1, SeqCst);
+            self.is_running[index].store(false, SeqCst);
+        }
+    }
+
+    fn run_pending_transfer(&self, scratch: &mut [u8]) {
+        let Some(mut transfer) = self.pending.pop() else { return };
+        let (connection, plaintext) = (&mut transfer.connection, &mut transfer.plaintext);
+        if transfer.should_write {
+            connection.write(plaintext);
+            plaintext.clear();
+        }
+        let result =
+            if transfer.should_read { connection.read(scratch, plaintext) } else { Ok(ReadStatus::Empty) };
+        self.finished.push((transfer, result));
     }
 }
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics with the lock held")
+/// Returns whether `queue` had an item within [`SPIN_DURATION`].
+fn spin_until_queued<T>(queue: &SegQueue<T>) -> bool {
+    let mut deadline = None;
+    while queue.is_empty() {
+        let now = Instant::now();
+        if now >= *deadline.get_or_insert(now + SPIN_DURATION) {
+            return false;
+        }
+        std::hint::spin_loop();
+    }
+    true
 }

@@ -1,4 +1,4 @@
-//! The state behind the lock: the protocol state machine, and one queue of work for all threads.
+//! The protocol state machine, and the order in which its sessions and timers are served.
 //!
 //! A session is in the queue at most once, and its turn is one batch written and one buffer read.
 //! One that needs another turn does not wait behind the whole queue: a hub's upstream link may carry
@@ -33,9 +33,10 @@ pub(super) struct Scheduler {
     queue: VecDeque<Task>,
     /// The queued sessions with each kind of [`Backlog`].
     backlog_counts: [usize; 2],
-    /// `None` while a thread has [`Job::Poll`].
-    tasks_since_poll: Option<usize>,
+    tasks_since_poll: usize,
     poll_deadline: Timestamp,
+    /// Emptied buffers of finished transfers.
+    free_buffers: Vec<Vec<u8>>,
     are_timers_queued: bool,
     clashes: mpsc::Sender<RelayId>,
 }
@@ -52,9 +53,9 @@ enum Backlog {
     Output,
 }
 
-/// Work that a thread does without the lock.
+/// Work that does not involve the state machine.
 pub(super) enum Job {
-    /// Poll the sockets, then call [`Scheduler::finish_poll`]. Only one thread has this job at a time.
+    /// Poll the sockets, then call [`Scheduler::finish_poll`].
     Poll,
     /// Write and read, then call [`Scheduler::finish_transfer`].
     Transfer(Transfer),
@@ -92,8 +93,9 @@ impl Scheduler {
             sessions: FxHashMap::default(),
             queue: VecDeque::new(),
             backlog_counts: [0; 2],
-            tasks_since_poll: Some(0),
+            tasks_since_poll: 0,
             poll_deadline: Timestamp::MAX,
+            free_buffers: Vec::new(),
             are_timers_queued: false,
             clashes,
         }
@@ -142,19 +144,16 @@ impl Scheduler {
         self.core.close_session(now, id, CloseReason::new(CloseCode::ConnectionLost, error.to_string()));
     }
 
-    /// Returns the next job. A transfer takes one of the empty `buffers`, if there is any.
-    pub fn take_job(&mut self, now: Timestamp, buffers: &mut Vec<Vec<u8>>) -> Option<Job> {
+    pub fn take_job(&mut self, now: Timestamp) -> Job {
         loop {
             self.collect_core_events(now);
-            if self.tasks_since_poll == Some(0) {
+            if self.tasks_since_poll == 0 {
                 self.poll_deadline = now + MAX_POLL_INTERVAL;
             }
-            let is_poll_due = self.queue.is_empty() || now >= self.poll_deadline;
-            if self.tasks_since_poll.take_if(|count| is_poll_due || *count >= TASKS_PER_POLL).is_some() {
-                return Some(Job::Poll);
-            }
-            self.tasks_since_poll = self.tasks_since_poll.map(|count| count + 1);
-            match self.queue.pop_front()? {
+            let is_poll_due = self.tasks_since_poll >= TASKS_PER_POLL || now >= self.poll_deadline;
+            let Some(task) = self.queue.pop_front_if(|_| !is_poll_due) else { return Job::Poll };
+            self.tasks_since_poll += 1;
+            match task {
                 Task::Timers => {
                     self.are_timers_queued = false;
                     if self.core.poll_timeout() <= now {
@@ -165,8 +164,8 @@ impl Scheduler {
                     if let Some(backlog) = backlog {
                         self.backlog_counts[backlog as usize] -= 1;
                     }
-                    if let Some(transfer) = self.start_transfer(now, id, buffers) {
-                        return Some(Job::Transfer(transfer));
+                    if let Some(transfer) = self.start_transfer(now, id) {
+                        return Job::Transfer(transfer);
                     }
                 }
             }
@@ -182,19 +181,14 @@ impl Scheduler {
                 session.is_writable |= event.is_writable();
             });
         }
-        self.tasks_since_poll = Some(0);
+        self.tasks_since_poll = 0;
         if !replace(&mut self.are_timers_queued, true) {
             self.queue.push_back(Task::Timers);
         }
     }
 
-    /// Passes the input of `transfer` to the protocol, and returns its emptied buffer.
-    pub fn finish_transfer(
-        &mut self,
-        now: Timestamp,
-        transfer: Transfer,
-        result: io::Result<ReadStatus>,
-    ) -> Vec<u8> {
+    /// Passes the input of `transfer` to the protocol.
+    pub fn finish_transfer(&mut self, now: Timestamp, transfer: Transfer, result: io::Result<ReadStatus>) {
         let Transfer { id, connection, mut plaintext, .. } = transfer;
         if !plaintext.is_empty() {
             self.core.handle_input(now, id, &plaintext);
@@ -215,19 +209,14 @@ impl Scheduler {
                 Ok(ReadStatus::Empty) | Err(_) => false,
             };
         });
-        plaintext
+        self.free_buffers.push(plaintext);
     }
 
     /// Returns `None` if the session closed while it was queued.
-    fn start_transfer(
-        &mut self,
-        now: Timestamp,
-        id: SessionId,
-        buffers: &mut Vec<Vec<u8>>,
-    ) -> Option<Transfer> {
+    fn start_transfer(&mut self, now: Timestamp, id: SessionId) -> Option<Transfer> {
         let session = self.sessions.get_mut(&id)?;
         let connection = session.connection.take().expect("a queued session has its connection");
-        let mut plaintext = buffers.pop().unwrap_or_default();
+        let mut plaintext = self.free_buffers.pop().unwrap_or_default();
         let should_write = session.should_write(&connection);
         if should_write && !connection.is_blocked() {
             let status = self.core.poll_output(now, id, &mut plaintext, connection.get_batch_bytes());

@@ -30,7 +30,7 @@ fn create_scheduler(session_count: usize) -> (Scheduler, Vec<OpenSession>) {
 
 fn take_transfer(scheduler: &mut Scheduler) -> Transfer {
     loop {
-        match scheduler.take_job(NOW, &mut Vec::new()).unwrap() {
+        match scheduler.take_job(NOW) {
             Job::Poll => scheduler.finish_poll(&mio::Events::with_capacity(1)),
             Job::Transfer(transfer) => return transfer,
         }
@@ -73,7 +73,7 @@ fn close_during_a_transfer_is_reported_when_the_connection_returns() {
     let transfer = take_transfer(&mut scheduler);
 
     scheduler.close_all_sessions(NOW, &CloseReason::new(CloseCode::Shutdown, ""));
-    assert!(matches!(scheduler.take_job(NOW, &mut Vec::new()), Some(Job::Poll)));
+    assert!(matches!(scheduler.take_job(NOW), Job::Poll));
 
     assert!(sessions[0].closed.try_recv().is_err());
     assert!(sessions[1].closed.try_recv().is_ok());
