@@ -81,11 +81,14 @@ impl<'a> Fleet<'a> {
             Fault::Drain { relay } => self.change_state(relay, ProcessState::Draining)?,
             Fault::Pause { relay } => self.change_state(relay, ProcessState::Paused)?,
             Fault::Resume { relay } => self.change_state(relay, ProcessState::Running)?,
-            Fault::Restart { relay } => match self.processes.get_mut(&relay) {
-                Some(process) => process.is_restart_pending = process.is_stopping(),
-                None if self.shard.has_relay(relay) => self.spawn_relay(relay)?,
-                None => {}
-            },
+            Fault::Restart { relay } => {
+                self.change_state(relay, ProcessState::Killed)?;
+                match self.processes.get_mut(&relay) {
+                    Some(process) => process.is_restart_pending = true,
+                    None if self.shard.has_relay(relay) => self.spawn_relay(relay)?,
+                    None => {}
+                }
+            }
             Fault::Cut { link } | Fault::Heal { link } => {
                 if let Some(proxy) = &self.proxies[link] {
                     proxy.set_cut(matches!(fault, Fault::Cut { .. }));
