@@ -12,6 +12,9 @@ pub(crate) const MAX_SEGMENT_BYTES: usize = 64 * 1024;
 const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// Bounds how far a record outlives retention, because a segment expires as a whole.
 const MAX_DURATION: Duration = Duration::from_secs(2);
+const CACHE_LINE_BYTES: usize = 64;
+/// One small record. The processor prefetches a longer copy by itself.
+const PREFETCH_LINE_COUNT: usize = 4;
 
 /// The unit of allocation and eviction. It is never empty.
 #[derive(Debug)]
@@ -133,6 +136,15 @@ impl<'a> CachedRecord<'a> {
     pub fn decode(self) -> Record<'a> {
         let bytes = &self.segment.bytes[self.segment.entries[self.index].offset.into()..];
         Record::decode(&mut Reader::new(bytes)).expect("the segment encoded this record")
+    }
+
+    /// Loads the first cache lines from the start of this record.
+    #[inline]
+    pub fn prefetch_bytes(self) {
+        let bytes = &self.segment.bytes[self.segment.entries[self.index].offset.into()..];
+        for byte in bytes.iter().step_by(CACHE_LINE_BYTES).take(PREFETCH_LINE_COUNT) {
+            std::hint::black_box(*byte);
+        }
     }
 
     /// Returns whether the record starts a group or ends the track.

@@ -3,11 +3,12 @@
 //! One record follows five dependent pointers, and with thousands of tracks each is a cache miss.
 //! Taking one step for a run of records at a time lets the processor overlap those misses.
 
+use std::collections::VecDeque;
 use std::hint::black_box;
 
 use smallvec::SmallVec;
 
-use super::{Plane, Track};
+use super::{Plane, Track, TrackId};
 use crate::slot::Slot;
 use crate::wire::{Reader, Record};
 
@@ -38,5 +39,22 @@ impl Plane {
             track.log.prefetch_tail();
         }
         aliases.len()
+    }
+
+    /// Prefetches the next records of the first tracks in a send queue, and returns how many.
+    pub(super) fn prefetch_outputs(&self, queue: &VecDeque<(TrackId, u32)>) -> usize {
+        if self.tracks.len() < MIN_TRACK_COUNT {
+            return 0;
+        }
+        let entries =
+            || queue.iter().take(RUN_LENGTH).map(|(id, index)| (&self.tracks[*id], *index as usize));
+        let get_cursor = |track: &Track, index: usize| track.outputs.get(index).map(|output| output.cursor);
+        for (track, index) in entries() {
+            black_box((track.get_known_end(), get_cursor(track, index), track.log.get_last_write()));
+        }
+        for record in entries().filter_map(|(track, index)| track.log.get(get_cursor(track, index)?)) {
+            record.prefetch_bytes();
+        }
+        entries().len()
     }
 }

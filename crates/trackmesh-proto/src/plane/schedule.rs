@@ -116,10 +116,15 @@ impl Plane {
     /// Serves the tracks of one class in round-robin order.
     fn write_queue(&mut self, slot: Slot, class: Class, batch: &mut Vec<u8>, max_bytes: usize) {
         let mut should_sample_lag = class == Class::Live;
+        let mut prefetched = 0..0;
         while batch.len() < max_bytes
             && let Some((id, index)) =
                 self.channels[slot.index()].outbound.queues.queues[class as usize].pop_front()
         {
+            if prefetched.next().is_none() {
+                prefetched =
+                    1..self.prefetch_outputs(&self.get_channel(slot).outbound.queues.queues[class as usize]);
+            }
             let track = &self.tracks[id];
             let index = match track.outputs.get(index as usize) {
                 Some(output) if output.slot == slot => index as usize,
