@@ -19,8 +19,8 @@ use super::scheduler::Transfer;
 const READ_BYTES: usize = MAX_BATCH_BYTES + 4096;
 /// The duration of a small transfer, and of waking a thread.
 const MIN_TRANSFER_DURATION: Duration = Duration::from_micros(15);
-/// The work, done or queued, that pays for waking a worker.
-const WORK_PER_WAKE: Duration = Duration::from_micros(500);
+/// The work of one thread, done or queued, that pays for waking another.
+const WORK_PER_WAKE: Duration = Duration::from_micros(750);
 /// Keeps a worker busy while the protocol thread processes a large input.
 const PENDING_TRANSFERS_PER_WORKER: usize = 8;
 /// How long a thread polls an empty queue before it sleeps.
@@ -75,10 +75,11 @@ impl TransferPool {
     pub fn submit_transfer(&mut self, transfer: Transfer, task_count: usize) {
         self.shared.pending.push(transfer);
         self.outstanding_count += 1;
-        while self.shared.pending.len()
-            > self.shared.running_count.load(SeqCst) * PENDING_TRANSFERS_PER_WORKER
+        while let worker_count = self.shared.running_count.load(SeqCst)
+            && self.shared.pending.len() > worker_count * PENDING_TRANSFERS_PER_WORKER
         {
-            let work = self.inline_duration + MIN_TRANSFER_DURATION * task_count as u32;
+            let work =
+                self.inline_duration + MIN_TRANSFER_DURATION * (task_count / (worker_count + 1)) as u32;
             if task_count == 0 || work < WORK_PER_WAKE || !self.wake_worker() {
                 self.run_pending_transfer();
             }

@@ -1,11 +1,14 @@
-//! The scheduler's order of work, and the connection's handling of a full socket.
+//! The scheduler's order of work, the pool's wake-ups, and the connection's handling of a full socket.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
 
-use trackmesh_proto::{CloseCode, CloseReason, RelayConfig, RelayCore, SessionOptions, Timestamp};
+use trackmesh_proto::{CloseCode, CloseReason, RelayConfig, RelayCore, SessionId, SessionOptions, Timestamp};
 
 use super::connection::ReadStatus;
+use super::pool::TransferPool;
 use super::scheduler::{Job, Scheduler, Transfer};
 use super::{Connection, OpenSession};
 
@@ -80,6 +83,36 @@ fn close_during_a_transfer_is_reported_when_the_connection_returns() {
     scheduler.finish_transfer(NOW, transfer, Ok(ReadStatus::Full));
     assert_eq!(sessions[0].closed.try_recv().unwrap().0.reason.code, CloseCode::Shutdown);
     assert_eq!(scheduler.count_tasks(), 0);
+}
+
+#[test]
+fn pool_returns_every_transfer_and_interrupts_the_poll() {
+    const TRANSFER_COUNT: usize = 200;
+    for max_workers in [0, 1, 7] {
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+        let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
+        let mut pool = TransferPool::new(max_workers, Arc::new(waker));
+        let (connections, mut peers): (Vec<_>, Vec<_>) = (0..TRANSFER_COUNT).map(|_| connect_pair()).unzip();
+        peers.iter_mut().zip(0..).for_each(|(peer, index)| peer.write_all(&[index]).unwrap());
+        for (connection, index) in connections.into_iter().zip(0..) {
+            let (id, plaintext) = (SessionId(index), vec![0; 200_000]);
+            let transfer = Transfer { id, connection, plaintext, should_write: true, should_read: true };
+            pool.submit_transfer(transfer, 10_000);
+        }
+
+        let mut inputs = Vec::new();
+        while inputs.len() < TRANSFER_COUNT {
+            if let Some((transfer, _)) = pool.pop_finished() {
+                inputs.push((transfer.id.0, transfer.plaintext));
+            } else if pool.prepare_sleep() {
+                poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
+                assert!(!events.is_empty(), "no worker interrupted the poll");
+            }
+        }
+
+        inputs.sort();
+        assert!(inputs.into_iter().eq((0..TRANSFER_COUNT).map(|index| (index as u64, vec![index as u8]))));
+    }
 }
 
 #[test]
