@@ -7,9 +7,9 @@ use trackmesh_trace::{Action, LinkKind, SECOND, Trace};
 
 /// Estimated CPU costs for balancing hosts, relative to one published track.
 const RELAY_LOAD: u64 = 200;
-const SUBSCRIBER_LOAD: u64 = 250;
+const SUBSCRIBER_LOAD: u64 = 30;
 /// For one edit a second.
-const EDIT_RATE_LOAD: u64 = 250;
+const EDIT_RATE_LOAD: u64 = 90;
 /// Hubs and cores.
 const UPSTREAM_TIER_COUNT: usize = 2;
 
