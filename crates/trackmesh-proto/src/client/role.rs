@@ -22,6 +22,8 @@ pub(super) trait Application {
 
     /// `request` is in force, and `interest` is the resulting set.
     fn handle_applied(&mut self, _plane: &mut Plane, _request: &Request, _interest: &PrefixSet) {}
+    /// Follows `handle_applied` before any other call, for the work that grows with the number of tracks.
+    fn handle_removed(&mut self, _plane: &mut Plane, _prefixes: &[Prefix], _interest: &PrefixSet) {}
     fn handle_synced(&mut self, _plane: &mut Plane, _prefix: Prefix) {}
     fn handle_track_changed(&mut self, _plane: &mut Plane, _id: TrackId, _interest: &PrefixSet) {}
     fn handle_track_readable(&mut self, _plane: &mut Plane, _id: TrackId) {}
@@ -50,6 +52,8 @@ pub(super) struct Client<A> {
     pub application: A,
     session: Option<SessionId>,
     renewal: Renewal,
+    /// A request that is in force and reported, and whose tracks are still to be visited.
+    unfinished_cut: Option<Request>,
     /// Added prefixes whose `Synced` event is still due.
     unsynced: BTreeSet<Prefix>,
     /// When tracks count as interrupted, unless a session is established first.
@@ -72,6 +76,7 @@ impl<A: Application> Client<A> {
                 application,
                 session,
                 renewal: Renewal::Done,
+                unfinished_cut: None,
                 unsynced,
                 grace_deadline: Timestamp::MAX,
                 hold_down_deadline: Timestamp::ZERO,
@@ -108,14 +113,26 @@ impl<A: Application> Client<A> {
             (Some(session), _) => node.writable.push(session.into()),
             (None, _) => {
                 while let Some(request) = self.interest.apply_oldest_request() {
-                    self.report_applied(node.get_plane_mut(A::PLANE), &request);
+                    let plane = node.get_plane_mut(A::PLANE);
+                    self.start_cut(plane, request);
+                    self.finish_cut(plane);
                 }
             }
         }
     }
 
-    fn report_applied(&mut self, plane: &mut Plane, request: &Request) {
-        self.application.handle_applied(plane, request, &self.interest.applied);
+    fn start_cut(&mut self, plane: &mut Plane, request: Request) {
+        self.application.handle_applied(plane, &request, &self.interest.applied);
+        self.unfinished_cut = Some(request);
+    }
+
+    /// Parks and ends the uncovered tracks. It precedes further input, timers and a close.
+    fn finish_cut(&mut self, plane: &mut Plane) {
+        let Some(request) = self.unfinished_cut.take() else { return };
+        if let Some(session) = self.session {
+            plane.park_inbound_routes(session.into(), &request.edit);
+        }
+        self.application.handle_removed(plane, &request.edit.remove, &self.interest.applied);
         for prefix in &request.edit.remove {
             self.unsynced.remove(prefix);
         }
@@ -138,7 +155,8 @@ impl<A: Application> Client<A> {
         let in_force = plane.get_channel(session.into()).inbound.state.interest.get(OriginId::ANY);
         plane.cut_inbound(session.into(), &Edit::between(in_force, &in_force.intersect(grant)))?;
         if let Some(request) = self.interest.restrict(plane.now, grant) {
-            self.report_applied(plane, &request);
+            self.start_cut(plane, request);
+            self.finish_cut(plane);
         }
         self.advance_requests(node);
         Ok(())
@@ -156,6 +174,10 @@ impl<A: Application> Role for Client<A> {
     fn handle_opened(&mut self, node: &mut Node, session: SessionId) {
         self.session = Some(session);
         self.advance_requests(node);
+    }
+
+    fn prepare_input(&mut self, node: &mut Node) {
+        self.finish_cut(node.get_plane_mut(A::PLANE));
     }
 
     fn build_hello(&self, _session: &Session) -> Hello {
@@ -207,7 +229,7 @@ impl<A: Application> Role for Client<A> {
             }
             PlaneEvent::MarkerReceived => {
                 if let Some(request) = self.interest.handle_marker() {
-                    self.report_applied(plane, &request);
+                    self.start_cut(plane, request);
                 }
                 self.advance_requests(node);
             }
@@ -225,6 +247,7 @@ impl<A: Application> Role for Client<A> {
     }
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
+        self.finish_cut(node.get_plane_mut(A::PLANE));
         self.session = None;
         if reason.code.is_timeout() {
             // With one timeout, a client could reach each of two relays just as it falls silent.
@@ -255,6 +278,7 @@ impl<A: Application> Role for Client<A> {
     }
 
     fn handle_timeout(&mut self, node: &mut Node) {
+        self.finish_cut(node.get_plane_mut(A::PLANE));
         if node.now() >= self.grace_deadline {
             self.grace_deadline = Timestamp::MAX;
             node.get_plane_mut(A::PLANE).set_upstream(OriginId::ANY, Upstream::Unreachable);
@@ -263,6 +287,9 @@ impl<A: Application> Role for Client<A> {
     }
 
     fn poll_timeout(&self) -> Timestamp {
+        if self.unfinished_cut.is_some() {
+            return Timestamp::ZERO;
+        }
         self.grace_deadline.min(self.application.poll_timeout())
     }
 

@@ -31,6 +31,8 @@ pub(super) struct Subscriber {
     uncovered_paths: PathRanges,
     tombstones: Tombstones,
     reviews: BTreeSet<(Timestamp, TrackId)>,
+    /// Includes every track with an unreported gap.
+    gap_tracks: BTreeSet<TrackId>,
     /// Newly announced tracks. They start after the run of announcements, which may include a younger epoch.
     new_tracks: Vec<TrackId>,
     pub queue: EventQueue,
@@ -42,18 +44,21 @@ impl Application for Subscriber {
 
     fn handle_applied(&mut self, plane: &mut Plane, request: &Request, interest: &PrefixSet) {
         self.start_new_tracks(plane);
-        let mut uncovered = plane.tracks.list_difference(
-            OriginId::ANY,
-            &request.edit.remove,
-            interest,
-            &mut self.uncovered_paths,
-        );
-        uncovered.retain(|id| self.subscriptions.contains_key(id));
-        uncovered.iter().for_each(|id| self.report_gap(plane, *id));
+        let gap_tracks =
+            self.gap_tracks.iter().copied().filter(|id| !interest.covers(&plane.tracks[*id].path));
+        for id in Vec::from_iter(gap_tracks) {
+            self.report_gap(plane, id);
+        }
         self.queue
             .events
             .push_back(Event::EditApplied { edit_id: request.edit_id, prefixes: interest.clone() });
         self.coverage.apply_edit(&request.edit, request.requested_at, interest);
+    }
+
+    fn handle_removed(&mut self, plane: &mut Plane, prefixes: &[Prefix], interest: &PrefixSet) {
+        let mut uncovered =
+            plane.tracks.list_difference(OriginId::ANY, prefixes, interest, &mut self.uncovered_paths);
+        uncovered.retain(|id| self.subscriptions.contains_key(id));
         for id in uncovered {
             self.end_delivery(plane, id, EndReason::Uncovered);
             self.remove_subscription(plane, id, false);
@@ -132,6 +137,7 @@ impl Subscriber {
     fn remove_subscription(&mut self, plane: &mut Plane, id: TrackId, is_covered: bool) {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
         self.reviews.remove(&(subscription.review_at, id));
+        self.gap_tracks.remove(&id);
         let track = &mut plane.tracks[id];
         track.is_retained = false;
         if is_covered || matches!(subscription.progress, Progress::Finished) {
@@ -178,6 +184,7 @@ impl Subscriber {
                 } else if delivery.has_pending_gap()
                     || (is_abandoned && subscription.interrupted_at.is_none())
                 {
+                    self.gap_tracks.insert(id);
                     self.schedule_review(id, plane.now + REVIEW_INTERVAL);
                 }
                 is_finished
@@ -187,6 +194,7 @@ impl Subscriber {
     }
 
     fn report_gap(&mut self, plane: &Plane, id: TrackId) {
+        self.gap_tracks.remove(&id);
         if let Some(Subscription { progress: Progress::Delivering(delivery), .. }) =
             self.subscriptions.get_mut(&id)
         {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::event::ListingEvent;
-use super::interest::Request;
 use super::role::{Application, Client};
 use crate::engine::{Engine, implement_endpoint};
 use crate::plane::{Availability, Plane, TrackId};
@@ -52,8 +51,8 @@ impl Application for Watcher {
     const KIND: PeerKind = PeerKind::Subscriber;
     const PLANE: PlaneKind = PlaneKind::Watch;
 
-    fn handle_applied(&mut self, _plane: &mut Plane, request: &Request, interest: &PrefixSet) {
-        for range in request.edit.remove.iter().flat_map(|prefix| interest.list_uncovered_ranges(prefix)) {
+    fn handle_removed(&mut self, _plane: &mut Plane, prefixes: &[Prefix], interest: &PrefixSet) {
+        for range in prefixes.iter().flat_map(|prefix| interest.list_uncovered_ranges(prefix)) {
             self.events
                 .extend(self.paths.extract_if(range, |_| true).map(|track| ListingEvent::Removed { track }));
         }

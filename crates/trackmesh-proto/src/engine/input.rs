@@ -3,7 +3,7 @@
 use super::{Engine, Role};
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::wire::{Hello, Message, SessionMessage};
+use crate::wire::{Hello, Message, PlaneMessage, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
@@ -30,7 +30,6 @@ impl<R: Role> Engine<R> {
     pub fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
         self.advance_clock(now);
         let Some(slot) = self.node.find_slot(id).filter(|_| !input.is_empty()) else { return };
-        self.node.sessions[slot.index()].last_input_at = now;
         self.process_input(slot, input, MAX_BACKLOG_BYTES);
     }
 
@@ -50,6 +49,8 @@ impl<R: Role> Engine<R> {
     /// Decodes one slice of the backlog and `input`, and more if over `max_backlog_bytes` would remain.
     fn process_input(&mut self, slot: Slot, input: &[u8], max_backlog_bytes: usize) {
         let session = &mut self.node.sessions[slot.index()];
+        // A client reads no more until its backlog is decoded, which is not silence of the peer.
+        session.last_input_at = self.node.data.now;
         let (id, mut backlog) = (session.id, std::mem::take(&mut session.input_backlog));
         let input = if backlog.is_empty() {
             input
@@ -88,6 +89,7 @@ impl<R: Role> Engine<R> {
         max_backlog_bytes: usize,
     ) -> Result<&'a [u8], Close> {
         let (slot, slice_end) = (Slot::from(id), self.step_count + SLICE_STEP_COUNT);
+        self.role.prepare_input(&mut self.node);
         let mut partial = std::mem::take(&mut self.node.sessions[slot.index()].partial_input);
         while !partial.is_empty() && !input.is_empty() {
             let old_length = partial.len();
@@ -102,8 +104,11 @@ impl<R: Role> Engine<R> {
         }
         let mut prefetched = 0..0;
         while self.node.find_slot(id).is_some() {
-            if self.step_count >= slice_end && input.len() <= max_backlog_bytes {
-                return Ok(input);
+            if self.step_count >= slice_end {
+                if input.len() <= max_backlog_bytes {
+                    return Ok(input);
+                }
+                self.role.prepare_input(&mut self.node);
             }
             if prefetched.next().is_none() {
                 prefetched = 1..self.node.data.prefetch_tracks(slot, input);
@@ -152,6 +157,10 @@ impl<R: Role> Engine<R> {
             }
             (Message::Session(message), true) => self.role.handle_message(&mut self.node, id, message)?,
             (Message::Plane(plane, message), true) => {
+                // The application learns of an edit before the client visits the tracks that it uncovers.
+                if R::IS_CLIENT && matches!(message, PlaneMessage::Marker { .. }) {
+                    self.step_count += SLICE_STEP_COUNT;
+                }
                 self.node.get_plane_mut(plane).handle_message(slot, message)?
             }
             _ => return Err(CloseReason::violation("the first message must be HELLO").into()),

@@ -81,13 +81,13 @@ impl<R: Role> Engine<R> {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
-        self.process_backlogs();
         self.check_liveness();
         self.update(now, |_, node| {
             node.data.handle_timeout();
             node.watch.handle_timeout();
         });
         self.update(now, R::handle_timeout);
+        self.process_backlogs();
     }
 
     pub fn poll_timeout(&self) -> Timestamp {

@@ -18,6 +18,9 @@ pub(crate) trait Role {
 
     fn handle_opened(&mut self, _node: &mut Node, _session: SessionId) {}
 
+    /// Called before each slice of input. On a client, a marker ends a slice.
+    fn prepare_input(&mut self, _node: &mut Node) {}
+
     fn build_hello(&self, session: &Session) -> Hello;
 
     /// Decides whether the peer may have a session, and sets its policy.

@@ -160,11 +160,19 @@ impl Plane {
         Ok(())
     }
 
-    /// Applies the cut at the requester. Routes that it parks are held downstream (E7).
+    /// Applies the cut at the requester. A client parks the routes later, once it has reported the edit.
     pub fn cut_inbound(&mut self, slot: Slot, edit: &Edit) -> Result<(), CloseReason> {
+        self.channels[slot.index()].inbound.state.apply_cut(edit)?;
+        if self.local_origin != OriginId::ANY {
+            self.park_inbound_routes(slot, edit);
+        }
+        Ok(())
+    }
+
+    /// Parks the routes that the applied `edit` has uncovered. They are held downstream (E7).
+    pub fn park_inbound_routes(&mut self, slot: Slot, edit: &Edit) {
         let (Inbound { state, parked_paths, .. }, origin) =
             (&mut self.channels[slot.index()].inbound, edit.origin);
-        state.apply_cut(edit)?;
         let ids = self.tracks.list_difference(origin, &edit.remove, state.interest.get(origin), parked_paths);
         for slice in ids.chunks(SLICE_TRACK_COUNT) {
             self.tracks.prefetch_tracks(slice);
@@ -179,7 +187,6 @@ impl Plane {
                 }
             }
         }
-        Ok(())
     }
 
     pub(super) fn handle_synced(

@@ -28,6 +28,14 @@ thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_BATCH_BYTES]);
 }
 
+/// How much of the buffer a read filled.
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum ReadStatus {
+    Empty,
+    Partial,
+    Full,
+}
+
 pub(super) struct Session {
     id: SessionId,
     stream: Stream,
@@ -46,47 +54,52 @@ impl Session {
         Self { id, stream, timer, output: Vec::new(), written_bytes: 0, is_established: false }
     }
 
-    /// Reads at most one batch, between two writes, then yields so that other tasks run.
+    /// Either reads one batch or runs the timers, with a write before and after. Then it yields, so that
+    /// the application gets the events.
     pub fn poll_closed<R: Role>(
         &mut self,
         context: &mut Context<'_>,
         shared: &Shared<R>,
     ) -> Poll<CloseReason> {
         let mut state = shared.lock();
-        let was_input_paused = state.role.is_input_paused();
+        let should_read = !(state.role.is_input_paused() || state.is_timeout_due);
         // An edit travels to the relay while the input is processed.
         self.encode_output(&mut state, read_clock(), self.output.is_empty());
         drop(state);
         let has_room = self.flush_output(context);
-        let has_more_input = !was_input_paused && self.read_input(context, shared);
+        let read_status = if should_read { self.read_input(context, shared) } else { ReadStatus::Empty };
 
         let mut state = shared.lock();
         let now = read_clock();
+        if read_status == ReadStatus::Empty {
+            state.run_timers(now);
+        }
         let close_reason = self.advance_endpoint(&mut state, now, has_room);
         if self.is_established && !std::mem::replace(&mut state.has_connected, true) {
             shared.progress.notify_waiters();
         }
         let has_more_output = state.is_output_due;
-        let has_input_resumed = was_input_paused && !state.role.is_input_paused();
+        let has_more_input =
+            read_status == ReadStatus::Full || !(should_read || state.role.is_input_paused());
         shared.finish_step(state, now, context, self.timer.as_mut());
 
         if let Some(reason) = close_reason {
             return Poll::Ready(reason);
         }
         let has_room = has_room && (self.output.is_empty() || self.flush_output(context));
-        if has_more_input || has_input_resumed || (has_room && has_more_output) {
+        if has_more_input || (has_room && has_more_output) {
             context.waker().wake_by_ref();
         }
         Poll::Pending
     }
 
-    /// Passes available input to the state machine. Returns whether it filled the buffer.
-    fn read_input<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> bool {
+    /// Passes available input to the state machine.
+    fn read_input<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> ReadStatus {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut input = ReadBuf::new(buffer);
             let mut result = self.poll_fill_buffer(context, &mut input);
             if input.filled().is_empty() && result.is_pending() {
-                return false;
+                return ReadStatus::Empty;
             }
             if !self.is_established && input.filled().starts_with(&TLS_ALERT_PREFIX) {
                 input.clear();
@@ -103,7 +116,7 @@ impl Session {
                     CloseReason::new(CloseCode::ConnectionLost, error.to_string()),
                 );
             }
-            result.is_ready()
+            if result.is_ready() { ReadStatus::Full } else { ReadStatus::Partial }
         })
     }
 
@@ -122,14 +135,13 @@ impl Session {
         Poll::Ready(Ok(()))
     }
 
-    /// Runs timers and, if the stream `has_room`, encodes output. Returns the reason of a close.
+    /// Encodes output if the stream `has_room`. Returns the reason of a close.
     fn advance_endpoint<R: Role>(
         &mut self,
         state: &mut State<R>,
         now: Timestamp,
         has_room: bool,
     ) -> Option<CloseReason> {
-        state.run_timers(now);
         self.encode_output(state, now, has_room);
         let endpoint = state.role.get_endpoint();
         if state.is_close_requested {

@@ -30,6 +30,8 @@ pub(crate) struct State<R> {
     pub(super) is_close_requested: bool,
     /// `poll_writable` has returned the session, and `poll_output` has not yet reported `Idle`.
     pub(super) is_output_due: bool,
+    /// The last step left timers due, such as that of undecoded input. They run before the next read.
+    pub(super) is_timeout_due: bool,
     /// The time until which the driver sleeps.
     deadline: Timestamp,
     driver_waker: Option<Waker>,
@@ -52,6 +54,7 @@ impl<R: Role> Shared<R> {
             has_connected: false,
             is_close_requested: false,
             is_output_due: false,
+            is_timeout_due: false,
             deadline: Timestamp::ZERO,
             driver_waker: None,
         };
@@ -117,6 +120,7 @@ impl<R: Role> Shared<R> {
         state.deadline = state.role.get_endpoint().poll_timeout();
         let deadline = to_instant(state.deadline.min(now + MAX_SLEEP_DURATION)).into();
         let is_due = state.deadline <= now;
+        state.is_timeout_due = is_due;
         drop(state);
         if has_progress {
             self.progress.notify_waiters();
