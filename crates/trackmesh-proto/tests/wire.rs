@@ -42,7 +42,11 @@ fn encodes_session_messages() {
     };
     for (message, expected) in [
         (
-            SessionMessage::Hello(hello.into()),
+            SessionMessage::Hello(hello.clone().into()),
+            &b"\x01\x1e\x01\0\x02r1\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\x80\x0a\xe8\x07\0\x03h:1\0"[..],
+        ),
+        (
+            SessionMessage::Hello(Hello { accepts_abandoned: false, ..hello }.into()),
             &b"\x01\x1e\x01\0\x02r1\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x0a\xe8\x07\0\x03h:1\0"[..],
         ),
         (SessionMessage::Close(CloseReason::new(CloseCode::NestedPrefix, "x")), b"\x02\x03\x07\x01x"),

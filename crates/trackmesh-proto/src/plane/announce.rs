@@ -44,7 +44,13 @@ impl Plane {
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
         let mut remaining: SmallVec<[(OriginId, Availability); 2]> = SmallVec::new();
         for origin in origins.iter().copied() {
-            let (track, availability) = (&self.tracks[id], self.get_availability(id, origin));
+            let track = &self.tracks[id];
+            let availability = match self.get_availability(id, origin) {
+                Availability::Abandoned if !self.get_channel(slot).policy.accepts_abandoned => {
+                    Availability::Gone
+                }
+                availability => availability,
+            };
             if track.needs_announcement(slot, origin, availability)
                 && self.get_channel(slot).outbound.state.interest.get(origin).covers(&track.path)
             {

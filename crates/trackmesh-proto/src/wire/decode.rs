@@ -7,8 +7,8 @@ use super::encode::MAX_DETAIL_BYTES;
 use super::message::{MessageType, WATCH_FLAG};
 use super::record::RECORD_FLAG;
 use super::{
-    Announce, Edit, Fetch, GapRange, Hello, JoinPoint, Message, PlaneKind, PlaneMessage, Reader, Record,
-    SessionMessage, Token, UnparkRun, VERSION, WireError,
+    ACCEPTS_ABANDONED_FLAG, Announce, Edit, Fetch, GapRange, Hello, JoinPoint, Message, PlaneKind,
+    PlaneMessage, Reader, Record, SessionMessage, Token, UnparkRun, VERSION, WireError,
 };
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{CloseCode, CloseReason, Epoch, GapReason, OriginId, PeerKind, Prefix};
@@ -120,11 +120,15 @@ fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, WireError> {
     if version != VERSION {
         return Err(WireError::UnsupportedVersion { version });
     }
+    let kind = read_enum(reader, "peer kind", PeerKind::from_repr)?;
+    let name = reader.read_text("name length", MAX_NAME_BYTES)?.into();
+    let (origin, session_number) = (read_origin(reader)?, reader.read_u64()?);
     Ok(Hello {
-        kind: read_enum(reader, "peer kind", PeerKind::from_repr)?,
-        name: reader.read_text("name length", MAX_NAME_BYTES)?.into(),
-        origin: read_origin(reader)?,
-        session_number: reader.read_u64()?,
+        kind,
+        name,
+        origin,
+        session_number: session_number & !ACCEPTS_ABANDONED_FLAG,
+        accepts_abandoned: session_number & ACCEPTS_ABANDONED_FLAG != 0,
         link_cost: read_link_cost(reader)?,
         max_lag: Some(Duration::from_micros(reader.read_bounded("max_lag", MAX_SEQ)?))
             .filter(|lag| !lag.is_zero()),

@@ -4,6 +4,7 @@
 mod alternation;
 mod backpressure;
 mod common;
+mod compatibility;
 mod control_bytes;
 mod edits;
 mod failover;
