@@ -20,8 +20,17 @@ const MAX_FETCH_RECORDS_UNDER_PRESSURE: u64 = 256;
 #[derive(Debug, Default)]
 pub(super) struct Repairs {
     fetches: Vec<OpenFetch>,
-    /// Received gaps, oldest first, with their arrival times.
-    gaps: VecDeque<(Timestamp, GapRange)>,
+    /// Oldest first.
+    gaps: VecDeque<ReceivedGap>,
+}
+
+#[derive(Debug)]
+struct ReceivedGap {
+    range: GapRange,
+    arrival: Timestamp,
+    /// Whether the live stream skipped an oversized group, which a fetch can still get (D1). A relay of
+    /// release 0.1.0 may answer that fetch with the same reason, which is final.
+    is_join_only: bool,
 }
 
 /// The unanswered part of a fetch, at either end.
@@ -47,7 +56,7 @@ impl Repairs {
 
     /// Drops the gaps for which `is_expired` holds. Returns whether nothing is left.
     pub fn expire_gaps(&mut self, is_expired: impl Fn(Timestamp, &GapRange) -> bool) -> bool {
-        self.gaps.retain(|(arrival, gap)| !is_expired(*arrival, gap));
+        self.gaps.retain(|gap| !is_expired(gap.arrival, &gap.range));
         self.gaps.is_empty() && self.fetches.is_empty()
     }
 }
@@ -71,9 +80,8 @@ impl Plane {
         let list_routes = || self.iter_live_routes(track).filter(|(_, origin)| is_requested(*origin));
         let stored_gap = list_routes()
             .flat_map(|(source, _)| source.repairs.iter().flat_map(|repairs| &repairs.gaps))
-            .filter(|(_, gap)| is_joining || gap.reason != GapReason::GroupTooLarge)
-            .find(|(_, gap)| gap.seqs.start == seqs.start)
-            .map(|(_, gap)| gap.clone());
+            .find(|gap| gap.range.seqs.start == seqs.start && (is_joining || !gap.is_join_only))
+            .map(|gap| gap.range.clone());
         let best_route = list_routes()
             .max_by_key(|(source, origin)| (!source.routes.is_abandoned(*origin), source.next_seq));
         if stored_gap.is_some() {
@@ -210,7 +218,8 @@ impl Plane {
         if gaps.len() == MAX_STORED_GAPS {
             gaps.pop_front();
         }
-        gaps.push_back((self.now, gap));
+        let is_join_only = fetch_id == 0 && gap.reason == GapReason::GroupTooLarge;
+        gaps.push_back(ReceivedGap { range: gap, arrival: self.now, is_join_only });
         self.wake_readers(id);
         Ok(())
     }

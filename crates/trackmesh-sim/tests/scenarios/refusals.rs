@@ -102,27 +102,6 @@ fn assert_limit(
     assert_eq!(codes, [None, Some(code)]);
 }
 
-fn encode_data(message: PlaneMessage) -> Vec<u8> {
-    encode_message(Message::Plane(PlaneKind::Data, message))
-}
-
-/// Encodes the announcement of the epoch `alias` of `/a`.
-fn encode_announce(alias: u64) -> Vec<u8> {
-    let (origin, path, epoch) = (OriginId::ANY, parse_path("/a"), Epoch(alias));
-    let (age, join, is_ended, is_abandoned, next_seq) = Default::default();
-    encode_data(PlaneMessage::Announce(Announce {
-        origin,
-        alias,
-        path,
-        epoch,
-        age,
-        join,
-        is_ended,
-        is_abandoned,
-        next_seq,
-    }))
-}
-
 /// Encodes an edit that adds `text`, which need not be a valid path.
 fn encode_unchecked_edit(text: &[u8]) -> Vec<u8> {
     let template = encode_edit(1, &[], &["/"]);
