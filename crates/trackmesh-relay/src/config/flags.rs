@@ -39,7 +39,7 @@ pub struct Flags {
     #[arg(long, env = "TRACKMESH_TRANSIT_COST", value_name = "COST")]
     transit_cost: Option<u32>,
 
-    /// Maximum number of I/O threads [default: the available cores]
+    /// Maximum number of I/O threads, of which one runs the protocol [default: the available cores]
     #[arg(long, env = "TRACKMESH_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
 

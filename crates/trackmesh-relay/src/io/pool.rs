@@ -25,6 +25,8 @@ const WORK_PER_WAKE: Duration = Duration::from_micros(750);
 const PENDING_TRANSFERS_PER_WORKER: usize = 8;
 /// How long a thread polls an empty queue before it sleeps.
 const SPIN_DURATION: Duration = Duration::from_micros(50);
+/// Far more than one protocol thread can keep busy.
+const MAX_WORKERS: usize = 256;
 
 type FinishedTransfer = (Transfer, io::Result<ReadStatus>);
 
@@ -54,7 +56,7 @@ struct Shared {
 impl TransferPool {
     pub fn new(max_workers: usize, waker: Arc<Waker>) -> Self {
         let (pending, finished, running_count, should_wake_poller) = Default::default();
-        let is_running = (0..max_workers).map(|_| AtomicBool::new(false)).collect();
+        let is_running = (0..max_workers.min(MAX_WORKERS)).map(|_| AtomicBool::new(false)).collect();
         Self {
             shared: Arc::new(Shared {
                 pending,

@@ -88,7 +88,7 @@ fn close_during_a_transfer_is_reported_when_the_connection_returns() {
 #[test]
 fn pool_returns_every_transfer_and_interrupts_the_poll() {
     const TRANSFER_COUNT: usize = 200;
-    for max_workers in [0, 1, 7] {
+    for max_workers in [0, 1, 7, usize::MAX] {
         let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
         let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
         let mut pool = TransferPool::new(max_workers, Arc::new(waker));
