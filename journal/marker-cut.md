@@ -39,7 +39,7 @@ route turned out to be exactly `WITHDRAW`, so it has no message of its own.
 - **A restarted hub answered at once.** It dials nobody, so it had "all its neighbours" and gave `ls`
   an empty listing. A relay cannot know who will dial it, so readiness now always takes 1.5 s.
 
-## Marker time in an edit storm: missed
+## Marker time in an edit storm: pacing failed
 
 The target is the round trip plus 10 ms. The profile of `edit-storm` is flat: no function has 4%. The
 subscriber starts tracks more slowly than its relay announces them, so a marker waits in the socket
@@ -56,7 +56,7 @@ Pacing every change costs black-screen time, which matters more, and unparks onl
 10,000-route prefix in 20 ms. Pacing by bytes gains too little for a constant tuned to one processor.
 Scanning small prefix sets linearly, and skipping the epoch look-up for a path with one epoch, were not
 measured alone. We suspect that the rest is the cut of 5,000 routes, which runs whole at both ends
-before the application sees the event. Making it lazy was not tried.
+before the application sees the event. [marker-time](marker-time.md) has what worked later.
 
 ## Keeping a removed prefix for 500 ms
 
