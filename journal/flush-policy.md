@@ -36,6 +36,16 @@ moves a starved one toward the cheaper rows of the first table.
 
 The p99 of about 45 ms was the same under every policy, so it is not caused by flushing.
 
+## Many sessions
+
+At 4 ms a 400-neighbour hub writes 100,000 times a second, in bursts of 400. On the hosts of the large runs,
+a bare sender at that rate raised the host's ping time from 2 ms to 107 ms; at 20,000 writes a second it was
+12 ms (`scale-bottlenecks.md`). The growing interval does not help, because the process has CPU to spare.
+
+A flush now serves 100 sessions, or as many as it takes to serve all within 16 ms. Its gain by itself was
+not measured. Nagle's algorithm would adapt to the path with no constant, and was not built: it holds a
+small write for a whole round trip between regions.
+
 ## The timer's phase
 
 Restarting the timer from the time of each flush let a heartbeat shift its phase, so a batch that had

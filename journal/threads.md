@@ -3,7 +3,7 @@
 ## Problem
 
 A 400-neighbour hub needs several cores. 2,000 small relays on one machine need few threads and few
-wake-ups. There is one copy of the protocol logic, so `RelayCore` sits behind one lock, and only TLS
+wake-ups. There is one copy of the protocol logic, so `RelayCore` runs on one thread at a time, and only TLS
 and system calls can run in parallel.
 
 The workloads:
@@ -39,7 +39,7 @@ Quiet, three alternating runs, median and range. No run had a violation or a los
 | Hub, CPU of all 401 relays, s | 88 | 98 |
 
 Throughput ties. One queue nearly halves the tail that the main job is judged by, for 11% more CPU over
-the mesh, so it stays. On the 40-relay match night, where no relay is saturated, one run of each gave a
+the mesh, so it was kept. On the 40-relay match night, where no relay is saturated, one run of each gave a
 black-screen p99 of 10.5 and 11.0 ms, and 30.1 and 29.4 s of CPU.
 
 An idle relay has two threads and 0.74 MiB of private memory. With one link it wakes 6 times a second.
@@ -56,7 +56,7 @@ From the same quiet runs, medians.
 | Wake a thread after 8 transfers, not 32 | 15.0 | 34 / 139 | 13.4 |
 
 Parking on contention is a real trade-off: it costs 18% of the 4-core throughput, and saves 17% of a
-hub's CPU at about the same black-screen time. It stays because the hub is the main job, and because
+hub's CPU at about the same black-screen time. It was kept because the hub is the main job, and because
 without it a lock-bound relay can spin on every core of its machine.
 
 ## Later changes
@@ -78,13 +78,50 @@ frames/s, which is within the noise. One quiet run afterwards gave 13.3, so no g
 stops until that thread gets a core. In four pairs of simultaneous hub runs, `std::sync::Mutex` delivered
 4 to 11% more frames, with a delivery p99 that was 12 to 33% lower.
 
+## One protocol thread
+
+The shared queue (last present in `91cbfee`) let any thread take the lock. A hub with 400 neighbours and
+2,000 viewers fell seconds behind on loopback while using 1.4 cores, which ruled out the network as the only
+limit. Timing the calls showed `handle_input` at 520 to 600 ms a second with eight threads, and 330 to 400 ms
+with `threads = 1` at nearly the same input. The state machine is bound by cache misses, and every change of
+thread moved its memory to another core.
+
+Now one thread runs the state machine and passes transfers to workers through two lock-free queues. It runs
+them itself when the workers are behind or asleep. Quiet, three alternating runs, median and range:
+
+| | Shared lock | One protocol thread |
+|---|---|---|
+| Hub, black screen p99, ms | 52 (45–53) | **25** (13–41) |
+| Hub, delivery p99, ms | 80 (80–80) | **50** (50–54) |
+| 1 core, M frames/s | 5.7 (5.6–6.1) | 6.7 (6.4–6.9) |
+| 4 cores, M frames/s | 16.4 (15.1–16.9) | 15.7 (14.8–17.2) |
+| 200 relays, CPU of all, s | 99 (99–107) | 110 (110–111) |
+
+We expected 4 cores to gain most, since nothing queues for a lock any more. They tie. The extra CPU came
+from waking several workers for one flush; a wake-up now needs 750 µs of work for each running thread.
+
+With that, and with prefetching in the send queues, on `match-night --relays 401 --regions 1 --tracks 60000
+--origins 80 --subscribers 1200 --publish-rate 10000000` and a 16 ms flush:
+
+| | `91cbfee` | `145a2f6` |
+|---|---|---|
+| Black screen p99, ms | 74 (66–74) | **38** (34–39) |
+| Stall when the other hub is killed, ms | 366 (353–369) | **249** (239–254) |
+| CPU of the hub, s | 43.6 | 40.1 |
+| 200 relays, CPU of all, s | 94 (91–94) | 97 (93–98) |
+
+The prefetching had no gain by itself that we could tell from the noise.
+
 ## What limits scaling
 
-Four cores give 2.0 times one core; the target is 3. On one core, each 64 KiB batch takes 15 µs in
-`poll_output` and 50 µs to encrypt and write, and each 68 KiB of input takes 150 µs in `handle_input`.
-So 27% of the time is under the lock, which allows 3.7 times at best, and queueing for a lock that is
-66% busy takes much of the rest. The next step is for `poll_output` to return references to cached
-segments, so that the copy happens without the lock. That is not built.
+On one core, each 64 KiB batch takes 15 µs in `poll_output` and 50 µs to encrypt and write, and each 68 KiB
+of input takes 150 µs in `handle_input`. So 27% of the work is serial, which allows 3.7 times on any number
+of cores. Returning references to cached segments from `poll_output` would move the copy to the workers.
+That is not built.
+
+The hub above still falls behind with 2,000 viewers. Its protocol thread then spends 63% of its time on input
+and 35% on output. No line has more than 11%, which is the kernel clearing pages for the growing cache. Huge
+pages made no difference there (p99 1.9 s with and without, one run each).
 
 The same serial part makes a hub depend on getting a whole core. With other jobs saturating the machine,
 a hub got 5 to 6 s of CPU where it needs 13, about the same with one thread as with many. It then fell
