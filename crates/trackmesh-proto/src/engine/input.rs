@@ -13,6 +13,8 @@ const MIN_EXTENSION_BYTES: usize = 512;
 const SLICE_STEP_COUNT: u64 = 256;
 /// Bounds the input of one session that waits for its next slice.
 const MAX_BACKLOG_BYTES: usize = 256 * 1024;
+/// Bounds one timer call to about a heartbeat interval. A longer one would look like a failure (L1, L2).
+const MAX_SLICES_PER_TIMEOUT: usize = 512;
 
 /// Why input processing stopped.
 enum Close {
@@ -33,9 +35,10 @@ impl<R: Role> Engine<R> {
         self.process_input(slot, input, MAX_BACKLOG_BYTES);
     }
 
-    /// Decodes one more slice of each session's backlog.
+    /// Decodes one more slice of each session's backlog, in round-robin order.
     pub(super) fn process_backlogs(&mut self) {
-        for slot in Vec::from_iter(std::iter::from_fn(|| self.backlogged.pop())) {
+        for slot in Vec::from_iter(std::iter::from_fn(|| self.backlogged.pop()).take(MAX_SLICES_PER_TIMEOUT))
+        {
             self.process_backlog(slot, MAX_BACKLOG_BYTES);
         }
     }
@@ -189,5 +192,49 @@ impl<R: Role> Engine<R> {
         (session.peer, session.is_ack_due) = (Some(hello), true);
         self.node.writable.push(id.into());
         self.role.handle_established(&mut self.node, id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CloseCode, Credential, Endpoint, RelayConfig, RelayCore, SessionOptions};
+
+    const NOW: Timestamp = Timestamp::ZERO;
+
+    /// Returns a relay and its sessions, each of which has a `CLOSE` in its second slice of input.
+    fn create_backlogged_relay(session_count: usize) -> (RelayCore, Vec<SessionId>) {
+        let mut input = Vec::new();
+        SessionMessage::Hello(Hello::new(PeerKind::Subscriber, "client").into()).encode(&mut input);
+        (0..SLICE_STEP_COUNT).for_each(|_| SessionMessage::Ping.encode(&mut input));
+        SessionMessage::Close(CloseReason::new(CloseCode::Shutdown, "")).encode(&mut input);
+        let mut relay = RelayCore::new(NOW, RelayConfig::new("relay".parse().unwrap()), 1);
+        let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };
+        let ids = Vec::from_iter((0..session_count).map(|_| relay.open_session(NOW, options.clone())));
+        ids.iter().for_each(|id| relay.handle_input(NOW, *id, &input));
+        assert_eq!(count_remote_closes(&mut relay), 0);
+        (relay, ids)
+    }
+
+    fn count_remote_closes(relay: &mut RelayCore) -> usize {
+        let events = std::iter::from_fn(|| relay.poll_session_event());
+        events.filter(|event| matches!(event, SessionEvent::Closed { is_remote: true, .. })).count()
+    }
+
+    #[test]
+    fn one_timeout_decodes_a_bounded_number_of_slices() {
+        let (mut relay, _) = create_backlogged_relay(MAX_SLICES_PER_TIMEOUT + 1);
+        for expected in [MAX_SLICES_PER_TIMEOUT, 1] {
+            assert_eq!(relay.poll_timeout(), NOW);
+            relay.handle_timeout(NOW);
+            assert_eq!(count_remote_closes(&mut relay), expected);
+        }
+    }
+
+    #[test]
+    fn backlog_is_decoded_before_a_lost_connection_closes_the_session() {
+        let (mut relay, ids) = create_backlogged_relay(1);
+        relay.close_session(NOW, ids[0], CloseReason::new(CloseCode::ConnectionLost, ""));
+        assert_eq!(count_remote_closes(&mut relay), 1);
     }
 }
