@@ -40,6 +40,12 @@ The test for that found a silent loss. Listings follow table indexes, which are 
 about 20 s of churn the live epoch was announced before its ended predecessors, and those were never
 started. Relays now announce the epochs of a path oldest first.
 
+## A gap before a withdrawal
+
+On an overloaded link, an ended track sometimes closed as `lost`. The gap, the end record and the
+withdrawal arrived in one read, and the gap went with its route before any reader had passed it.
+The gaps of a withdrawn route now stay until they expire.
+
 ## State
 
 Who may declare a record lost was inferred from three flags and arithmetic on a deadline. It is now

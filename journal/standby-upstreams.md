@@ -46,6 +46,14 @@ to the one above. Round trips are for each of the two links of a path.
 - The price: an old upstream that finds a new path at once sends the records of the stall, about 0.8 s
   of each track after a silent cut, before its removal arrives.
 
+## Relays that are killed in turn
+
+With the transit relays killed in turn every 0.8 s, at 120 ms, groups expire with notice. By a count of
+messages, a new process needs 6.5 round trips to get claims, list and fetch, which is 780 of its 800 ms,
+and only if the edge redials within about 240 ms. A backoff that grows by a quarter instead of doubling
+lost nothing in six runs on real processes. It was not kept: it dials a failing peer faster than the
+backoff test allows, and in the simulator a publisher then lost frames to cuts that alternate every 1 s.
+
 ## Cycles
 
 We guessed that cycles of standbys would be too rare to matter, and gave every unreachable origin a

@@ -69,13 +69,14 @@ impl Plane {
             self.evict_segments(id, retention, Protection::OpenAndCurrentGroups);
         }
         let track = &mut self.tracks[id];
+        let is_awaited = |seq| track.outputs.iter().any(|output| output.is_queued && output.cursor <= seq);
+        let is_expired =
+            |arrival, gap: &crate::wire::GapRange| now >= arrival + retention && !is_awaited(gap.seqs.start);
         for source in &mut track.sources {
-            let is_awaited =
-                |seq| track.outputs.iter().any(|output| output.is_queued && output.cursor <= seq);
-            let is_expired = |arrival, gap: &crate::wire::GapRange| {
-                now >= arrival + retention && !is_awaited(gap.seqs.start)
-            };
             source.repairs.take_if(|repairs| repairs.expire_gaps(is_expired));
+        }
+        if self.withdrawn_gaps.get_mut(&id).is_some_and(|repairs| repairs.expire_gaps(is_expired)) {
+            self.withdrawn_gaps.remove(&id);
         }
         if track.origins.len() > 1 {
             for origin in track.origins.clone() {
@@ -135,6 +136,7 @@ impl Plane {
             if is_unused { track.deadline.min(self.now + self.timers.retention) } else { Timestamp::MAX };
         if self.now >= track.deadline && track.outputs.is_empty() && !track.is_retained {
             self.cache_bytes -= self.tracks.remove(id).log.count_allocated_bytes();
+            self.withdrawn_gaps.remove(&id);
             if let Some(publisher) = &mut self.publisher {
                 publisher.group_indexes.remove(&id);
             }

@@ -155,6 +155,7 @@ impl Plane {
             for fetch_id in source.repairs.iter().flat_map(|repairs| repairs.iter_fetch_ids()) {
                 inbound.fetches.remove(&fetch_id);
             }
+            self.keep_withdrawn_gaps(id, source.repairs);
             if source.is_publisher {
                 self.adopt_withdrawn_track(id);
             }

@@ -40,6 +40,7 @@ use self::evict::Evictor;
 use self::expire::Sweep;
 use self::handover::Handover;
 use self::publishing::PublisherState;
+use self::repair::Repairs;
 use self::respond::InterestIndex;
 use self::standby::Standbys;
 pub(crate) use self::track::{Availability, Routes, Track, TrackId};
@@ -71,6 +72,8 @@ pub(crate) struct Plane {
     evictor: Evictor,
     /// Deadlines at which `Track::local` moves to its next state.
     local_deadlines: BTreeSet<(Timestamp, TrackId)>,
+    /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
+    withdrawn_gaps: BTreeMap<TrackId, Repairs>,
     /// When a peer last sent `FETCH`.
     last_fetch_at: Option<Timestamp>,
     /// `None` on a relay, a subscriber or a watcher.
@@ -136,6 +139,7 @@ impl Plane {
             handovers: BTreeMap::new(),
             handover_deadline: Timestamp::MAX,
             local_deadlines: BTreeSet::new(),
+            withdrawn_gaps: BTreeMap::new(),
             last_fetch_at: None,
             publisher: None,
             has_local_reader: false,

@@ -78,8 +78,11 @@ impl Plane {
         let track = &self.tracks[id];
         let is_requested = |origin: OriginId| origins.iter().any(|requested| requested.matches(origin));
         let list_routes = || self.iter_live_routes(track).filter(|(_, origin)| is_requested(*origin));
+        let withdrawn_gaps = self.withdrawn_gaps.get(&id).filter(|_| !self.is_available(id));
         let stored_gap = list_routes()
-            .flat_map(|(source, _)| source.repairs.iter().flat_map(|repairs| &repairs.gaps))
+            .filter_map(|(source, _)| source.repairs.as_deref())
+            .chain(withdrawn_gaps)
+            .flat_map(|repairs| &repairs.gaps)
             .find(|gap| gap.range.seqs.start == seqs.start && (is_joining || !gap.is_join_only))
             .map(|gap| gap.range.clone());
         let best_route = list_routes()
@@ -95,6 +98,13 @@ impl Plane {
             None
         } else {
             self.declare_lost(id, seqs, is_requested(self.local_origin))
+        }
+    }
+
+    /// Keeps the gaps of a withdrawn source, without which readers could not reach the records after them.
+    pub(super) fn keep_withdrawn_gaps(&mut self, id: TrackId, repairs: Option<Box<Repairs>>) {
+        if let Some(repairs) = repairs.filter(|repairs| !repairs.gaps.is_empty()) {
+            self.withdrawn_gaps.insert(id, Repairs { fetches: Vec::new(), gaps: repairs.gaps });
         }
     }
 

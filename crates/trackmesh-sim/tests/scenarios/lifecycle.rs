@@ -226,3 +226,28 @@ fn new_origin_fetches_what_only_the_old_one_confirmed() -> CheckResult {
     );
     Ok(())
 }
+
+/// The gap, the end record and the withdrawal reach `edge` in one read.
+#[test]
+fn gap_before_a_withdrawal_is_passed_on() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, edge] =
+        add_chain(world, LinkConfig { bytes_per_second: Some(100_000), ..LinkConfig::default() });
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("subscriber", &[edge]));
+    simulation.set_interest(subscriber, &["/"]);
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(2))?;
+
+    simulation.begin_faults();
+    simulation.oracle.conditions.allows_loss = true;
+    (0..3).for_each(|_| simulation.write_frame(track, true, 1_300_000));
+    simulation.end_track(track);
+    simulation.world.flush_publisher(publisher, seconds(1));
+    simulation.run_for(seconds(30))?;
+
+    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
+    assert_eq!(list_gaps(&simulation, subscriber).len(), 1);
+    Ok(())
+}
