@@ -51,3 +51,14 @@ The gaps of a withdrawn route now stay until they expire.
 Who may declare a record lost was inferred from three flags and arithmetic on a deadline. It is now
 one enum, `LocalState`, to which these fixes added two states. Its deadline stays a separate field:
 an enum with a payload would take 16 bytes where the two fields take 9.
+
+## A backlog of short epochs
+
+A subscriber fetched an ended epoch only at its turn, which is one round trip for each. The outside
+check saw only a missed deadline (3.8 s of recovery). A harder case showed loss: with a path that
+restarts every 100 ms, a 240 ms round trip and a 4.8 s cut, 34 of 200 epochs arrived and about 150
+had no event, because an owed epoch whose route went before its turn was just forgotten.
+
+The first answer was a documented condition, which fixes nothing. Now every waiting ended epoch is
+fetched at once, and one without a route still gets its turn, so it ends with an event. Its
+timeouts count from the withdrawal; counted from its turn, each would delay the live epoch by 500 ms.

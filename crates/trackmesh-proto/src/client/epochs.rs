@@ -29,6 +29,8 @@ pub(super) struct Subscription {
     pub announced_at: Timestamp,
     /// Since when the delivered track has had no route.
     pub interrupted_at: Option<Timestamp>,
+    /// Since when an ended track has had no route, if it lost that route while it was still owed.
+    pub withdrawn_at: Option<Timestamp>,
     /// Since when another epoch has been preferable to this delivered one.
     pub outranked_at: Option<Timestamp>,
     /// When the subscriber next examines the track's path.
@@ -58,6 +60,7 @@ impl Subscription {
             progress,
             announced_at: now,
             interrupted_at: None,
+            withdrawn_at: None,
             outranked_at: None,
             review_at: Timestamp::MAX,
             activity,
@@ -101,10 +104,13 @@ impl Subscription {
 
 /// Returns the epoch of one path that should be delivered.
 pub(super) fn select_epoch(plane: &Plane, epochs: &[(TrackId, &Subscription)]) -> Option<TrackId> {
+    let is_idle = !epochs.iter().any(|(_, subscription)| subscription.is_delivering());
     let deliverable = epochs.iter().filter(|(id, subscription)| match subscription.progress {
         Progress::Finished => false,
         Progress::Joinable | Progress::Superseded(_) if plane.tracks[*id].is_ended => false,
         Progress::Delivering(_) => subscription.interrupted_at.is_none(),
+        // A withdrawn epoch outranks none, but gets its turn, so that its loss is reported.
+        Progress::Owed if subscription.withdrawn_at.is_some() => is_idle,
         // The tail of an abandoned epoch never displaces a running epoch, or follows a younger one.
         Progress::Owed if plane.get_availability(*id, OriginId::ANY) == Availability::Abandoned => {
             let mut others = epochs

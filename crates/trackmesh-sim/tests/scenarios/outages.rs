@@ -122,3 +122,76 @@ fn successive_epochs_all_arrive_after_an_outage() -> CheckResult {
     }
     Ok(())
 }
+
+/// Returns a publisher, two relays and a subscriber, with a round trip of 240 ms.
+fn add_distant_subscriber(simulation: &mut Simulation) -> [NodeId; 4] {
+    let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(120)));
+    let publisher = simulation.world.add_publisher("publisher", &[origin]);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
+    simulation.set_interest(subscriber, &["/"]);
+    [publisher, origin, edge, subscriber]
+}
+
+/// Publishes `count` epochs of 100 ms each.
+fn publish_epochs(
+    simulation: &mut Simulation,
+    publisher: NodeId,
+    count: usize,
+) -> Result<Vec<TrackId>, Violation> {
+    let publish_epoch = |_| {
+        let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(millis(100))?;
+        simulation.end_track(track);
+        Ok(track)
+    };
+    (0..count).map(publish_epoch).collect()
+}
+
+#[test]
+fn epochs_shorter_than_the_round_trip_all_arrive_after_an_outage() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+
+    simulation.world.cut_link(origin, edge);
+    let mut tracks = publish_epochs(&mut simulation, publisher, 48)?;
+    simulation.world.heal_link(origin, edge);
+    tracks.extend(publish_epochs(&mut simulation, publisher, 150)?);
+    simulation.end_faults(seconds(1))?;
+
+    assert!(list_gaps(&simulation, subscriber).is_empty());
+    for track in tracks {
+        assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
+    }
+    Ok(())
+}
+
+/// The second outage begins between the announcements and the answers to the fetches.
+#[test]
+fn announced_epochs_are_delivered_or_reported_after_a_second_outage() -> CheckResult {
+    for (outage_duration, expected_gap_count) in [(seconds(2), 0), (seconds(25), 10)] {
+        let mut simulation = Simulation::new(1);
+        simulation.oracle.conditions.allows_loss = expected_gap_count > 0;
+        let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        simulation.world.cut_link(origin, edge);
+        let tracks = publish_epochs(&mut simulation, publisher, 10)?;
+        simulation.world.heal_link(origin, edge);
+        while list_transitions(&simulation, subscriber, tracks[0]).is_empty() {
+            simulation.run_for(millis(10))?;
+        }
+
+        simulation.world.cut_link(origin, edge);
+        simulation.run_for(outage_duration)?;
+        simulation.world.heal_link(origin, edge);
+        simulation.end_faults(RECOVERY_TIME)?;
+
+        assert_eq!(list_gaps(&simulation, subscriber).len(), expected_gap_count);
+        for track in tracks {
+            assert_eq!(list_transitions(&simulation, subscriber, track).pop().as_deref(), Some("finished"));
+        }
+    }
+    Ok(())
+}

@@ -1,14 +1,15 @@
-//! When a subscriber starts, interrupts and ends the delivery of each track (D7, D8, D10).
+//! A subscriber's tracks, and its reactions to edits, routes and records (D7, D8).
+
+mod review;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::coverage::Coverage;
-use super::delivery::{Delivery, EventQueue};
-use super::epochs::{Progress, Subscription, select_epoch};
+use super::delivery::EventQueue;
+use super::epochs::{Progress, Subscription};
 use super::event::{EndReason, Event};
 use super::interest::Request;
 use super::role::Application;
@@ -223,113 +224,5 @@ impl Subscriber {
             epoch: track.epoch,
             reason,
         });
-    }
-
-    /// Brings delivery into line with the routes and epochs of the path of track `id`.
-    fn review_path(&mut self, plane: &mut Plane, id: TrackId) {
-        let mut ids = plane.tracks.list_epochs_of(id);
-        ids.retain(|id| self.subscriptions.contains_key(id) && self.review_routes(plane, *id));
-        while self.switch_epoch(plane, &ids) {}
-        ids.retain(|id| !matches!(self.subscriptions[id].progress, Progress::Finished));
-        if ids.len() > 1 {
-            self.schedule_review(ids[0], plane.now + REVIEW_INTERVAL);
-        }
-    }
-
-    /// Handles interruption and loss. Returns false if the subscription is removed.
-    fn review_routes(&mut self, plane: &mut Plane, id: TrackId) -> bool {
-        self.advance_delivery(plane, id);
-        let (now, retention, track) = (plane.now, plane.timers.retention, &plane.tracks[id]);
-        let subscription = self.subscriptions.get_mut(&id).expect("the caller found the subscription");
-        subscription.sample_activity(now, track);
-        let availability = plane.get_availability(id, OriginId::ANY);
-        let awaits_tail = availability == Availability::Abandoned && subscription.is_owed_records(track);
-        match availability {
-            _ if awaits_tail => subscription.interrupted_at = None,
-            Availability::Live => subscription.interrupted_at = None,
-            Availability::Gone | Availability::Abandoned if subscription.interrupted_at.is_none() => {
-                if let Progress::Delivering(delivery) = &mut subscription.progress {
-                    delivery.report_gap(track, &mut self.queue);
-                    subscription.interrupted_at = Some(now);
-                    self.queue
-                        .events
-                        .push_back(Event::TrackInterrupted { track: track.path.clone(), epoch: track.epoch });
-                }
-            }
-            Availability::Gone | Availability::Abandoned | Availability::Held => {}
-        }
-        match subscription.interrupted_at.map(|interrupted_at| interrupted_at + retention) {
-            Some(deadline) if now >= deadline => {
-                // The extent of an ended track is known, so its loss is an exact gap.
-                let reason = if track.is_ended { EndReason::Finished } else { EndReason::Lost };
-                self.end_delivery(plane, id, reason);
-            }
-            Some(deadline) => self.schedule_review(id, deadline),
-            None => {}
-        }
-        if availability >= Availability::Held || awaits_tail || self.subscriptions[&id].is_delivering() {
-            return true;
-        }
-        self.remove_subscription(plane, id, true);
-        false
-    }
-
-    /// Ends or starts one delivery among the epochs `ids`. Returns whether another step may follow.
-    fn switch_epoch(&mut self, plane: &mut Plane, ids: &[TrackId]) -> bool {
-        let epochs: SmallVec<[_; 8]> = ids.iter().map(|id| (*id, &self.subscriptions[id])).collect();
-        let current =
-            epochs.iter().find(|(_, subscription)| subscription.is_delivering()).map(|entry| entry.0);
-        let selected = select_epoch(plane, &epochs).filter(|id| Some(*id) != current);
-        drop(epochs);
-        match (current, selected) {
-            (None, None) => false,
-            (None, Some(id)) => self.start_delivery(plane, id),
-            (Some(current), None) => {
-                self.get_subscription(current).outranked_at = None;
-                // An epoch that has long been passed over would start with a gap and stale groups.
-                let min_age = plane.tracks[current].get_age(plane.now);
-                for id in ids.iter().filter(|id| {
-                    !plane.tracks[current].is_ended && plane.tracks[**id].get_age(plane.now) >= min_age
-                }) {
-                    // A delayed `ANNOUNCE` makes `current` look younger until its end arrives, so
-                    // the time counts from the announcement and not from the start of the epoch.
-                    if let Subscription { progress: progress @ Progress::Owed, announced_at, .. } =
-                        self.get_subscription(*id)
-                        && plane.now >= *announced_at + plane.timers.retention / 2
-                    {
-                        *progress = Progress::Joinable;
-                    }
-                }
-                false
-            }
-            (Some(current), Some(selected)) => {
-                // An epoch that is older than the coverage should have been started in the first place.
-                let has_no_tail = matches!(self.get_subscription(selected).progress, Progress::Joinable);
-                let subscription = self.get_subscription(current);
-                let outranked_at = *subscription.outranked_at.get_or_insert(plane.now);
-                let is_superseded =
-                    has_no_tail || subscription.has_tail_timed_out(plane, current, outranked_at);
-                if is_superseded {
-                    self.end_delivery(plane, current, EndReason::Superseded);
-                }
-                is_superseded
-            }
-        }
-    }
-
-    /// Returns false if the start has to wait.
-    fn start_delivery(&mut self, plane: &mut Plane, id: TrackId) -> bool {
-        let (track, subscription) =
-            (&plane.tracks[id], self.subscriptions.get_mut(&id).expect("it was selected"));
-        let delivery = match &subscription.progress {
-            Progress::Owed => Some(Delivery::start(track, None, &mut self.queue)),
-            Progress::Superseded(delivery) => Some(delivery.rejoin(track, &mut self.queue)),
-            Progress::Lost(delivery) => delivery.restart(plane, id, &mut self.queue),
-            _ => Some(Delivery::start(track, Some(track.join), &mut self.queue)),
-        };
-        let Some(delivery) = delivery else { return false };
-        subscription.progress = Progress::Delivering(delivery);
-        self.advance_delivery(plane, id);
-        true
     }
 }
