@@ -30,12 +30,16 @@ impl Plane {
     }
 
     pub fn handle_timeout(&mut self) {
+        // The sweep frees tracks, so it precedes every step that queues an event with a track id.
+        if self.now >= self.sweep.deadline {
+            self.advance_sweep();
+        }
         self.expire_handovers();
         self.check_standbys();
         self.expire_local_states();
-        if self.now < self.sweep.deadline {
-            return;
-        }
+    }
+
+    fn advance_sweep(&mut self) {
         let capacity = self.tracks.capacity();
         let end = capacity.min(self.sweep.next_index + SWEEP_STEP_TRACK_COUNT);
         for id in (self.sweep.next_index..end).map(|index| TrackId(index as u32)) {
@@ -135,11 +139,38 @@ impl Plane {
         track.deadline =
             if is_unused { track.deadline.min(self.now + self.timers.retention) } else { Timestamp::MAX };
         if self.now >= track.deadline && track.outputs.is_empty() && !track.is_retained {
+            debug_assert!(self.events.is_empty(), "a queued event may refer to track {id:?}");
             self.cache_bytes -= self.tracks.remove(id).log.count_allocated_bytes();
             self.withdrawn_gaps.remove(&id);
             if let Some(publisher) = &mut self.publisher {
                 publisher.group_indexes.remove(&id);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plane::PlaneEvent;
+    use crate::wire::PlaneKind;
+    use crate::{Epoch, Limits, Prefix, Timers};
+
+    #[test]
+    fn no_event_refers_to_a_track_that_expires_with_its_standby() {
+        let mut plane =
+            Plane::new(Timestamp::ZERO, PlaneKind::Data, OriginId(1), Timers::default(), Limits::default());
+        let (origin, slot) = (OriginId(2), Slot(0));
+        plane.open_channel(slot);
+        plane.add_demand(origin, &Prefix::root());
+        let id = plane.tracks.insert(origin, "/league/match-1".parse().unwrap(), Epoch(1));
+        plane.handle_timeout();
+        plane.start_standby(slot, origin);
+
+        plane.now = plane.now + plane.timers.retention;
+        plane.handle_timeout();
+
+        assert!(plane.tracks.get(id).is_none() && !plane.standbys.contains(slot, origin));
+        assert!(!plane.events.iter().any(|event| matches!(event, PlaneEvent::TrackChanged(_))));
     }
 }
