@@ -45,3 +45,9 @@ visits the track again for each neighbour, on another core, and cache misses are
   duplicated frames with no fault. A move from a working upstream now waits for its marker.
 - Our first fix for a lagging reader of an ended track let *subscribers* declare records lost, since
   they share the code. The simulator caught it in 12 of 6,000 seeds.
+
+## A panic that 100,000 seeds missed
+
+The outside check on five machines crashed a relay. One timer call released a standby, which queued an event
+for each of its tracks, and then the sweep freed one of them. Both deadlines must fall in the same call, which
+no simulator seed had arranged. The sweep now runs first, and asserts that no event is queued.

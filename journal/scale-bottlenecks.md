@@ -1,6 +1,7 @@
 # The bottleneck at each size
 
-Run letters are those of `docs/scale.md`. Each figure is one run.
+Each figure is one run. Up to "Separating the two limits", run letters are those of `docs/scale.md` at
+commit `cd13b1b`, where every edge had two hubs.
 
 ## One machine: CPU
 
@@ -57,11 +58,59 @@ Packets cross a userspace tunnel, and the hub's host now has about 200 peer host
 
 Doubling the load from H to I did not raise the host's output, and half of its cores stayed idle. The tunnel
 is the likeliest limit, but the relay's single protocol lock is not excluded: these runs cannot separate the
-two. This bottleneck has **not** been removed.
+two.
+
+## Separating the two limits
+
+Both were real. A bare sender with 400 connections, on an 8-core host of the same kind:
+
+| Writes a second | Offered, MB/s | Carried, MB/s | Ping p50, ms |
+|--:|--:|--:|--:|
+| 100,000 | 30 | 30 | 107 |
+| 20,000 | 60 | 60 | 12 |
+| 10,000 | 200 | 199 | 7 |
+| 20,000 | 800 | 175 | 264 |
+
+The surviving hub of a pair would have to send about 460 MB/s to its 4,000 viewers alone, so no relay could
+carry the full load on these hosts. On loopback the relay itself fell behind at 2,000 viewers (`threads.md`).
+
+| Option | Decision |
+|---|---|
+| Shard the state machine by origin inside one process | Not built. It does not raise a host's network limit, and several relays do the same. |
+| More equal-cost hubs for each edge | Chosen. Routing already divides origins between them, so only the generator changed (`--hubs`). A hub's death then moves a twentieth of the traffic, not half. |
+| Fewer writes at a hub | Built (`flush-policy.md`). |
+
+The price is control traffic. Every claim crosses every link, so 5,000 matches that start together cost
+9 GB in place of 1 GB. On a hub that we sampled, all but 1% of it was sent in the first 2.5 s.
+
+## 1,000 hosts with 20 hubs for each edge
+
+Letters are now those of the current `docs/scale.md`. The mesh delivered ten times the earlier load, with no
+gap in any run, but a few paths still ran seconds late.
+
+| Run | Flush | Violations | Cold join less round trip, p99 | Retransmitted segments |
+|---|---|--:|--:|--:|
+| F | 4 ms | 141 | 385 ms | 72,000 |
+| G | 8 ms | 5 | 213 ms | 35,000 |
+| H, another seed | 8 ms | 0 | 176 ms | 32,000 |
+
+We looked up ten origins of the late tracks. All were in the largest region, whose hubs had the most
+retransmissions, and whose tunnel processes were at 63 to 79% of a core in F (one was at 45%). Those hosts
+are the likeliest cause, and the hypervisor also withheld up to 42% of a transit host's CPU. We had expected
+220 viewers a hub to leave enough margin, because it had at 40 neighbours (D). This bottleneck is reduced,
+**not removed**.
 
 What to try next:
 
-- One hub on a physical network, to find the relay's own limit.
-- Under overload, established tracks stall for over 10 s while most joins are still served. Serving late
-  tracks before new joins would turn those violations into black-screen time.
-- The flush interval grows when the process is short of CPU, which a saturated network path does not cause.
+- `--hubs 30`, or a second cluster in the largest region.
+- Sample the sockets of a late path. BBR with a 2 ms minimum round trip and a queue in the tunnel may hold one
+  connection far below its share; these runs cannot show that.
+- Routing ignores lag, so interest stays on a slow upstream beside 19 healthy ones of equal cost.
+
+## Mistakes in running it
+
+- A relay on a host of the wrong region looked exactly like a protocol bug: some joins took two round trips.
+  Compare `bench place` with the hosts' regions first.
+- One full-size run was lost because the command reached the hosts as the trace was due to start.
+- Faults sent to 1,000 hosts arrive many seconds late, and missed the surges. Each host now imposes them on
+  itself from its own clock, within 40 ms of the others.
