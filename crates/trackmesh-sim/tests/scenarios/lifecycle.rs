@@ -107,31 +107,28 @@ fn check_tail_arrives(
     Ok(())
 }
 
-#[test]
-fn tail_of_a_drained_origin_crosses_a_slow_link_at_any_hop() -> CheckResult {
-    for slow_hop in 0..4 {
-        for claim_time in [Duration::ZERO, seconds(1)] {
-            let mut simulation = Simulation::new(1);
-            let relays: [NodeId; 5] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
-            simulation.world.update_link(relays[slow_hop], relays[slow_hop + 1], |link| {
-                link.bytes_per_second = Some(1_000_000)
-            });
-            check_tail_arrives(&mut simulation, [relays[0], relays[4]], (1, 150_000), claim_time)?;
-        }
+/// Runs [`check_tail_arrives`] on a chain of five relays, whose link `slow_hop` carries 1 MB/s.
+fn check_tail_crosses_chain(slow_hop: usize, track_count: usize, frame_bytes: usize) -> CheckResult {
+    for claim_time in [Duration::ZERO, seconds(1)] {
+        let mut simulation = Simulation::new(1);
+        let relays: [NodeId; 5] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
+        simulation.world.update_link(relays[slow_hop], relays[slow_hop + 1], |link| {
+            link.bytes_per_second = Some(1_000_000)
+        });
+        check_tail_arrives(&mut simulation, [relays[0], relays[4]], (track_count, frame_bytes), claim_time)?;
     }
     Ok(())
+}
+
+#[test]
+fn tail_of_a_drained_origin_crosses_a_slow_link_at_any_hop() -> CheckResult {
+    (0..4).try_for_each(|slow_hop| check_tail_crosses_chain(slow_hop, 1, 150_000))
 }
 
 /// The announcements alone take longer than the drain.
 #[test]
 fn tail_of_a_drained_origin_includes_unannounced_tracks() -> CheckResult {
-    for claim_time in [Duration::ZERO, seconds(1)] {
-        let mut simulation = Simulation::new(1);
-        let relays: [NodeId; 5] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
-        simulation.world.update_link(relays[1], relays[2], |link| link.bytes_per_second = Some(1_000_000));
-        check_tail_arrives(&mut simulation, [relays[0], relays[4]], (3_000, 10), claim_time)?;
-    }
-    Ok(())
+    check_tail_crosses_chain(1, 3_000, 10)
 }
 
 /// The retraction through `backup` is late, so interest first moves to a relay without the records.
