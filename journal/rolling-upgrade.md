@@ -15,3 +15,10 @@ compare the numbers of one sender.
 
 With a random version for each process, 136 of 141 outside scenarios passed. The other five exercise
 defects of 0.1.0 itself, and pass with the new version alone.
+
+## Removed in 0.3.0
+
+Both fixes were code for old programs alone, and no deployed version needed them. They left a flag hidden in
+a counter and two meanings for one gap reason. Version 2 in `HELLO` replaces them: mixed versions refuse each
+other at the handshake, and `group_too_large` in answer to a fetch closes the session. The cost is that this
+upgrade stops the whole mesh. Commits 50a82a7 and 8e86382 have the compatible design.

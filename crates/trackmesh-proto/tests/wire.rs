@@ -42,12 +42,8 @@ fn encodes_session_messages() {
     };
     for (message, expected) in [
         (
-            SessionMessage::Hello(hello.clone().into()),
-            &b"\x01\x1e\x01\0\x02r1\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\x80\x0a\xe8\x07\0\x03h:1\0"[..],
-        ),
-        (
-            SessionMessage::Hello(Hello { accepts_abandoned: false, ..hello }.into()),
-            &b"\x01\x1e\x01\0\x02r1\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x0a\xe8\x07\0\x03h:1\0"[..],
+            SessionMessage::Hello(hello.into()),
+            &b"\x01\x1e\x02\0\x02r1\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x0a\xe8\x07\0\x03h:1\0"[..],
         ),
         (SessionMessage::Close(CloseReason::new(CloseCode::NestedPrefix, "x")), b"\x02\x03\x07\x01x"),
         (SessionMessage::Ack { bytes_read: 300 }, b"\x03\x02\xac\x02"),
@@ -115,6 +111,8 @@ fn encodes_plane_messages() {
 fn names_the_cause_of_malformed_input() {
     for (input, expected) in [
         (&b"\x21\0"[..], "message ends inside a field"),
+        (b"\x01\x01\x01", "protocol `version` is 1, expected 2"),
+        (b"\x29\x07\x01\x04\x0a\x03\x01\x03\x03", "`gap reason` has the invalid value 3"),
         (b"\x21\x02\x01\x01", "message has 1 bytes after its last field"),
         (b"\x43", "`message type` has the invalid value 67"),
         (b"\x86\0", "`record flags` has the invalid value 134"),

@@ -44,13 +44,7 @@ impl Plane {
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
         let mut remaining: SmallVec<[(OriginId, Availability); 2]> = SmallVec::new();
         for origin in origins.iter().copied() {
-            let track = &self.tracks[id];
-            let availability = match self.get_availability(id, origin) {
-                Availability::Abandoned if !self.get_channel(slot).policy.accepts_abandoned => {
-                    Availability::Gone
-                }
-                availability => availability,
-            };
+            let (track, availability) = (&self.tracks[id], self.get_availability(id, origin));
             if track.needs_announcement(slot, origin, availability)
                 && self.get_channel(slot).outbound.state.interest.get(origin).covers(&track.path)
             {
@@ -153,7 +147,7 @@ impl Plane {
         let Ok(index) = self.tracks[id].find_output(slot) else { return false };
         let output = &mut self.tracks[id].outputs[index];
         let is_deferred = output.is_queued && output.routes.is_active(origin);
-        output.is_withdrawal_deferred |= is_deferred;
+        output.is_route_change_deferred |= is_deferred;
         self.statistics.add(Counter::WithdrawalsDeferred, is_deferred.into());
         is_deferred
     }

@@ -40,8 +40,6 @@ pub(crate) struct Policy {
     pub max_edit_rate: Option<u32>,
     /// The lag at which records for the peer are skipped (D11).
     pub max_lag: Duration,
-    /// Whether the peer is told of abandoned routes. Otherwise they are withdrawn from it (E7).
-    pub accepts_abandoned: bool,
 }
 
 impl Policy {
@@ -55,7 +53,6 @@ impl Policy {
             max_routes: limits.max_relay_entries,
             max_edit_rate: None,
             max_lag,
-            accepts_abandoned: false,
         }
     }
 }

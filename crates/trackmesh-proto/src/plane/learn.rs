@@ -61,7 +61,7 @@ impl Plane {
             (CloseCode::MalformedPath, "`/` is not a track path".into())
         } else if !state.interest.get(announce.origin).covers(path) {
             (CloseCode::ProtocolViolation, format!("ANNOUNCE of track {path} is outside the interest set"))
-        } else if announce.is_abandoned && policy.peer_kind == Some(PeerKind::Publisher) {
+        } else if announce.is_abandoned && is_publisher {
             (CloseCode::ProtocolViolation, format!("a publisher announces track {path} as abandoned"))
         } else if !policy.publish.covers(path) {
             (CloseCode::Unauthorized, format!("track {path} is outside the publish grant"))

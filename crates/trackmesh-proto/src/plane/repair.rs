@@ -20,17 +20,8 @@ const MAX_FETCH_RECORDS_UNDER_PRESSURE: u64 = 256;
 #[derive(Debug, Default)]
 pub(super) struct Repairs {
     fetches: Vec<OpenFetch>,
-    /// Oldest first.
-    gaps: VecDeque<ReceivedGap>,
-}
-
-#[derive(Debug)]
-struct ReceivedGap {
-    range: GapRange,
-    arrival: Timestamp,
-    /// Whether the live stream skipped an oversized group, which a fetch can still get (D1). A relay of
-    /// release 0.1.0 may answer that fetch with the same reason, which is final.
-    is_join_only: bool,
+    /// Received gaps, oldest first, with their arrival times.
+    gaps: VecDeque<(Timestamp, GapRange)>,
 }
 
 /// The unanswered part of a fetch, at either end.
@@ -56,7 +47,7 @@ impl Repairs {
 
     /// Drops the gaps for which `is_expired` holds. Returns whether nothing is left.
     pub fn expire_gaps(&mut self, is_expired: impl Fn(Timestamp, &GapRange) -> bool) -> bool {
-        self.gaps.retain(|gap| !is_expired(gap.arrival, &gap.range));
+        self.gaps.retain(|(arrival, gap)| !is_expired(*arrival, gap));
         self.gaps.is_empty() && self.fetches.is_empty()
     }
 }
@@ -83,8 +74,9 @@ impl Plane {
             .filter_map(|(source, _)| source.repairs.as_deref())
             .chain(withdrawn_gaps)
             .flat_map(|repairs| &repairs.gaps)
-            .find(|gap| gap.range.seqs.start == seqs.start && (is_joining || !gap.is_join_only))
-            .map(|gap| gap.range.clone());
+            .filter(|(_, gap)| is_joining || gap.reason != GapReason::GroupTooLarge)
+            .find(|(_, gap)| gap.seqs.start == seqs.start)
+            .map(|(_, gap)| gap.clone());
         let best_route = list_routes()
             .max_by_key(|(source, origin)| (!source.routes.is_abandoned(*origin), source.next_seq));
         if stored_gap.is_some() {
@@ -228,8 +220,7 @@ impl Plane {
         if gaps.len() == MAX_STORED_GAPS {
             gaps.pop_front();
         }
-        let is_join_only = fetch_id == 0 && gap.reason == GapReason::GroupTooLarge;
-        gaps.push_back(ReceivedGap { range: gap, arrival: self.now, is_join_only });
+        gaps.push_back((self.now, gap));
         self.wake_readers(id);
         Ok(())
     }

@@ -144,7 +144,7 @@ impl Plane {
             if has_more {
                 let class = if class == Class::Join && !output.is_joining { Class::Backlog } else { class };
                 outbound.queues.push(class, id, index, output);
-            } else if std::mem::take(&mut output.is_withdrawal_deferred) {
+            } else if std::mem::take(&mut output.is_route_change_deferred) {
                 outbound.listings.insert_changed_track(id);
             }
         }

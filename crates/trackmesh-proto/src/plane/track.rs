@@ -89,7 +89,7 @@ pub(crate) struct Output {
     pub(super) is_joining: bool,
     pub(super) has_fetches: bool,
     /// Whether a withdrawal, or the announcement of an abandoned route, waits for cached records to be sent.
-    pub(super) is_withdrawal_deferred: bool,
+    pub(super) is_route_change_deferred: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -247,7 +247,7 @@ impl Track {
             is_queued: false,
             is_joining: false,
             has_fetches: false,
-            is_withdrawal_deferred: false,
+            is_route_change_deferred: false,
         };
         reserve_tightly(&mut self.outputs);
         self.outputs.insert(index, output);

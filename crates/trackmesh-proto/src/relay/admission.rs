@@ -115,7 +115,7 @@ impl Relay {
         let (slot, limits) = (Slot::from(id), &self.config.limits);
         let peer = node.sessions[slot.index()].get_peer();
         let mut policy = Policy::for_relay(limits, node.clamp_max_lag(peer.max_lag));
-        (policy.peer_kind, policy.accepts_abandoned) = (Some(peer.kind), peer.accepts_abandoned);
+        policy.peer_kind = Some(peer.kind);
         if let Some(Client { grant, .. }) = self.clients.get(&id) {
             (policy.subscribe, policy.publish) = (grant.subscribe.clone(), grant.publish.clone());
             (policy.max_prefixes, policy.max_routes) = (limits.max_client_prefixes, limits.max_client_routes);

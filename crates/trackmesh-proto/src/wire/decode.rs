@@ -7,8 +7,8 @@ use super::encode::MAX_DETAIL_BYTES;
 use super::message::{MessageType, WATCH_FLAG};
 use super::record::RECORD_FLAG;
 use super::{
-    ACCEPTS_ABANDONED_FLAG, Announce, Edit, Fetch, GapRange, Hello, JoinPoint, Message, PlaneKind,
-    PlaneMessage, Reader, Record, SessionMessage, Token, UnparkRun, VERSION, WireError,
+    Announce, Edit, Fetch, GapRange, Hello, JoinPoint, Message, PlaneKind, PlaneMessage, Reader, Record,
+    SessionMessage, Token, UnparkRun, VERSION, WireError,
 };
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{CloseCode, CloseReason, Epoch, GapReason, OriginId, PeerKind, Prefix};
@@ -99,20 +99,26 @@ fn decode_body(
             alias: reader.read_varint()?,
             seqs: read_seqs(reader)?,
         }),
-        MessageType::Gap => in_plane(PlaneMessage::Gap {
-            fetch_id: reader.read_varint()?,
-            alias: reader.read_varint()?,
-            gap: GapRange {
-                seqs: read_seqs(reader)?,
-                first_group: reader.read_bounded("first_group", MAX_SEQ)?,
-                last_group: reader.read_bounded("last_group", MAX_SEQ)?,
-                reason: read_enum(reader, "gap reason", GapReason::from_repr)?,
-            },
-        }),
+        MessageType::Gap => in_plane(read_gap(reader)?),
         MessageType::Cancelled => in_plane(PlaneMessage::Cancelled { fetch_id: reader.read_varint()? }),
     };
     body.finish()?;
     Ok(message)
+}
+
+fn read_gap(reader: &mut Reader<'_>) -> Result<PlaneMessage, WireError> {
+    let (fetch_id, alias) = (reader.read_varint()?, reader.read_varint()?);
+    let gap = GapRange {
+        seqs: read_seqs(reader)?,
+        first_group: reader.read_bounded("first_group", MAX_SEQ)?,
+        last_group: reader.read_bounded("last_group", MAX_SEQ)?,
+        reason: read_enum(reader, "gap reason", GapReason::from_repr)?,
+    };
+    // Only the live stream skips an oversized group (D1). A reader would repeat the fetch indefinitely.
+    if fetch_id != 0 && gap.reason == GapReason::GroupTooLarge {
+        return Err(WireError::InvalidValue { field: "gap reason", value: gap.reason as u64 });
+    }
+    Ok(PlaneMessage::Gap { fetch_id, alias, gap })
 }
 
 fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, WireError> {
@@ -120,15 +126,11 @@ fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, WireError> {
     if version != VERSION {
         return Err(WireError::UnsupportedVersion { version });
     }
-    let kind = read_enum(reader, "peer kind", PeerKind::from_repr)?;
-    let name = reader.read_text("name length", MAX_NAME_BYTES)?.into();
-    let (origin, session_number) = (read_origin(reader)?, reader.read_u64()?);
     Ok(Hello {
-        kind,
-        name,
-        origin,
-        session_number: session_number & !ACCEPTS_ABANDONED_FLAG,
-        accepts_abandoned: session_number & ACCEPTS_ABANDONED_FLAG != 0,
+        kind: read_enum(reader, "peer kind", PeerKind::from_repr)?,
+        name: reader.read_text("name length", MAX_NAME_BYTES)?.into(),
+        origin: read_origin(reader)?,
+        session_number: reader.read_u64()?,
         link_cost: read_link_cost(reader)?,
         max_lag: Some(Duration::from_micros(reader.read_bounded("max_lag", MAX_SEQ)?))
             .filter(|lag| !lag.is_zero()),

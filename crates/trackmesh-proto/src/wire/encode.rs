@@ -4,10 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::message::{MessageType, WATCH_FLAG};
-use super::{
-    ACCEPTS_ABANDONED_FLAG, JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage, UnparkRun, VERSION,
-    Writer,
-};
+use super::{JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage, UnparkRun, VERSION, Writer};
 use crate::Prefix;
 use crate::limits::{MAX_NAME_BYTES, MAX_SEQ};
 use crate::time::to_micros;
@@ -38,8 +35,7 @@ impl SessionMessage<'_> {
                 body.push(hello.kind as u8);
                 write_truncated(body, &hello.name, MAX_NAME_BYTES);
                 body.write_u64(hello.origin.0);
-                let flag = if hello.accepts_abandoned { ACCEPTS_ABANDONED_FLAG } else { 0 };
-                body.write_u64(hello.session_number | flag);
+                body.write_u64(hello.session_number);
                 body.write_varint(hello.link_cost.map_or(0, u64::from));
                 write_duration(
                     body,

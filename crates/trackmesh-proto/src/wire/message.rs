@@ -95,8 +95,6 @@ pub struct Hello {
     pub origin: OriginId,
     /// Increases with each session of the sender. It decides between duplicate sessions.
     pub session_number: u64,
-    /// Whether the sender can decode [`Announce::is_abandoned`]. Release 0.1.0 cannot.
-    pub accepts_abandoned: bool,
     pub link_cost: Option<u32>,
     pub max_lag: Option<Duration>,
     pub has_fallback: bool,
@@ -112,7 +110,6 @@ impl Hello {
             name: name.into(),
             origin: OriginId::ANY,
             session_number: 0,
-            accepts_abandoned: true,
             link_cost: None,
             max_lag: None,
             has_fallback: false,

@@ -14,7 +14,4 @@ pub use message::{
 pub use record::{Record, RecordKind};
 
 /// The protocol version that `HELLO` carries.
-pub const VERSION: u64 = 1;
-/// Carries [`Hello::accepts_abandoned`] in `session_number`. Release 0.1.0 refuses another version or
-/// field, but only compares the numbers of one sender, whose order this bit preserves.
-const ACCEPTS_ABANDONED_FLAG: u64 = 1 << 63;
+pub const VERSION: u64 = 2;

@@ -4,7 +4,6 @@
 mod alternation;
 mod backpressure;
 mod common;
-mod compatibility;
 mod control_bytes;
 mod edits;
 mod failover;
