@@ -62,3 +62,19 @@ had no event, because an owed epoch whose route went before its turn was just fo
 The first answer was a documented condition, which fixes nothing. Now every waiting ended epoch is
 fetched at once, and one without a route still gets its turn, so it ends with an event. Its
 timeouts count from the withdrawal; counted from its turn, each would delay the live epoch by 500 ms.
+
+## An epoch that never gets a turn
+
+An epoch that began during a cut, and was announced after a younger one had started, waited behind it
+until it expired, with no event. The oracle missed it because it excused every overlapped epoch. Reading
+the code showed the same silence for an abandoned epoch, and for one that was withdrawn during its
+predecessor's 500 ms.
+
+| Option | Verdict |
+|---|---|
+| Deliver it, and then return to the running epoch | Shows stale video, and the return skips groups of the live track |
+| `TrackStarted`, a gap and `TrackEnded` inside the running epoch | Epochs would interleave |
+| `TrackEnded` as `superseded`, without a start | The gateway and `sub` key their state by path, so it would end the running epoch |
+| A new event, `TrackSkipped` | Chosen. It is emitted at both places where an epoch ceases to be owed. |
+
+The oracle now requires an event for every owed epoch by the time that it expires.

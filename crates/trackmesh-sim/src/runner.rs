@@ -78,6 +78,7 @@ fn count_coverage(scenario: &Scenario, simulation: &Simulation) -> Counters {
             Observation::Subscriber(Event::Gap(gap)) => add_count("gap", gap.reason.into(), 1),
             Observation::Subscriber(Event::TrackEnded { reason, .. }) => add_count("end", reason.into(), 1),
             Observation::Subscriber(Event::TrackInterrupted { .. }) => add_count("event", "interrupted", 1),
+            Observation::Subscriber(Event::TrackSkipped { .. }) => add_count("event", "skipped", 1),
             Observation::Subscriber(Event::EditApplied { .. }) => add_count("event", "edit_applied", 1),
             Observation::Subscriber(Event::Frame(_)) => add_count("event", "frame", 1),
             _ => {}

@@ -122,7 +122,7 @@ impl SubscriberTask {
                 applied_prefixes = prefixes.iter().map(Prefix::as_str).collect();
                 checker::Event::EditApplied { prefixes: &applied_prefixes }
             }
-            Event::Synced { .. } => return,
+            Event::Synced { .. } | Event::TrackSkipped { .. } => return,
             Event::TrackStarted { track, epoch, group } => {
                 checker::Event::TrackStarted { track: track.as_str(), epoch: epoch.0, group: *group }
             }

@@ -115,6 +115,7 @@ impl Egress {
             Event::EditApplied { .. }
             | Event::TrackStarted { .. }
             | Event::Synced { .. }
+            | Event::TrackSkipped { .. }
             | Event::TrackInterrupted { .. } => {}
         }
     }

@@ -37,6 +37,13 @@ pub enum Event {
         epoch: Epoch,
         reason: EndReason,
     },
+    /// An epoch that began while its path was covered is not delivered: another epoch outranks it, or
+    /// it lost its route before its turn (D10). It does not affect the epoch that is being delivered.
+    /// If `epoch` gets a turn later, `TrackStarted` names its first delivered group.
+    TrackSkipped {
+        track: Path,
+        epoch: Epoch,
+    },
 }
 
 /// One whole frame.

@@ -132,6 +132,14 @@ impl Track<'_> {
         Ok(())
     }
 
+    pub fn check_skip(&self) -> CheckResult {
+        let is_justified = self.publication.is_overlapped
+            || self.context.conditions.stable_since.is_none()
+            || self.may_be_lost();
+        ensure!(is_justified, "needless skip", "{self}");
+        Ok(())
+    }
+
     pub fn check_end(&self, delivery: &mut Delivery, reason: EndReason) -> CheckResult {
         delivery.end_reason = Some(reason);
         match reason {

@@ -19,6 +19,9 @@ impl SubscriberModel {
                 continue;
             };
             let mut epochs = context.history.iter_epochs(path);
+            for epoch in epochs.clone().filter(|epoch| is_owed(context, covered_since, epoch)) {
+                self.check_epoch_is_reported(context, horizon, epoch)?;
+            }
             if epochs.clone().any(|epoch| epoch.stopped_at.unwrap_or(epoch.created_at) > horizon) {
                 continue;
             }
@@ -78,6 +81,20 @@ impl SubscriberModel {
         Ok(())
     }
 
+    /// An owed epoch has an event by the time that it expires, even if another outranks it (P4).
+    fn check_epoch_is_reported(
+        &self,
+        context: &Context,
+        horizon: Timestamp,
+        track: &Publication,
+    ) -> CheckResult {
+        let Publication { path, epoch, stopped_at, .. } = track;
+        let is_expired = stopped_at.is_some_and(|time| time + context.conditions.retention < horizon);
+        let is_reported = self.deliveries.contains_key(epoch) || self.skipped_epochs.contains(epoch);
+        ensure!(!is_expired || is_reported, "epoch lost silently", "{path} {epoch:?}");
+        Ok(())
+    }
+
     /// A track that was covered for its whole life arrives, however short it was (D6, D7).
     fn check_owed_track(
         &self,
@@ -85,11 +102,7 @@ impl SubscriberModel {
         covered_since: Timestamp,
         track: &Publication,
     ) -> CheckResult {
-        let is_owed = covered_since < track.created_at
-            && !(track.is_overlapped
-                || track.is_orphaned
-                || track.frames.is_empty()
-                || context.conditions.allows_loss);
+        let is_owed = is_owed(context, covered_since, track) && !track.is_overlapped;
         let delivery = self.deliveries.get(&track.epoch);
         let is_delivered = delivery.is_some_and(|delivery| {
             if track.is_finished {
@@ -107,4 +120,10 @@ impl SubscriberModel {
         );
         Ok(())
     }
+}
+
+/// Returns whether `track` was covered from its start, and the mesh must have been able to supply it.
+fn is_owed(context: &Context, covered_since: Timestamp, track: &Publication) -> bool {
+    covered_since < track.created_at
+        && !(track.is_orphaned || track.frames.is_empty() || context.conditions.allows_loss)
 }

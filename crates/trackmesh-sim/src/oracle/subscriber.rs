@@ -20,6 +20,7 @@ pub(super) struct SubscriberModel {
     pub deliveries: FxHashMap<Epoch, Delivery>,
     /// The epoch between `TrackStarted` and `TrackEnded`, for each path that has one.
     pub active_epochs: BTreeMap<String, Epoch>,
+    pub skipped_epochs: BTreeSet<Epoch>,
 }
 
 impl SubscriberModel {
@@ -31,6 +32,7 @@ impl SubscriberModel {
             | Event::Frame(Frame { track, epoch, .. })
             | Event::Gap(Gap { track, epoch, .. })
             | Event::TrackInterrupted { track, epoch }
+            | Event::TrackSkipped { track, epoch }
             | Event::TrackEnded { track, epoch, .. } => (track.as_str(), *epoch),
         };
         let publication = context.history.find_publication(path, epoch);
@@ -42,6 +44,14 @@ impl SubscriberModel {
         ensure!(covered_since.is_none() || !is_uncovered_end, "covered track ends as uncovered", "{event:?}");
         let track = Track { context, publication, covered_since: covered_since.unwrap_or(Timestamp::MAX) };
 
+        if let Event::TrackSkipped { .. } = event {
+            let delivery = self.deliveries.get(&epoch);
+            let is_unstarted =
+                delivery.is_none_or(|delivery| delivery.end_reason == Some(EndReason::Uncovered));
+            ensure!(is_unstarted, "started epoch is skipped", "{event:?} after {delivery:?}");
+            self.skipped_epochs.insert(epoch);
+            return track.check_skip();
+        }
         if let Event::TrackStarted { group, .. } = *event {
             let other_epoch = self.active_epochs.insert(path.into(), epoch);
             ensure!(other_epoch.is_none(), "epochs interleave", "{event:?} while {other_epoch:?} is active");

@@ -148,11 +148,12 @@ pub fn list_gaps(simulation: &Simulation, subscriber: NodeId) -> Vec<&Gap> {
     events.filter_map(|event| if let Event::Gap(gap) = event { Some(gap) } else { None }).collect()
 }
 
-/// Lists `started at N`, `interrupted` and the end reasons of `track`.
+/// Lists `started at N`, `interrupted`, `skipped` and the end reasons of `track`.
 pub fn list_transitions(simulation: &Simulation, subscriber: NodeId, track: TrackId) -> Vec<String> {
     let transitions = iter_events(simulation, subscriber).filter_map(|event| match event {
         Event::TrackStarted { epoch, group, .. } => Some((*epoch, format!("started at {group}"))),
         Event::TrackInterrupted { epoch, .. } => Some((*epoch, "interrupted".into())),
+        Event::TrackSkipped { epoch, .. } => Some((*epoch, "skipped".into())),
         Event::TrackEnded { epoch, reason, .. } => Some((*epoch, reason.to_string())),
         _ => None,
     });

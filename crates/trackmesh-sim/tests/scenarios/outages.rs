@@ -1,6 +1,6 @@
 //! What begins or ends during an outage, and must still arrive after it (P1).
 
-use trackmesh_proto::Limits;
+use trackmesh_proto::{Limits, RelayConfig, Timers};
 
 use crate::common::*;
 
@@ -193,5 +193,63 @@ fn announced_epochs_are_delivered_or_reported_after_a_second_outage() -> CheckRe
             assert_eq!(list_transitions(&simulation, subscriber, track).pop().as_deref(), Some("finished"));
         }
     }
+    Ok(())
+}
+
+/// The stopped epoch is announced only after the outage, when a younger one is being delivered.
+#[test]
+fn epoch_that_expires_behind_a_running_epoch_is_reported() -> CheckResult {
+    for is_ended in [true, false] {
+        let mut simulation = Simulation::new(1);
+        let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
+        let successor = simulation.world.add_publisher("successor", &[edge]);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+
+        simulation.world.cut_link(origin, edge);
+        let stopped_track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        let running_track = simulation.publish_track(successor, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        if is_ended {
+            simulation.end_track(stopped_track);
+        } else {
+            simulation.world.crash_node(publisher);
+        }
+        simulation.world.heal_link(origin, edge);
+        simulation.end_faults(seconds(15))?;
+
+        assert_eq!(list_transitions(&simulation, subscriber, stopped_track), ["skipped"]);
+        assert_eq!(list_transitions(&simulation, subscriber, running_track), ["started at 0"]);
+    }
+    Ok(())
+}
+
+/// The origin of the younger epoch dies during the 500 ms that the running epoch gets for its tail.
+#[test]
+fn epoch_that_is_withdrawn_behind_a_running_epoch_is_reported() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let timers = Timers { grace_period: millis(100), ..Timers::default() };
+    let origin = world.add_relay("origin");
+    let edge = world
+        .add_node(NodeConfig::Relay(RelayConfig { timers, ..RelayConfig::new("edge".parse().unwrap()) }));
+    world.add_link(edge, origin, LinkConfig::default());
+    let publisher = world.add_publisher("publisher", &[edge]);
+    let successor = world.add_publisher("successor", &[origin]);
+    let subscriber = world.add_subscriber("subscriber", &[edge]);
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.run_for(seconds(2))?;
+    let running_track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(2))?;
+    simulation.begin_faults();
+
+    let withdrawn_track = simulation.publish_track(successor, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(millis(200))?;
+    simulation.world.crash_node(origin);
+    simulation.end_faults(RECOVERY_TIME)?;
+
+    assert_eq!(list_transitions(&simulation, subscriber, withdrawn_track), ["skipped"]);
+    assert_eq!(list_transitions(&simulation, subscriber, running_track), ["started at 0"]);
     Ok(())
 }

@@ -21,6 +21,7 @@ enum Record<'a> {
     TrackStarted { track: &'a str, epoch: String, group: u64 },
     Gap { track: &'a str, epoch: String, first_group: u64, last_group: u64, reason: &'a str },
     TrackInterrupted { track: &'a str, epoch: String },
+    TrackSkipped { track: &'a str, epoch: String },
     TrackEnded { track: &'a str, epoch: String, reason: &'a str },
     SessionClosed { reason: &'a str, detail: &'a str },
 }
@@ -74,6 +75,9 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
             last_group: gap.last_group,
             reason: gap.reason.into(),
         },
+        Event::TrackSkipped { track, epoch } => {
+            Record::TrackSkipped { track: track.as_str(), epoch: epoch.to_string() }
+        }
         Event::TrackInterrupted { track, epoch } => {
             Record::TrackInterrupted { track: track.as_str(), epoch: epoch.to_string() }
         }

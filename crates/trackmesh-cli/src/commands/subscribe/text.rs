@@ -58,6 +58,7 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
                 ("gap", format!("{track} groups {first_group} to {last_group}: {reason}"))
             }
             Event::TrackInterrupted { track, .. } => ("interrupted", track.to_string()),
+            Event::TrackSkipped { track, epoch } => ("skipped", format!("epoch {epoch} of {track}")),
             Event::TrackEnded { track, reason, .. } => {
                 summary.track_count -= 1;
                 ("ended", format!("{track}: {reason}"))

@@ -7,7 +7,7 @@ use crate::OriginId;
 use crate::client::delivery::Delivery;
 use crate::client::epochs::{Progress, Subscription, select_epoch};
 use crate::client::event::{EndReason, Event};
-use crate::plane::{Availability, Plane, TrackId};
+use crate::plane::{Availability, Plane, Track, TrackId};
 
 impl Subscriber {
     /// Brings delivery into line with the routes and epochs of the path of track `id`.
@@ -84,8 +84,16 @@ impl Subscriber {
         {
             return true;
         }
+        if matches!(self.subscriptions[&id].progress, Progress::Owed) {
+            self.report_skip(&plane.tracks[id]);
+        }
         self.remove_subscription(plane, id, true);
         false
+    }
+
+    /// Reports an owed epoch that no longer waits for its turn (P4).
+    fn report_skip(&mut self, track: &Track) {
+        self.queue.events.push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
     }
 
     /// Ends or starts one delivery among the epochs `ids`. Returns whether another step may follow.
@@ -112,6 +120,7 @@ impl Subscriber {
                         && plane.now >= *announced_at + plane.timers.retention / 2
                     {
                         *progress = Progress::Joinable;
+                        self.report_skip(&plane.tracks[*id]);
                     }
                 }
                 false
