@@ -45,3 +45,18 @@ wildcard listener would be convenient, but a port forwarder makes remote connect
   and tested.
 - **"Any JWT library can use `token.key`" was false.** ring writes PKCS #8 version 2, and `openssl pkey`
   3.0 refused the file. The key is now version 1, and an end-to-end test signs a token with Node.
+
+## Counting a publisher's tracks across sessions
+
+A track stays cached for about 20 s after its session, and `max_client_routes` applied to one session.
+Four reconnects filled `max_relay_entries`, after which every publisher of the relay was refused.
+
+| Count by | Verdict |
+|---|---|
+| Nothing: evict the tracks of closed sessions | Loses records that the relay has confirmed |
+| Token | An encoder that gets a token at each start is a new client each time |
+| Name | The client chooses it, and the default of `pub` contains the process id |
+| Publish grant | Cannot be forged, but one faulty encoder would lock out a fleet that shares a grant |
+| Name within grant, and half of the table for each grant | Chosen. It costs 8 B for each track, at its origin only. |
+
+The count is exact, so it replaced the list of withdrawal times that estimated a session's cached tracks.

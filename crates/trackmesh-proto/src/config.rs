@@ -51,10 +51,10 @@ pub struct Limits {
     pub max_client_prefixes: usize,
     /// Edits per second from one client. A burst may use ten seconds' allowance.
     pub max_client_edit_rate: u32,
-    /// Tracks that one publisher announces, or has withdrawn within one retention.
+    /// Cached tracks of one publisher, over all the sessions that have its name and publish grant.
     pub max_client_routes: usize,
     /// Prefixes, and separately routes, on one session between relays. Also the cached tracks of all
-    /// the publishers of one relay.
+    /// the publishers of one relay, of which one publish grant gets half, or `max_client_routes` if that is more.
     pub max_relay_entries: usize,
     /// Memory for cached records. The oldest records are evicted beyond it (D1).
     pub cache_bytes: usize,

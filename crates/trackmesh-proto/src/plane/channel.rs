@@ -9,6 +9,7 @@ use super::TrackId;
 use super::direction::DirectionState;
 use super::edit_batch::EditBatch;
 use super::listing::Listings;
+use super::quota::PublisherKey;
 use super::repair::{IncomingRepair, OpenFetch};
 use super::request::OutgoingEdit;
 use super::respond::ResumeCursors;
@@ -30,6 +31,8 @@ pub(crate) struct Channel {
 pub(crate) struct Policy {
     /// The peer's kind if this endpoint is a relay, and `None` on a client.
     pub peer_kind: Option<PeerKind>,
+    /// Set if the peer is a publisher: whose limits its tracks count toward.
+    pub publisher: Option<PublisherKey>,
     /// The prefixes within which the peer may have interest.
     pub subscribe: PrefixSet,
     /// The prefixes within which the peer may announce routes.
@@ -47,6 +50,7 @@ impl Policy {
     pub fn for_relay(limits: &Limits, max_lag: Duration) -> Self {
         Self {
             peer_kind: None,
+            publisher: None,
             subscribe: PrefixSet::all(),
             publish: PrefixSet::all(),
             max_prefixes: limits.max_relay_entries,
@@ -81,8 +85,6 @@ pub(crate) struct Inbound {
     pub(super) sent_edits: VecDeque<(Edit, Timestamp)>,
     /// The tracks that have a source on this session, by the peer's alias.
     pub(super) aliases: FxHashMap<u64, TrackId>,
-    /// When a publisher withdrew each of its tracks that may still be cached, oldest first.
-    pub(super) withdrawal_times: VecDeque<Timestamp>,
     /// The tracks of unanswered fetches, by `fetch_id`.
     pub(super) fetches: FxHashMap<u64, TrackId>,
     pub(super) last_fetch_id: u64,

@@ -126,6 +126,9 @@ impl Plane {
             && self.get_availability(id, origin) == Availability::Gone
         {
             self.tracks.remove_origin(id, origin);
+            if origin == self.local_origin {
+                self.quotas.remove_track(id);
+            }
         }
     }
 
@@ -141,6 +144,7 @@ impl Plane {
         if self.now >= track.deadline && track.outputs.is_empty() && !track.is_retained {
             debug_assert!(self.events.is_empty(), "a queued event may refer to track {id:?}");
             self.cache_bytes -= self.tracks.remove(id).log.count_allocated_bytes();
+            self.quotas.remove_track(id);
             self.withdrawn_gaps.remove(&id);
             if let Some(publisher) = &mut self.publisher {
                 publisher.group_indexes.remove(&id);

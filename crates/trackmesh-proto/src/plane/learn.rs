@@ -5,20 +5,20 @@ use super::direction::RouteKey;
 use super::track::{RouteState, Routes, Source};
 use super::track_table::SLICE_TRACK_COUNT;
 use super::{Plane, TrackId};
-use crate::limits::MAX_EPOCHS_PER_PATH;
 use crate::slot::Slot;
 use crate::wire::{Announce, UnparkRun};
-use crate::{CloseCode, CloseReason, OriginId, PeerKind};
+use crate::{CloseCode, CloseReason, OriginId};
 
 impl Plane {
     pub(super) fn handle_announce(&mut self, slot: Slot, announce: Announce) -> Result<(), CloseReason> {
-        let withdrawal_times = &mut self.channels[slot.index()].inbound.withdrawal_times;
-        while withdrawal_times.pop_front_if(|time| self.now >= *time + self.timers.retention).is_some() {}
         self.check_announce(slot, &announce)?;
         let Announce { origin, alias, path, epoch, age, join, is_ended, is_abandoned, next_seq } = announce;
         let channel = &mut self.channels[slot.index()];
-        let is_publisher = channel.policy.peer_kind == Some(PeerKind::Publisher);
+        let is_publisher = channel.policy.publisher.is_some();
         let id = self.tracks.insert(if is_publisher { self.local_origin } else { origin }, path, epoch);
+        if let Some(publisher) = channel.policy.publisher {
+            self.quotas.insert_track(id, publisher);
+        }
         let track = &mut self.tracks[id];
         let is_consistent = match track.get_source(slot) {
             Some(source) => {
@@ -55,42 +55,23 @@ impl Plane {
     fn check_announce(&self, slot: Slot, announce: &Announce) -> Result<(), CloseReason> {
         let (channel, path) = (&self.channels[slot.index()], &announce.path);
         let (policy, state) = (&channel.policy, &channel.inbound.state);
-        let (withdrawn_count, is_publisher) =
-            (channel.inbound.withdrawal_times.len(), policy.peer_kind == Some(PeerKind::Publisher));
         let (code, detail) = if path.is_root() {
             (CloseCode::MalformedPath, "`/` is not a track path".into())
         } else if !state.interest.get(announce.origin).covers(path) {
             (CloseCode::ProtocolViolation, format!("ANNOUNCE of track {path} is outside the interest set"))
-        } else if announce.is_abandoned && is_publisher {
+        } else if announce.is_abandoned && policy.publisher.is_some() {
             (CloseCode::ProtocolViolation, format!("a publisher announces track {path} as abandoned"))
         } else if !policy.publish.covers(path) {
             (CloseCode::Unauthorized, format!("track {path} is outside the publish grant"))
-        } else if state.route_count + state.parked_route_count + withdrawn_count >= policy.max_routes {
-            let detail = format!(
-                "track {path} exceeds the limit of {} routes, of which {withdrawn_count} are withdrawn and still cached",
-                policy.max_routes
-            );
-            (CloseCode::TooManyRoutes, detail)
-        } else if is_publisher
-            // Tracks outlive their session, so its limit does not bound a publisher that reconnects.
-            && self.tracks.count_tracks(self.local_origin) >= self.limits.max_relay_entries
-            && self.tracks.find(path, announce.epoch).is_none()
-        {
-            let detail = format!(
-                "track {path} exceeds `max_relay_entries` of {} tracks from this relay's publishers",
-                self.limits.max_relay_entries
-            );
-            (CloseCode::TooManyRoutes, detail)
-        } else if is_publisher
-            && self.tracks.iter_epochs(path).count() >= MAX_EPOCHS_PER_PATH
-            && self.tracks.find(path, announce.epoch).is_none()
-        {
+        } else if state.route_count + state.parked_route_count >= policy.max_routes {
             (
                 CloseCode::TooManyRoutes,
-                format!("track {path} exceeds the limit of {MAX_EPOCHS_PER_PATH} cached epochs"),
+                format!("track {path} exceeds the limit of {} routes", policy.max_routes),
             )
         } else {
-            return Ok(());
+            return policy
+                .publisher
+                .map_or(Ok(()), |publisher| self.check_quotas(publisher, path, announce.epoch));
         };
         Err(CloseReason::new(code, detail))
     }
@@ -151,7 +132,6 @@ impl Plane {
             let source = self.remove_source(slot, id);
             let inbound = &mut self.channels[slot.index()].inbound;
             inbound.aliases.remove(&alias);
-            inbound.withdrawal_times.extend(source.is_publisher.then_some(self.now));
             for fetch_id in source.repairs.iter().flat_map(|repairs| repairs.iter_fetch_ids()) {
                 inbound.fetches.remove(&fetch_id);
             }

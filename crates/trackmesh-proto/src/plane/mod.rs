@@ -22,6 +22,7 @@ mod listing;
 mod local;
 mod prefetch;
 mod publishing;
+mod quota;
 mod repair;
 mod request;
 mod respond;
@@ -40,6 +41,8 @@ use self::evict::Evictor;
 use self::expire::Sweep;
 use self::handover::Handover;
 use self::publishing::PublisherState;
+pub(crate) use self::quota::PublisherKey;
+use self::quota::Quotas;
 use self::repair::Repairs;
 use self::respond::InterestIndex;
 use self::standby::Standbys;
@@ -63,6 +66,7 @@ pub(crate) struct Plane {
     /// Indexed by slot. A vacant slot has a default channel.
     channels: Vec<Channel>,
     interest_index: InterestIndex,
+    quotas: Quotas,
     upstreams: Upstreams,
     standbys: Standbys,
     handovers: BTreeMap<OriginId, Handover>,
@@ -134,6 +138,7 @@ impl Plane {
             tracks: TrackTable::default(),
             channels: Vec::new(),
             interest_index: InterestIndex::default(),
+            quotas: Quotas::default(),
             upstreams: Upstreams::default(),
             standbys: Standbys::default(),
             handovers: BTreeMap::new(),

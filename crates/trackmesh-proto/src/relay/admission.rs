@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::lifecycle::Phase;
 use super::role::Relay;
 use crate::node::Node;
-use crate::plane::Policy;
+use crate::plane::{Policy, PublisherKey};
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::wire::{Edit, Hello, PlaneKind, SessionMessage};
@@ -120,6 +120,8 @@ impl Relay {
             (policy.subscribe, policy.publish) = (grant.subscribe.clone(), grant.publish.clone());
             (policy.max_prefixes, policy.max_routes) = (limits.max_client_prefixes, limits.max_client_routes);
             policy.max_edit_rate = Some(limits.max_client_edit_rate);
+            policy.publisher =
+                (peer.kind == PeerKind::Publisher).then(|| PublisherKey::new(&grant.publish, &peer.name));
         }
         node.set_policy(slot, policy);
     }

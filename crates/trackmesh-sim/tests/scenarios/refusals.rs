@@ -40,10 +40,13 @@ impl Listener {
 
     /// Opens the session of a publisher that has answered the relay's edit.
     fn open_publisher_session(&mut self) -> SessionId {
+        self.open_session_with_hello(Credential::Trusted, Hello::new(PeerKind::Publisher, "raw"))
+    }
+
+    fn open_session_with_hello(&mut self, credential: Credential, hello: Hello) -> SessionId {
         let (relay, now) = (&mut self.0, Timestamp::ZERO);
-        let id =
-            relay.open_session(now, SessionOptions { credential: Credential::Trusted, ..Default::default() });
-        relay.handle_input(now, id, &encode_hello(PeerKind::Publisher));
+        let id = relay.open_session(now, SessionOptions { credential, ..Default::default() });
+        relay.handle_input(now, id, &encode_message(Message::Session(SessionMessage::Hello(hello.into()))));
         relay.poll_output(now, id, &mut Vec::new(), MAX_BATCH_BYTES);
         relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: 1 }));
         id
@@ -226,6 +229,35 @@ fn tracks_of_closed_publisher_sessions_are_limited() {
         listener.poll_close().map(|(_, code)| code)
     });
     assert_eq!(codes, [ConnectionLost, ConnectionLost, TooManyRoutes, ConnectionLost].map(Some));
+}
+
+/// Grants the prefix that the token spells.
+struct PrefixAuthorizer;
+
+impl Authorizer for PrefixAuthorizer {
+    fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
+        Ok(Grant { publish: parse_prefixes(&[token]), ..Grant::unrestricted() })
+    }
+}
+
+#[test]
+fn reconnecting_publisher_leaves_entries_for_other_publishers() {
+    let mut listener =
+        Listener::new(Limits { max_client_routes: 2, max_relay_entries: 10, ..Limits::default() });
+    listener.0.set_authorizer(Arc::new(PrefixAuthorizer));
+    let mut is_admitted = |name: &str, grant: &str, alias| {
+        let hello = Hello { token: Token(grant.into()), ..Hello::new(PeerKind::Publisher, name) };
+        let id = listener.open_session_with_hello(Credential::Anonymous, hello);
+        listener.process_input(id, &encode_announce(alias));
+        listener.0.close_session(Timestamp::ZERO, id, CloseReason::new(ConnectionLost, ""));
+        listener.poll_close() == Some((id, ConnectionLost))
+    };
+
+    assert_eq!((0..20).filter(|alias| is_admitted("faulty", "/a", *alias)).count(), 2);
+    assert!(is_admitted("faulty", "/a", 0), "a cached track can be continued");
+    assert!(is_admitted("healthy", "/a", 20));
+    assert_eq!((30..50).filter(|alias| is_admitted(&format!("faulty-{alias}"), "/a", *alias)).count(), 2);
+    assert!(is_admitted("healthy", "/", 50));
 }
 
 #[test]
