@@ -12,6 +12,8 @@ const SUBSCRIBER_LOAD: u64 = 30;
 const EDIT_RATE_LOAD: u64 = 90;
 /// Hubs and cores.
 const UPSTREAM_TIER_COUNT: usize = 2;
+/// Each tier uses about half the CPU time of the tier below it, with its clients.
+const TIER_LOAD_DIVISOR: u64 = 2;
 
 /// Returns the shard of each relay on one machine, balanced by the shards' descriptors.
 pub(crate) fn place_on_local_shards(descriptor_counts: &[u64], shard_count: usize) -> Vec<usize> {
@@ -64,7 +66,7 @@ fn estimate_loads(trace: &Trace) -> Vec<u64> {
     for _ in 0..UPSTREAM_TIER_COUNT {
         let lower_loads = std::mem::replace(&mut loads, own_loads.clone());
         for link in upstream_links.clone() {
-            loads[link.to] += lower_loads[link.from] / upstream_counts[link.from];
+            loads[link.to] += lower_loads[link.from] / (TIER_LOAD_DIVISOR * upstream_counts[link.from]);
         }
     }
     loads
