@@ -1,66 +1,188 @@
-//! Keeps BBR from stalling a connection that has spare capacity (journal/packet-loss.md).
+//! Keeps Linux's BBR from stalling a connection that has spare capacity.
 //!
-//! Every 10 s, Linux's BBR cuts the window to four packets for 200 ms, to drain its own queue and
-//! measure the round-trip time. A sender below the link's capacity has no queue, so the probe only
-//! delays live frames. Selecting the algorithm again restarts its timer and keeps the window.
+//! - Every 10 s, BBR cuts the window to four packets for 200 ms, to drain its own queue. A sender
+//!   below the link's capacity has none, so the probe only delays live frames. Selecting the
+//!   algorithm again restarts its timer and keeps the window (`journal/packet-loss.md`).
+//! - BBR sizes the window for the minimum round-trip time. Where other traffic makes the actual one
+//!   several times longer, its rate falls with every round trip. Reno replaces it meanwhile
+//!   (`journal/shared-queues.md`).
 
-use std::io;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 
+use super::tcp_info::TcpInfo;
+
 /// Half of BBR's probe interval.
 const RESTART_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds how often a blocked socket's measurements are read.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// BBR's window is at most 2.89 times its rate times the minimum round-trip time.
+const RENO_ENTRY_RTT_RATIO: u32 = 3;
+/// The same factor after BBR's start-up phase.
+const RENO_EXIT_RTT_RATIO: u32 = 2;
+/// Above this fraction of its peak rate, a connection has filled the link and the queue is its own.
+const SATURATED_RATE_FRACTION: f64 = 0.7;
+/// A shorter interval would count a burst of acknowledgements as capacity.
+const MIN_RATE_INTERVAL: Duration = Duration::from_millis(100);
+/// Reno fills the buffer of a saturated link, which delays markers. BBR drains a queue above this.
+const MAX_RENO_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
-pub(super) struct BbrRestartTimer {
-    /// `None` once the socket is known not to use BBR.
-    deadline: Option<Instant>,
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Algorithm {
+    Bbr,
+    Reno,
 }
 
-impl BbrRestartTimer {
-    pub fn start() -> Self {
-        Self { deadline: Some(Instant::now() + RESTART_INTERVAL) }
+pub(super) struct BbrSupervisor {
+    /// `None` if the socket is configured with another algorithm, or the kernel has refused a change.
+    algorithm: Option<Algorithm>,
+    next_restart_at: Instant,
+    next_sample_at: Instant,
+    peak_rate: PeakRate,
+}
+
+impl BbrSupervisor {
+    pub fn new(socket: &TcpStream) -> Self {
+        let is_bbr = SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
+        let now = Instant::now();
+        Self {
+            algorithm: is_bbr.then_some(Algorithm::Bbr),
+            next_restart_at: now + RESTART_INTERVAL,
+            next_sample_at: now,
+            peak_rate: PeakRate::new(now),
+        }
     }
 
     /// Call it only when the socket has accepted all output, so that a saturated link still probes.
-    pub fn restart_if_due(&mut self, socket: &TcpStream) {
-        if self.deadline.take_if(|deadline| Instant::now() >= *deadline).is_some()
-            && restart_bbr(socket.into()).is_ok()
-        {
-            *self = Self::start();
+    pub fn handle_drained(&mut self, socket: &TcpStream) {
+        if self.algorithm.is_some() && Instant::now() >= self.next_restart_at {
+            self.start_algorithm(socket, Algorithm::Bbr);
         }
     }
-}
 
-fn restart_bbr(socket: SockRef<'_>) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    if socket.tcp_congestion()?.starts_with(b"bbr\0") {
-        // The kernel ignores a request for the current algorithm. Reno is always available.
-        socket.set_tcp_congestion(b"reno")?;
-        return socket.set_tcp_congestion(b"bbr");
+    /// Call it when the socket has refused output.
+    pub fn handle_blocked(&mut self, socket: &TcpStream) {
+        let now = Instant::now();
+        if let Some(current) = self.algorithm
+            && now >= self.next_sample_at
+            && let Ok(info) = TcpInfo::read(socket)
+        {
+            self.next_sample_at = now + SAMPLE_INTERVAL;
+            let selected =
+                select_algorithm(current, info, self.peak_rate.update(now, info.acknowledged_bytes));
+            if selected != current {
+                self.start_algorithm(socket, selected);
+            }
+        }
     }
-    Err(io::Error::other(format!("{socket:?} does not use BBR")))
+
+    fn start_algorithm(&mut self, socket: &TcpStream, algorithm: Algorithm) {
+        // The kernel ignores a request for the current algorithm. Starting BBR clears the slow-start
+        // threshold, so that Reno then doubles the window in each round trip.
+        let names: &[&[u8]] = match algorithm {
+            Algorithm::Bbr => &[b"reno", b"bbr"],
+            Algorithm::Reno => &[b"reno", b"bbr", b"reno"],
+        };
+        let result = names.iter().try_for_each(|name| SockRef::from(socket).set_tcp_congestion(name));
+        self.algorithm = result.is_ok().then_some(algorithm);
+        self.next_restart_at = Instant::now() + RESTART_INTERVAL;
+    }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+fn select_algorithm(current: Algorithm, info: TcpInfo, peak_rate: f64) -> Algorithm {
+    let TcpInfo { smoothed_rtt, min_rtt, delivery_rate, .. } = info;
+    let is_queue_shared = match current {
+        Algorithm::Bbr => {
+            smoothed_rtt > min_rtt * RENO_ENTRY_RTT_RATIO
+                && (delivery_rate as f64) < peak_rate * SATURATED_RATE_FRACTION
+        }
+        Algorithm::Reno => smoothed_rtt > min_rtt * RENO_EXIT_RTT_RATIO,
+    };
+    if is_queue_shared && smoothed_rtt <= min_rtt + MAX_RENO_QUEUE_DELAY {
+        Algorithm::Reno
+    } else {
+        Algorithm::Bbr
+    }
+}
+
+/// The highest mean rate of any interval between samples: a lower bound on the link's capacity.
+struct PeakRate {
+    bytes_per_second: f64,
+    interval_start: Instant,
+    interval_start_bytes: u64,
+}
+
+impl PeakRate {
+    fn new(now: Instant) -> Self {
+        Self { bytes_per_second: 0.0, interval_start: now, interval_start_bytes: 0 }
+    }
+
+    /// Returns the peak in bytes per second.
+    fn update(&mut self, now: Instant, acknowledged_bytes: u64) -> f64 {
+        let interval = now - self.interval_start;
+        if interval >= MIN_RATE_INTERVAL {
+            let rate = (acknowledged_bytes - self.interval_start_bytes) as f64 / interval.as_secs_f64();
+            self.bytes_per_second = self.bytes_per_second.max(rate);
+            (self.interval_start, self.interval_start_bytes) = (now, acknowledged_bytes);
+        }
+        self.bytes_per_second
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use socket2::{Domain, Socket, Type};
 
+    use super::Algorithm::{Bbr, Reno};
     use super::*;
 
     #[test]
-    fn keeps_each_allowed_algorithm_and_repeats_only_for_bbr() {
-        let algorithms = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
-        for algorithm in algorithms.as_deref().unwrap_or("reno").split_whitespace() {
+    fn returns_to_bbr_and_never_changes_another_configured_algorithm() {
+        let names = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
+        for name in names.as_deref().unwrap_or("reno").split_whitespace() {
             let socket = TcpStream::from(Socket::new(Domain::IPV4, Type::STREAM, None).unwrap());
-            SockRef::from(&socket).set_tcp_congestion(algorithm.as_bytes()).unwrap();
-            let mut timer = BbrRestartTimer { deadline: Some(Instant::now()) };
+            let read_name = || SockRef::from(&socket).tcp_congestion().unwrap();
+            SockRef::from(&socket).set_tcp_congestion(name.as_bytes()).unwrap();
+            let mut supervisor = BbrSupervisor::new(&socket);
+            if name == "bbr" {
+                supervisor.start_algorithm(&socket, Reno);
+                assert!(read_name().starts_with(b"reno"));
+            }
+            supervisor.next_restart_at = Instant::now();
 
-            timer.restart_if_due(&socket);
+            supervisor.handle_drained(&socket);
 
-            assert!(SockRef::from(&socket).tcp_congestion().unwrap().starts_with(algorithm.as_bytes()));
-            assert_eq!(timer.deadline.is_some(), algorithm == "bbr");
+            assert!(read_name().starts_with(name.as_bytes()));
+            assert_eq!(supervisor.algorithm, (name == "bbr").then_some(Bbr));
         }
+    }
+
+    #[test]
+    fn selects_reno_only_while_other_traffic_causes_a_bounded_queue() {
+        let cases = [
+            (Bbr, 60, 2, 40, Reno),
+            (Bbr, 60, 2, 95, Bbr),
+            (Bbr, 250, 100, 40, Bbr),
+            (Bbr, 400, 2, 40, Bbr),
+            (Reno, 250, 100, 95, Reno),
+            (Reno, 150, 100, 40, Bbr),
+            (Reno, 400, 2, 40, Bbr),
+        ];
+        for (current, rtt_ms, min_rtt_ms, delivery_rate, expected) in cases {
+            let [smoothed_rtt, min_rtt] = [rtt_ms, min_rtt_ms].map(Duration::from_millis);
+            let info = TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes: 0, delivery_rate };
+            assert_eq!(select_algorithm(current, info, 100.0), expected, "{current:?} with {info:?}");
+        }
+    }
+
+    #[test]
+    fn peak_rate_averages_a_burst_and_outlasts_an_idle_interval() {
+        let start = Instant::now();
+        let mut peak_rate = PeakRate::new(start);
+        let rates = [(10, 400), (500, 500), (5000, 600), (5250, 1100)]
+            .map(|(millis, bytes)| peak_rate.update(start + Duration::from_millis(millis), bytes));
+        assert_eq!(rates, [0.0, 1000.0, 1000.0, 2000.0]);
     }
 }

@@ -1,10 +1,13 @@
 //! The data path: threads that move bytes between sockets and the protocol state machine.
 
+#[cfg(target_os = "linux")]
 mod congestion;
 mod connection;
 mod driver;
 mod pool;
 mod scheduler;
+#[cfg(target_os = "linux")]
+mod tcp_info;
 #[cfg(test)]
 mod tests;
 
