@@ -22,10 +22,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const RENO_ENTRY_RTT_RATIO: u32 = 3;
 /// The same factor after BBR's start-up phase.
 const RENO_EXIT_RTT_RATIO: u32 = 2;
-/// Above this fraction of its peak rate, a connection has filled the link and the queue is its own.
-const SATURATED_RATE_FRACTION: f64 = 0.7;
-/// A shorter interval would count a burst of acknowledgements as capacity.
-const MIN_RATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Reno fills the buffer of a saturated link, which delays markers. BBR drains a queue above this.
 const MAX_RENO_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
@@ -40,7 +36,6 @@ pub(super) struct BbrSupervisor {
     algorithm: Option<Algorithm>,
     next_restart_at: Instant,
     next_sample_at: Instant,
-    peak_rate: PeakRate,
 }
 
 impl BbrSupervisor {
@@ -51,7 +46,6 @@ impl BbrSupervisor {
             algorithm: is_bbr.then_some(Algorithm::Bbr),
             next_restart_at: now + RESTART_INTERVAL,
             next_sample_at: now,
-            peak_rate: PeakRate::new(now),
         }
     }
 
@@ -70,8 +64,7 @@ impl BbrSupervisor {
             && let Ok(info) = TcpInfo::read(socket)
         {
             self.next_sample_at = now + SAMPLE_INTERVAL;
-            let selected =
-                select_algorithm(current, info, self.peak_rate.update(now, info.acknowledged_bytes));
+            let selected = select_algorithm(current, info);
             if selected != current {
                 self.start_algorithm(socket, selected);
             }
@@ -91,44 +84,10 @@ impl BbrSupervisor {
     }
 }
 
-fn select_algorithm(current: Algorithm, info: TcpInfo, peak_rate: f64) -> Algorithm {
-    let TcpInfo { smoothed_rtt, min_rtt, delivery_rate, .. } = info;
-    let is_queue_shared = match current {
-        Algorithm::Bbr => {
-            smoothed_rtt > min_rtt * RENO_ENTRY_RTT_RATIO
-                && (delivery_rate as f64) < peak_rate * SATURATED_RATE_FRACTION
-        }
-        Algorithm::Reno => smoothed_rtt > min_rtt * RENO_EXIT_RTT_RATIO,
-    };
-    if is_queue_shared && smoothed_rtt <= min_rtt + MAX_RENO_QUEUE_DELAY {
-        Algorithm::Reno
-    } else {
-        Algorithm::Bbr
-    }
-}
-
-/// The highest mean rate of any interval between samples: a lower bound on the link's capacity.
-struct PeakRate {
-    bytes_per_second: f64,
-    interval_start: Instant,
-    interval_start_bytes: u64,
-}
-
-impl PeakRate {
-    fn new(now: Instant) -> Self {
-        Self { bytes_per_second: 0.0, interval_start: now, interval_start_bytes: 0 }
-    }
-
-    /// Returns the peak in bytes per second.
-    fn update(&mut self, now: Instant, acknowledged_bytes: u64) -> f64 {
-        let interval = now - self.interval_start;
-        if interval >= MIN_RATE_INTERVAL {
-            let rate = (acknowledged_bytes - self.interval_start_bytes) as f64 / interval.as_secs_f64();
-            self.bytes_per_second = self.bytes_per_second.max(rate);
-            (self.interval_start, self.interval_start_bytes) = (now, acknowledged_bytes);
-        }
-        self.bytes_per_second
-    }
+fn select_algorithm(current: Algorithm, TcpInfo { smoothed_rtt, min_rtt }: TcpInfo) -> Algorithm {
+    let ratio = if current == Algorithm::Bbr { RENO_ENTRY_RTT_RATIO } else { RENO_EXIT_RTT_RATIO };
+    let reno_rtts = min_rtt * ratio..min_rtt + MAX_RENO_QUEUE_DELAY;
+    if reno_rtts.contains(&smoothed_rtt) { Algorithm::Reno } else { Algorithm::Bbr }
 }
 
 #[cfg(test)]
@@ -160,29 +119,19 @@ mod tests {
     }
 
     #[test]
-    fn selects_reno_only_while_other_traffic_causes_a_bounded_queue() {
+    fn selects_reno_only_while_the_queue_is_long_and_bounded() {
         let cases = [
-            (Bbr, 60, 2, 40, Reno),
-            (Bbr, 60, 2, 95, Bbr),
-            (Bbr, 250, 100, 40, Bbr),
-            (Bbr, 400, 2, 40, Bbr),
-            (Reno, 250, 100, 95, Reno),
-            (Reno, 150, 100, 40, Bbr),
-            (Reno, 400, 2, 40, Bbr),
+            (Bbr, 60, 2, Reno),
+            (Bbr, 250, 100, Bbr),
+            (Bbr, 400, 2, Bbr),
+            (Reno, 250, 100, Reno),
+            (Reno, 150, 100, Bbr),
+            (Reno, 400, 2, Bbr),
         ];
-        for (current, rtt_ms, min_rtt_ms, delivery_rate, expected) in cases {
+        for (current, rtt_ms, min_rtt_ms, expected) in cases {
             let [smoothed_rtt, min_rtt] = [rtt_ms, min_rtt_ms].map(Duration::from_millis);
-            let info = TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes: 0, delivery_rate };
-            assert_eq!(select_algorithm(current, info, 100.0), expected, "{current:?} with {info:?}");
+            let info = TcpInfo { smoothed_rtt, min_rtt };
+            assert_eq!(select_algorithm(current, info), expected, "{current:?} with {info:?}");
         }
-    }
-
-    #[test]
-    fn peak_rate_averages_a_burst_and_outlasts_an_idle_interval() {
-        let start = Instant::now();
-        let mut peak_rate = PeakRate::new(start);
-        let rates = [(10, 400), (500, 500), (5000, 600), (5250, 1100)]
-            .map(|(millis, bytes)| peak_rate.update(start + Duration::from_millis(millis), bytes));
-        assert_eq!(rates, [0.0, 1000.0, 1000.0, 2000.0]);
     }
 }
