@@ -1,11 +1,17 @@
 //! Path selection, the feasibility condition and seqno requests (R1, R3).
 
+use smallvec::SmallVec;
+
 use super::Router;
 use super::metrics::Counter;
 use super::neighbour::{Flag, ReceivedPath};
 use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::{Origin, OriginIndex};
 use crate::Timestamp;
+
+/// All relays divide an origin between the same few of their equal-cost neighbours. With more, each of
+/// them pulls its own copy; with fewer, a popular origin overloads one (`journal/equal-cost-paths.md`).
+const MAX_NEXT_HOPS_PER_ORIGIN: usize = 4;
 
 /// How one neighbour's path to one origin changed.
 #[derive(Clone, Copy)]
@@ -45,9 +51,14 @@ impl Router {
         let state = &self.origins[origin];
         let best_neighbours = [state.next_hop, state.cheapest];
         let changed_neighbour = change.map(|change| change.neighbour);
-        // Every other path ranks below these two, so it matters only if one of them became worse.
-        let needs_scan =
-            change.is_some_and(|change| change.is_worse) && best_neighbours.contains(&changed_neighbour);
+        let get_distance = |neighbour: Option<_>| Some(self.get_candidate(origin, neighbour?)?.distance);
+        // Every other path ranks below these two, so it matters only if one became worse or has a new tie.
+        let needs_scan = if best_neighbours.contains(&changed_neighbour) {
+            change.is_some_and(|change| change.is_worse)
+        } else {
+            get_distance(changed_neighbour)
+                .is_some_and(|distance| best_neighbours.map(get_distance).contains(&Some(distance)))
+        };
         let (selected, cheapest) = if needs_scan {
             self.rank_paths(origin, self.neighbours.iter().map(|(index, _)| index))
         } else {
@@ -127,8 +138,7 @@ impl Router {
 
     /// Returns a hash of (origin, this relay, neighbour), which spreads equal-cost choices (R1).
     pub(super) fn compute_tie_hash(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> u64 {
-        let inputs = [self.origins[origin].id.0, self.tag.0, self.neighbours[neighbour].tag.0];
-        inputs.into_iter().fold(0, |hash, input| fastrand::Rng::with_seed(hash ^ input).u64(..))
+        hash_words([self.origins[origin].id.0, self.tag.0, self.neighbours[neighbour].tag.0])
     }
 
     /// Returns the best feasible path and the best path among those of `neighbours`.
@@ -137,24 +147,30 @@ impl Router {
         origin: OriginIndex,
         neighbours: impl Iterator<Item = NeighbourIndex>,
     ) -> (Option<Candidate>, Option<Candidate>) {
-        let is_better = |candidate: Candidate, best: Option<Candidate>| {
-            let Some(best) = best else { return true };
-            let get_rank = |candidate: Candidate| (candidate.distance, !candidate.is_feasible);
-            let get_tie_rank = |neighbour| (self.compute_tie_hash(origin, neighbour), neighbour);
-            let break_tie = || get_tie_rank(candidate.neighbour).cmp(&get_tie_rank(best.neighbour));
-            candidate.neighbour != best.neighbour
-                && get_rank(candidate).cmp(&get_rank(best)).then_with(break_tie).is_lt()
-        };
-        let (mut selected, mut cheapest) = (None, None);
-        for candidate in neighbours.filter_map(|neighbour| self.get_candidate(origin, neighbour)) {
-            if candidate.is_feasible && is_better(candidate, selected) {
-                selected = Some(candidate);
-            }
-            if is_better(candidate, cheapest) {
-                cheapest = Some(candidate);
-            }
+        let mut candidates: SmallVec<[Candidate; 3]> =
+            neighbours.filter_map(|neighbour| self.get_candidate(origin, neighbour)).collect();
+        let cheapest = self.find_best_candidate(origin, &candidates);
+        if cheapest.is_none_or(|candidate| candidate.is_feasible) {
+            return (cheapest, cheapest);
         }
-        (selected, cheapest)
+        candidates.retain(|candidate| candidate.is_feasible);
+        (self.find_best_candidate(origin, &candidates), cheapest)
+    }
+
+    fn find_best_candidate(&self, origin: OriginIndex, candidates: &[Candidate]) -> Option<Candidate> {
+        let get_rank = |candidate: &Candidate| (candidate.distance, !candidate.is_feasible);
+        let best_rank = candidates.iter().map(get_rank).min()?;
+        let mut ties: SmallVec<[&Candidate; MAX_NEXT_HOPS_PER_ORIGIN]> =
+            candidates.iter().filter(|candidate| get_rank(candidate) == best_rank).collect();
+        if ties.len() > MAX_NEXT_HOPS_PER_ORIGIN {
+            ties.sort_by_cached_key(|tie| {
+                hash_words([self.origins[origin].id.0, self.neighbours[tie.neighbour].tag.0])
+            });
+            ties.truncate(MAX_NEXT_HOPS_PER_ORIGIN);
+        }
+        ties.into_iter()
+            .min_by_key(|tie| (self.compute_tie_hash(origin, tie.neighbour), tie.neighbour))
+            .copied()
     }
 
     fn get_candidate(&self, origin: OriginIndex, index: NeighbourIndex) -> Option<Candidate> {
@@ -181,4 +197,8 @@ impl Router {
             self.neighbours.queue_output(neighbour, origin, Flag::SeqnoRequestDue, Urgency::Immediate);
         }
     }
+}
+
+fn hash_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
+    words.into_iter().fold(0, |hash, word| fastrand::Rng::with_seed(hash ^ word).u64(..))
 }

@@ -1,5 +1,7 @@
 //! R1 to R4, and L3.
 
+use std::collections::BTreeSet;
+
 use super::from_millis;
 use super::network::Network;
 use crate::SessionId;
@@ -48,6 +50,30 @@ fn equal_cost_paths_are_spread_over_neighbours() {
     let count =
         (3..103).filter(|node| network.get_upstream(2, *node) == Upstream::Session(SessionId(0))).count();
     assert!((35..=65).contains(&count), "{count} of 100 origins use the first hub");
+}
+
+#[test]
+fn all_edges_divide_an_origin_between_the_same_four_hubs() {
+    let (hub_count, edges) = (12, 12..72);
+    let links: Vec<_> =
+        edges.clone().flat_map(|edge| (0..hub_count).map(move |hub| (edge, hub, 10))).collect();
+    let mut network = Network::with_links(&links);
+    let origins = 12..32;
+    origins.clone().for_each(|node| network.add_track(node, &format!("/track-{node}")));
+    network.run_for(from_millis(5_000));
+    network.assert_converged();
+
+    let mut used_hubs = BTreeSet::new();
+    for origin in origins {
+        let get_hub = |edge| match network.get_upstream(edge, origin) {
+            Upstream::Session(session) => Some(links[session.0 as usize].1),
+            _ => None,
+        };
+        let hubs: BTreeSet<_> = edges.clone().filter_map(get_hub).collect();
+        assert_eq!(hubs.len(), 4, "origin {origin} uses hubs {hubs:?}");
+        used_hubs.extend(hubs);
+    }
+    assert_eq!(used_hubs.len(), hub_count);
 }
 
 #[test]
