@@ -29,6 +29,7 @@ pub(crate) struct Session {
     /// How many of `bytes_sent` the peer has reported as read.
     pub bytes_acknowledged: u64,
     pub last_input_at: Timestamp,
+    pub last_output_at: Timestamp,
     /// When `bytes_acknowledged` last grew, or last fell behind `bytes_sent`.
     last_progress_at: Timestamp,
     last_ack_at: Timestamp,
@@ -53,6 +54,7 @@ impl Session {
             bytes_sent: 0,
             bytes_acknowledged: 0,
             last_input_at: now,
+            last_output_at: now,
             last_progress_at: now,
             last_ack_at: now,
             route_window: RouteWindow::default(),
@@ -75,6 +77,9 @@ impl Session {
     pub fn count_output(&mut self, now: Timestamp, byte_count: usize) {
         if self.bytes_acknowledged == self.bytes_sent {
             self.last_progress_at = now;
+        }
+        if byte_count > 0 {
+            self.last_output_at = now;
         }
         self.bytes_sent += byte_count as u64;
     }

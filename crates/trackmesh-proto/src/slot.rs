@@ -51,6 +51,14 @@ impl SlotQueue {
         }
     }
 
+    /// Keeps the slots for which `predicate` holds, in their order.
+    pub fn retain(&mut self, mut predicate: impl FnMut(Slot) -> bool) {
+        self.slots.retain(|slot| {
+            self.is_queued[slot.index()] = predicate(*slot);
+            self.is_queued[slot.index()]
+        });
+    }
+
     pub fn pop(&mut self) -> Option<Slot> {
         self.slots.pop_front().inspect(|slot| self.is_queued[slot.index()] = false)
     }

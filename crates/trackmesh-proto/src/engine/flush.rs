@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::{Engine, Role};
 use crate::{Timers, Timestamp};
 
 /// A timer that fires this late shows that the process is short of CPU. Drivers round timers to 1 ms.
@@ -17,6 +18,44 @@ const PUNCTUAL_MULTIPLIER: f32 = 0.98;
 const SESSIONS_PER_FLUSH: usize = 100;
 /// Bounds the round robin, because a late group start delays the joins that need it.
 const MAX_CYCLE_DURATION: Duration = Duration::from_millis(16);
+
+/// A session with less waiting payload than one packet skips flushes, because the cost is per write.
+const PACKET_BYTES: usize = 1400;
+const MAX_SKIPPED_FLUSHES: u32 = 3;
+/// This many sessions make at most 4,000 writes a second, so none of them skips a flush.
+const MAX_SESSIONS_WITHOUT_SKIPPING: usize = 16;
+
+impl<R: Role> Engine<R> {
+    pub(super) fn has_deferred_output(&self) -> bool {
+        !(self.node.data.deferred.is_empty() && self.node.watch.deferred.is_empty())
+    }
+
+    /// Marks the sessions whose waiting output is due as writable.
+    pub(super) fn flush_deferred_output(&mut self, now: Timestamp) {
+        if !(self.has_deferred_output() && self.flush_timer.try_flush(now, self.node.timers())) {
+            return;
+        }
+        let node = &mut self.node;
+        let mut quota = self.flush_timer.get_session_quota(node.timers(), node.sessions.len());
+        let small_write_gap = self.flush_timer.get_small_write_gap(node.timers(), node.sessions.len());
+        let mut deferred = std::mem::take(&mut node.data.deferred);
+        while let Some(slot) = node.watch.deferred.pop() {
+            deferred.push(slot);
+        }
+        deferred.retain(|slot| {
+            let Some(session) = node.sessions.get(slot.index()) else { return false };
+            let is_due = quota > 0
+                && (now >= session.last_output_at + small_write_gap
+                    || node.data.get_channel(slot).outbound.get_waiting_bytes() >= PACKET_BYTES);
+            if is_due {
+                quota -= 1;
+                node.writable.push(slot);
+            }
+            !is_due
+        });
+        node.data.deferred = deferred;
+    }
+}
 
 /// A rate limit on flushes, whose interval grows while the process is short of CPU. Fewer writes
 /// then leave room for joins, which never wait for this timer (`journal/flush-policy.md`).
@@ -39,23 +78,32 @@ impl FlushTimer {
 
     /// Returns the number of flushes in which each of `session_count` sessions has one turn.
     fn count_cycle_flushes(&self, timers: &Timers, session_count: usize) -> usize {
-        let max_duration = MAX_CYCLE_DURATION.min(get_delay_limit(timers));
-        let max_count = max_duration.div_duration_f64(self.get_interval(timers)) as usize;
+        let max_count = get_max_cycle_duration(timers).div_duration_f64(self.get_interval(timers)) as usize;
         session_count.div_ceil(SESSIONS_PER_FLUSH).min(max_count).max(1)
     }
 
     /// Returns how many of `session_count` sessions one flush serves.
-    pub fn get_session_quota(&self, timers: &Timers, session_count: usize) -> usize {
+    fn get_session_quota(&self, timers: &Timers, session_count: usize) -> usize {
         session_count.div_ceil(self.count_cycle_flushes(timers, session_count)).max(SESSIONS_PER_FLUSH)
+    }
+
+    /// Returns how long after a session's last write a flush skips it, unless it has a full packet.
+    fn get_small_write_gap(&self, timers: &Timers, session_count: usize) -> Duration {
+        if session_count <= MAX_SESSIONS_WITHOUT_SKIPPING {
+            return Duration::ZERO;
+        }
+        let interval = self.get_interval(timers);
+        get_max_cycle_duration(timers).saturating_sub(interval).min(interval * MAX_SKIPPED_FLUSHES)
     }
 
     /// Returns the longest time for which output waits.
     pub fn get_max_delay(&self, timers: &Timers, session_count: usize) -> Duration {
-        self.get_interval(timers) * self.count_cycle_flushes(timers, session_count) as u32
+        self.get_small_write_gap(timers, session_count)
+            + self.get_interval(timers) * self.count_cycle_flushes(timers, session_count) as u32
     }
 
     /// Returns whether waiting output may be written now, and if so restarts the timer.
-    pub fn try_flush(&mut self, now: Timestamp, timers: &Timers) -> bool {
+    fn try_flush(&mut self, now: Timestamp, timers: &Timers) -> bool {
         let was_waiting = std::mem::replace(&mut self.is_waiting, now < self.deadline);
         if self.is_waiting {
             return false;
@@ -73,6 +121,10 @@ impl FlushTimer {
 /// Heartbeats wait for the timer too, so its own adjustments stay well below their interval.
 fn get_delay_limit(timers: &Timers) -> Duration {
     timers.heartbeat_interval / 4
+}
+
+fn get_max_cycle_duration(timers: &Timers) -> Duration {
+    MAX_CYCLE_DURATION.min(get_delay_limit(timers))
 }
 
 #[cfg(test)]
@@ -95,9 +147,9 @@ mod tests {
             (timer.get_session_quota(&timers, count), timer.get_max_delay(&timers, count).as_millis())
         };
         assert_eq!(get_schedule(&timer, 3), (100, 4));
-        assert_eq!(get_schedule(&timer, 150), (100, 8));
-        assert_eq!(get_schedule(&timer, 400), (100, 16));
-        assert_eq!(get_schedule(&timer, 16_000), (4_000, 16));
+        assert_eq!(get_schedule(&timer, 150), (100, 20));
+        assert_eq!(get_schedule(&timer, 400), (100, 28));
+        assert_eq!(get_schedule(&timer, 16_000), (4_000, 28));
         run_flushes(&mut timer, 30, Duration::from_millis(3));
         assert_eq!(timer.get_session_quota(&timers, 400), 400);
     }

@@ -8,21 +8,9 @@ use crate::wire::SessionMessage;
 use crate::{OutputStatus, PeerKind, SessionId, Timestamp};
 
 impl<R: Role> Engine<R> {
-    pub(super) fn has_deferred_output(&self) -> bool {
-        !(self.node.data.deferred.is_empty() && self.node.watch.deferred.is_empty())
-    }
-
     pub fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {
         self.advance_clock(now);
-        if self.has_deferred_output() && self.flush_timer.try_flush(now, self.node.timers()) {
-            let node = &mut self.node;
-            for _ in 0..self.flush_timer.get_session_quota(node.timers(), node.sessions.len()) {
-                let Some(slot) = node.watch.deferred.pop().or_else(|| node.data.deferred.pop()) else {
-                    break;
-                };
-                node.writable.push(slot);
-            }
-        }
+        self.flush_deferred_output(now);
         let node = &mut self.node;
         loop {
             let slot =

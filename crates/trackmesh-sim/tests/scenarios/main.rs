@@ -7,6 +7,7 @@ mod common;
 mod control_bytes;
 mod edits;
 mod failover;
+mod flushing;
 mod lifecycle;
 mod memory;
 mod outages;
