@@ -58,7 +58,7 @@ trip do not count, so a distant subscriber is not limited to one window for each
 | A window of three probes | 11.3 and 12.8 ms, against 10.0 and 8.2 with two |
 | Counting a probe from 2 ms before its answer | At a round trip of 2 ms, a fast subscriber got 4,608 of 10,000 routes in 20 ms. A test caught it; the lead is 1 ms. |
 | Expiry in steps of 256 tracks instead of 1,024 | 11.3 ms either way |
-| Waking a closed window with the flush timer alone | A busy loop with `flush_interval = 0`, found by the simulator |
+| Waking a closed window with the flush timer alone | A busy loop with `flush_interval = 0`, found by the simulator. The window now has a deadline of its own. |
 
 ## Result
 

@@ -29,12 +29,14 @@ pub(crate) struct RouteWindow {
 }
 
 impl RouteWindow {
-    /// Returns whether route changes may be sent.
-    pub fn is_open(&self, now: Timestamp) -> bool {
-        let Some(round_trip) = self.min_round_trip else { return true };
+    /// Returns `None` if route changes may be sent, and otherwise when to ask again if no `ACK` arrives.
+    pub fn get_blocking_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+        let round_trip = self.min_round_trip?;
         let due_ages = round_trip.saturating_sub(PROBE_LEAD_TIME)..round_trip + PROBE_TIMEOUT;
-        let ages = self.probes.iter().map(|(_, sent_at)| now.duration_since(*sent_at));
-        ages.filter(|age| due_ages.contains(age)).count() < MAX_DUE_PROBES
+        let send_times = self.probes.iter().rev().map(|(_, sent_at)| *sent_at);
+        let mut due_send_times =
+            send_times.filter(|sent_at| due_ages.contains(&now.duration_since(*sent_at)));
+        Some(due_send_times.nth(MAX_DUE_PROBES - 1)? + due_ages.end)
     }
 
     /// Returns whether a `PING` is due at `offset`, after `change_count` route changes, and if so records it.
@@ -67,11 +69,12 @@ mod tests {
             assert!(window.try_probe(to_time(0), index, index * PROBE_CHANGE_COUNT));
             assert!(!window.try_probe(to_time(0), index, index * PROBE_CHANGE_COUNT + 1));
         }
-        assert!(window.is_open(to_time(99)));
+        assert_eq!(window.get_blocking_deadline(to_time(99)), None);
 
         window.handle_ack(to_time(100), 2);
-        assert_eq!([98, 99, 149, 150].map(|time| window.is_open(to_time(time))), [true, false, false, true]);
+        let deadlines = [98, 99, 149, 150].map(|time| window.get_blocking_deadline(to_time(time)));
+        assert_eq!(deadlines, [None, Some(to_time(150)), Some(to_time(150)), None]);
         window.handle_ack(to_time(110), 4);
-        assert!(window.is_open(to_time(110)));
+        assert_eq!(window.get_blocking_deadline(to_time(110)), None);
     }
 }

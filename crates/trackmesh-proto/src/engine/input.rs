@@ -16,6 +16,21 @@ const MAX_BACKLOG_BYTES: usize = 256 * 1024;
 /// Bounds one timer call to about a heartbeat interval. A longer one would look like a failure (L1, L2).
 const MAX_SLICES_PER_TIMEOUT: usize = 512;
 
+/// The progress of the slice of input that is being decoded.
+#[derive(Default)]
+pub(super) struct InputSlice {
+    /// Counts control messages and changes to tracks, as a measure of work.
+    pub step_count: u64,
+    /// The application learns of an edit before the client visits the tracks that it uncovers.
+    has_client_marker: bool,
+}
+
+impl InputSlice {
+    fn is_finished(&self) -> bool {
+        self.has_client_marker || self.step_count >= SLICE_STEP_COUNT
+    }
+}
+
 /// Why input processing stopped.
 enum Close {
     Local(CloseReason),
@@ -91,7 +106,8 @@ impl<R: Role> Engine<R> {
         mut input: &'a [u8],
         max_backlog_bytes: usize,
     ) -> Result<&'a [u8], Close> {
-        let (slot, slice_end) = (Slot::from(id), self.step_count + SLICE_STEP_COUNT);
+        let slot = Slot::from(id);
+        self.input_slice = InputSlice::default();
         self.role.prepare_input(&mut self.node);
         let mut partial = std::mem::take(&mut self.node.sessions[slot.index()].partial_input);
         while !partial.is_empty() && !input.is_empty() {
@@ -107,7 +123,7 @@ impl<R: Role> Engine<R> {
         }
         let mut prefetched = 0..0;
         while self.node.find_slot(id).is_some() {
-            if self.step_count >= slice_end {
+            if self.input_slice.is_finished() {
                 if input.len() <= max_backlog_bytes {
                     return Ok(input);
                 }
@@ -134,7 +150,7 @@ impl<R: Role> Engine<R> {
             Message::Record(record) => self.node.data.handle_record(id.into(), record, length)?,
             message => {
                 self.node.data.statistics.add(Counter::ControlBytesReceived, length as u64);
-                self.step_count += 1;
+                self.input_slice.step_count += 1;
                 self.handle_control(id, message)?;
             }
         }
@@ -150,9 +166,7 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Hello(hello)), false) => self.handle_hello(id, hello)?,
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
                 session.handle_ack(now, bytes_read, self.node.data.timers.heartbeat_interval)?;
-                if self.node.data.get_channel(slot).outbound.has_route_changes() {
-                    self.node.writable.push(slot);
-                }
+                self.wake_route_changes(slot);
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;
@@ -160,10 +174,8 @@ impl<R: Role> Engine<R> {
             }
             (Message::Session(message), true) => self.role.handle_message(&mut self.node, id, message)?,
             (Message::Plane(plane, message), true) => {
-                // The application learns of an edit before the client visits the tracks that it uncovers.
-                if R::IS_CLIENT && matches!(message, PlaneMessage::Marker { .. }) {
-                    self.step_count += SLICE_STEP_COUNT;
-                }
+                self.input_slice.has_client_marker |=
+                    R::IS_CLIENT && matches!(message, PlaneMessage::Marker { .. });
                 self.node.get_plane_mut(plane).handle_message(slot, message)?
             }
             _ => return Err(CloseReason::violation("the first message must be HELLO").into()),

@@ -7,7 +7,10 @@ mod liveness;
 mod output;
 mod role;
 
+use std::collections::BTreeSet;
+
 use self::flush::FlushTimer;
+use self::input::InputSlice;
 pub(crate) use self::role::{Role, reject_message};
 use crate::node::Node;
 use crate::plane::PlaneEvent;
@@ -24,8 +27,9 @@ pub(crate) struct Engine<R> {
     next_liveness_check_at: Timestamp,
     flush_timer: FlushTimer,
     is_input_paused: bool,
-    /// Counts control messages and changes to tracks, as a measure of work.
-    step_count: u64,
+    /// When to retry each session whose route changes were blocked. An `ACK` leaves its entry to expire.
+    route_window_deadlines: BTreeSet<(Timestamp, Slot)>,
+    input_slice: InputSlice,
     /// Sessions with input that is not yet decoded.
     backlogged: SlotQueue,
 }
@@ -40,7 +44,8 @@ impl<R: Role> Engine<R> {
             next_liveness_check_at: Timestamp::MAX,
             flush_timer: FlushTimer::default(),
             is_input_paused: false,
-            step_count: 0,
+            route_window_deadlines: BTreeSet::new(),
+            input_slice: InputSlice::default(),
             backlogged: SlotQueue::default(),
         }
     }
@@ -82,6 +87,7 @@ impl<R: Role> Engine<R> {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
         self.check_liveness();
+        self.expire_route_windows();
         self.update(now, |_, node| {
             node.data.handle_timeout();
             node.watch.handle_timeout();
@@ -97,7 +103,9 @@ impl<R: Role> Engine<R> {
         let flush_at = if self.has_deferred_output() { self.flush_timer.deadline } else { Timestamp::MAX };
         let plane_deadline = self.node.data.poll_timeout().min(self.node.watch.poll_timeout());
         let liveness_deadline = self.next_heartbeat_at.min(self.next_liveness_check_at);
-        flush_at.min(plane_deadline).min(liveness_deadline).min(self.role.poll_timeout()).max(self.node.now())
+        let window_deadline = self.route_window_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
+        let deadline = flush_at.min(plane_deadline).min(liveness_deadline).min(window_deadline);
+        deadline.min(self.role.poll_timeout()).max(self.node.now())
     }
 
     /// Passes plane events to the role, and closes the sessions that it asks to close.
@@ -105,7 +113,7 @@ impl<R: Role> Engine<R> {
     fn dispatch_events(&mut self) {
         loop {
             if let Some(event) = self.node.data.events.pop_front() {
-                self.step_count += u64::from(matches!(event, PlaneEvent::TrackChanged(_)));
+                self.input_slice.step_count += u64::from(matches!(event, PlaneEvent::TrackChanged(_)));
                 self.role.handle_plane_event(&mut self.node, PlaneKind::Data, event);
             } else if let Some(event) = self.node.watch.events.pop_front() {
                 self.role.handle_plane_event(&mut self.node, PlaneKind::Watch, event);

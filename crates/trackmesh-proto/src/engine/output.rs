@@ -63,7 +63,8 @@ impl<R: Role> Engine<R> {
         // A watch listing gets a quarter of a batch, and whatever the data plane leaves.
         node.watch.write_tracks(slot, batch, batch.len() + max_bytes.saturating_sub(batch.len()) / 4, true);
         let session = &mut node.sessions[slot.index()];
-        let is_window_open = session.route_window.is_open(now);
+        let window_deadline = session.route_window.get_blocking_deadline(now);
+        let is_window_open = window_deadline.is_none();
         node.data.write_tracks(slot, batch, max_bytes, is_window_open);
         node.watch.write_tracks(slot, batch, max_bytes, true);
 
@@ -82,15 +83,27 @@ impl<R: Role> Engine<R> {
             SessionMessage::Ping.encode(batch);
         }
         if !has_more && data.has_route_changes() {
-            // The window opens with an `ACK` or, at a later flush, because its probes have timed out.
-            // With no flush interval that flush would be a busy loop, so the heartbeat replaces it.
-            if !node.timers().flush_interval.is_zero() {
-                node.data.deferred.push(slot);
-            }
+            self.route_window_deadlines.extend(window_deadline.map(|deadline| (deadline, slot)));
         } else if !has_more {
             self.role.handle_idle(node, stream_bytes, batch);
         }
         has_more
+    }
+
+    /// Wakes the sessions whose route window was closed by probes that have now timed out (E9).
+    pub(super) fn expire_route_windows(&mut self) {
+        let now = self.node.now();
+        while let Some(&(_, slot)) = self.route_window_deadlines.first().filter(|entry| entry.0 <= now) {
+            self.route_window_deadlines.pop_first();
+            self.wake_route_changes(slot);
+        }
+    }
+
+    pub(super) fn wake_route_changes(&mut self, slot: Slot) {
+        let node = &mut self.node;
+        if node.sessions.contains(slot.index()) && node.data.get_channel(slot).outbound.has_route_changes() {
+            node.writable.push(slot);
+        }
     }
 
     /// Writes staged records, then `HELLO`, `ACK` and markers, where they are due.
