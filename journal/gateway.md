@@ -53,3 +53,18 @@ crates treat it as a route failure: they request the track again, and continue t
 answers. That would join two encoders' frames in one group. An announcement is now bound to one epoch of each
 track, and a new epoch replaces the announcement, with a new first hop. The same test found that a mesh
 subscriber started the older of two live epochs first.
+
+## Assumptions that the moq crates' source refuted
+
+| Assumption | What the source does | Evidence | Change |
+|---|---|---|---|
+| Only `Announced` starts a broadcast. | An `Updated` route with another first hop ends the old broadcast. | The new camera never reached the mesh. | Resolve the name at each update, and copy it if it is another broadcast. |
+| `read_frame` returns `None` only at a group's end. | It also does if the group exceeds `max_age` while the reader waits. | An open group ended cleanly after its first frame. | Read each group from the cache, where no age limit applies. |
+| moq-net polls every write that it starts. | It does not poll a track's groups while it writes the track's end, and QMux wakes only one writer for each free slot. | 100 groups and the end stalled a WebSocket viewer in 6 of 6 runs at 200 B, and 5 of 12 at 200 KB. | Each QMux write is a task: 0 of 24 runs stalled, at 200 B and 30 KB. |
+
+For the stall, I first planned to retry the blocked write on a timer. By the source that is not enough: a
+group that waits for flow control keeps its slot, so the queue would stay full. The cost of a task for each
+write was not measured.
+
+The crates also end a track as soon as its last group arrives. I expected a final burst to lose earlier groups
+that way, but 300 groups over QUIC on loopback lost none in 13 runs. It should need packet loss, and is not handled.

@@ -12,5 +12,6 @@ mod refusal;
 mod server;
 mod session;
 mod web;
+mod websocket;
 
 pub use server::{CertificateFiles, Gateway, GatewayConfig, GatewayError};

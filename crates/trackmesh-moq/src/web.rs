@@ -142,7 +142,8 @@ async fn serve_websocket_session(
     if let Some(origin) = &admission.viewable {
         server = server.with_publisher(origin);
     }
-    let handshake = server.accept(std::time::Instant::now(), moq_tokio::transport::Session::new(transport));
+    let transport = moq_tokio::transport::Session::new(crate::websocket::Session(transport));
+    let handshake = server.accept(std::time::Instant::now(), transport);
     let (session, driver) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     tokio::spawn(moq_net::time::run(driver));
     admission.run_session(session).await;

@@ -4,11 +4,11 @@ mod catalog;
 mod group_queue;
 mod track;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use moq_net::{announce, broadcast, origin};
+use moq_net::{broadcast, origin};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -33,6 +33,8 @@ pub(crate) struct Ingest {
     extra_track_names: Vec<String>,
     /// Connected at the first announcement, so a viewer costs the relay no session.
     publisher: Option<Publisher>,
+    /// The broadcast that each announced name last resolved to. An update with another first hop replaces it.
+    sources: HashMap<String, broadcast::Consumer>,
     broadcasts: JoinSet<Result<(), Refusal>>,
 }
 
@@ -49,6 +51,7 @@ impl Ingest {
             client_options,
             extra_track_names,
             publisher: None,
+            sources: HashMap::new(),
             broadcasts: JoinSet::new(),
         }
     }
@@ -59,8 +62,10 @@ impl Ingest {
         loop {
             tokio::select! {
                 Some(update) = announcements.next() => {
-                    if update.kind == announce::Kind::Announced {
+                    if update.kind.is_active() {
                         self.start_broadcast(update.prefix.as_str()).await?;
+                    } else {
+                        self.sources.remove(update.prefix.as_str());
                     }
                 }
                 Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
@@ -80,7 +85,12 @@ impl Ingest {
             }
         };
         // The request fails only if the client has already retracted the announcement.
-        if let Ok(source) = self.origin.consume().request_broadcast(name).await {
+        if let Ok(source) = self.origin.consume().request_broadcast(name).await
+            && self
+                .sources
+                .insert(name.into(), source.clone())
+                .is_none_or(|old_source| !old_source.is_clone(&source))
+        {
             self.broadcasts.spawn(copy_broadcast(
                 source,
                 prefix,

@@ -66,7 +66,7 @@ pub(super) async fn copy_track(
                     if std::mem::take(&mut needs_first_groups) {
                         fetch_first_groups(&source, group.sequence, &mut queue).await;
                     }
-                    queue.push_group(group);
+                    queue.push_group(remove_age_limit(&source, group).await);
                 }
                 result => track_result = Some(result),
             },
@@ -99,6 +99,16 @@ async fn fetch_first_groups(source: &track::Consumer, first_sequence: u64, queue
         if let Ok(Ok(group)) = timeout_at(deadline, fetch).await {
             queue.push_fetched_group(group);
         }
+    }
+}
+
+/// Returns a reader of `group` that only the client can end. A subscription's reader reports a clean end
+/// if it is waiting for a frame when the group exceeds `max_age`, so a partial group would look complete.
+async fn remove_age_limit(source: &track::Consumer, group: group::Consumer) -> group::Consumer {
+    // A cached group is returned by the first poll.
+    match timeout_at(Instant::now(), source.fetch_group(group.sequence, None)).await {
+        Ok(Ok(cached_group)) => cached_group,
+        _ => group,
     }
 }
 
@@ -158,5 +168,35 @@ impl Drop for MeshTrack {
     fn drop(&mut self) {
         // This fails only if the publisher has closed, which has ended the track already.
         let _ = self.publisher.end_track(self.handle);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moq_net::{Timestamp, kio, origin};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn open_group_does_not_end_when_it_exceeds_the_max_age() -> moq_net::Result<()> {
+        let origin = moq_tokio::origin::spawn();
+        let broadcast = origin.create_broadcast("cam")?;
+        let producer = broadcast.create_track("hd", None)?;
+        broadcast.announce(origin::Route::default())?;
+        let source = origin.consume().request_broadcast("cam").await?.track("hd")?;
+        let mut subscription = source.subscribe(track::Subscription::default().with_max_age(MAX_AGE)).await?;
+        let start_group = |sequence| {
+            let mut group = producer.create_group(group::Info { sequence })?;
+            let timestamp = Timestamp::from_secs(sequence * MAX_AGE.as_secs()).unwrap();
+            group.write_frame(timestamp, "key").map(|()| group)
+        };
+        let _open_group = start_group(0)?;
+        let mut group = remove_age_limit(&source, subscription.recv_group().await?.unwrap()).await;
+        assert_eq!(group.read_frame().await?.unwrap().payload, "key");
+
+        let _newer_groups = [start_group(1)?, start_group(2)?];
+
+        assert!(group.poll_read_frame(&kio::Waiter::noop()).is_pending());
+        Ok(())
     }
 }

@@ -23,7 +23,7 @@ pub struct MoqClient {
 pub struct Camera {
     pub video: track::Producer,
     pub catalog: track::Producer,
-    _broadcast: broadcast::Producer,
+    pub broadcast: broadcast::Producer,
 }
 
 pub const VIDEO_TRACK: &str = "video/hd";
@@ -87,7 +87,7 @@ impl MoqClient {
         let content = serde_json::json!({"video": {"renditions": {VIDEO_TRACK: {}}}});
         catalog.write_frame(Timestamp::now(), content.to_string()).unwrap();
         broadcast.announce(origin::Route::default()).unwrap();
-        Camera { video, catalog, _broadcast: broadcast }
+        Camera { video, catalog, broadcast }
     }
 
     pub async fn subscribe_track(&self, broadcast: &str, track: &str) -> moq_net::Result<track::Subscriber> {

@@ -148,3 +148,27 @@ async fn announces_again_when_another_encoder_takes_over() {
     await_with_timeout("the retraction", old_broadcast.closed()).await;
     expect_group(&mut viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap(), 0, "new").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn serves_a_burst_of_groups_before_the_end_of_a_track() {
+    const GROUP_COUNT: usize = 100;
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    // Small groups fill the send queue, and large ones the flow control window too.
+    for byte_count in [200, 30_000] {
+        let (viewer, path) = (gateway.connect_url("ws", "/"), format!("/{byte_count}/video"));
+        publisher.write_frame(&path, true, b"first");
+        let mut track = viewer.subscribe_track(&byte_count.to_string(), "video").await.unwrap();
+        expect_group(&mut track, 0, "first").await;
+
+        (0..GROUP_COUNT).for_each(|_| publisher.write_frame(&path, true, &vec![7; byte_count]));
+        publisher.end_track(&path);
+
+        for _ in 0..GROUP_COUNT {
+            let mut group = await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap();
+            assert_eq!(read_frame(&mut group).await.unwrap().unwrap().payload.len(), byte_count);
+        }
+        assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
+    }
+}

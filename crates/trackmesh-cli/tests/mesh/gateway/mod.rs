@@ -2,4 +2,5 @@
 
 mod access;
 mod clients;
+mod ingest;
 mod media;

@@ -1,0 +1,42 @@
+//! What the mesh receives when a client updates its announcement.
+
+use moq_tokio::moq_net::{Hop, origin};
+
+use super::clients::Gateway;
+use crate::harness::{JsonSubscriber, Relay};
+
+const VIDEO_PATH: &str = "/cam/video%2Fhd";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn keeps_the_epoch_when_only_the_cost_of_a_broadcast_changes() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/"]);
+    let encoder = gateway.connect_client();
+    let camera = encoder.publish_camera("cam");
+    subscriber.receive_until("the track", |event, _| event["track"] == VIDEO_PATH);
+
+    camera.broadcast.announce(origin::Route::default().with_cost(9)).unwrap();
+    let _later_camera = encoder.publish_camera("later");
+    subscriber.receive_until("the later track", |event, _| event["track"] == "/later/video%2Fhd");
+
+    assert_eq!(relay.list_sessions().iter().map(|session| session.inbound.route_count).max(), Some(4));
+}
+
+/// To the moq crates, a route with another first hop is another broadcast.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_a_broadcast_again_when_its_first_hop_changes() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &[VIDEO_PATH]);
+    let encoder = gateway.connect_client();
+    let old_camera = encoder.publish_camera("cam");
+    let old_epoch = subscriber.wait_for_event("track_started")["epoch"].clone();
+
+    let new_camera = encoder.publish_camera("cam");
+    let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap());
+    new_camera.broadcast.announce(route).unwrap();
+    drop(old_camera);
+
+    assert_ne!(subscriber.wait_for_event("track_started")["epoch"], old_epoch);
+}
