@@ -71,3 +71,11 @@ themselves outlast the drain, and a relay announces only live routes.
 | The draining origin stays for one retention | Every drain after a publisher's exit would take 10 s |
 | Its neighbours become origins of the ended tracks | Floods a new origin for each neighbour |
 | Its neighbours keep announcing them under the old origin (D6) | Chosen. The drain also waits until fetches have ceased. |
+
+## A stall that seemed to grow
+
+The simulated stall after a hub's power loss went from 797 to 953 ms, and we suspected the standbys. That
+was wrong: it moved earlier, with the flush round robin, which shortened a hub's heartbeat period by 12 ms.
+The power fails at a fixed time, so the age of the last heartbeat changed. With the failure delayed by 0 to
+225 ms in ten steps, the stall is a sawtooth in both versions: 747 to 968 ms before, 778 to 979 ms after.
+The peaks differ by less than one step. Only a shorter `unusable_timeout` would lower them.

@@ -4,7 +4,7 @@ mod mesh;
 mod phase;
 
 use clap::Parser;
-use trackmesh_sim::{NodeId, World};
+use trackmesh_sim::{NodeId, World, millis};
 use trackmesh_trace::generate::{Options, Scenario, generate_trace};
 
 use crate::mesh::Mesh;
@@ -31,6 +31,9 @@ struct Arguments {
     /// Seed of the workload and the simulator
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Milliseconds by which the hub's power loss is delayed, to vary its phase to the heartbeats
+    #[arg(long, default_value_t = 0)]
+    power_loss_delay: u64,
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -54,6 +57,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     Phase::measure(&mut mesh, "hub death", |mesh| mesh.world.crash_node(hub))?;
     Phase::measure(&mut mesh, "hub restart", |mesh| mesh.world.restart_node(hub))?;
     Phase::measure(&mut mesh, "origin death", |mesh| mesh.world.crash_node(origin))?;
+    mesh.world.run_for(millis(arguments.power_loss_delay));
     Phase::measure(&mut mesh, "hub power loss", |mesh| mesh.world.power_off_node(hub))?;
     Phase::measure(&mut mesh, "core death", |mesh| mesh.world.crash_node(FIRST_CORE))?;
     let mut heap_sizes = Vec::new();
