@@ -88,6 +88,11 @@ impl Path {
         Self(format!("{}0", &self.0[..self.0.len() - 1]).into())
     }
 
+    /// Returns the range of the paths that this prefix covers.
+    pub(crate) fn to_range(&self) -> std::ops::Range<Self> {
+        self.clone()..self.to_upper_bound()
+    }
+
     /// Iterates over the keys of `/`, each further ancestor, and this path.
     pub(crate) fn ancestor_keys(&self) -> impl Iterator<Item = &str> {
         self.0.bytes().enumerate().filter(|(_, byte)| *byte == b'/').map(|(index, _)| &self.0[..=index])

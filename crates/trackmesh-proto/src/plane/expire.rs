@@ -21,7 +21,8 @@ pub(super) struct Sweep {
 
 impl Plane {
     pub fn poll_timeout(&self) -> Timestamp {
-        let upstream_deadline = self.handover_deadline.min(self.standbys.get_deadline());
+        let upstream_deadline =
+            self.handover_deadline.min(self.standbys.get_deadline()).min(self.scans.get_deadline());
         if self.tracks.len() == 0 {
             return upstream_deadline;
         }
@@ -36,6 +37,7 @@ impl Plane {
         }
         self.expire_handovers();
         self.check_standbys();
+        self.advance_scans();
         self.expire_local_states();
     }
 
@@ -76,6 +78,7 @@ impl Plane {
         let is_awaited = |seq| track.outputs.iter().any(|output| output.is_queued && output.cursor <= seq);
         let is_expired =
             |arrival, gap: &crate::wire::GapRange| now >= arrival + retention && !is_awaited(gap.seqs.start);
+        track.sources.shrink_to_fit();
         for source in &mut track.sources {
             source.repairs.take_if(|repairs| repairs.expire_gaps(is_expired));
         }

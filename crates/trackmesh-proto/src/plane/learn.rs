@@ -1,9 +1,9 @@
 //! Inbound routes: `ANNOUNCE`, `UNPARK` and `WITHDRAW`.
 
-use super::channel::Inbound;
+use super::channel::{Inbound, Policy};
 use super::direction::RouteKey;
 use super::track::{RouteState, Routes, Source};
-use super::track_table::SLICE_TRACK_COUNT;
+use super::track_table::{SLICE_TRACK_COUNT, sort_ids};
 use super::{Plane, TrackId};
 use crate::slot::Slot;
 use crate::wire::{Announce, UnparkRun};
@@ -176,17 +176,18 @@ impl Plane {
     fn remove_source(&mut self, slot: Slot, id: TrackId) -> Source {
         let sources = &mut self.tracks[id].sources;
         let index = sources.iter().position(|source| source.slot == slot);
-        let source = sources.remove(index.expect("`Inbound::aliases` lists the sources"));
-        sources.shrink_to_fit();
-        source
+        sources.remove(index.expect("`Inbound::aliases` lists the sources"))
     }
 
-    pub(super) fn remove_inbound(&mut self, slot: Slot, inbound: Inbound) {
-        for id in inbound.iter_tracks() {
+    pub(super) fn remove_inbound(&mut self, slot: Slot, inbound: Inbound, policy: &Policy) {
+        for id in sort_ids(inbound.iter_tracks()) {
             if self.remove_source(slot, id).is_publisher {
                 self.adopt_orphaned_track(id);
-            } else if self.needs_refresh(&self.tracks[id]) {
-                self.refresh_track(id);
+            }
+        }
+        if policy.publisher.is_none() {
+            for (origin, prefixes) in inbound.state.interest.iter() {
+                prefixes.iter().for_each(|prefix| self.refresh_tracks(origin, prefix));
             }
         }
     }

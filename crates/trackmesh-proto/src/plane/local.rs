@@ -5,7 +5,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Availability, Plane, TrackId};
+use super::track_table::sort_ids;
+use super::{Availability, Plane, Track, TrackId};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{GapRange, JoinPoint, Record, RecordKind};
@@ -113,15 +114,16 @@ impl Plane {
 
     /// Takes over the ended tracks of the neighbour `origin`, whose session in `slot` is closing.
     pub fn inherit_ended_tracks(&mut self, slot: Slot, origin: OriginId) {
-        for id in self.tracks.iter_within(origin, &Path::root()).collect::<Vec<_>>() {
-            let track = &self.tracks[id];
-            if track.local == LocalState::Absent
+        let is_inherited = |track: &Track| {
+            track.local == LocalState::Absent
                 && track.has_end_record()
                 && track.get_active_source(slot, origin).is_some()
-            {
-                self.statistics.increment(Counter::TracksInherited);
-                self.set_local_state(id, LocalState::Inherited);
-            }
+        };
+        for id in
+            self.tracks.filter_tracks(&sort_ids(self.get_channel(slot).inbound.iter_tracks()), is_inherited)
+        {
+            self.statistics.increment(Counter::TracksInherited);
+            self.set_local_state(id, LocalState::Inherited);
         }
     }
 

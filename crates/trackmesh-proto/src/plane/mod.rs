@@ -26,6 +26,7 @@ mod quota;
 mod repair;
 mod request;
 mod respond;
+mod scan;
 mod schedule;
 mod send;
 mod stage;
@@ -45,6 +46,7 @@ pub(crate) use self::quota::PublisherKey;
 use self::quota::Quotas;
 use self::repair::Repairs;
 use self::respond::InterestIndex;
+use self::scan::Scans;
 use self::standby::Standbys;
 pub(crate) use self::track::{Availability, Routes, Track, TrackId};
 use self::track_table::TrackTable;
@@ -72,6 +74,7 @@ pub(crate) struct Plane {
     handovers: BTreeMap<OriginId, Handover>,
     /// No later than the earliest deadline in `handovers`.
     handover_deadline: Timestamp,
+    scans: Scans,
     sweep: Sweep,
     evictor: Evictor,
     /// Deadlines at which `Track::local` moves to its next state.
@@ -130,6 +133,7 @@ impl Plane {
         Self {
             kind,
             now,
+            scans: Scans::default(),
             sweep: Sweep::default(),
             evictor: Evictor::new(timers.retention),
             timers,
@@ -176,9 +180,10 @@ impl Plane {
     pub fn close_channel(&mut self, slot: Slot) {
         self.report_edits(slot);
         self.standbys.remove_session(slot);
+        self.scans.remove_session(slot);
         let channel = std::mem::take(&mut self.channels[slot.index()]);
         self.remove_outbound(slot, channel.outbound);
-        self.remove_inbound(slot, channel.inbound);
+        self.remove_inbound(slot, channel.inbound, &channel.policy);
     }
 
     pub fn handle_message(&mut self, slot: Slot, message: PlaneMessage) -> Result<(), CloseReason> {

@@ -1,26 +1,32 @@
 //! The requester's side of edits: sending them, and applying their markers (E1 to E3, E5, D4).
 
+use std::ops::Range;
+
 use super::channel::Inbound;
 use super::direction::RouteKey;
+use super::scan::Scan;
 use super::track::RouteState;
-use super::track_table::SLICE_TRACK_COUNT;
-use super::{Availability, Plane, PlaneEvent, Track, TrackId};
+use super::track_table::TURN_TRACK_COUNT;
+use super::{Plane, PlaneEvent, TrackId};
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
-use crate::path::PathRanges;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{Edit, PlaneMessage};
-use crate::{CloseCode, CloseReason, OriginId, PeerKind, Prefix, PrefixSet};
+use crate::{CloseCode, CloseReason, OriginId, Path, PeerKind, Prefix, PrefixSet};
 
 /// Bounds the edits that await markers. Further changes merge until a marker arrives.
 const MAX_SENT_EDITS: usize = 65_536;
 /// A part of an edit is closed at this size, which leaves room for one more prefix and the fields.
 const EDIT_PART_BYTES: usize = MAX_MESSAGE_BYTES - 2 * MAX_PATH_BYTES;
+/// Bounds the search for resume cursors to about 1 ms for each batch.
+const MAX_RESUME_VISIT_COUNT: usize = 16 * TURN_TRACK_COUNT;
 
 /// An edit whose resume cursors and parts are being written.
 #[derive(Debug)]
 pub(super) struct OutgoingEdit {
     edit: Edit,
+    /// The newly covered paths that are still to be searched for `resumed_tracks`.
+    unvisited_paths: Vec<Range<Path>>,
     resumed_tracks: Vec<TrackId>,
     /// The number of prefixes written, counting `remove` and then `add`.
     written_count: usize,
@@ -89,7 +95,11 @@ impl Plane {
 
     /// Writes unsent edits, each after its resume cursors, until `batch` holds `max_bytes`.
     pub fn write_edits(&mut self, slot: Slot, batch: &mut Vec<u8>, max_bytes: usize) {
+        let mut visit_count = 0;
         while batch.len() < max_bytes {
+            if visit_count >= MAX_RESUME_VISIT_COUNT {
+                return self.urgent.push(slot);
+            }
             let outgoing = self.channels[slot.index()].inbound.outgoing_edit.take();
             let Some(mut outgoing) = outgoing.or_else(|| self.prepare_edit(slot)) else { return };
             let inbound = &mut self.channels[slot.index()].inbound;
@@ -103,6 +113,15 @@ impl Plane {
                     resume.encode(self.kind, batch);
                     self.statistics.increment(Counter::ResumeCursorsSent);
                 }
+            } else if let Some(paths) = outgoing.unvisited_paths.pop() {
+                let (ids, slice_end) = self.tracks.list_slice(outgoing.edit.origin, paths.clone());
+                outgoing.unvisited_paths.extend((slice_end < paths.end).then_some(slice_end..paths.end));
+                visit_count += ids.len();
+                // An ended track starts at its end record, which is smaller than a resume cursor.
+                outgoing.resumed_tracks = self.tracks.filter_tracks(&ids, |track| {
+                    !track.has_end_record()
+                        && track.head_seq > track.get_source(slot).map_or(0, |source| source.next_seq)
+                });
             } else {
                 let edit_id = inbound.state.edit_count + inbound.sent_edits.len() as u64 + 1;
                 let (edit, is_last) = outgoing.take_part();
@@ -117,30 +136,24 @@ impl Plane {
         }
     }
 
-    /// Takes the next edit, and selects the newly covered tracks whose cache is ahead of the peer's cursor.
+    /// Takes the next edit, and selects the newly covered paths, whose cache may be ahead of the peer's cursor.
     fn prepare_edit(&mut self, slot: Slot) -> Option<OutgoingEdit> {
-        let channel = &mut self.channels[slot.index()];
-        let edit = channel.inbound.take_unsent_edit()?;
-        let mut resumed_tracks = Vec::new();
+        let super::Channel { policy, inbound, .. } = &mut self.channels[slot.index()];
+        let edit = inbound.take_unsent_edit()?;
+        let (mut unvisited_paths, is_last) = (Vec::new(), inbound.unsent_edits.is_empty());
         // Resume cursors would reveal other publishers' paths.
-        if channel.policy.peer_kind != Some(PeerKind::Publisher) {
+        if policy.peer_kind != Some(PeerKind::Publisher) {
             let removed: PrefixSet = edit.remove.iter().cloned().collect();
-            let ids = self.tracks.list_difference(
-                edit.origin,
-                &edit.add,
-                &removed,
-                &mut channel.inbound.resumed_paths,
-            );
-            // An ended track starts at its end record, which is smaller than a resume cursor.
-            resumed_tracks = self.tracks.filter_tracks(&ids, |track| {
-                !track.has_end_record()
-                    && track.head_seq > track.get_source(slot).map_or(0, |source| source.next_seq)
-            });
+            for paths in edit.add.iter().flat_map(|prefix| removed.list_uncovered_ranges(prefix)) {
+                let range = (edit.origin, paths.start)..(edit.origin, paths.end);
+                unvisited_paths.extend(inbound.resumed_paths.gaps(&range).map(|gap| gap.start.1..gap.end.1));
+                inbound.resumed_paths.extend((!is_last).then_some(range));
+            }
         }
-        if channel.inbound.unsent_edits.is_empty() {
-            channel.inbound.resumed_paths.clear();
+        if is_last {
+            inbound.resumed_paths.clear();
         }
-        Some(OutgoingEdit { edit, resumed_tracks, written_count: 0 })
+        Some(OutgoingEdit { edit, unvisited_paths, resumed_tracks: Vec::new(), written_count: 0 })
     }
 
     pub(super) fn handle_marker(&mut self, slot: Slot, edit_id: u64) -> Result<(), CloseReason> {
@@ -162,6 +175,10 @@ impl Plane {
 
     /// Applies the cut at the requester. A client parks the routes later, once it has reported the edit.
     pub fn cut_inbound(&mut self, slot: Slot, edit: &Edit) -> Result<(), CloseReason> {
+        // The responder has parked the routes that it is about to activate again.
+        if edit.add.iter().any(|prefix| self.scans.is_pending(Scan::Park(slot), edit.origin, prefix)) {
+            self.finish_scan(Scan::Park(slot));
+        }
         self.channels[slot.index()].inbound.state.apply_cut(edit)?;
         if self.local_origin != OriginId::ANY {
             self.park_inbound_routes(slot, edit);
@@ -172,19 +189,33 @@ impl Plane {
     /// Parks the routes that the applied `edit` has uncovered. They are held downstream (E7).
     pub fn park_inbound_routes(&mut self, slot: Slot, edit: &Edit) {
         let (Inbound { state, parked_paths, .. }, origin) =
-            (&mut self.channels[slot.index()].inbound, edit.origin);
-        let ids = self.tracks.list_difference(origin, &edit.remove, state.interest.get(origin), parked_paths);
-        for slice in ids.chunks(SLICE_TRACK_COUNT) {
-            self.tracks.prefetch_tracks(slice);
-            for id in slice {
-                let track = &mut self.tracks[*id];
-                let epoch = track.epoch;
-                if let Some(source) =
-                    track.get_source_mut(slot).filter(|source| source.routes.is_active(origin))
-                {
-                    let key = RouteKey { origin, alias: source.alias, epoch };
-                    state.set_route(&mut source.routes, key, Some(RouteState::Parked));
-                }
+            (&self.channels[slot.index()].inbound, edit.origin);
+        let mut gaps = Vec::new();
+        for paths in
+            edit.remove.iter().flat_map(|prefix| state.interest.get(origin).list_uncovered_ranges(prefix))
+        {
+            gaps.extend(parked_paths.gaps(&((origin, paths.start)..(origin, paths.end))));
+        }
+        for gap in gaps {
+            let (ids, slice_end) = self.tracks.list_slice(origin, gap.start.1.clone()..gap.end.1.clone());
+            self.park_inbound_tracks(slot, origin, &ids);
+            if slice_end < gap.end.1 {
+                self.start_scan(Scan::Park(slot), origin, slice_end..gap.end.1.clone());
+                self.channels[slot.index()].inbound.parked_paths.insert(gap);
+            }
+        }
+    }
+
+    pub(super) fn park_inbound_tracks(&mut self, slot: Slot, origin: OriginId, ids: &[TrackId]) {
+        let state = &mut self.channels[slot.index()].inbound.state;
+        self.tracks.prefetch_tracks(ids);
+        for id in ids {
+            let track = &mut self.tracks[*id];
+            let epoch = track.epoch;
+            if let Some(source) = track.get_source_mut(slot).filter(|source| source.routes.is_active(origin))
+            {
+                let key = RouteKey { origin, alias: source.alias, epoch };
+                state.set_route(&mut source.routes, key, Some(RouteState::Parked));
             }
         }
     }
@@ -203,23 +234,12 @@ impl Plane {
             )));
         }
         // No route is held for a publisher's listing.
-        let listed_tracks = match channel.policy.peer_kind {
+        let listed_paths = match channel.policy.peer_kind {
             Some(PeerKind::Publisher) => Vec::new(),
-            _ => {
-                let (prefixes, synced) = (std::slice::from_ref(&prefix), state.synced.get(origin));
-                self.tracks.list_difference(origin, prefixes, synced, &mut PathRanges::new())
-            }
+            _ => state.synced.get(origin).list_uncovered_ranges(&prefix),
         };
         state.synced.update(origin, |synced| synced.insert(prefix.clone()));
-        let is_listed =
-            |track: &Track| track.get_source(slot).is_some_and(|source| source.routes.is_active(origin));
-        for id in
-            self.tracks.filter_tracks(&listed_tracks, |track| !is_listed(track) && self.needs_refresh(track))
-        {
-            if self.get_availability(id, origin) == Availability::Gone {
-                self.refresh_track(id);
-            }
-        }
+        listed_paths.into_iter().for_each(|paths| self.start_scan(Scan::RefreshUnlisted, origin, paths));
         self.events.push_back(PlaneEvent::SyncedReceived { origin, prefix });
         Ok(())
     }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::channel::{Channel, Outbound};
 use super::schedule::Class;
 use super::track::RouteState;
-use super::track_table::{SLICE_TRACK_COUNT, TURN_TRACK_COUNT};
+use super::track_table::{SLICE_TRACK_COUNT, TURN_TRACK_COUNT, sort_ids};
 use super::{Plane, PlaneEvent, TrackId};
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -265,7 +265,7 @@ impl Plane {
     }
 
     pub(super) fn remove_outbound(&mut self, slot: Slot, outbound: Outbound) {
-        for id in outbound.tracks {
+        for id in sort_ids(outbound.tracks) {
             let track = &mut self.tracks[id];
             track.outputs.remove(track.find_output(slot).expect("`Outbound::tracks` lists the outputs"));
         }

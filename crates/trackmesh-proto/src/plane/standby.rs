@@ -1,14 +1,16 @@
 //! Interest that stays on a former upstream until nothing more is needed from it (R8).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use super::scan::Scan;
 use super::track::{Output, RouteState, Source};
-use super::{Plane, PlaneEvent, Track, TrackId};
+use super::{Plane, PlaneEvent, Track};
 use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::{OriginId, Prefix, PrefixSet, Timestamp};
+use crate::{OriginId, Path, Prefix, PrefixSet, Timestamp};
 
 /// A check may visit every track of the origin, so the interval grows with the age of the standby.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,6 +31,8 @@ struct Standby {
     /// The start of the current timeout.
     renewed_at: Timestamp,
     check_at: Timestamp,
+    /// What an unfinished check has yet to visit, the next range last.
+    unchecked_paths: Vec<Range<Path>>,
     /// Whether routing excludes a cycle of standbys, for as long as the origin stays unreachable.
     is_loop_free: bool,
 }
@@ -40,6 +44,15 @@ impl Standbys {
 
     pub fn get_deadline(&self) -> Timestamp {
         if self.entries.is_empty() { Timestamp::MAX } else { self.deadline }
+    }
+
+    /// Discards what unfinished checks have found, because the upstream of `origin` has changed.
+    pub fn restart_checks(&mut self, origin: OriginId) {
+        self.iter_mut(origin).for_each(|standby| standby.unchecked_paths.clear());
+    }
+
+    fn iter_mut(&mut self, origin: OriginId) -> impl Iterator<Item = &mut Standby> {
+        self.entries.range_mut((origin, Slot(0))..=(origin, Slot(u32::MAX))).map(|(_, standby)| standby)
     }
 
     pub fn remove_session(&mut self, slot: Slot) {
@@ -56,7 +69,14 @@ impl Plane {
             self.standbys.deadline = self.standbys.get_deadline().min(check_at);
             self.standbys.entries.insert(
                 (origin, slot),
-                Standby { prefixes, started_at: now, renewed_at: now, check_at, is_loop_free: false },
+                Standby {
+                    prefixes,
+                    started_at: now,
+                    renewed_at: now,
+                    check_at,
+                    unchecked_paths: Vec::new(),
+                    is_loop_free: false,
+                },
             );
         }
     }
@@ -74,86 +94,110 @@ impl Plane {
 
     /// Selects the timeout of the standbys of `origin`, which has become unreachable.
     pub fn set_standbys_loop_free(&mut self, origin: OriginId, is_loop_free: bool) {
-        for (_, standby) in self.standbys.entries.range_mut((origin, Slot(0))..=(origin, Slot(u32::MAX))) {
-            standby.is_loop_free = is_loop_free;
-        }
+        self.standbys.iter_mut(origin).for_each(|standby| standby.is_loop_free = is_loop_free);
     }
 
     pub(super) fn check_standbys(&mut self) {
         if self.now < self.standbys.get_deadline() {
             return;
         }
-        let due_entries = self.standbys.entries.iter().filter(|(_, standby)| standby.check_at <= self.now);
-        for (origin, slot) in due_entries.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.check_standby(slot, origin);
+        let mut remaining_count = self.compute_turn_size(self.standbys.deadline);
+        let entries = self.standbys.entries.iter().map(|(key, standby)| (standby.check_at, *key));
+        let mut due_entries = Vec::from_iter(entries.filter(|(check_at, _)| *check_at <= self.now));
+        due_entries.sort_unstable();
+        for (_, (origin, slot)) in due_entries {
+            self.check_standby(slot, origin, &mut remaining_count);
+            if remaining_count == 0 {
+                self.standbys.deadline = self.now;
+                return;
+            }
         }
         let earliest =
             self.standbys.entries.values().map(|standby| standby.check_at).fold(Timestamp::MAX, Ord::min);
         self.standbys.deadline = earliest.max(self.now + MIN_CHECK_INTERVAL);
     }
 
-    fn check_standby(&mut self, slot: Slot, origin: OriginId) {
+    /// Subtracts the tracks that it visits from `remaining_count`. At 0, the check may still be due.
+    fn check_standby(&mut self, slot: Slot, origin: OriginId, remaining_count: &mut usize) {
         let mut standby =
             self.standbys.entries.remove(&(origin, slot)).expect("the caller found the standby");
         let demanded = standby.prefixes.intersect(self.get_demand(origin));
         let old_prefixes = std::mem::replace(&mut standby.prefixes, demanded);
-        if self.should_keep_standby(slot, origin, &mut standby) {
-            self.request_difference(slot, origin, &old_prefixes, &standby.prefixes);
-            let interval = self.now.duration_since(standby.started_at) / 8;
-            standby.check_at = self.now + interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
-            self.standbys.entries.insert((origin, slot), standby);
-        } else {
-            self.request_difference(slot, origin, &old_prefixes, &PrefixSet::new());
-            for id in self.iter_covered_tracks(origin, &old_prefixes).collect::<Vec<_>>() {
-                if self.get_upstream_source(&self.tracks[id], origin).is_none() {
-                    self.refresh_track(id);
+        match self.should_keep_standby(slot, origin, &mut standby, remaining_count) {
+            Some(false) => {
+                self.request_difference(slot, origin, &old_prefixes, &PrefixSet::new());
+                for prefix in old_prefixes.iter() {
+                    self.start_scan(Scan::RefreshUnlisted, origin, prefix.to_range());
                 }
+                return;
             }
+            Some(true) => {
+                let interval = self.now.duration_since(standby.started_at) / 8;
+                standby.check_at = self.now + interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+                standby.unchecked_paths.clear();
+            }
+            None => {}
         }
+        self.request_difference(slot, origin, &old_prefixes, &standby.prefixes);
+        self.standbys.entries.insert((origin, slot), standby);
     }
 
+    /// Returns `None` if `remaining_count` is used up first.
+    ///
     /// Standby interest can form a cycle that keeps its own routes active. It therefore has a
     /// timeout, which only the arrival of records that no upstream offers renews.
-    fn should_keep_standby(&self, slot: Slot, origin: OriginId, standby: &mut Standby) -> bool {
-        let Standby { prefixes, renewed_at, is_loop_free, .. } = standby;
-        let is_unreachable = self.get_upstream(origin) == Upstream::Unreachable;
-        let timeout =
-            if is_unreachable && *is_loop_free { self.timers.retention } else { self.timers.close_timeout };
-        let mut exclusive_tracks = self.iter_exclusive_tracks(slot, origin, prefixes);
-        if self.now >= *renewed_at + timeout {
-            let since = std::mem::replace(renewed_at, self.now);
-            return exclusive_tracks.any(|id| self.tracks[id].log.find_first_written(since).is_some());
-        }
-        !prefixes.iter().all(|prefix| self.is_upstream_synced(origin, prefix))
-            || exclusive_tracks.next().is_some()
-            || self
-                .iter_covered_tracks(origin, prefixes)
-                .any(|id| self.awaits_repair(&self.tracks[id], origin))
-    }
-
-    fn iter_covered_tracks(&self, origin: OriginId, prefixes: &PrefixSet) -> impl Iterator<Item = TrackId> {
-        prefixes.iter().flat_map(move |prefix| self.tracks.iter_within(origin, prefix))
-    }
-
-    /// Iterates over the tracks with an active route on the session in `slot`, and none from
-    /// a publisher or from the upstream of any origin.
-    fn iter_exclusive_tracks(
+    fn should_keep_standby(
         &self,
         slot: Slot,
         origin: OriginId,
-        prefixes: &PrefixSet,
-    ) -> impl Iterator<Item = TrackId> {
-        self.iter_covered_tracks(origin, prefixes).filter(move |id| {
-            let track = &self.tracks[*id];
-            track.get_active_source(slot, origin).is_some()
-                && self.iter_live_routes(track).all(|(source, other)| {
-                    self.get_upstream(other) == Upstream::Unreachable
-                        || (other != origin && source.routes.is_abandoned(other))
-                })
-        })
+        standby: &mut Standby,
+        remaining_count: &mut usize,
+    ) -> Option<bool> {
+        let Standby { prefixes, renewed_at, is_loop_free, unchecked_paths, .. } = standby;
+        let is_unreachable = self.get_upstream(origin) == Upstream::Unreachable;
+        let timeout =
+            if is_unreachable && *is_loop_free { self.timers.retention } else { self.timers.close_timeout };
+        let has_timed_out = self.now >= *renewed_at + timeout;
+        if !has_timed_out && !prefixes.iter().all(|prefix| self.is_upstream_synced(origin, prefix)) {
+            return Some(true);
+        }
+        let needs_standby = |track: &Track| {
+            let is_exclusive = self.is_exclusive(track, slot, origin);
+            if has_timed_out {
+                is_exclusive && track.log.find_first_written(*renewed_at).is_some()
+            } else {
+                is_exclusive || self.awaits_repair(track, origin)
+            }
+        };
+        if unchecked_paths.is_empty() {
+            unchecked_paths.extend(prefixes.iter().map(Prefix::to_range));
+        }
+        while let Some(paths) = unchecked_paths.pop_if(|_| *remaining_count > 0) {
+            let (ids, slice_end) = self.tracks.list_slice(origin, paths.clone());
+            unchecked_paths.extend((slice_end < paths.end).then_some(slice_end..paths.end));
+            *remaining_count = remaining_count.saturating_sub(ids.len());
+            self.tracks.prefetch_routes(&ids);
+            if ids.iter().any(|id| needs_standby(&self.tracks[*id])) {
+                if has_timed_out {
+                    *renewed_at = self.now;
+                }
+                return Some(true);
+            }
+        }
+        unchecked_paths.is_empty().then_some(false)
     }
 
-    fn get_upstream_source<'a>(&self, track: &'a Track, origin: OriginId) -> Option<&'a Source> {
+    /// Returns whether a track has an active route on the session in `slot`, and none from a
+    /// publisher or from the upstream of any origin.
+    fn is_exclusive(&self, track: &Track, slot: Slot, origin: OriginId) -> bool {
+        track.get_active_source(slot, origin).is_some()
+            && self.iter_live_routes(track).all(|(source, other)| {
+                self.get_upstream(other) == Upstream::Unreachable
+                    || (other != origin && source.routes.is_abandoned(other))
+            })
+    }
+
+    pub(super) fn get_upstream_source<'a>(&self, track: &'a Track, origin: OriginId) -> Option<&'a Source> {
         let Upstream::Session(session) = self.get_upstream(origin) else { return None };
         track.get_active_source(session.into(), origin)
     }

@@ -35,6 +35,13 @@ pub(super) fn to_key_range(paths: Range<Path>) -> Range<TrackKey> {
     (paths.start, TrackId(0))..(paths.end, TrackId(0))
 }
 
+/// Returns `ids` in the order of their tracks in memory, in which visiting them is fastest.
+pub(super) fn sort_ids(ids: impl IntoIterator<Item = TrackId>) -> Vec<TrackId> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids
+}
+
 impl TrackTable {
     pub fn len(&self) -> usize {
         self.tracks.len()
@@ -85,7 +92,7 @@ impl TrackTable {
 
     /// Iterates, in path order, over the tracks of `origin` within `prefix`.
     pub fn iter_within(&self, origin: OriginId, prefix: &Prefix) -> impl Iterator<Item = TrackId> + use<'_> {
-        self.iter_range(origin, prefix.clone()..prefix.to_upper_bound())
+        self.iter_range(origin, prefix.to_range())
     }
 
     pub(super) fn iter_range(

@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::direction::InterestSet;
 use super::local::LocalState;
+use super::scan::Scan;
 use super::schedule::Class;
 use super::track::{RouteState, Source};
 use super::{Availability, Plane, PlaneEvent, Track, TrackId};
@@ -50,6 +51,7 @@ impl Plane {
             _ => self.upstreams.by_origin.insert(origin, upstream),
         };
         prefixes.into_iter().for_each(|prefix| self.request_upstream_change(origin, prefix, true));
+        self.standbys.restart_checks(origin);
         self.refresh_tracks(origin, &Prefix::root());
     }
 
@@ -83,8 +85,12 @@ impl Plane {
         }
     }
 
-    /// Returns whether every live route of `origin` within `prefix` is known (E5).
+    /// Returns whether every live route of `origin` within `prefix` is known, and queued for the peers that lack it (E5).
     pub fn is_upstream_synced(&self, origin: OriginId, prefix: &Prefix) -> bool {
+        self.has_upstream_listing(origin, prefix) && !self.scans.is_pending(Scan::Refresh, origin, prefix)
+    }
+
+    fn has_upstream_listing(&self, origin: OriginId, prefix: &Prefix) -> bool {
         match self.get_upstream(origin) {
             Upstream::Session(session) => {
                 self.get_channel(session.into()).inbound.state.synced.get(origin).covers(prefix)
@@ -148,7 +154,7 @@ impl Plane {
         let is_standby =
             |source: &Source| source.routes.is_active(origin) && self.standbys.contains(source.slot, origin);
         (origin == OriginId::ANY || self.get_demand(origin).covers(&track.path))
-            && (!self.is_upstream_synced(origin, &track.path) || track.sources.iter().any(is_standby))
+            && (!self.has_upstream_listing(origin, &track.path) || track.sources.iter().any(is_standby))
             && self.iter_live_routes(track).all(|(_, other)| other != origin)
     }
 
@@ -158,10 +164,7 @@ impl Plane {
     }
 
     pub fn refresh_tracks(&mut self, origin: OriginId, prefix: &Prefix) {
-        let ids = Vec::from_iter(self.tracks.iter_within(origin, prefix));
-        for id in self.tracks.filter_tracks(&ids, |track| self.needs_refresh(track)) {
-            self.refresh_track(id);
-        }
+        self.start_scan(Scan::Refresh, origin, prefix.to_range());
     }
 
     /// Returns false for a track that nobody offers or reads, which no change of upstream affects.

@@ -55,6 +55,11 @@ impl World {
         self.nodes[node.0].run_time
     }
 
+    /// Returns and resets the wall-clock time of the longest call into `node` while profiling.
+    pub fn take_longest_call(&mut self, node: NodeId) -> Duration {
+        std::mem::take(&mut self.nodes[node.0].longest_call)
+    }
+
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.nodes.len()).map(NodeId)
     }

@@ -1,10 +1,12 @@
 //! One iteration of a node's driver, in the call order that `Endpoint` documents.
 
 use std::mem;
+use std::time::{Duration, Instant};
 
 use trackmesh_proto::limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES};
 use trackmesh_proto::{
-    CloseCode, CloseReason, Credential, OutputStatus, SessionEvent, SessionId, SessionOptions, Timestamp,
+    CloseCode, CloseReason, Credential, Endpoint, OutputStatus, SessionEvent, SessionId, SessionOptions,
+    Timestamp,
 };
 
 use super::pipe::{compute_segment_bytes, compute_transfer_time};
@@ -26,10 +28,9 @@ impl World {
         }
         let clock = self.read_clock(node);
         for iteration in 0.. {
-            let endpoint = self.get_process_mut(node).core.as_endpoint();
-            if endpoint.poll_timeout() <= clock {
+            if self.get_process_mut(node).core.as_endpoint().poll_timeout() <= clock {
                 assert!(iteration < MAX_ITERATIONS, "`handle_timeout` does not advance `poll_timeout`");
-                endpoint.handle_timeout(clock);
+                self.call_endpoint(node, |endpoint| endpoint.handle_timeout(clock));
             } else if iteration > 0 {
                 break;
             }
@@ -41,6 +42,14 @@ impl World {
         } else {
             self.schedule_timer(node, clock);
         }
+    }
+
+    fn call_endpoint<T>(&mut self, node: NodeId, call: impl FnOnce(&mut dyn Endpoint) -> T) -> T {
+        let start = self.is_profiling.then(Instant::now);
+        let result = call(self.get_process_mut(node).core.as_endpoint());
+        let longest_call = &mut self.nodes[node.0].longest_call;
+        *longest_call = start.map_or(Duration::ZERO, |start| start.elapsed()).max(*longest_call);
+        result
     }
 
     pub(super) fn read_clock(&mut self, node: NodeId) -> Timestamp {
@@ -75,12 +84,11 @@ impl World {
         while self.get_socket_mut(socket).next_read_at <= now
             && let Some(segment) = self.get_socket_mut(peer).output.read_segment(now, max_bytes)
         {
-            let endpoint = self.get_process_mut(node).core.as_endpoint();
             if segment.is_empty() {
                 let reason = CloseReason::new(CloseCode::ConnectionLost, "end of stream");
-                endpoint.close_session(clock, session, reason);
+                self.call_endpoint(node, |endpoint| endpoint.close_session(clock, session, reason));
             } else {
-                endpoint.handle_input(clock, session, &segment);
+                self.call_endpoint(node, |endpoint| endpoint.handle_input(clock, session, &segment));
             }
             if let Some(rate) = read_rate {
                 let next_read_at = now + compute_transfer_time(segment.len(), rate);
@@ -112,8 +120,9 @@ impl World {
                 return;
             }
             let mut batch = mem::take(&mut self.batch);
-            let core = &mut self.get_process_mut(node).core;
-            let status = core.as_endpoint().poll_output(clock, session, &mut batch, max_bytes);
+            let status = self
+                .call_endpoint(node, |endpoint| endpoint.poll_output(clock, session, &mut batch, max_bytes));
+            let core = &self.get_process_mut(node).core;
             assert!(
                 batch.len() <= max_bytes + MAX_MESSAGE_BYTES || matches!(core, Core::Raw(_)),
                 "`batch` has {} bytes, and `max_bytes` is {max_bytes}",

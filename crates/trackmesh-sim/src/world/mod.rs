@@ -107,6 +107,7 @@ impl World {
             is_powered_off: false,
             is_runnable: false,
             run_time: Duration::ZERO,
+            longest_call: Duration::ZERO,
         });
         self.unstarted.push(node);
         node

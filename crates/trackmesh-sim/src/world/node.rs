@@ -126,6 +126,7 @@ pub(super) struct Node {
     pub is_powered_off: bool,
     pub is_runnable: bool,
     pub run_time: Duration,
+    pub longest_call: Duration,
 }
 
 /// A state machine and the state of its driver.
