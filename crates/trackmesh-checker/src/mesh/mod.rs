@@ -27,7 +27,7 @@ use crate::checker::Oracle;
 use crate::violation::Violations;
 use crate::{Checker, PartialReport, RelayUsage, ViolationKind};
 
-/// Bounds the states kept for one end of a link, at rest and after a restart.
+/// Bounds the states kept for one end of a link at rest.
 const MAX_STATES: usize = 6;
 
 #[derive(Default)]
@@ -213,7 +213,7 @@ impl MeshChecker {
         if let Some(TimedState(_, _, last_seen_ms)) = states.last_mut().filter(|state| state.0 == fingerprint)
         {
             *last_seen_ms = at_ms;
-        } else if states.len() < MAX_STATES {
+        } else {
             states.push(TimedState(fingerprint, at_ms, at_ms));
         }
     }

@@ -187,18 +187,25 @@ fn reports_storm_only_when_all_rates_coincide() {
     assert_eq!((link.intervals.len(), link.storm_interval_count, link.control_bytes_per_edit), (4, 1, 20.0));
 }
 
-#[test]
-fn measures_agreement_from_last_reconnect() {
+/// Returns the agreed sessions, `reconnect_ms` and `agreement_ms`, when routes change until `rest_time`.
+fn measure_restart(rest_time: u64) -> (usize, u64, Option<u64>) {
     let checker = create_interested_checker(&[create_relay_fault(10_000, "restart", "left")]);
     let mut mesh = MeshChecker::new(&checker);
     for sample in checker.list_samples().into_iter().filter(|sample| sample.endpoint == Endpoint::Sessions) {
         let mut sessions = create_sessions(RELAYS[sample.relay], TREE);
         for session in &mut sessions {
             session["uptime_ms"] = json!(sample.at / MILLISECOND - 10_100);
-            session["inbound"]["route_digest"] = json!(if sample.at < 11 * SECOND { "1" } else { "0" });
+            session["inbound"]["route_digest"] =
+                json!(if sample.at < rest_time { sample.at } else { 0 }.to_string());
         }
         record_sessions(&mut mesh, sample.relay, sample.at, &sessions);
     }
     let restart = checker.build_report(mesh.finish()).restarts.remove(0);
-    assert_eq!((restart.agreed_count, restart.reconnect_ms, restart.agreement_ms), (2, 100, Some(900)));
+    (restart.agreed_count, restart.reconnect_ms, restart.agreement_ms)
+}
+
+#[test]
+fn measures_agreement_from_last_reconnect() {
+    assert_eq!(measure_restart(11 * SECOND), (2, 100, Some(900)));
+    assert_eq!(measure_restart(13 * SECOND), (2, 100, Some(2_900)));
 }
