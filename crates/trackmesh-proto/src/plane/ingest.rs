@@ -107,11 +107,7 @@ impl Plane {
             if !(output.has_fetches || (seq >= output.cursor && output.routes.has_any(RouteState::Active))) {
                 continue;
             }
-            let class = match (output.is_joining, is_repair || output.has_fetches) {
-                (true, _) => Class::Join,
-                (false, true) => Class::Backlog,
-                (false, false) => Class::Live,
-            };
+            let class = output.get_send_class(is_repair);
             let Outbound { state, stage, queues, .. } = &mut self.channels[output.slot.index()].outbound;
             match &run {
                 Some(run) if class == Class::Live && output.cursor == seq && stage.has_room() => {

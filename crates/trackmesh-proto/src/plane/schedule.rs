@@ -39,6 +39,18 @@ impl Class {
     }
 }
 
+impl Output {
+    /// Returns the class of records that have become available, by a repair if `is_repair`.
+    #[inline]
+    pub(super) fn get_send_class(&self, is_repair: bool) -> Class {
+        match (self.is_joining, is_repair || self.has_fetches) {
+            (true, _) => Class::Join,
+            (false, true) => Class::Backlog,
+            (false, false) => Class::Live,
+        }
+    }
+}
+
 /// The tracks that may have records for one session. Each is in at most one queue.
 #[derive(Debug, Default)]
 pub(super) struct SendQueues {

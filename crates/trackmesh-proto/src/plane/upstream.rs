@@ -5,7 +5,6 @@ use rustc_hash::FxHashMap;
 use super::direction::InterestSet;
 use super::local::LocalState;
 use super::scan::Scan;
-use super::schedule::Class;
 use super::track::{RouteState, Source};
 use super::{Availability, Plane, PlaneEvent, Track, TrackId};
 use crate::routing::Upstream;
@@ -224,7 +223,7 @@ impl Plane {
             let output = &self.tracks[id].outputs[index];
             if output.has_fetches || (output.cursor < known_end && output.routes.has_any(RouteState::Active))
             {
-                self.enqueue_output(id, index, if output.is_joining { Class::Join } else { Class::Backlog });
+                self.enqueue_output(id, index, output.get_send_class(true));
             }
         }
     }
