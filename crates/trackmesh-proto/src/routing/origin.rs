@@ -8,6 +8,7 @@ use slab::Slab;
 
 use super::claims::ClaimList;
 use super::neighbour_table::NeighbourIndex;
+use super::selection::Shortlist;
 use super::upstream::{OriginTimer, UpstreamState};
 use crate::{CloseCode, CloseReason, OriginId, RelayId, Timestamp};
 
@@ -33,6 +34,8 @@ pub struct Origin {
     pub feasibility_changed_at: Option<Timestamp>,
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
     pub cheapest: Option<NeighbourIndex>,
+    /// Contains `next_hop`.
+    pub shortlist: Shortlist,
     /// The highest seqno that a neighbour, or a probe for an id clash, has requested.
     pub inbound_request_seqno: u32,
     /// The highest seqno that this relay has requested from `cheapest`.
@@ -55,6 +58,7 @@ impl Origin {
             feasible_cost: u64::MAX,
             feasibility_changed_at: None,
             cheapest: None,
+            shortlist: Shortlist::new(),
             inbound_request_seqno: 0,
             outbound_request_seqno: 0,
             upstream: UpstreamState::Unreachable,

@@ -13,6 +13,11 @@ use crate::Timestamp;
 /// them pulls its own copy; with fewer, a popular origin overloads one (`journal/equal-cost-paths.md`).
 const MAX_NEXT_HOPS_PER_ORIGIN: usize = 4;
 
+/// The neighbours among which the next hop toward one origin is selected.
+pub type Shortlist = SmallVec<[NeighbourIndex; MAX_NEXT_HOPS_PER_ORIGIN]>;
+/// Holds a [`Shortlist`], the cheapest neighbour and a changed one without an allocation.
+type Candidates = SmallVec<[Candidate; MAX_NEXT_HOPS_PER_ORIGIN + 2]>;
+
 /// How one neighbour's path to one origin changed.
 #[derive(Clone, Copy)]
 pub struct PathChange {
@@ -48,24 +53,18 @@ impl Router {
 
     /// Selects the path to a remote origin, and updates everything that depends on it.
     pub(super) fn select_path(&mut self, now: Timestamp, origin: OriginIndex, change: Option<PathChange>) {
-        let state = &self.origins[origin];
-        let best_neighbours = [state.next_hop, state.cheapest];
-        let changed_neighbour = change.map(|change| change.neighbour);
-        let get_distance = |neighbour: Option<_>| Some(self.get_candidate(origin, neighbour?)?.distance);
-        // Every other path ranks below these two, so it matters only if one became worse or has a new tie.
-        let needs_scan = if best_neighbours.contains(&changed_neighbour) {
-            change.is_some_and(|change| change.is_worse)
-        } else {
-            get_distance(changed_neighbour)
-                .is_some_and(|distance| best_neighbours.map(get_distance).contains(&Some(distance)))
-        };
-        let (selected, cheapest) = if needs_scan {
-            self.rank_paths(origin, self.neighbours.iter().map(|(index, _)| index))
-        } else {
-            self.rank_paths(origin, [state.next_hop, state.cheapest, changed_neighbour].into_iter().flatten())
-        };
+        let candidates = self.list_candidates(origin, change);
+        let feasible = candidates.iter().copied().filter(|candidate| candidate.is_feasible).collect();
+        let shortlists = [feasible, candidates].map(|candidates| self.build_shortlist(origin, candidates));
+        let [selected, cheapest] = shortlists.each_ref().map(|shortlist| {
+            shortlist
+                .iter()
+                .copied()
+                .min_by_key(|tie| (self.compute_tie_hash(origin, tie.neighbour), tie.neighbour))
+        });
 
         let state = &mut self.origins[origin];
+        state.shortlist = shortlists[0].iter().map(|candidate| candidate.neighbour).collect();
         let (previous_next_hop, previous_seqno) = (state.next_hop, state.seqno);
         let previous_distance = state.next_hop.map(|_| state.distance);
         state.next_hop = selected.map(|candidate| candidate.neighbour);
@@ -85,7 +84,7 @@ impl Router {
             }
         }
         let has_new_hops =
-            change.is_some_and(|change| change.has_new_hops) && changed_neighbour == state.next_hop;
+            change.is_some_and(|change| change.has_new_hops && Some(change.neighbour) == state.next_hop);
         let has_new_seqno = previous_seqno != state.seqno;
         let distance = selected.map(|candidate| candidate.distance);
         if has_new_hops || (previous_next_hop, previous_distance) != (state.next_hop, distance) {
@@ -141,36 +140,32 @@ impl Router {
         hash_words([self.origins[origin].id.0, self.tag.0, self.neighbours[neighbour].tag.0])
     }
 
-    /// Returns the best feasible path and the best path among those of `neighbours`.
-    fn rank_paths(
-        &self,
-        origin: OriginIndex,
-        neighbours: impl Iterator<Item = NeighbourIndex>,
-    ) -> (Option<Candidate>, Option<Candidate>) {
-        let mut candidates: SmallVec<[Candidate; 3]> =
-            neighbours.filter_map(|neighbour| self.get_candidate(origin, neighbour)).collect();
-        let cheapest = self.find_best_candidate(origin, &candidates);
-        if cheapest.is_none_or(|candidate| candidate.is_feasible) {
-            return (cheapest, cheapest);
+    /// Returns the paths that can be the best feasible one, or the cheapest, after `change`.
+    fn list_candidates(&self, origin: OriginIndex, change: Option<PathChange>) -> Candidates {
+        let state = &self.origins[origin];
+        let get_candidate = |neighbour| self.get_candidate(origin, neighbour);
+        let changed = change.map(|change| change.neighbour);
+        // Every other path ranks below these two, so it matters only if one of them became worse.
+        if change.is_some_and(|change| change.is_worse) && [state.next_hop, state.cheapest].contains(&changed)
+        {
+            return self.neighbours.iter().filter_map(|(index, _)| get_candidate(index)).collect();
         }
-        candidates.retain(|candidate| candidate.is_feasible);
-        (self.find_best_candidate(origin, &candidates), cheapest)
+        let others = [state.cheapest, changed.filter(|_| changed != state.cheapest)];
+        let others = others.into_iter().flatten().filter(|neighbour| !state.shortlist.contains(neighbour));
+        state.shortlist.iter().copied().chain(others).filter_map(get_candidate).collect()
     }
 
-    fn find_best_candidate(&self, origin: OriginIndex, candidates: &[Candidate]) -> Option<Candidate> {
+    /// Keeps the best of `candidates`. Of too many equal ones, every relay keeps the same.
+    fn build_shortlist(&self, origin: OriginIndex, mut candidates: Candidates) -> Candidates {
         let get_rank = |candidate: &Candidate| (candidate.distance, !candidate.is_feasible);
-        let best_rank = candidates.iter().map(get_rank).min()?;
-        let mut ties: SmallVec<[&Candidate; MAX_NEXT_HOPS_PER_ORIGIN]> =
-            candidates.iter().filter(|candidate| get_rank(candidate) == best_rank).collect();
-        if ties.len() > MAX_NEXT_HOPS_PER_ORIGIN {
-            ties.sort_by_cached_key(|tie| {
-                hash_words([self.origins[origin].id.0, self.neighbours[tie.neighbour].tag.0])
-            });
-            ties.truncate(MAX_NEXT_HOPS_PER_ORIGIN);
+        let best_rank = candidates.iter().map(get_rank).min();
+        candidates.retain(|candidate| Some(get_rank(candidate)) == best_rank);
+        if candidates.len() > MAX_NEXT_HOPS_PER_ORIGIN {
+            let id = self.origins[origin].id;
+            candidates.sort_unstable_by_key(|tie| hash_words([id.0, self.neighbours[tie.neighbour].tag.0]));
+            candidates.truncate(MAX_NEXT_HOPS_PER_ORIGIN);
         }
-        ties.into_iter()
-            .min_by_key(|tie| (self.compute_tie_hash(origin, tie.neighbour), tie.neighbour))
-            .copied()
+        candidates
     }
 
     fn get_candidate(&self, origin: OriginIndex, index: NeighbourIndex) -> Option<Candidate> {
