@@ -40,12 +40,12 @@ pub struct RestartSummary {
     pub at_ms: u64,
     pub neighbour_count: usize,
     pub reconnected_count: usize,
-    /// Sessions whose ends were seen in equal states after the last reconnect.
+    /// Sessions whose ends were seen in equal states after the last reconnect. Constant edits prevent that.
     pub agreed_count: usize,
     /// From the restart to the last reconnect.
     pub reconnect_ms: u64,
-    /// From the last reconnect until every reconnected session had been seen to agree. It includes
-    /// up to one sampling interval, and is `None` if edits kept a session from being at rest.
+    /// From the last reconnect until the `agreed_count` sessions had been seen to agree. It includes
+    /// up to one sampling interval, and is `None` if there are none.
     pub agreement_ms: Option<u64>,
 }
 
@@ -109,8 +109,6 @@ impl LinkStates {
                 .collect();
             let neighbours: BTreeSet<usize> =
                 oracle.topology.edges[relay].iter().map(|edge| edge.neighbour).collect();
-            let last_agreement_ms =
-                agreement_times.iter().max().filter(|_| agreement_times.len() == sessions.len());
             RestartSummary {
                 relay: oracle.trace.relays[relay].id.clone(),
                 at_ms,
@@ -122,7 +120,7 @@ impl LinkStates {
                 } else {
                     reconnected_ms - at_ms
                 },
-                agreement_ms: last_agreement_ms.map(|time| time.saturating_sub(reconnected_ms)),
+                agreement_ms: agreement_times.iter().max().map(|time| time.saturating_sub(reconnected_ms)),
             }
         };
         list_sampled_restarts(oracle).into_iter().map(summarize_restart).collect()

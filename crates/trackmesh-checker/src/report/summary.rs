@@ -50,7 +50,9 @@ impl fmt::Display for Report {
             );
         }
         for restart in &self.restarts {
-            let agreement = restart.agreement_ms.map(|time| format!(", all agreed {time} ms later"));
+            let agreement = restart
+                .agreement_ms
+                .map(|time| format!(", {} were seen to agree {time} ms later", restart.agreed_count));
             write_row!(
                 "restart",
                 "{}: {} of {} neighbours reconnected in {} ms{}",
