@@ -19,8 +19,7 @@ const SESSIONS_PER_FLUSH: usize = 100;
 /// Bounds the round robin, because a late group start delays the joins that need it.
 const MAX_CYCLE_DURATION: Duration = Duration::from_millis(16);
 
-/// A session with less waiting payload than one packet skips flushes, because the cost is per write.
-const PACKET_BYTES: usize = 1400;
+/// A session with little output skips flushes, because the cost is per write.
 const MAX_SKIPPED_FLUSHES: u32 = 3;
 /// This many sessions make at most 4,000 writes a second, so none of them skips a flush.
 const MAX_SESSIONS_WITHOUT_SKIPPING: usize = 16;
@@ -45,8 +44,7 @@ impl<R: Role> Engine<R> {
         deferred.retain(|slot| {
             let Some(session) = node.sessions.get(slot.index()) else { return false };
             let is_due = quota > 0
-                && (now >= session.last_output_at + small_write_gap
-                    || node.data.get_channel(slot).outbound.get_waiting_bytes() >= PACKET_BYTES);
+                && (now >= session.last_output_at + small_write_gap || !node.data.may_skip_flush(slot));
             if is_due {
                 quota -= 1;
                 node.writable.push(slot);
@@ -87,7 +85,7 @@ impl FlushTimer {
         session_count.div_ceil(self.count_cycle_flushes(timers, session_count)).max(SESSIONS_PER_FLUSH)
     }
 
-    /// Returns how long after a session's last write a flush skips it, unless it has a full packet.
+    /// Returns how long after a session's last write a flush may skip it.
     fn get_small_write_gap(&self, timers: &Timers, session_count: usize) -> Duration {
         if session_count <= MAX_SESSIONS_WITHOUT_SKIPPING {
             return Duration::ZERO;

@@ -142,11 +142,6 @@ impl Outbound {
         self.listings.has_output()
     }
 
-    /// Returns the payload bytes that have waited since the session last had nothing to send.
-    pub fn get_waiting_bytes(&self) -> usize {
-        self.queues.waiting_bytes
-    }
-
     /// Returns the bytes of records that have been passed to the driver.
     pub fn count_written_record_bytes(&self) -> u64 {
         self.state.record_bytes - self.stage.bytes.len() as u64

@@ -101,6 +101,7 @@ impl Plane {
                 track.open_group_bytes = track.open_group_bytes.saturating_add(record.payload.len() as u32);
             }
         }
+        let is_group_start = matches!(record.kind, RecordKind::GroupStart { .. });
         let is_stageable = !track.outputs.is_empty() && record.payload.len() <= MAX_STAGED_PAYLOAD_BYTES;
         let run = is_stageable.then(|| track.log.get(seq).expect("the record was inserted").get_run(1, 0));
         for (index, output) in track.outputs.iter_mut().enumerate() {
@@ -120,6 +121,7 @@ impl Plane {
                 _ => queues.push(class, id, index, output),
             }
             queues.waiting_bytes += record.payload.len();
+            queues.has_group_start |= is_group_start;
             if class == Class::Live && queues.waiting_bytes < MAX_BATCH_BYTES {
                 self.deferred.push(output.slot);
             } else {

@@ -12,6 +12,9 @@ const QUANTUM_BYTES: usize = 16 * 1024;
 /// After this many route changes, a batch starts no further slice of a listing.
 const TURN_CHANGE_COUNT: u64 = 192;
 
+/// The payload of one packet. A smaller write costs about as much CPU time.
+const PACKET_BYTES: usize = 1400;
+
 /// A kind of output that competes for a saturated session.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Class {
@@ -60,6 +63,8 @@ pub(super) struct SendQueues {
     virtual_times: [u64; 4],
     /// Payload queued since the session last had nothing to send.
     pub waiting_bytes: usize,
+    /// Whether that payload starts a group.
+    pub has_group_start: bool,
 }
 
 impl SendQueues {
@@ -76,6 +81,12 @@ impl Plane {
         let output = &mut self.tracks[id].outputs[index];
         self.channels[output.slot.index()].outbound.queues.push(class, id, index, output);
         self.urgent.push(output.slot);
+    }
+
+    /// Returns whether the waiting records fill no packet, and start no group that a join could need.
+    pub fn may_skip_flush(&self, slot: Slot) -> bool {
+        let queues = &self.get_channel(slot).outbound.queues;
+        queues.waiting_bytes < PACKET_BYTES && !queues.has_group_start
     }
 
     fn select_class(&self, slot: Slot, may_write_routes: bool) -> Option<Class> {
@@ -121,7 +132,7 @@ impl Plane {
         self.channels[slot.index()].outbound.stage.is_open = batch.len() < max_bytes;
         if self.select_class(slot, true).is_none() {
             let queues = &mut self.channels[slot.index()].outbound.queues;
-            (queues.virtual_times, queues.waiting_bytes) = Default::default();
+            (queues.virtual_times, queues.waiting_bytes, queues.has_group_start) = Default::default();
         }
     }
 

@@ -4,8 +4,15 @@ use std::time::Duration;
 
 use crate::common::*;
 
+const THIN: TrackPattern = TrackPattern {
+    frame_interval: Duration::from_millis(2),
+    frame_bytes: 100,
+    group_frames: 500,
+    ..TrackPattern::VIDEO
+};
+
 /// Returns the relay's writes to one of `subscriber_count` subscribers in 1 s, and the longest time between two.
-fn measure_writes(subscriber_count: usize, frame_bytes: usize) -> (usize, Duration) {
+fn measure_writes(subscriber_count: usize, pattern: TrackPattern) -> (usize, Duration) {
     let mut simulation = Simulation::new(1);
     let relay = simulation.world.add_relay("relay");
     let publisher = simulation.world.add_publisher("publisher", &[relay]);
@@ -14,7 +21,6 @@ fn measure_writes(subscriber_count: usize, frame_bytes: usize) -> (usize, Durati
             .map(|index| simulation.world.add_subscriber(&format!("viewer-{index}"), &[relay])),
     );
     subscribers.iter().for_each(|subscriber| simulation.set_interest(*subscriber, &["/"]));
-    let pattern = TrackPattern { frame_interval: millis(2), frame_bytes, ..TrackPattern::VIDEO };
     simulation.publish_track(publisher, "/track", pattern);
     simulation.run_for(seconds(5)).unwrap();
 
@@ -31,7 +37,7 @@ fn measure_writes(subscriber_count: usize, frame_bytes: usize) -> (usize, Durati
 
 #[test]
 fn relay_with_many_sessions_combines_writes_that_are_smaller_than_a_packet() {
-    let (write_count, longest_gap) = measure_writes(20, 100);
+    let (write_count, longest_gap) = measure_writes(20, THIN);
     assert!(
         write_count <= 90 && longest_gap <= millis(16),
         "{write_count} writes, up to {longest_gap:?} apart"
@@ -39,9 +45,14 @@ fn relay_with_many_sessions_combines_writes_that_are_smaller_than_a_packet() {
 }
 
 #[test]
-fn full_packets_and_few_sessions_are_written_at_every_flush() {
-    for (subscriber_count, frame_bytes) in [(20, 1_400), (5, 100)] {
-        let (write_count, _) = measure_writes(subscriber_count, frame_bytes);
-        assert!(write_count >= 240, "{write_count} writes with {subscriber_count} subscribers");
+fn full_packets_group_starts_and_few_sessions_are_written_at_every_flush() {
+    let cases = [
+        (20, TrackPattern { frame_bytes: 1_400, ..THIN }),
+        (20, TrackPattern { group_frames: 1, ..THIN }),
+        (5, THIN),
+    ];
+    for (index, (subscriber_count, pattern)) in cases.into_iter().enumerate() {
+        let (write_count, _) = measure_writes(subscriber_count, pattern);
+        assert!(write_count >= 240, "{write_count} writes in case {index}");
     }
 }
