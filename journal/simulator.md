@@ -100,3 +100,10 @@ apart from the event heap, at 17%.
 The session fuzzer ran 83 inputs a second for each job under AddressSanitizer. The protocol crate has no
 `unsafe`, so it runs without the sanitizer, at 160 to 550. A scripted opening gives its peers routes.
 It has found nothing, and has not been tested with deliberate bugs.
+
+## A flushed publisher on a relay with the smallest cache
+
+The oracle excused such a relay by its configuration. With no excuse at all, one of 30,000 seeds failed:
+the relay was over its 256 KiB, and evicted the only copy of a group. That promise cannot be kept. Memory is
+bounded, and a publisher that waited until no subscriber could need a record would take one retention to exit.
+The excuse now begins only when the relay's `cache_bytes_evicted` is above 0.

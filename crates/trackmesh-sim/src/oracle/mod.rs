@@ -19,13 +19,12 @@ pub mod mesh;
 mod subscriber;
 mod watcher;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trackmesh_proto::limits::MIN_CACHE_BYTES;
-use trackmesh_proto::{CloseCode, SessionEvent, Timers, Timestamp};
+use trackmesh_proto::{CloseCode, Event, SessionEvent, Timers, Timestamp};
 
-use crate::{NodeConfig, NodeId, Observation, World};
+use crate::{NodeId, Observation, World};
 pub use coverage::{is_within, remove_nested};
 pub use history::{History, Position, Publication, TrackId, WrittenFrame};
 use subscriber::SubscriberModel;
@@ -98,6 +97,8 @@ impl Context<'_> {
 pub struct Oracle {
     pub conditions: Conditions,
     pub history: History,
+    /// The relays that hold the records of a publisher that has flushed and stopped.
+    holder_relays: BTreeSet<NodeId>,
     subscribers: BTreeMap<NodeId, SubscriberModel>,
     watchers: BTreeMap<NodeId, WatcherModel>,
 }
@@ -124,6 +125,9 @@ impl Oracle {
         node: NodeId,
         observation: &Observation,
     ) -> CheckResult {
+        if !matches!(observation, Observation::Subscriber(Event::Frame(_))) {
+            self.release_evicted_publications(world);
+        }
         let now = world.now();
         let context = Context { now, history: &self.history, conditions: &self.conditions };
         match observation {
@@ -135,11 +139,9 @@ impl Oracle {
             }
             Observation::Session(event) => self.check_session_event(event),
             Observation::Flushed(relay) => {
-                // The cache budget always wins (D1), even over the only copy of a record.
-                if matches!(world.get_config(*relay), NodeConfig::Relay(config) if config.limits.cache_bytes > MIN_CACHE_BYTES)
-                {
-                    self.history.transfer_publications(now, node, *relay);
-                }
+                self.history.transfer_publications(now, node, *relay);
+                self.holder_relays.insert(*relay);
+                self.release_evicted_publications(world);
                 Ok(())
             }
             Observation::Stopped => {
@@ -152,7 +154,8 @@ impl Oracle {
     }
 
     /// Checks that everything older than `propagation_bound` has arrived, if the mesh is stable.
-    pub fn check_progress(&self, world: &World) -> CheckResult {
+    pub fn check_progress(&mut self, world: &World) -> CheckResult {
+        self.release_evicted_publications(world);
         let context = Context { now: world.now(), history: &self.history, conditions: &self.conditions };
         let Some(horizon) = context.get_horizon() else { return Ok(()) };
         for (node, model) in &self.subscribers {
@@ -162,6 +165,16 @@ impl Oracle {
             model.check_listing(&context, horizon).map_err(|error| error.add_context(world, *node))?;
         }
         Ok(())
+    }
+
+    /// The cache budget always wins (D1), even over the only copy of a record. A relay therefore
+    /// answers for a flushed publisher's records until it has been over budget.
+    fn release_evicted_publications(&mut self, world: &World) {
+        let has_evicted =
+            |relay: &NodeId| world.get_metrics(*relay).counters.get("cache_bytes_evicted") > Some(&0);
+        for relay in self.holder_relays.extract_if(.., has_evicted) {
+            self.history.stop_holder(world.now(), relay, self.conditions.retention);
+        }
     }
 
     /// No legal race closes a session (E4).
