@@ -46,6 +46,30 @@ to the one above. Round trips are for each of the two links of a path.
 - The price: an old upstream that finds a new path at once sends the records of the stall, about 0.8 s
   of each track after a silent cut, before its removal arrives.
 
+## The client's remaining losses
+
+We guessed above that a second session would be the fix. The logs of the failing runs said otherwise. Near
+2 s both ends have closed the old session anyway, and in every window the client spent most of the working
+relay's time dialling the silent one.
+
+The simulator was also too kind. Its clients dialled one relay at a time, in one round trip. The library
+races its dials, 750 ms apart, and TLS takes a second round trip. With both modelled there were losses even
+at 120 ms. Each cell is the runs with a loss, of 1,626 (813 each for a subscriber and a publisher).
+
+| Change | 60 ms | 120 ms | 200 ms | 250 ms |
+|---|--:|--:|--:|--:|
+| None | 0 | 14 | 24 | 84 |
+| Only: the 5 s of the longer timeout count from the next `HELLO` | 0 | 5 | 3 | 55 |
+| Only: dials are 250 ms apart after a timeout (chosen) | 0 | 0 | 0 | 20 |
+| Both | 0 | 0 | 0 | 18 |
+
+- The short delay applies only after a timeout. At the first dial it would send a distant client to a
+  nearer fallback, and double the handshakes of a busy relay.
+- Redialling the same relay first after a 2 s timeout, in an earlier form of the model, only moved the
+  window from 2.0 s to 2.7 s.
+- All 20 are a subscriber's: 18 at periods of 1.82 to 2.12 s, and two at 0.79 and 0.80 s. A new session
+  needs six round trips, 1.5 s, before it has repaired anything.
+
 ## Relays that are killed in turn
 
 With the transit relays killed in turn every 0.8 s, at 120 ms, groups expire with notice. By a count of

@@ -2,12 +2,27 @@
 
 use std::time::Duration;
 
+use crate::{CloseCode, Timers};
+
 const INITIAL_CEILING: Duration = Duration::from_millis(20);
 /// Keeps close timeout + redial + convergence below half of the default retention (L4).
 pub(crate) const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// A session that lasts this long resets the backoff. Its duration already limits the dial rate, and
 /// a further delay would waste the time for which an intermittent path works.
 const STABLE_SESSION_DURATION: Duration = Duration::from_millis(500);
+
+/// Returns how long a client dials one relay before it dials the next beside it (L1). `last_close` is why
+/// its last established session closed.
+///
+/// The long delay respects the order of the relays. After a timeout, any relay that answers is better
+/// than waiting: it may work only until the silent one recovers.
+pub fn select_fallback_delay(last_close: Option<CloseCode>, timers: &Timers) -> Duration {
+    if last_close.is_some_and(CloseCode::is_timeout) {
+        timers.heartbeat_interval
+    } else {
+        timers.unusable_timeout
+    }
+}
 
 /// Capped exponential backoff, with jitter from the first retry.
 #[derive(Debug)]

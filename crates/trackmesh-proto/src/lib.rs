@@ -28,7 +28,7 @@ pub mod status;
 mod time;
 pub mod wire;
 
-pub use backoff::Backoff;
+pub use backoff::{Backoff, select_fallback_delay};
 pub use client::{
     EndReason, Event, Frame, Gap, ListingEvent, PublishError, PublisherCore, SubscriberCore, TrackHandle,
     WatcherCore,

@@ -136,6 +136,7 @@ impl Topology {
         let total_delay = draw_duration(rng, self.max_link_delay) + Duration::from_micros(20);
         let jitter = if rng.bool() { total_delay / 4 } else { Duration::ZERO };
         let config = LinkConfig {
+            has_tls: false,
             delay: total_delay - jitter,
             jitter,
             bytes_per_second: choose_item(rng, &[None, None, None, Some(10_000_000)]),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::{Backoff, CloseCode};
+use trackmesh_proto::{Backoff, CloseCode, Timers, select_fallback_delay};
 
 use super::{Connection, Core, NodeId, SocketId, Task, World};
 
@@ -15,6 +15,10 @@ const DUPLICATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Dialler {
     /// The first is the current link.
     links: Vec<usize>,
+    /// How many of `links` have failed since the last backoff. A client tries each once before the next.
+    failure_count: usize,
+    /// Why the last established session closed.
+    last_close: Option<CloseCode>,
     backoff: Backoff,
     /// The relay that the last session duplicated a session with.
     duplicate_peer: Option<String>,
@@ -47,11 +51,17 @@ impl World {
         let id =
             DiallerId { node: node_id.0 as u32, generation: node.generation, index: diallers.len() as u32 };
         let backoff = Backoff::new(self.rng.u64(..));
-        diallers.push(Dialler { links: vec![link], backoff, duplicate_peer: None });
+        diallers.push(Dialler {
+            links: vec![link],
+            failure_count: 0,
+            last_close: None,
+            backoff,
+            duplicate_peer: None,
+        });
         self.schedule_dial(id, Duration::ZERO);
     }
 
-    /// Decides the result of a dial, one round trip after it began.
+    /// Decides the result of a dial, at the time at which it would succeed.
     pub(super) fn complete_dial(&mut self, id: DiallerId) {
         let node = &self.nodes[id.get_node().0];
         let Some(process) = node.process.as_ref().filter(|_| node.generation == id.generation) else {
@@ -65,11 +75,12 @@ impl World {
         }
         let link = &mut self.links[dialler.links[0]];
         let listener = &self.nodes[link.nodes[1].0];
-        if link.cut_counts != [0; 2] || listener.is_powered_off {
-            return self.schedule_redial(id, CONNECT_TIMEOUT, Duration::ZERO);
+        let is_paused = listener.process.as_ref().is_some_and(|process| process.driver.is_paused);
+        if link.cut_counts != [0; 2] || listener.is_powered_off || (is_paused && link.config.has_tls) {
+            return self.handle_failed_dial(id, true);
         }
         if listener.process.is_none() {
-            return self.schedule_redial(id, Duration::ZERO, Duration::ZERO);
+            return self.handle_failed_dial(id, false);
         }
         let sockets = Default::default();
         let connection = Connection { link: dialler.links[0], dialler: id, opened_at: self.now, sockets };
@@ -92,20 +103,43 @@ impl World {
         if !is_final {
             self.get_dialler_mut(id).duplicate_peer =
                 (code == CloseCode::DuplicateSession).then(|| peer.into());
-            self.schedule_redial(id, Duration::ZERO, self.now.duration_since(opened_at));
+            if peer.is_empty() && !self.is_relay(id.get_node()) {
+                self.handle_failed_dial(id, false);
+            } else {
+                self.get_dialler_mut(id).last_close = Some(code);
+                self.schedule_redial(id, Duration::ZERO, self.now.duration_since(opened_at));
+            }
         }
+    }
+
+    fn handle_failed_dial(&mut self, id: DiallerId, is_silent: bool) {
+        let dialler = self.get_dialler_mut(id);
+        dialler.failure_count += 1;
+        if dialler.failure_count >= dialler.links.len() {
+            return self.schedule_redial(id, CONNECT_TIMEOUT * is_silent.into(), Duration::ZERO);
+        }
+        let (links, last_close) = ([dialler.links[0], dialler.links[1]], dialler.last_close);
+        dialler.links.rotate_left(1);
+        let [elapsed, mut remaining] = links.map(|link| self.links[link].config.compute_dial_time());
+        if is_silent {
+            // The next dial began beside the silent one.
+            remaining =
+                (select_fallback_delay(last_close, &Timers::default()) + remaining).saturating_sub(elapsed);
+        }
+        self.schedule_task(self.now + remaining, Task::Connect(id));
     }
 
     fn schedule_redial(&mut self, id: DiallerId, delay: Duration, session_duration: Duration) {
         let dialler = self.get_dialler_mut(id);
         dialler.links.rotate_left(1);
+        dialler.failure_count = 0;
         let backoff_delay = dialler.backoff.next_delay(session_duration);
         self.schedule_dial(id, delay + backoff_delay);
     }
 
     fn schedule_dial(&mut self, id: DiallerId, delay: Duration) {
         let link = self.get_dialler_mut(id).links[0];
-        self.schedule_task(self.now + delay + 2 * self.links[link].config.delay, Task::Connect(id));
+        self.schedule_task(self.now + delay + self.links[link].config.compute_dial_time(), Task::Connect(id));
     }
 
     fn get_dialler_mut(&mut self, id: DiallerId) -> &mut Dialler {

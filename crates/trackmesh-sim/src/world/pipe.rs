@@ -15,6 +15,8 @@ const PACKET_BYTES: u64 = 1500;
 pub struct LinkConfig {
     /// The one-way delay.
     pub delay: Duration,
+    /// Whether a dial takes a second round trip, which a paused process does not answer.
+    pub has_tls: bool,
     /// The largest random addition to `delay`. Bytes stay in order.
     pub jitter: Duration,
     /// The capacity; `None` is unlimited.
@@ -41,12 +43,17 @@ impl Default for LinkConfig {
             window_bytes: 4 << 20,
             split_probability: 0.0,
             cost: None,
+            has_tls: false,
             max_lag: None,
         }
     }
 }
 
 impl LinkConfig {
+    pub(super) fn compute_dial_time(&self) -> Duration {
+        self.delay * if self.has_tls { 4 } else { 2 }
+    }
+
     /// Returns the default link with the one-way delay `delay`.
     pub fn with_delay(delay: Duration) -> Self {
         Self { delay, ..Self::default() }

@@ -55,8 +55,9 @@ fn run_case(case: Case) -> Result<Duration, Violation> {
         (edge, world.add_subscriber("subscriber", &[edge]))
     };
     for transit in transits {
-        world.add_link(source, transit, link);
-        world.add_link(sink, transit, link);
+        for node in [source, sink] {
+            world.add_link(node, transit, LinkConfig { has_tls: !world.is_relay(node), ..link });
+        }
     }
     simulation.set_interest(subscriber, &["/"]);
     simulation.run_for(seconds(2))?;
@@ -117,4 +118,14 @@ fn publisher_loses_nothing_when_paths_fail_in_turn() {
 #[test]
 fn subscriber_loses_nothing_when_paths_fail_in_turn() {
     sweep_periods(Some(Client::Subscriber), millis(30));
+}
+
+#[test]
+fn distant_publisher_loses_nothing_when_paths_fail_in_turn() {
+    sweep_periods(Some(Client::Publisher), millis(125));
+}
+
+#[test]
+fn distant_subscriber_loses_nothing_when_paths_fail_in_turn() {
+    sweep_periods(Some(Client::Subscriber), millis(100));
 }

@@ -52,7 +52,7 @@ impl<R: Role> Driver<R> {
         let config = options.build_config(relays.len() > 1)?;
         let driver = Self { shared: Arc::new(Shared::new(create_role(read_clock(), config))) };
         tokio::spawn(
-            reconnect::Reconnector::new(driver.shared.clone(), relays, options.timers.unusable_timeout).run(),
+            reconnect::Reconnector::new(driver.shared.clone(), relays, options.timers.clone()).run(),
         );
         driver.shared.wait_until(|state| state.has_connected.then_some(())).await?;
         Ok(driver)

@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use trackmesh_proto::Backoff;
+use trackmesh_proto::{Backoff, CloseCode, Timers, select_fallback_delay};
 
 use super::dialler::{Dialler, Stream};
 use super::session::Session;
@@ -19,13 +19,14 @@ pub(super) struct Reconnector<R: Role> {
     shared: Arc<Shared<R>>,
     /// In the order of the next dial.
     relays: Vec<Dialler>,
-    /// How long one relay is dialled before the next is dialled beside it.
-    fallback_delay: Duration,
+    timers: Timers,
+    /// Why the last established session closed.
+    last_close: Option<CloseCode>,
 }
 
 impl<R: Role> Reconnector<R> {
-    pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, fallback_delay: Duration) -> Self {
-        Self { shared, relays, fallback_delay }
+    pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, timers: Timers) -> Self {
+        Self { shared, relays, timers, last_close: None }
     }
 
     pub async fn run(mut self) {
@@ -73,6 +74,7 @@ impl<R: Role> Reconnector<R> {
                 return Err(Error::Refused(reason));
             }
             if is_established {
+                self.last_close = Some(reason.code);
                 self.shared.lock().role.record_close(reason);
                 self.relays.rotate_left(index + 1);
                 return Ok(read_clock().duration_since(start));
@@ -90,8 +92,8 @@ impl<R: Role> Reconnector<R> {
     async fn dial_relays(&self, errors: &mut Vec<(usize, io::Error)>) -> Option<(usize, Stream)> {
         let is_untried = |index: &usize| errors.iter().all(|(failed_index, _)| failed_index != index);
         let indexes = (0..self.relays.len()).filter(is_untried).collect();
-        race_attempts(indexes, self.fallback_delay, |index| self.relays[index].clone().open_stream(), errors)
-            .await
+        let fallback_delay = select_fallback_delay(self.last_close, &self.timers);
+        race_attempts(indexes, fallback_delay, |index| self.relays[index].clone().open_stream(), errors).await
     }
 
     /// Awaits `future` while there is no session. Timers still interrupt tracks and evict records.
