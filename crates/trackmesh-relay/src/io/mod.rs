@@ -6,8 +6,6 @@ mod connection;
 mod driver;
 mod pool;
 mod scheduler;
-#[cfg(target_os = "linux")]
-mod tcp_info;
 #[cfg(test)]
 mod tests;
 

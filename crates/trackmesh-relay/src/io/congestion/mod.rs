@@ -7,15 +7,21 @@
 //!   several times longer, its rate falls with every round trip. Reno replaces it meanwhile
 //!   (`journal/shared-queues.md`).
 
+mod saturation;
+mod tcp_info;
+
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 
-use super::tcp_info::TcpInfo;
+use self::saturation::SaturationDetector;
+use self::tcp_info::TcpInfo;
 
 /// Half of BBR's probe interval.
 const RESTART_INTERVAL: Duration = Duration::from_secs(5);
+/// How long Reno outlasts a backlog. BBR then keeps its window.
+const RENO_DURATION: Duration = Duration::from_millis(50);
 /// Bounds how often a blocked socket's measurements are read.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// BBR's window is at most 2.89 times its rate times the minimum round-trip time.
@@ -36,6 +42,7 @@ pub(super) struct BbrSupervisor {
     algorithm: Option<Algorithm>,
     next_restart_at: Instant,
     next_sample_at: Instant,
+    saturation: SaturationDetector,
 }
 
 impl BbrSupervisor {
@@ -46,11 +53,13 @@ impl BbrSupervisor {
             algorithm: is_bbr.then_some(Algorithm::Bbr),
             next_restart_at: now + RESTART_INTERVAL,
             next_sample_at: now,
+            saturation: SaturationDetector::default(),
         }
     }
 
     /// Call it only when the socket has accepted all output, so that a saturated link still probes.
     pub fn handle_drained(&mut self, socket: &TcpStream) {
+        self.saturation.handle_drained();
         if self.algorithm.is_some() && Instant::now() >= self.next_restart_at {
             self.start_algorithm(socket, Algorithm::Bbr);
         }
@@ -64,7 +73,12 @@ impl BbrSupervisor {
             && let Ok(info) = TcpInfo::read(socket)
         {
             self.next_sample_at = now + SAMPLE_INTERVAL;
-            let selected = select_algorithm(current, info);
+            let Some(is_saturated) = self.saturation.add_sample(now, info) else { return };
+            let selected = if is_saturated { Algorithm::Bbr } else { select_algorithm(current, info) };
+            if selected == Algorithm::Reno {
+                self.saturation.has_window_grown = true;
+                self.next_restart_at = now + RENO_DURATION;
+            }
             if selected != current {
                 self.start_algorithm(socket, selected);
             }
@@ -80,11 +94,13 @@ impl BbrSupervisor {
         };
         let result = names.iter().try_for_each(|name| SockRef::from(socket).set_tcp_congestion(name));
         self.algorithm = result.is_ok().then_some(algorithm);
-        self.next_restart_at = Instant::now() + RESTART_INTERVAL;
+        if algorithm == Algorithm::Bbr {
+            self.next_restart_at = Instant::now() + RESTART_INTERVAL;
+        }
     }
 }
 
-fn select_algorithm(current: Algorithm, TcpInfo { smoothed_rtt, min_rtt }: TcpInfo) -> Algorithm {
+fn select_algorithm(current: Algorithm, TcpInfo { smoothed_rtt, min_rtt, .. }: TcpInfo) -> Algorithm {
     let ratio = if current == Algorithm::Bbr { RENO_ENTRY_RTT_RATIO } else { RENO_EXIT_RTT_RATIO };
     let reno_rtts = min_rtt * ratio..min_rtt + MAX_RENO_QUEUE_DELAY;
     if reno_rtts.contains(&smoothed_rtt) { Algorithm::Reno } else { Algorithm::Bbr }
@@ -130,7 +146,7 @@ mod tests {
         ];
         for (current, rtt_ms, min_rtt_ms, expected) in cases {
             let [smoothed_rtt, min_rtt] = [rtt_ms, min_rtt_ms].map(Duration::from_millis);
-            let info = TcpInfo { smoothed_rtt, min_rtt };
+            let info = TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes: 0 };
             assert_eq!(select_algorithm(current, info), expected, "{current:?} with {info:?}");
         }
     }
