@@ -33,7 +33,7 @@ pub(crate) struct Connection {
     /// When the socket refused part of the latest batch; `None` once it has accepted all of it.
     blocked_since: Option<Instant>,
     #[cfg(target_os = "linux")]
-    bbr_supervisor: BbrSupervisor,
+    bbr_supervisor: Box<BbrSupervisor>,
 }
 
 enum Encoding {
@@ -54,7 +54,7 @@ impl Connection {
         };
         Self {
             #[cfg(target_os = "linux")]
-            bbr_supervisor: BbrSupervisor::new(&socket),
+            bbr_supervisor: Box::new(BbrSupervisor::new(&socket)),
             socket,
             encoding,
             batch_bytes: MAX_BATCH_BYTES,
