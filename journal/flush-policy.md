@@ -52,3 +52,25 @@ Restarting the timer from the time of each flush let a heartbeat shift its phase
 waited at the publisher waited a whole interval again. Counting from the old deadline cut delivery p99
 on loads A, B and C from 12.6, 13.0 and 11.8 ms to 8.8, 8.3 and 8.1 ms (busy machine, the better of
 two rounds), at the same CPU cost.
+
+## Small writes
+
+With 20 hubs for each edge, the mean write of a hub was 1.7 KB and most were far smaller. On 1,000 hosts an
+8 ms interval halved the tail of cold joins, but as a default it would miss the delivery target beside the peers.
+A session now skips up to three flushes while it has less than a packet, if its relay has over 16 sessions.
+
+`match-night --relays 130 --regions 2 --tracks 12000 --origins 40 --subscribers 700 --hubs 12
+--publish-rate 10000000 --duration 12s` on 20 shared cores, alternately. The first round was disturbed.
+
+| Change | Relay CPU, s | Black screen p99, ms | Delivery p99, ms |
+|---|---|---|---|
+| Neither | 156, 153, 158 | 88, 30, 40 | 66, 29, 39 |
+| Skip below 1,400 B | 143, 143, 137 | 14, 13, 14 | 46, 46, 46 |
+| Fewer hubs for each origin (`equal-cost-paths.md`) | 153, 148, 148 | 68, 16, 24 | 47, 25, 29 |
+| Both | 133, 131, 133 | 12, 14, 11 | 42, 41, 41 |
+| Both, below 4,000 B | 124 | 11 | 55 |
+
+4,000 B was rejected because load B, at 2,400 B a flush, would wait 8 ms.
+
+The first version also held back group starts, and the slowest cached join rose from 8 to 29 ms on an idle
+machine: a join just after a group begins needs that record. A group start now never skips.

@@ -208,4 +208,5 @@ fn measure_restart(rest_time: u64) -> (usize, u64, Option<u64>) {
 fn measures_agreement_from_last_reconnect() {
     assert_eq!(measure_restart(11 * SECOND), (2, 100, Some(900)));
     assert_eq!(measure_restart(13 * SECOND), (2, 100, Some(2_900)));
+    assert_eq!(measure_restart(15 * SECOND), (0, 100, None));
 }
