@@ -78,3 +78,6 @@ predecessor's 500 ms.
 | A new event, `TrackSkipped` | Chosen. It is emitted at both places where an epoch ceases to be owed. |
 
 The oracle now requires an event for every owed epoch by the time that it expires.
+
+The report can be early. In a 3.3 s cut on real processes, 6 of 640 epochs lost their route while they waited,
+were reported, and then arrived whole. Waiting one retention before that report would avoid it; this is not built.
