@@ -64,8 +64,8 @@ p99 black-screen time, with both builds running side by side. A range covers thr
 
 The p99 delay of a running track above its minimum fell from 178 ms to 7 ms (1,000 tracks, no loss).
 Only the overloaded link had gaps. A restarted connection is in BBR's start-up phase, which sends a
-surge faster; its effect on competing flows and on shallow buffers was not measured. Publishers use
-their kernel's algorithm, unchanged.
+surge faster; its effect on competing flows and on shallow buffers was not measured. Clients do the
+same where BBR is their kernel's algorithm.
 
 Not built: starting with cubic and changing to BBR at saturation. Any busy link would change at its
 first surge, and then have the stalls.

@@ -52,4 +52,7 @@ here at 88 ms.
 Design 4. Reno serves only to enlarge the window, which a restarted BBR then keeps.
 
 Not measured: its effect on competing flows. Each backlog begins a new slow start, so it is more aggressive than
-Reno. A queue above 300 ms is left to BBR. Publishers use their kernel's algorithm, unchanged.
+Reno. A queue above 300 ms is left to BBR.
+
+We first left clients out. The independent check then lost a publisher's frames in 3 of 4 runs on a host that
+defaults to BBR, so clients now have the same supervision. They still use their kernel's algorithm.

@@ -39,6 +39,8 @@
 
 #![warn(missing_docs)]
 
+#[cfg_attr(not(target_os = "linux"), path = "congestion/unsupported.rs")]
+mod congestion;
 mod driver;
 mod error;
 mod event_queue;

@@ -7,10 +7,8 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
 
 use tokio::io::AsyncWriteExt;
+use trackmesh::transport::BbrSupervisor;
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
-
-#[cfg(target_os = "linux")]
-use super::congestion::BbrSupervisor;
 
 /// The batch size of a slow link. A marker waits 33 ms behind it at 1 Mbit/s.
 const MIN_BATCH_BYTES: usize = 4 * 1024;
@@ -32,7 +30,6 @@ pub(crate) struct Connection {
     batch_bytes: usize,
     /// When the socket refused part of the latest batch; `None` once it has accepted all of it.
     blocked_since: Option<Instant>,
-    #[cfg(target_os = "linux")]
     bbr_supervisor: Box<BbrSupervisor>,
 }
 
@@ -53,7 +50,6 @@ impl Connection {
             None => Encoding::Plaintext { unsent: Vec::new() },
         };
         Self {
-            #[cfg(target_os = "linux")]
             bbr_supervisor: Box::new(BbrSupervisor::new(&socket)),
             socket,
             encoding,
@@ -104,14 +100,12 @@ impl Connection {
         });
         if !is_complete {
             self.blocked_since.get_or_insert_with(Instant::now);
-            #[cfg(target_os = "linux")]
             self.bbr_supervisor.handle_blocked(&self.socket);
         } else if self.blocked_since.take().is_some_and(|start| start.elapsed() > SLOW_WRITE_DURATION) {
             self.batch_bytes = (self.batch_bytes / 4).max(MIN_BATCH_BYTES);
         } else if batch.len() >= self.batch_bytes {
             self.batch_bytes = (self.batch_bytes + self.batch_bytes / 8).min(MAX_BATCH_BYTES);
         } else if !batch.is_empty() {
-            #[cfg(target_os = "linux")]
             self.bbr_supervisor.handle_drained(&self.socket);
         }
     }

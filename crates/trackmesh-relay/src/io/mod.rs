@@ -1,7 +1,5 @@
 //! The data path: threads that move bytes between sockets and the protocol state machine.
 
-#[cfg(target_os = "linux")]
-mod congestion;
 mod connection;
 mod driver;
 mod pool;

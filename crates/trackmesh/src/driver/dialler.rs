@@ -4,12 +4,27 @@ use std::io;
 use std::pin::Pin;
 
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
 
 use crate::transport::{dial_plaintext, dial_tls, validate_address};
 use crate::{Error, TlsConfig};
 
-pub(super) trait Transport: AsyncRead + AsyncWrite + Send {}
-impl<T: AsyncRead + AsyncWrite + Send> Transport for T {}
+pub(super) trait Transport: AsyncRead + AsyncWrite + Send {
+    fn get_socket(&self) -> &TcpStream;
+}
+
+impl Transport for TcpStream {
+    fn get_socket(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl Transport for TlsStream<TcpStream> {
+    fn get_socket(&self) -> &TcpStream {
+        self.get_ref().0
+    }
+}
 
 pub(super) type Stream = Pin<Box<dyn Transport>>;
 

@@ -16,7 +16,7 @@ use trackmesh_proto::{
 use super::dialler::Stream;
 use super::shared::State;
 use super::{Role, Shared};
-use crate::transport::read_clock;
+use crate::transport::{BbrSupervisor, read_clock};
 
 /// Bounds the delivery of `CLOSE` to a relay that does not read.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -39,6 +39,7 @@ enum ReadStatus {
 pub(super) struct Session {
     id: SessionId,
     stream: Stream,
+    bbr_supervisor: BbrSupervisor,
     timer: Pin<Box<Sleep>>,
     output: Vec<u8>,
     /// How much of `output` the stream has accepted.
@@ -51,7 +52,16 @@ impl Session {
         let options = SessionOptions { is_dialler: true, ..SessionOptions::default() };
         let id = shared.update(|state, now| state.role.get_endpoint().open_session(now, options));
         let timer = Box::pin(sleep(Duration::ZERO));
-        Self { id, stream, timer, output: Vec::new(), written_bytes: 0, is_established: false }
+        let bbr_supervisor = BbrSupervisor::new(stream.get_socket());
+        Self {
+            id,
+            stream,
+            bbr_supervisor,
+            timer,
+            output: Vec::new(),
+            written_bytes: 0,
+            is_established: false,
+        }
     }
 
     /// Either reads one batch or runs the timers, with a write before and after. Then it yields, so that
@@ -176,8 +186,13 @@ impl Session {
     fn flush_output(&mut self, context: &mut Context<'_>) -> bool {
         let is_complete = self.poll_write_output(context).is_ready();
         if is_complete {
+            if (1..MAX_BATCH_BYTES).contains(&self.output.len()) {
+                self.bbr_supervisor.handle_drained(self.stream.get_socket());
+            }
             self.output.clear();
             self.written_bytes = 0;
+        } else {
+            self.bbr_supervisor.handle_blocked(self.stream.get_socket());
         }
         is_complete
     }

@@ -10,10 +10,9 @@
 mod saturation;
 mod tcp_info;
 
-use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 
 use self::saturation::SaturationDetector;
 use self::tcp_info::TcpInfo;
@@ -37,7 +36,8 @@ enum Algorithm {
     Reno,
 }
 
-pub(super) struct BbrSupervisor {
+/// Adjusts the congestion control of one socket, if it uses BBR. Each method takes a reference to it.
+pub struct BbrSupervisor {
     /// `None` if the socket is configured with another algorithm, or the kernel has refused a change.
     algorithm: Option<Algorithm>,
     next_restart_at: Instant,
@@ -46,8 +46,9 @@ pub(super) struct BbrSupervisor {
 }
 
 impl BbrSupervisor {
-    pub fn new(socket: &TcpStream) -> Self {
-        let is_bbr = SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
+    /// Reads the socket's algorithm, which must not be changed by other means afterwards.
+    pub fn new<'a>(socket: impl Into<SockRef<'a>>) -> Self {
+        let is_bbr = socket.into().tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
         let now = Instant::now();
         Self {
             algorithm: is_bbr.then_some(Algorithm::Bbr),
@@ -58,16 +59,16 @@ impl BbrSupervisor {
     }
 
     /// Call it only when the socket has accepted all output, so that a saturated link still probes.
-    pub fn handle_drained(&mut self, socket: &TcpStream) {
+    pub fn handle_drained<'a>(&mut self, socket: impl Into<SockRef<'a>>) {
         self.saturation.handle_drained();
         if self.algorithm.is_some() && Instant::now() >= self.next_restart_at {
-            self.start_algorithm(socket, Algorithm::Bbr);
+            self.start_algorithm(&socket.into(), Algorithm::Bbr);
         }
     }
 
     /// Call it when the socket has refused output.
-    pub fn handle_blocked(&mut self, socket: &TcpStream) {
-        let now = Instant::now();
+    pub fn handle_blocked<'a>(&mut self, socket: impl Into<SockRef<'a>>) {
+        let (now, socket) = (Instant::now(), &socket.into());
         if let Some(current) = self.algorithm
             && now >= self.next_sample_at
             && let Ok(info) = TcpInfo::read(socket)
@@ -85,14 +86,14 @@ impl BbrSupervisor {
         }
     }
 
-    fn start_algorithm(&mut self, socket: &TcpStream, algorithm: Algorithm) {
+    fn start_algorithm(&mut self, socket: &Socket, algorithm: Algorithm) {
         // The kernel ignores a request for the current algorithm. Starting BBR clears the slow-start
         // threshold, so that Reno then doubles the window in each round trip.
         let names: &[&[u8]] = match algorithm {
             Algorithm::Bbr => &[b"reno", b"bbr"],
             Algorithm::Reno => &[b"reno", b"bbr", b"reno"],
         };
-        let result = names.iter().try_for_each(|name| SockRef::from(socket).set_tcp_congestion(name));
+        let result = names.iter().try_for_each(|name| socket.set_tcp_congestion(name));
         self.algorithm = result.is_ok().then_some(algorithm);
         if algorithm == Algorithm::Bbr {
             self.next_restart_at = Instant::now() + RESTART_INTERVAL;
@@ -108,7 +109,7 @@ fn select_algorithm(current: Algorithm, TcpInfo { smoothed_rtt, min_rtt, .. }: T
 
 #[cfg(test)]
 mod tests {
-    use socket2::{Domain, Socket, Type};
+    use socket2::{Domain, Type};
 
     use super::Algorithm::{Bbr, Reno};
     use super::*;
@@ -117,9 +118,9 @@ mod tests {
     fn returns_to_bbr_and_never_changes_another_configured_algorithm() {
         let names = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
         for name in names.as_deref().unwrap_or("reno").split_whitespace() {
-            let socket = TcpStream::from(Socket::new(Domain::IPV4, Type::STREAM, None).unwrap());
-            let read_name = || SockRef::from(&socket).tcp_congestion().unwrap();
-            SockRef::from(&socket).set_tcp_congestion(name.as_bytes()).unwrap();
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            let read_name = || socket.tcp_congestion().unwrap();
+            socket.set_tcp_congestion(name.as_bytes()).unwrap();
             let mut supervisor = BbrSupervisor::new(&socket);
             if name == "bbr" {
                 supervisor.start_algorithm(&socket, Reno);

@@ -2,12 +2,12 @@
 
 use std::io;
 use std::mem::offset_of;
-use std::net::TcpStream;
 use std::time::Duration;
 
 use nix::libc::{self, tcp_info};
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, sockopt_impl};
+use socket2::Socket;
 
 /// The part of `tcp_info` that every kernel with BBR has. nix asserts that the whole value is filled.
 const PREFIX_BYTES: usize = offset_of!(tcp_info, tcpi_min_rtt) + size_of::<u32>();
@@ -20,7 +20,7 @@ pub(super) struct TcpInfo {
 }
 
 impl TcpInfo {
-    pub fn read(socket: &TcpStream) -> io::Result<Self> {
+    pub fn read(socket: &Socket) -> io::Result<Self> {
         sockopt_impl!(TcpInfoPrefix, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; PREFIX_BYTES]);
         let bytes = getsockopt(socket, TcpInfoPrefix)?;
         let read_u64 = |offset| u64::from_ne_bytes(copy_field(&bytes, offset));
@@ -40,7 +40,7 @@ fn copy_field<const SIZE: usize>(bytes: &[u8], offset: usize) -> [u8; SIZE] {
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
-    use std::net::TcpListener;
+    use std::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -54,7 +54,7 @@ mod tests {
         peer.write_all(&[0]).unwrap();
         socket.read_exact(&mut [0]).unwrap();
 
-        let info = TcpInfo::read(&socket).unwrap();
+        let info = TcpInfo::read(&socket.into()).unwrap();
 
         assert_eq!(info.acknowledged_bytes, 1000);
         assert!(!info.min_rtt.is_zero() && info.min_rtt <= info.smoothed_rtt, "{info:?}");
