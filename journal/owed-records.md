@@ -81,3 +81,10 @@ The oracle now requires an event for every owed epoch by the time that it expire
 
 The report can be early. In a 3.3 s cut on real processes, 6 of 640 epochs lost their route while they waited,
 were reported, and then arrived whole. Waiting one retention before that report would avoid it; this is not built.
+
+## An ended epoch that is overtaken
+
+Across a one-way cut, an epoch that was announced as ended waited for its fetch, while the next one arrived
+whole. The first lost its route, and was superseded after 500 ms with no frame. That limit exists to show a live
+picture soon, so it no longer applies when the successor has ended too. The independent check found it with a
+random schedule; the simulator's oracle accepts `superseded` on any path with two epochs.

@@ -167,6 +167,32 @@ fn epochs_shorter_than_the_round_trip_all_arrive_after_an_outage() -> CheckResul
     Ok(())
 }
 
+/// The first epoch is announced as ended, so it needs a fetch, which the cut blocks. The next arrives whole.
+#[test]
+fn epochs_wait_for_the_fetch_of_an_ended_one_across_a_one_way_cut() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
+    simulation.publish_track(publisher, "/league/match-17/cam-5/720p", TrackPattern::VIDEO);
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+
+    simulation.world.cut_direction(edge, origin);
+    let mut tracks = vec![simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO)];
+    simulation.end_track(tracks[0]);
+    simulation.run_for(millis(100))?;
+    tracks.extend(publish_epochs(&mut simulation, publisher, 1)?);
+    simulation.run_for(seconds(3))?;
+    simulation.world.heal_direction(edge, origin);
+    simulation.end_faults(RECOVERY_TIME)?;
+
+    for track in tracks {
+        let frame_count = simulation.oracle.history.get_publication(track).frames.len();
+        assert!(frame_count > 0);
+        assert_eq!(list_delays(&simulation, subscriber, track).len(), frame_count);
+    }
+    Ok(())
+}
+
 /// The second outage begins between the announcements and the answers to the fetches.
 #[test]
 fn announced_epochs_are_delivered_or_reported_after_a_second_outage() -> CheckResult {

@@ -131,7 +131,7 @@ impl Subscriber {
                 let subscription = self.get_subscription(current);
                 let outranked_at = *subscription.outranked_at.get_or_insert(plane.now);
                 let is_superseded =
-                    has_no_tail || subscription.has_tail_timed_out(plane, current, outranked_at);
+                    has_no_tail || subscription.has_tail_timed_out(plane, current, selected, outranked_at);
                 if is_superseded {
                     self.end_delivery(plane, current, EndReason::Superseded);
                 }
