@@ -86,5 +86,6 @@ were reported, and then arrived whole. Waiting one retention before that report 
 
 Across a one-way cut, an epoch that was announced as ended waited for its fetch, while the next one arrived
 whole. The first lost its route, and was superseded after 500 ms with no frame. That limit exists to show a live
-picture soon, so it no longer applies when the successor has ended too. The independent check found it with a
+picture soon, so it now applies only while another epoch runs. Testing just the selected successor kept a
+third, running epoch waiting for 10 s in 2 of 100,000 seeds. The independent check found the loss with a
 random schedule; the simulator's oracle accepts `superseded` on any path with two epochs.

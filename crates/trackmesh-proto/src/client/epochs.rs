@@ -89,19 +89,19 @@ impl Subscription {
         }
     }
 
-    /// Returns whether this delivered epoch, outranked since `outranked_at`, must give way to `successor`.
+    /// Returns whether this delivered epoch, outranked since `outranked_at`, must now give way.
     pub fn has_tail_timed_out(
         &self,
         plane: &Plane,
         id: TrackId,
-        successor: TrackId,
         outranked_at: Timestamp,
+        is_other_epoch_running: bool,
     ) -> bool {
         let deadline = match (plane.tracks[id].is_ended, self.interrupted_at) {
             // An ended track is certain to finish, so its repairs get as long as they can succeed.
             (true, None) => outranked_at + plane.timers.retention,
             // No live picture waits, so the route may take as long to return.
-            (true, Some(_)) if plane.tracks[successor].is_ended => outranked_at + plane.timers.retention,
+            (true, Some(_)) if !is_other_epoch_running => outranked_at + plane.timers.retention,
             // Routes change one at a time, so the successor may be about to go too.
             (true, Some(interrupted_at)) => outranked_at.max(interrupted_at) + TAIL_TIMEOUT,
             (false, _) => outranked_at + TAIL_TIMEOUT,

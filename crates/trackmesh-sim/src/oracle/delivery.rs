@@ -133,7 +133,15 @@ impl Track<'_> {
     }
 
     pub fn check_skip(&self) -> CheckResult {
+        // Another publisher's epoch takes another path, so it can be announced first (D10).
+        let Publication { created_at, publisher, .. } = *self.publication;
+        let is_overtaken = self.context.history.iter_epochs(&self.publication.path).any(|other| {
+            other.publisher != publisher
+                && (created_at..created_at + self.context.conditions.propagation_bound)
+                    .contains(&other.created_at)
+        });
         let is_justified = self.publication.is_overlapped
+            || is_overtaken
             || self.context.conditions.stable_since.is_none()
             || self.may_be_lost();
         ensure!(is_justified, "needless skip", "{self}");

@@ -128,10 +128,15 @@ impl Subscriber {
             (Some(current), Some(selected)) => {
                 // An epoch that is older than the coverage should have been started in the first place.
                 let has_no_tail = matches!(self.get_subscription(selected).progress, Progress::Joinable);
+                let is_other_epoch_running = ids.iter().any(|id| {
+                    *id != current
+                        && !plane.tracks[*id].is_ended
+                        && plane.get_availability(*id, OriginId::ANY) == Availability::Live
+                });
                 let subscription = self.get_subscription(current);
                 let outranked_at = *subscription.outranked_at.get_or_insert(plane.now);
-                let is_superseded =
-                    has_no_tail || subscription.has_tail_timed_out(plane, current, selected, outranked_at);
+                let is_superseded = has_no_tail
+                    || subscription.has_tail_timed_out(plane, current, outranked_at, is_other_epoch_running);
                 if is_superseded {
                     self.end_delivery(plane, current, EndReason::Superseded);
                 }
