@@ -97,20 +97,34 @@ gap in any run, but a few paths still ran seconds late.
 We looked up ten origins of the late tracks. All were in the largest region, whose hubs had the most
 retransmissions, and whose tunnel processes were at 63 to 79% of a core in F (one was at 45%). Those hosts
 are the likeliest cause, and the hypervisor also withheld up to 42% of a transit host's CPU. We had expected
-220 viewers a hub to leave enough margin, because it had at 40 neighbours (D). This bottleneck is reduced,
-**not removed**.
+220 viewers a hub to leave enough margin, because it had at 40 neighbours (D).
 
-What to try next:
+## 250 hosts: congestion control and packets
 
-- `--hubs 30`, or a second cluster in the largest region.
-- Sample the sockets of a late path. BBR with a 2 ms minimum round trip and a queue in the tunnel may hold one
-  connection far below its share; these runs cannot show that.
-- Routing ignores lag, so interest stays on a slow upstream beside 19 healthy ones of equal cost.
+Three changes followed, each measured by itself on one machine:
+
+| Change | Entry | Gain |
+|---|---|---|
+| Enlarge BBR's window behind a shared queue | `shared-queues.md` | Longest delivery 0.3 s in place of up to 4.8 s, with these hosts' packet size |
+| Four hubs for each origin | `equal-cost-paths.md` | 28% fewer reads and writes at a hub (modelled) |
+| Combine small writes | `flush-policy.md` | 9% less relay CPU |
+
+With all three, J and K had no violation under default settings, on 64% of the cores of F. J's slowest frame took
+0.84 s, against 11 s in F. The hosts and seeds differ too, and no socket of a late path was sampled in F, so that
+BBR caused F's violations is an inference from the reproduction. 1,000 hosts were not run again.
+
+What remains is the tail of joins: the round trip plus 125 ms. Sockets are not the cause, since 12 samples of every
+socket in J found 53 with unsent bytes. The median host was 63% busy, the hypervisor withheld up to 25% of one, and
+a marker on loopback took 24 ms at p99. A cold join crosses twelve such hops. Whether idler hosts meet the target
+at this size is not measured.
+
+Routing still ignores lag, so interest stays on a slow upstream beside healthy ones of equal cost.
 
 ## Mistakes in running it
 
 - A relay on a host of the wrong region looked exactly like a protocol bug: some joins took two round trips.
   Compare `bench place` with the hosts' regions first.
-- One full-size run was lost because the command reached the hosts as the trace was due to start.
+- Two full-size runs were lost because the command reached the hosts as the trace was due to start. One was the
+  repeat of F's trace on 250 hosts, so that direct comparison is missing.
 - Faults sent to 1,000 hosts arrive many seconds late, and missed the surges. Each host now imposes them on
   itself from its own clock, within 40 ms of the others.
