@@ -137,6 +137,8 @@ impl Track<'_> {
         let Publication { created_at, publisher, .. } = *self.publication;
         let is_overtaken = self.context.history.iter_epochs(&self.publication.path).any(|other| {
             other.publisher != publisher
+                && other.stopped_at.unwrap_or(self.context.now)
+                    >= created_at + self.context.conditions.retention / 2
                 && (created_at..created_at + self.context.conditions.propagation_bound)
                     .contains(&other.created_at)
         });
