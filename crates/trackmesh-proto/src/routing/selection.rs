@@ -53,18 +53,16 @@ impl Router {
 
     /// Selects the path to a remote origin, and updates everything that depends on it.
     pub(super) fn select_path(&mut self, now: Timestamp, origin: OriginIndex, change: Option<PathChange>) {
-        let candidates = self.list_candidates(origin, change);
-        let feasible = candidates.iter().copied().filter(|candidate| candidate.is_feasible).collect();
-        let shortlists = [feasible, candidates].map(|candidates| self.build_shortlist(origin, candidates));
-        let [selected, cheapest] = shortlists.each_ref().map(|shortlist| {
-            shortlist
-                .iter()
-                .copied()
-                .min_by_key(|tie| (self.compute_tie_hash(origin, tie.neighbour), tie.neighbour))
-        });
+        let (feasible, infeasible) =
+            self.list_candidates(origin, change).into_iter().partition(|candidate| candidate.is_feasible);
+        let shortlist = self.build_shortlist(origin, feasible);
+        let selected = self.break_tie(origin, &shortlist);
+        let best_infeasible = self.break_tie(origin, &self.build_shortlist(origin, infeasible));
+        // At equal distances, the first is the minimum.
+        let cheapest = selected.into_iter().chain(best_infeasible).min_by_key(|candidate| candidate.distance);
 
         let state = &mut self.origins[origin];
-        state.shortlist = shortlists[0].iter().map(|candidate| candidate.neighbour).collect();
+        state.shortlist = shortlist.iter().map(|candidate| candidate.neighbour).collect();
         let (previous_next_hop, previous_seqno) = (state.next_hop, state.seqno);
         let previous_distance = state.next_hop.map(|_| state.distance);
         state.next_hop = selected.map(|candidate| candidate.neighbour);
@@ -157,15 +155,18 @@ impl Router {
 
     /// Keeps the best of `candidates`. Of too many equal ones, every relay keeps the same.
     fn build_shortlist(&self, origin: OriginIndex, mut candidates: Candidates) -> Candidates {
-        let get_rank = |candidate: &Candidate| (candidate.distance, !candidate.is_feasible);
-        let best_rank = candidates.iter().map(get_rank).min();
-        candidates.retain(|candidate| Some(get_rank(candidate)) == best_rank);
+        let min_distance = candidates.iter().map(|candidate| candidate.distance).min();
+        candidates.retain(|candidate| Some(candidate.distance) == min_distance);
         if candidates.len() > MAX_NEXT_HOPS_PER_ORIGIN {
             let id = self.origins[origin].id;
             candidates.sort_unstable_by_key(|tie| hash_words([id.0, self.neighbours[tie.neighbour].tag.0]));
             candidates.truncate(MAX_NEXT_HOPS_PER_ORIGIN);
         }
         candidates
+    }
+
+    fn break_tie(&self, origin: OriginIndex, ties: &[Candidate]) -> Option<Candidate> {
+        ties.iter().copied().min_by_key(|tie| (self.compute_tie_hash(origin, tie.neighbour), tie.neighbour))
     }
 
     fn get_candidate(&self, origin: OriginIndex, index: NeighbourIndex) -> Option<Candidate> {
