@@ -80,6 +80,8 @@ pub struct Router {
     claim_pacer: ClaimPacer,
     /// Origins with an unanswered `CLAIMS_REQUEST`.
     claims_request_count: usize,
+    /// When any origin last lost or regained its next hop.
+    last_outage_at: Option<Timestamp>,
     clash_detector: ClashDetector,
     events: VecDeque<RoutingEvent>,
     counters: Counters,
@@ -104,6 +106,7 @@ impl Router {
             claim_index: ClaimIndex::default(),
             claim_pacer: ClaimPacer::default(),
             claims_request_count: 0,
+            last_outage_at: None,
             clash_detector: ClashDetector::new(),
             events: VecDeque::new(),
             counters: Counters::default(),

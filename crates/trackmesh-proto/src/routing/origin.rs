@@ -32,6 +32,8 @@ pub struct Origin {
     pub feasible_cost: u64,
     /// When `seqno` or `feasible_cost` last changed, apart from the first selection.
     pub feasibility_changed_at: Option<Timestamp>,
+    /// When `next_hop` last changed from `None`.
+    pub reachable_since: Timestamp,
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
     pub cheapest: Option<NeighbourIndex>,
     /// Contains `next_hop`.
@@ -57,6 +59,7 @@ impl Origin {
             seqno: 0,
             feasible_cost: u64::MAX,
             feasibility_changed_at: None,
+            reachable_since: Timestamp::ZERO,
             cheapest: None,
             shortlist: Shortlist::new(),
             inbound_request_seqno: 0,

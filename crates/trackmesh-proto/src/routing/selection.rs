@@ -66,7 +66,13 @@ impl Router {
         let (previous_next_hop, previous_seqno) = (state.next_hop, state.seqno);
         let previous_distance = state.next_hop.map(|_| state.distance);
         state.next_hop = selected.map(|candidate| candidate.neighbour);
+        if state.next_hop.is_some() != previous_next_hop.is_some() && state.feasible_cost != u64::MAX {
+            self.last_outage_at = Some(now);
+        }
         if let Some(Candidate { path, distance, .. }) = selected {
+            if previous_next_hop.is_none() {
+                state.reachable_since = now;
+            }
             let (cost, previous_cost) = (distance + u64::from(self.transit_cost), state.feasible_cost);
             // A newer seqno makes backups that have the older one infeasible, so it is adopted on demand.
             let needs_seqno = state.inbound_request_seqno > state.seqno || cost > state.feasible_cost;
@@ -167,6 +173,12 @@ impl Router {
 
     fn break_tie(&self, origin: OriginIndex, ties: &[Candidate]) -> Option<Candidate> {
         ties.iter().copied().min_by_key(|tie| (self.compute_tie_hash(origin, tie.neighbour), tie.neighbour))
+    }
+
+    /// Returns whether the path through `neighbour` costs as much as the selected one.
+    pub(super) fn is_equal_cost(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> bool {
+        self.get_candidate(origin, neighbour)
+            .is_some_and(|path| path.distance == self.origins[origin].distance)
     }
 
     fn get_candidate(&self, origin: OriginIndex, index: NeighbourIndex) -> Option<Candidate> {

@@ -13,6 +13,9 @@ use crate::{OriginId, Timestamp};
 pub const SETTLE_DELAY: Duration = Duration::from_millis(40);
 /// How long a neighbour must have been usable before it takes interest from a working upstream.
 pub const MIN_NEIGHBOUR_UPTIME: Duration = Duration::from_secs(3);
+/// How long an equal-cost upstream is kept after an outage. A move interrupts the backlog, and starts it
+/// again with a small congestion window (`journal/catch-up.md`).
+pub const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 /// Moves away from a working upstream are spread over this many batches.
 const REBALANCE_BATCH_COUNT: u64 = 8;
 const REBALANCE_BATCH_INTERVAL: Duration = Duration::from_millis(125);
@@ -66,7 +69,7 @@ impl Router {
                 let is_working = path.is_some_and(|path| path.cost < state.distance);
                 if is_working && state.get_timer() != Some(OriginTimer::Settle) {
                     let batch = self.compute_tie_hash(origin, next_hop) % REBALANCE_BATCH_COUNT;
-                    let start = self.compute_stable_time(next_hop).max(now + SETTLE_DELAY);
+                    let start = self.compute_stable_time(origin, next_hop).max(now + SETTLE_DELAY);
                     (OriginTimer::Rebalance, start + REBALANCE_BATCH_INTERVAL * batch as u32)
                 } else {
                     (OriginTimer::Settle, now + SETTLE_DELAY)
@@ -95,8 +98,8 @@ impl Router {
         match (timer, self.origins[origin].next_hop) {
             (OriginTimer::Forget, _) if self.is_origin_referenced(origin) => {}
             (OriginTimer::Forget, _) => return self.forget_origin(origin),
-            // The next hop changed to a more recent neighbour while the timer ran.
-            (OriginTimer::Rebalance, Some(next_hop)) if now < self.compute_stable_time(next_hop) => {}
+            // The stable time moved while the timer ran.
+            (OriginTimer::Rebalance, Some(next_hop)) if now < self.compute_stable_time(origin, next_hop) => {}
             (_, Some(next_hop)) => {
                 let is_rebalance = timer == OriginTimer::Rebalance;
                 self.counters.increment(if is_rebalance {
@@ -114,9 +117,20 @@ impl Router {
         self.update_upstream(now, origin);
     }
 
-    /// Returns the time from which `neighbour` may take interest from a working upstream.
-    fn compute_stable_time(&self, neighbour: NeighbourIndex) -> Timestamp {
-        self.neighbours[neighbour].usable_since + MIN_NEIGHBOUR_UPTIME
+    /// Returns the time from which `next_hop` may take interest in `origin` from a working upstream.
+    fn compute_stable_time(&self, origin: OriginIndex, next_hop: NeighbourIndex) -> Timestamp {
+        let state = &self.origins[origin];
+        let stable_time = self.neighbours[next_hop].usable_since + MIN_NEIGHBOUR_UPTIME;
+        // After a restart or a publisher's failover, the backlog of one origin arrives from another.
+        let may_have_backlog =
+            self.last_outage_at.is_some_and(|time| state.reachable_since < time + self.timers.retention);
+        if may_have_backlog
+            && let UpstreamState::Neighbour(current) = state.upstream
+            && self.is_equal_cost(origin, current)
+        {
+            return stable_time.max(state.reachable_since + CATCH_UP_DURATION);
+        }
+        stable_time
     }
 
     fn is_origin_referenced(&self, origin: OriginIndex) -> bool {

@@ -2,7 +2,7 @@
 
 use super::from_millis;
 use super::network::Network;
-use crate::routing::upstream::{FORGET_DELAY, MIN_NEIGHBOUR_UPTIME, SETTLE_DELAY};
+use crate::routing::upstream::{CATCH_UP_DURATION, FORGET_DELAY, MIN_NEIGHBOUR_UPTIME, SETTLE_DELAY};
 use crate::routing::{RoutingEvent, Upstream};
 use crate::{SessionId, Timers, Timestamp};
 
@@ -61,6 +61,45 @@ fn leaves_an_unusable_neighbour_at_once_and_returns_after_its_minimum_uptime() {
     assert_eq!(network.get_upstream(3, 0), Upstream::Session(BACKUP));
     network.run_for(from_millis(1_000));
     assert_eq!(network.get_upstream(3, 0), Upstream::Session(PRIMARY));
+}
+
+/// Starts a second origin, which links to relay `first_hub` 200 ms before the other. Returns the
+/// milliseconds after the first link at which relay 3 moves its interest, if it does.
+fn measure_rebalance_delay(network: &mut Network, first_hub: usize) -> Option<u128> {
+    let (node, start) = (network.add_node("r4"), network.now);
+    network.add_track(node, "/track");
+    network.add_link(node, first_hub, 10, from_millis(1));
+    network.run_for(from_millis(200));
+    network.add_link(node, 3 - first_hub, 10, from_millis(1));
+    network.run_for(from_millis(10_000));
+    let mut changes =
+        network.nodes[3].upstream_history.iter().filter(|change| change.1 == network.nodes[node].origin);
+    changes.nth(1).map(|(time, ..)| time.duration_since(start).as_millis())
+}
+
+#[test]
+fn delays_an_equal_cost_move_only_after_an_outage() {
+    for (has_outage, min_millis) in [(false, 200), (true, CATCH_UP_DURATION.as_millis())] {
+        let delays = [1, 2].map(|first_hub| {
+            let mut network = Network::with_links(&[(0, 1, 10), (1, 3, 10), (2, 3, 10)]);
+            network.add_track(0, "/track");
+            network.run_for(from_millis(5_000));
+            if has_outage {
+                network.crash_node(0);
+            }
+            measure_rebalance_delay(&mut network, first_hub)
+        });
+        let [delay] = Vec::from_iter(delays.into_iter().flatten())[..] else { panic!("{delays:?}") };
+        assert!((min_millis..min_millis + 1_000).contains(&delay), "{delay} ms, outage: {has_outage}");
+    }
+}
+
+#[test]
+fn moves_to_a_cheaper_path_without_delay_after_an_outage() {
+    let mut network = build_diamond(11);
+    network.crash_node(0);
+    let delay = measure_rebalance_delay(&mut network, 2);
+    assert!(matches!(delay, Some(200..1_200)), "{delay:?}");
 }
 
 #[test]
