@@ -21,8 +21,6 @@ use self::tcp_info::TcpInfo;
 const RESTART_INTERVAL: Duration = Duration::from_secs(5);
 /// How long Reno outlasts a backlog. BBR then keeps its window.
 const RENO_DURATION: Duration = Duration::from_millis(50);
-/// Bounds how often a blocked socket's measurements are read.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// BBR's window is at most 2.89 times its rate times the minimum round-trip time.
 const RENO_ENTRY_RTT_RATIO: u32 = 3;
 /// The same factor after BBR's start-up phase.
@@ -41,7 +39,6 @@ pub struct BbrSupervisor {
     /// `None` if the socket is configured with another algorithm, or the kernel has refused a change.
     algorithm: Option<Algorithm>,
     next_restart_at: Instant,
-    next_sample_at: Instant,
     saturation: SaturationDetector,
 }
 
@@ -53,7 +50,6 @@ impl BbrSupervisor {
         Self {
             algorithm: is_bbr.then_some(Algorithm::Bbr),
             next_restart_at: now + RESTART_INTERVAL,
-            next_sample_at: now,
             saturation: SaturationDetector::default(),
         }
     }
@@ -70,11 +66,10 @@ impl BbrSupervisor {
     pub fn handle_blocked<'a>(&mut self, socket: impl Into<SockRef<'a>>) {
         let (now, socket) = (Instant::now(), &socket.into());
         if let Some(current) = self.algorithm
-            && now >= self.next_sample_at
+            && self.saturation.is_sample_due(now)
             && let Ok(info) = TcpInfo::read(socket)
+            && let Some(is_saturated) = self.saturation.add_sample(now, info)
         {
-            self.next_sample_at = now + SAMPLE_INTERVAL;
-            let Some(is_saturated) = self.saturation.add_sample(now, info) else { return };
             let selected = if is_saturated { Algorithm::Bbr } else { select_algorithm(current, info) };
             if selected == Algorithm::Reno {
                 self.saturation.has_window_grown = true;

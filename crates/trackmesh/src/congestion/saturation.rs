@@ -15,6 +15,7 @@ const CAPACITY_RATIO: f64 = 1.4;
 pub(super) struct SaturationDetector {
     /// The socket has had a backlog since this time and count of acknowledged bytes.
     interval_start: Option<(Instant, u64)>,
+    has_sample: bool,
     /// In bytes per second, as is `capacity`.
     previous_rate: f64,
     previous_rtt: Duration,
@@ -29,13 +30,19 @@ impl SaturationDetector {
         self.interval_start = None;
     }
 
+    /// Returns whether a sample would start or end an interval.
+    pub fn is_sample_due(&self, now: Instant) -> bool {
+        self.interval_start.is_none_or(|(start, _)| now >= start + MIN_RATE_INTERVAL)
+    }
+
     /// At the end of an interval, returns whether its rate is one at which a larger window only
-    /// lengthened the queue.
+    /// lengthened the queue. A connection's first backlog needs no interval, because its window has
+    /// yet to grow, and the next sample may be many round trips away.
     pub fn add_sample(&mut self, now: Instant, info: TcpInfo) -> Option<bool> {
-        let (start, start_bytes) = *self.interval_start.get_or_insert((now, info.acknowledged_bytes));
-        if now < start + MIN_RATE_INTERVAL {
-            return None;
-        }
+        let Some((start, start_bytes)) = self.interval_start.replace((now, info.acknowledged_bytes)) else {
+            let is_first = !std::mem::replace(&mut self.has_sample, true);
+            return is_first.then_some(false);
+        };
         let rate = (info.acknowledged_bytes - start_bytes) as f64 / (now - start).as_secs_f64();
         let is_within = |ratio: f64, other: f64| (other / ratio..other * ratio).contains(&rate);
         if std::mem::take(&mut self.has_window_grown)
@@ -45,7 +52,6 @@ impl SaturationDetector {
             self.capacity = Some(rate);
         }
         self.capacity.take_if(|capacity| !is_within(CAPACITY_RATIO, *capacity));
-        self.interval_start = Some((now, info.acknowledged_bytes));
         (self.previous_rate, self.previous_rtt) = (rate, info.smoothed_rtt);
         Some(self.capacity.is_some())
     }
@@ -76,6 +82,18 @@ mod tests {
         let steps = [(0, 10), (100, 40), (102, 80), (90, 20), (50, 60)];
         assert_eq!(detect_saturation(true, steps), [false, false, true, true, false]);
         assert_eq!(detect_saturation(false, steps), [false; 5]);
+    }
+
+    #[test]
+    fn only_the_first_backlog_is_judged_without_an_interval() {
+        let (mut detector, now) = (SaturationDetector::default(), Instant::now());
+        let info = TcpInfo { smoothed_rtt: Duration::ZERO, min_rtt: Duration::ZERO, acknowledged_bytes: 0 };
+        for expected in [Some(false), None] {
+            assert!(detector.is_sample_due(now));
+            assert_eq!(detector.add_sample(now, info), expected);
+            assert!(!detector.is_sample_due(now) && detector.is_sample_due(now + MIN_RATE_INTERVAL));
+            detector.handle_drained();
+        }
     }
 
     #[test]
