@@ -65,7 +65,12 @@ impl Dialler {
                     (peer, reason) if reason.code == CloseCode::DuplicateSession => linked_peer = Some(peer),
                     (peer, reason) => error = peer.is_empty().then(|| reason.to_string()),
                 },
-                Err(dial_error) => error = Some(dial_error.to_string()),
+                Err(dial_error) => {
+                    if dial_error.kind() == io::ErrorKind::ConnectionRefused {
+                        backoff.handle_closed_port();
+                    }
+                    error = Some(dial_error.to_string());
+                }
             }
             if error.is_some() && error != logged_error {
                 log_limited!(warn, 20, address, error, "cannot connect to peer; redialling");

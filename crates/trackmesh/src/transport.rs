@@ -164,7 +164,13 @@ where
         return Err(errors.remove(0).1);
     }
     let messages: Vec<_> = errors.iter().map(|(target, error)| format!("{target}: {error}")).collect();
-    Err(io::Error::other(messages.join(", ")))
+    let kind = if has_closed_port(&errors) { io::ErrorKind::ConnectionRefused } else { io::ErrorKind::Other };
+    Err(io::Error::new(kind, messages.join(", ")))
+}
+
+/// Returns whether any attempt of [`race_attempts`] reached a host with no listener.
+pub(crate) fn has_closed_port<T>(errors: &[(T, io::Error)]) -> bool {
+    errors.iter().any(|(_, error)| error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// Starts `connect` for each target in order, when an attempt fails or `attempt_delay` has passed.

@@ -80,6 +80,7 @@ impl World {
             return self.handle_failed_dial(id, true);
         }
         if listener.process.is_none() {
+            self.get_dialler_mut(id).backoff.handle_closed_port();
             return self.handle_failed_dial(id, false);
         }
         let sockets = Default::default();

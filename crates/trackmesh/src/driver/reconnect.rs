@@ -12,7 +12,7 @@ use trackmesh_proto::{Backoff, CloseCode, Timers, select_fallback_delay};
 use super::dialler::{Dialler, Stream};
 use super::session::Session;
 use super::{Role, Shared};
-use crate::transport::{race_attempts, read_clock};
+use crate::transport::{has_closed_port, race_attempts, read_clock};
 use crate::{DialFailure, Error};
 
 pub(super) struct Reconnector<R: Role> {
@@ -20,13 +20,14 @@ pub(super) struct Reconnector<R: Role> {
     /// In the order of the next dial.
     relays: Vec<Dialler>,
     timers: Timers,
+    backoff: Backoff,
     /// Why the last established session closed.
     last_close: Option<CloseCode>,
 }
 
 impl<R: Role> Reconnector<R> {
     pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, timers: Timers) -> Self {
-        Self { shared, relays, timers, last_close: None }
+        Self { shared, relays, timers, backoff: Backoff::new(super::generate_seed()), last_close: None }
     }
 
     pub async fn run(mut self) {
@@ -35,7 +36,6 @@ impl<R: Role> Reconnector<R> {
     }
 
     async fn run_sessions(&mut self) -> Result<std::convert::Infallible, Error> {
-        let mut backoff = Backoff::new(super::generate_seed());
         loop {
             let session_duration = match self.run_next_session().await {
                 Err(error @ Error::Unreachable(_)) if self.shared.lock().has_connected => {
@@ -44,7 +44,8 @@ impl<R: Role> Reconnector<R> {
                 }
                 result => result?,
             };
-            self.run_timers_during(sleep(backoff.next_delay(session_duration))).await?;
+            let delay = self.backoff.next_delay(session_duration);
+            self.run_timers_during(sleep(delay)).await?;
             // A handshake cannot complete while input is paused. Taking a batch wakes this task.
             let resumed_input = poll_fn(|_| {
                 if self.shared.lock().role.is_input_paused() { Poll::Pending } else { Poll::Ready(()) }
@@ -80,6 +81,9 @@ impl<R: Role> Reconnector<R> {
                 return Ok(read_clock().duration_since(start));
             }
             errors.push((index, io::Error::other(reason)));
+        }
+        if has_closed_port(&errors) {
+            self.backoff.handle_closed_port();
         }
         let failures = errors.iter().map(|(index, error)| DialFailure {
             address: self.relays[*index].address.clone(),
