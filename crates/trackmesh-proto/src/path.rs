@@ -2,11 +2,13 @@
 
 use std::borrow::Borrow;
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use arcstr::ArcStr;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::OriginId;
 use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 
 /// `/`, or an absolute path of non-empty segments in Unicode NFC. Only parsing constructs one.
@@ -19,8 +21,10 @@ pub struct Path(ArcStr);
 /// A path that selects itself and all its descendants.
 pub type Prefix = Path;
 
+/// A range of paths under one origin.
+pub(crate) type OriginRange = Range<(OriginId, Path)>;
 /// Ranges of paths, each under one origin.
-pub(crate) type PathRanges = rangemap::RangeSet<(crate::OriginId, Path)>;
+pub(crate) type PathRanges = rangemap::RangeSet<(OriginId, Path)>;
 
 /// Text that is not a valid path.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -89,8 +93,13 @@ impl Path {
     }
 
     /// Returns the range of the paths that this prefix covers.
-    pub(crate) fn to_range(&self) -> std::ops::Range<Self> {
+    pub(crate) fn to_range(&self) -> Range<Self> {
         self.clone()..self.to_upper_bound()
+    }
+
+    /// Returns [`Self::to_range`] under `origin`.
+    pub(crate) fn to_origin_range(&self, origin: OriginId) -> OriginRange {
+        (origin, self.clone())..(origin, self.to_upper_bound())
     }
 
     /// Iterates over the keys of `/`, each further ancestor, and this path.

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 
-use crate::{Path, Prefix};
+use crate::path::{OriginRange, PathRanges};
+use crate::{OriginId, Path, Prefix};
 
 /// Most sets are this small, and scanning them is faster than building a range.
 const MAX_LINEAR_SEARCH_LENGTH: usize = 4;
@@ -136,6 +137,20 @@ impl PrefixSet {
                 start = member.to_upper_bound();
             }
             ranges.push(start..prefix.to_upper_bound());
+        }
+        ranges
+    }
+
+    /// Returns the ranges within `prefixes` that this set does not cover, and that `visited` lacks.
+    pub(crate) fn list_unvisited_ranges(
+        &self,
+        origin: OriginId,
+        prefixes: &[Prefix],
+        visited: &PathRanges,
+    ) -> Vec<OriginRange> {
+        let mut ranges = Vec::new();
+        for range in prefixes.iter().flat_map(|prefix| self.list_uncovered_ranges(prefix)) {
+            ranges.extend(visited.gaps(&((origin, range.start)..(origin, range.end))));
         }
         ranges
     }

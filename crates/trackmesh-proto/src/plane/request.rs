@@ -1,7 +1,5 @@
 //! The requester's side of edits: sending them, and applying their markers (E1 to E3, E5, D4).
 
-use std::ops::Range;
-
 use super::channel::Inbound;
 use super::direction::RouteKey;
 use super::scan::Scan;
@@ -9,10 +7,11 @@ use super::track::RouteState;
 use super::track_table::TURN_TRACK_COUNT;
 use super::{Plane, PlaneEvent, TrackId};
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
+use crate::path::PathRanges;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::{Edit, PlaneMessage};
-use crate::{CloseCode, CloseReason, OriginId, Path, PeerKind, Prefix, PrefixSet};
+use crate::{CloseCode, CloseReason, OriginId, Prefix, PrefixSet};
 
 /// Bounds the edits that await markers. Further changes merge until a marker arrives.
 const MAX_SENT_EDITS: usize = 65_536;
@@ -26,7 +25,7 @@ const MAX_RESUME_VISIT_COUNT: usize = 16 * TURN_TRACK_COUNT;
 pub(super) struct OutgoingEdit {
     edit: Edit,
     /// The newly covered paths that are still to be searched for `resumed_tracks`.
-    unvisited_paths: Vec<Range<Path>>,
+    unvisited_paths: PathRanges,
     resumed_tracks: Vec<TrackId>,
     /// The number of prefixes written, counting `remove` and then `add`.
     written_count: usize,
@@ -113,9 +112,7 @@ impl Plane {
                     resume.encode(self.kind, batch);
                     self.statistics.increment(Counter::ResumeCursorsSent);
                 }
-            } else if let Some(paths) = outgoing.unvisited_paths.pop() {
-                let (ids, slice_end) = self.tracks.list_slice(outgoing.edit.origin, paths.clone());
-                outgoing.unvisited_paths.extend((slice_end < paths.end).then_some(slice_end..paths.end));
+            } else if let Some((_, ids)) = self.tracks.take_slice(&mut outgoing.unvisited_paths) {
                 visit_count += ids.len();
                 // An ended track starts at its end record, which is smaller than a resume cursor.
                 outgoing.resumed_tracks = self.tracks.filter_tracks(&ids, |track| {
@@ -140,18 +137,20 @@ impl Plane {
     fn prepare_edit(&mut self, slot: Slot) -> Option<OutgoingEdit> {
         let super::Channel { policy, inbound, .. } = &mut self.channels[slot.index()];
         let edit = inbound.take_unsent_edit()?;
-        let (mut unvisited_paths, is_last) = (Vec::new(), inbound.unsent_edits.is_empty());
+        let mut unvisited_paths = PathRanges::new();
         // Resume cursors would reveal other publishers' paths.
-        if policy.peer_kind != Some(PeerKind::Publisher) {
+        if policy.publisher.is_none() {
             let removed: PrefixSet = edit.remove.iter().cloned().collect();
-            for paths in edit.add.iter().flat_map(|prefix| removed.list_uncovered_ranges(prefix)) {
-                let range = (edit.origin, paths.start)..(edit.origin, paths.end);
-                unvisited_paths.extend(inbound.resumed_paths.gaps(&range).map(|gap| gap.start.1..gap.end.1));
-                inbound.resumed_paths.extend((!is_last).then_some(range));
-            }
+            unvisited_paths.extend(removed.list_unvisited_ranges(
+                edit.origin,
+                &edit.add,
+                &inbound.resumed_paths,
+            ));
         }
-        if is_last {
+        if inbound.unsent_edits.is_empty() {
             inbound.resumed_paths.clear();
+        } else {
+            inbound.resumed_paths.extend(unvisited_paths.iter().cloned());
         }
         Some(OutgoingEdit { edit, unvisited_paths, resumed_tracks: Vec::new(), written_count: 0 })
     }
@@ -190,13 +189,7 @@ impl Plane {
     pub fn park_inbound_routes(&mut self, slot: Slot, edit: &Edit) {
         let (Inbound { state, parked_paths, .. }, origin) =
             (&self.channels[slot.index()].inbound, edit.origin);
-        let mut gaps = Vec::new();
-        for paths in
-            edit.remove.iter().flat_map(|prefix| state.interest.get(origin).list_uncovered_ranges(prefix))
-        {
-            gaps.extend(parked_paths.gaps(&((origin, paths.start)..(origin, paths.end))));
-        }
-        for gap in gaps {
+        for gap in state.interest.get(origin).list_unvisited_ranges(origin, &edit.remove, parked_paths) {
             let (ids, slice_end) = self.tracks.list_slice(origin, gap.start.1.clone()..gap.end.1.clone());
             self.park_inbound_tracks(slot, origin, &ids);
             if slice_end < gap.end.1 {
@@ -234,9 +227,9 @@ impl Plane {
             )));
         }
         // No route is held for a publisher's listing.
-        let listed_paths = match channel.policy.peer_kind {
-            Some(PeerKind::Publisher) => Vec::new(),
-            _ => state.synced.get(origin).list_uncovered_ranges(&prefix),
+        let listed_paths = match channel.policy.publisher {
+            Some(_) => Vec::new(),
+            None => state.synced.get(origin).list_uncovered_ranges(&prefix),
         };
         state.synced.update(origin, |synced| synced.insert(prefix.clone()));
         listed_paths.into_iter().for_each(|paths| self.start_scan(Scan::RefreshUnlisted, origin, paths));

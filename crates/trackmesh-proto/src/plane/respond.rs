@@ -213,13 +213,10 @@ impl Plane {
         let mut visit_count = 0;
         loop {
             let outbound = &mut self.channels[slot.index()].outbound;
-            let Some(Range { start, end }) = outbound.pending_cut.first().cloned() else { return true };
             if visit_count >= TURN_TRACK_COUNT && self.now < outbound.cut_deadline {
-                return false;
+                return outbound.pending_cut.is_empty();
             }
-            let origin = start.0;
-            let (ids, slice_end) = self.tracks.list_slice(origin, start.1.clone()..end.1);
-            outbound.pending_cut.remove(start..(origin, slice_end));
+            let Some((origin, ids)) = self.tracks.take_slice(&mut outbound.pending_cut) else { return true };
             self.park_routes(slot, origin, &ids);
             visit_count += ids.len();
         }

@@ -37,10 +37,7 @@ impl Scans {
 
     /// Returns whether `scan` has yet to visit tracks of `origin` within `prefix`.
     pub fn is_pending(&self, scan: Scan, origin: OriginId, prefix: &Prefix) -> bool {
-        let overlaps = |paths: &PathRanges| {
-            paths.overlaps(&((origin, prefix.clone())..(origin, prefix.to_upper_bound())))
-        };
-        self.pending.get(&scan).is_some_and(overlaps)
+        self.pending.get(&scan).is_some_and(|paths| paths.overlaps(&prefix.to_origin_range(origin)))
     }
 
     pub fn remove_session(&mut self, slot: Slot) {
@@ -89,10 +86,7 @@ impl Plane {
     /// Visits the next slice of `scan`, if it has one. Returns its origin and its number of tracks.
     fn advance_scan(&mut self, scan: Scan) -> Option<(OriginId, usize)> {
         let paths = self.scans.pending.get_mut(&scan)?;
-        let Range { start, end } = paths.first().cloned().expect("no set in `pending` is empty");
-        let origin = start.0;
-        let (ids, slice_end) = self.tracks.list_slice(origin, start.1.clone()..end.1);
-        paths.remove(start..(origin, slice_end));
+        let (origin, ids) = self.tracks.take_slice(paths).expect("no set in `pending` is empty");
         if paths.is_empty() {
             self.scans.pending.remove(&scan);
         }

@@ -1,16 +1,16 @@
 //! Interest that stays on a former upstream until nothing more is needed from it (R8).
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use super::scan::Scan;
 use super::track::{Output, RouteState, Source};
 use super::{Plane, PlaneEvent, Track};
+use crate::path::PathRanges;
 use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::{OriginId, Path, Prefix, PrefixSet, Timestamp};
+use crate::{OriginId, Prefix, PrefixSet, Timestamp};
 
 /// A check may visit every track of the origin, so the interval grows with the age of the standby.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -31,8 +31,8 @@ struct Standby {
     /// The start of the current timeout.
     renewed_at: Timestamp,
     check_at: Timestamp,
-    /// What an unfinished check has yet to visit, the next range last.
-    unchecked_paths: Vec<Range<Path>>,
+    /// What an unfinished check has yet to visit.
+    unchecked_paths: PathRanges,
     /// Whether routing excludes a cycle of standbys, for as long as the origin stays unreachable.
     is_loop_free: bool,
 }
@@ -74,7 +74,7 @@ impl Plane {
                     started_at: now,
                     renewed_at: now,
                     check_at,
-                    unchecked_paths: Vec::new(),
+                    unchecked_paths: PathRanges::new(),
                     is_loop_free: false,
                 },
             );
@@ -170,11 +170,11 @@ impl Plane {
             }
         };
         if unchecked_paths.is_empty() {
-            unchecked_paths.extend(prefixes.iter().map(Prefix::to_range));
+            unchecked_paths.extend(prefixes.iter().map(|prefix| prefix.to_origin_range(origin)));
         }
-        while let Some(paths) = unchecked_paths.pop_if(|_| *remaining_count > 0) {
-            let (ids, slice_end) = self.tracks.list_slice(origin, paths.clone());
-            unchecked_paths.extend((slice_end < paths.end).then_some(slice_end..paths.end));
+        while *remaining_count > 0
+            && let Some((_, ids)) = self.tracks.take_slice(unchecked_paths)
+        {
             *remaining_count = remaining_count.saturating_sub(ids.len());
             self.tracks.prefetch_routes(&ids);
             if ids.iter().any(|id| needs_standby(&self.tracks[*id])) {

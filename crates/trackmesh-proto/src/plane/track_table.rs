@@ -9,7 +9,7 @@ use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 
 use super::{Track, TrackId};
-use crate::path::PathRanges;
+use crate::path::{OriginRange, PathRanges};
 use crate::{Epoch, OriginId, Path, Prefix, PrefixSet};
 
 /// Tracks in one step of work that grows with a table: about 16 KiB of announcements, or 0.5 ms.
@@ -117,6 +117,14 @@ impl TrackTable {
         (ids, paths.end)
     }
 
+    /// Removes the first slice from `pending`. Returns its origin and its tracks.
+    pub(super) fn take_slice(&self, pending: &mut PathRanges) -> Option<(OriginId, Vec<TrackId>)> {
+        let Range { start: (origin, start), end: (_, end) } = pending.first()?.clone();
+        let (ids, slice_end) = self.list_slice(origin, start.clone()..end);
+        pending.remove((origin, start)..(origin, slice_end));
+        Some((origin, ids))
+    }
+
     /// Lists the tracks of `origin` that `prefixes` cover and `excluded` does not. It visits no
     /// other track, so an edit that keeps its coverage costs nothing per route.
     ///
@@ -129,15 +137,12 @@ impl TrackTable {
         excluded: &PrefixSet,
         visited: &mut PathRanges,
     ) -> Vec<TrackId> {
-        let mut ids = Vec::new();
-        for range in prefixes.iter().flat_map(|prefix| excluded.list_uncovered_ranges(prefix)) {
-            let (range, old_count) = ((origin, range.start)..(origin, range.end), ids.len());
-            for gap in visited.gaps(&range) {
-                ids.extend(self.iter_range(origin, gap.start.1..gap.end.1));
-            }
-            if ids.len() > old_count.max(SLICE_TRACK_COUNT) {
-                visited.insert(range);
-            }
+        let ranges = excluded.list_unvisited_ranges(origin, prefixes, visited);
+        let iter_tracks =
+            |range: &OriginRange| self.iter_range(origin, range.start.1.clone()..range.end.1.clone());
+        let ids = Vec::from_iter(ranges.iter().flat_map(iter_tracks));
+        if ids.len() > SLICE_TRACK_COUNT {
+            visited.extend(ranges);
         }
         ids
     }
