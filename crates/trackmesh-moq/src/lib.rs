@@ -6,6 +6,7 @@
 
 mod egress;
 mod ingest;
+mod listeners;
 mod message;
 mod names;
 mod refusal;

@@ -1,4 +1,4 @@
-//! The gateway's settings, listeners and accept loop.
+//! The gateway's settings and accept loop.
 
 use std::convert::Infallible;
 use std::io;
@@ -14,6 +14,7 @@ use trackmesh::{ClientOptions, PrefixSet, Subscriber, Watcher};
 use trackmesh_proto::Authorizer;
 
 use crate::egress::Egress;
+use crate::listeners::{bind_listeners, bind_quic_listener};
 use crate::session::{SessionContext, serve_quic_session};
 use crate::web::WebServer;
 
@@ -88,13 +89,8 @@ impl Gateway {
             None
         };
 
-        let convert_tcp_error = |error| GatewayError::TcpListener(config.listen, error);
-        let tcp_listener = TcpListener::bind(config.listen).await.map_err(convert_tcp_error)?;
-        let address = tcp_listener.local_addr().map_err(convert_tcp_error)?;
-        quic_config.bind = Some(moq_tokio::listen::Bind::Addr(address));
-        let convert_quic_error = |error| GatewayError::QuicListener(address, Box::new(error));
-        let quic_server = quic_config.init(moq_tokio::quic::Config::default()).map_err(convert_quic_error)?;
-        let quic_listener = quic_server.listen().await.map_err(convert_quic_error)?;
+        let (address, tcp_listener, quic_listener) =
+            bind_listeners(config.listen, |address| bind_quic_listener(quic_config.clone(), address)).await?;
 
         let subscriber = Subscriber::connect(&config.relays, config.client_options.clone()).await?;
         let watcher = Watcher::connect(&config.relays, config.client_options.clone()).await?;

@@ -1,12 +1,13 @@
 //! Tokens, grants and bad input.
 
+use std::net::UdpSocket;
 use std::time::Duration;
 
 use moq_tokio::moq_net::Timestamp;
 use trackmesh_auth::Permissions;
 
 use super::clients::{Gateway, MoqClient, VIDEO_TRACK, expect_group};
-use crate::harness::{ConfigDirectory, Issuer, Relay, run_command};
+use crate::harness::{ConfigDirectory, Issuer, Relay, ReservedAddress, run_command, wait_for_value};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -124,4 +125,15 @@ fn requires_credentials_beyond_loopback() {
     let relay = Relay::start("r0", &[]);
     let output = run_command(&["gateway", "--listen=0.0.0.0:0", "--relay", &relay.address]);
     output.assert_failure(2, &["0.0.0.0:0", "not loopback"]);
+}
+
+#[test]
+fn fails_if_a_fixed_port_is_in_use_for_udp() {
+    let relay = Relay::start("r0", &[]);
+    let (_udp_socket, listen) = wait_for_value("a port that is free for TCP and UDP", || {
+        let listen = ReservedAddress::reserve();
+        Some((UdpSocket::bind(&listen.address).ok()?, listen))
+    });
+    let output = run_command(&["gateway", "--listen", &listen.address, "--relay", &relay.address]);
+    output.assert_failure(1, &[&format!("cannot listen on UDP address {}", listen.address), "in use"]);
 }
