@@ -1,6 +1,6 @@
 //! What passes through gateways, and what does not look complete.
 
-use moq_tokio::moq_net::{Timestamp, announce};
+use moq_tokio::moq_net::{Timestamp, announce, kio};
 
 use super::clients::{Gateway, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
 use crate::harness::{JsonPublisher, Relay, start_chain, wait_until};
@@ -89,11 +89,16 @@ async fn merges_viewers_into_one_interest_set() {
 
     let mut first_track = first.subscribe_track("cam-1", VIDEO_TRACK).await.unwrap();
     expect_group(&mut first_track, 4, "key").await;
-    let second_tracks = [
+    let mut second_tracks = [
         second.subscribe_track("cam-1", VIDEO_TRACK).await.unwrap(),
         second.subscribe_track("cam-2", VIDEO_TRACK).await.unwrap(),
     ];
+    expect_group(&mut second_tracks[0], 4, "key").await;
+    // The moq crates send SUBSCRIBE at the first read of a track.
+    assert!(second_tracks[1].poll_recv_group(&kio::Waiter::noop()).is_pending());
     wait_for_interest(&["/cam-1/video%2Fhd", "/cam-2/video%2Fhd"]);
+    let _later_group = cameras[1].start_group(0, "later");
+    expect_group(&mut second_tracks[1], 0, "later").await;
     drop(second_tracks);
     wait_for_interest(&["/cam-1/video%2Fhd"]);
     drop(first_track);
