@@ -1,8 +1,9 @@
 //! Turns the frames of one epoch of a mesh track into a MoQ track.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use moq_net::{Error, Timescale, Timestamp, group, track};
+use tokio::time::{Instant, sleep, timeout_at};
 use trackmesh::Frame;
 
 use crate::message::Message;
@@ -12,6 +13,13 @@ const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
 /// Mesh group 0 holds several MoQ groups. An IETF subscription begins at the group that is newest when
 /// the MoQ library sets it up, so those after the first are held this long after the request.
 const HOLD_DURATION: Duration = Duration::from_millis(100);
+/// A new track is kept this long without a viewer. A moq-lite viewer requests the track's properties
+/// and subscribes one round trip later, and the MoQ library reports the track as unused in between.
+const SUBSCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time for the viewers' sessions to begin sending the last groups of a track.
+const MIN_FINISH_DELAY: Duration = Duration::from_millis(100);
+/// A complete group that a viewer has not received delays the end of its track by at most this long.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct TrackWriter {
     producer: track::Producer,
@@ -24,6 +32,11 @@ pub(super) struct TrackWriter {
     is_interrupted: bool,
     hold_deadline: Option<Instant>,
     held_frames: Vec<Frame>,
+    subscribe_deadline: Instant,
+    /// Complete groups that sessions may still be sending, each with its delivery deadline.
+    recent_groups: Vec<(group::Producer, Instant)>,
+    /// Whether [`Message::TrackEnd`] has arrived.
+    has_end_message: bool,
 }
 
 impl TrackWriter {
@@ -42,6 +55,9 @@ impl TrackWriter {
             is_interrupted: false,
             hold_deadline: Some(Instant::now() + HOLD_DURATION),
             held_frames: Vec::new(),
+            subscribe_deadline: Instant::now() + SUBSCRIBE_TIMEOUT,
+            recent_groups: Vec::new(),
+            has_end_message: false,
         }
     }
 
@@ -57,6 +73,7 @@ impl TrackWriter {
         }
         // A track that is covered again restarts at the first frame of a group.
         if Some((frame.group, frame.index)) <= self.cursor {
+            self.is_interrupted = false;
             return;
         }
         if frame.index == 0 {
@@ -92,7 +109,7 @@ impl TrackWriter {
             }
             Message::GroupEnd => self.close_group(Ok(())),
             Message::GroupAbort => self.close_group(Err(INCOMPLETE_GROUP_ERROR)),
-            Message::TrackEnd => self.producer.finish()?,
+            Message::TrackEnd => self.has_end_message = true,
         }
         Ok(())
     }
@@ -123,7 +140,9 @@ impl TrackWriter {
         let Some(group) = self.open_group.take() else { return };
         // Either call fails only if the group is already closed.
         let _ = match outcome {
-            Ok(()) => group.finish(),
+            Ok(()) => {
+                group.finish().map(|()| self.recent_groups.push((group, Instant::now() + DELIVERY_TIMEOUT)))
+            }
             Err(error) => group.abort(error),
         };
     }
@@ -151,18 +170,34 @@ impl TrackWriter {
         self.release_held_frames();
         self.is_interrupted |= !is_finished;
         self.end_mesh_group();
-        // Either call fails only if the track is already closed.
-        if is_finished && self.timescale.is_none() {
-            let _ = self.producer.finish();
-        } else if self.producer.final_sequence().is_none() {
+        if self.has_end_message || is_finished && self.timescale.is_none() {
+            tokio::spawn(self.finish_track());
+        } else {
+            // Aborting fails only if the track is already closed.
             let _ = self.producer.abort(Error::Cancel);
         }
     }
 
+    /// Declares the end once no session is sending a group. A client of the moq crates stops reading
+    /// when it has the end and the last group, so it would skip an earlier group that arrives later.
+    async fn finish_track(self) {
+        sleep(MIN_FINISH_DELAY).await;
+        for (group, deadline) in &self.recent_groups {
+            let _ = timeout_at(*deadline, group.unused()).await;
+        }
+        // Finishing fails only if the track was aborted as malformed.
+        let _ = self.producer.finish();
+    }
+
     /// Releases held frames that are due. Closes the MoQ track and returns `None` if it has no viewer.
     pub(super) fn handle_timeout(mut self) -> Option<Self> {
-        if self.hold_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+        let now = Instant::now();
+        if self.hold_deadline.is_some_and(|deadline| deadline <= now) {
             self.release_held_frames();
+        }
+        self.recent_groups.retain(|(_, deadline)| now < *deadline);
+        if now < self.subscribe_deadline {
+            return Some(self);
         }
         match self.producer.clone().abort_unused(Error::Cancel) {
             Err(_) => Some(self),
@@ -234,5 +269,38 @@ mod tests {
         writer.mark_interrupted();
         writer.write_frame(&build_frame(1, 0, b"key".into()));
         assert!(group.read_frame().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn finishes_a_replayed_group_that_has_no_new_frame() {
+        let (mut writer, mut group) = open_group(vec![b"key".into()]).await;
+        writer.mark_interrupted();
+        writer.write_frame(&build_frame(0, 0, b"key".into()));
+        writer.write_frame(&build_frame(1, 0, b"key".into()));
+        assert!(group.read_frame().await.unwrap().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keeps_an_unused_track_until_the_subscribe_timeout() {
+        let (writer, _) = open_group(vec![b"key".into()]).await;
+        sleep(SUBSCRIBE_TIMEOUT / 2).await;
+        let writer = writer.handle_timeout().expect("the viewer may still subscribe");
+        sleep(SUBSCRIBE_TIMEOUT).await;
+        assert!(writer.handle_timeout().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn finishes_the_track_after_its_groups_are_sent_or_the_delivery_timeout() {
+        for send_duration in [DELIVERY_TIMEOUT / 2, DELIVERY_TIMEOUT * 2] {
+            let (writer, group) = open_group(vec![b"key".into()]).await;
+            let (mut track, start_time) = (writer.producer.subscribe(None), Instant::now());
+            tokio::spawn(async move {
+                sleep(send_duration).await;
+                drop(group);
+            });
+            writer.end_track(true);
+            assert_eq!(track.finished().await.unwrap(), 1);
+            assert_eq!(start_time.elapsed(), send_duration.min(DELIVERY_TIMEOUT));
+        }
     }
 }
