@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use moq_net::{broadcast, origin, track};
+use moq_net::{broadcast, kio, origin, track};
 use tokio::sync::mpsc;
 use trackmesh::{Epoch, Path, Prefix};
 
@@ -20,11 +20,14 @@ pub(super) struct Directory {
     pub origin: origin::Producer,
     request_sender: mpsc::Sender<TrackRequest>,
     broadcasts: HashMap<Prefix, Broadcast>,
+    unannounced_prefixes: Vec<Prefix>,
+    /// What the MoQ library still serves to viewers for each broadcast that was just retracted.
+    retracted_broadcasts: Vec<kio::Pending<origin::Requesting>>,
 }
 
 #[derive(Default)]
 struct Broadcast {
-    /// `None` if MoQ cannot express the broadcast's name.
+    /// `None` before [`Directory::announce_broadcasts`], or if MoQ cannot express the broadcast's name.
     announcement: Option<Announcement>,
     /// The listed tracks, each with the epoch that this announcement has served.
     tracks: HashMap<Path, Option<Epoch>>,
@@ -35,7 +38,13 @@ struct Announcement(broadcast::Producer);
 
 impl Directory {
     pub(super) fn new(origin: origin::Producer, request_sender: mpsc::Sender<TrackRequest>) -> Self {
-        Self { origin, request_sender, broadcasts: HashMap::new() }
+        Self {
+            origin,
+            request_sender,
+            broadcasts: HashMap::new(),
+            unannounced_prefixes: Vec::new(),
+            retracted_broadcasts: Vec::new(),
+        }
     }
 
     pub(super) fn contains_track(&self, track: &Path) -> bool {
@@ -48,7 +57,7 @@ impl Directory {
         let prefix = get_broadcast_prefix(&track);
         let broadcast = self.broadcasts.entry(prefix.clone()).or_default();
         if broadcast.tracks.is_empty() {
-            broadcast.announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());
+            self.unannounced_prefixes.push(prefix);
         }
         broadcast.tracks.entry(track).or_default();
     }
@@ -58,7 +67,30 @@ impl Directory {
         let Some(broadcast) = self.broadcasts.get_mut(&prefix) else { return };
         broadcast.tracks.remove(track);
         if broadcast.tracks.is_empty() {
-            self.broadcasts.remove(&prefix);
+            self.retract_broadcast(&prefix);
+        }
+    }
+
+    /// Returns the broadcast's tracks.
+    fn retract_broadcast(&mut self, prefix: &Prefix) -> Vec<Path> {
+        self.retracted_broadcasts.push(self.origin.consume().request_broadcast(get_broadcast_name(prefix)));
+        self.broadcasts.remove(prefix).unwrap_or_default().tracks.into_keys().collect()
+    }
+
+    /// Announces new broadcasts once the MoQ library has closed the retracted ones. Until its task has
+    /// done so, it gives the old broadcast to the viewers of a new one with the same name.
+    pub(super) async fn announce_broadcasts(&mut self) {
+        for request in self.retracted_broadcasts.drain(..) {
+            if let Ok(broadcast) = request.await {
+                broadcast.closed().await;
+            }
+        }
+        for prefix in self.unannounced_prefixes.drain(..) {
+            if let Some(Broadcast { announcement: announcement @ None, .. }) =
+                self.broadcasts.get_mut(&prefix)
+            {
+                *announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());
+            }
         }
     }
 
@@ -75,9 +107,9 @@ impl Directory {
     /// Retracts the broadcast of `track` and announces it anew, which makes players start again.
     /// Returns the broadcast's tracks.
     pub(super) fn replace_announcement(&mut self, track: &Path) -> Vec<Path> {
-        let broadcast = self.broadcasts.remove(&get_broadcast_prefix(track)).unwrap_or_default();
-        drop(broadcast.announcement);
-        broadcast.tracks.into_keys().inspect(|path| self.add_track(path.clone())).collect()
+        let tracks = self.retract_broadcast(&get_broadcast_prefix(track));
+        tracks.iter().for_each(|path| self.add_track(path.clone()));
+        tracks
     }
 }
 
@@ -115,6 +147,31 @@ async fn forward_requests(
                 drop(request_sender.send(TrackRequest { path, request, broadcast: requests.consume() }).await)
             }
             Err(_) => request.reject(moq_net::Error::NotFound),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On this single thread, the MoQ library's task runs only while the test waits.
+    #[tokio::test]
+    async fn forwards_a_request_that_immediately_follows_a_new_announcement() {
+        let (request_sender, mut request_receiver) = mpsc::channel(1);
+        let mut directory = Directory::new(moq_tokio::origin::spawn(), request_sender);
+        let (viewer, path) = (directory.origin.consume(), "/cam/hd".parse::<Path>().unwrap());
+        directory.add_track(path.clone());
+        directory.announce_broadcasts().await;
+        let _old_broadcast = viewer.request_broadcast("cam").await.unwrap();
+
+        directory.replace_announcement(&path);
+        directory.announce_broadcasts().await;
+
+        let track = viewer.request_broadcast("cam").await.unwrap().track("hd").unwrap();
+        tokio::select! {
+            request = request_receiver.recv() => assert_eq!(request.unwrap().path, path),
+            result = track.query() => panic!("the request ended with {result:?}"),
         }
     }
 }

@@ -73,6 +73,7 @@ impl Egress {
                 }
                 _ = release_timer.tick() => self.release_unused_tracks(),
             }
+            self.directory.announce_broadcasts().await;
             if self.has_interest_changed && self.edit_count < MAX_EDITS_PER_INTERVAL {
                 self.subscriber.set_interest(self.interest.iter().cloned().collect());
                 (self.has_interest_changed, self.edit_count) = (false, self.edit_count + 1);
