@@ -69,7 +69,7 @@ groups:
       - alert: TrackmeshIdentityConflict
         expr: >-
           increase(trackmesh_relay_id_clashes_total[5m]) > 0
-          or increase(trackmesh_session_closes_total{reason=~"duplicate_relay_id|identity_mismatch"}[5m]) > 2
+          or increase(trackmesh_session_closes_total{reason="identity_mismatch"}[5m]) > 2
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} sees a relay that uses the id of another"
