@@ -3,6 +3,6 @@
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 tools_path=$("$repository/peers/install.sh" zenohd nats-server moq-relay)
-cargo build --release --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target" --bin trackmesh
+cargo build --release -p trackmesh-cli --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target" --bin trackmesh
 export PATH="$repository/target/release:$tools_path:$PATH"
 exec cargo run --release --manifest-path "$repository/peers/Cargo.toml" -- "$@"

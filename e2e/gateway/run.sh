@@ -9,7 +9,7 @@ if ! command -v ffmpeg >/dev/null || ! command -v "${CHROMIUM:-chromium}" >/dev/
 fi
 npm ci --silent --prefix ..
 npm ci --silent
-[[ -v TRACKMESH_BINARY ]] || cargo build --release
+[[ -v TRACKMESH_BINARY ]] || cargo build --release -p trackmesh-cli
 if (($#)); then
     exec node --test-reporter=spec "$@"
 fi

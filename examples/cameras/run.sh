@@ -10,7 +10,7 @@ base_port=${BASE_PORT:-4450}
 colours=(red green blue yellow)
 
 command -v ffmpeg >/dev/null || { echo "ffmpeg is not on PATH" >&2 && exit 2; }
-[[ -v TRACKMESH_BINARY ]] || cargo build --release --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target"
+[[ -v TRACKMESH_BINARY ]] || cargo build --release -p trackmesh-cli --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target"
 trackmesh=${TRACKMESH_BINARY:-$repository/target/release/trackmesh}
 moq=$("$repository/peers/install.sh" moq)/moq
 trap 'kill $(jobs -pr) 2>/dev/null; wait' EXIT
