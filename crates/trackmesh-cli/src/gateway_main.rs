@@ -55,7 +55,7 @@ async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
         extra_track_names: args.track,
     };
     let gateway = Gateway::start(config).await.map_err(|error| match error {
-        GatewayError::MissingCredentials(_) | GatewayError::Certificate(_) => CliError::usage(error),
+        GatewayError::MissingCredentials(_) | GatewayError::Certificate(..) => CliError::usage(error),
         GatewayError::TcpListener(..) | GatewayError::QuicListener(..) => error.into(),
         GatewayError::Relay(error) => convert_error(error),
     })?;

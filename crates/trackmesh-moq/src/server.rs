@@ -42,6 +42,7 @@ pub struct GatewayConfig {
 }
 
 /// The PEM files that the gateway serves. It reloads them when they change.
+#[derive(Debug)]
 pub struct CertificateFiles {
     pub certificate_chain: PathBuf,
     pub private_key: PathBuf,
@@ -52,8 +53,12 @@ pub struct CertificateFiles {
 pub enum GatewayError {
     #[error("listen address {0} is not loopback, so it needs a TLS certificate and a token key")]
     MissingCredentials(SocketAddr),
-    #[error("cannot load the TLS certificate and key")]
-    Certificate(#[from] moq_tokio::tls::Error),
+    #[error(
+        "cannot load TLS certificate {} and key {}, which must be PEM in UTF-8 with no byte order mark",
+        .0.certificate_chain.display(),
+        .0.private_key.display()
+    )]
+    Certificate(CertificateFiles, #[source] moq_tokio::tls::Error),
     #[error("cannot listen on TCP address {0}")]
     TcpListener(SocketAddr, #[source] io::Error),
     #[error("cannot listen on UDP address {0}")]
@@ -81,9 +86,10 @@ impl Gateway {
         let _ = moq_tokio::crypto::install_default();
         let mut quic_config = moq_tokio::listen::Config::default();
         let tls = if let Some(files) = config.certificate {
-            quic_config.tls.cert.push(files.certificate_chain);
-            quic_config.tls.key.push(files.private_key);
-            Some(quic_config.tls.server_config_reloading(vec![b"http/1.1".into()])?)
+            quic_config.tls.cert.push(files.certificate_chain.clone());
+            quic_config.tls.key.push(files.private_key.clone());
+            let tls = quic_config.tls.server_config_reloading(vec![b"http/1.1".into()]);
+            Some(tls.map_err(|error| GatewayError::Certificate(files, error))?)
         } else {
             quic_config.tls.generate.push("localhost".into());
             None

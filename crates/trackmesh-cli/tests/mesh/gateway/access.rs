@@ -137,3 +137,15 @@ fn fails_if_a_fixed_port_is_in_use_for_udp() {
     let output = run_command(&["gateway", "--listen", &listen.address, "--relay", &relay.address]);
     output.assert_failure(1, &[&format!("cannot listen on UDP address {}", listen.address), "in use"]);
 }
+
+#[test]
+fn names_the_files_of_a_certificate_with_a_byte_order_mark() {
+    let relay = Relay::start("r0", &[]);
+    let directory = ConfigDirectory::create_with_tls("r0", &Issuer::generate(), "");
+    let [certificate, key] = ["current/relay.pem", "current/relay.key"].map(|name| directory.get_path(name));
+    std::fs::write(&certificate, format!("\u{feff}{}", std::fs::read_to_string(&certificate).unwrap()))
+        .unwrap();
+    let arguments = ["gateway", "--listen=127.0.0.1:0", "--relay", &relay.address];
+    let output = run_command(&[arguments, ["--listen-cert", &certificate, "--listen-key", &key]].concat());
+    output.assert_failure(2, &[&certificate, &key, "byte order mark"]);
+}
