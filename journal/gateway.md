@@ -67,4 +67,25 @@ group that waits for flow control keeps its slot, so the queue would stay full. 
 write was not measured.
 
 The crates also end a track as soon as its last group arrives. I expected a final burst to lose earlier groups
-that way, but 300 groups over QUIC on loopback lost none in 13 runs. It should need packet loss, and is not handled.
+that way, but 300 groups over QUIC on loopback lost none in 13 runs. I concluded that it needs packet loss.
+
+## Intermittent test failures
+
+The gateway's tests failed 25 times in 2,600 under oversubscription (12 copies on 10 cores). Logging each
+egress event and edit separated six causes. The rates are from runs of one test, 32 to 64 copies at a time.
+
+| Symptom | Rate | Cause | Change |
+|---|---|---|---|
+| The interest never had the second camera. | 18 of 600 | The test: the moq crates send SUBSCRIBE at the first read, and it never read. | The viewer reads both tracks. |
+| A join made three edits: add, remove, add. | seen in the logs | A moq-lite viewer sends TRACK, then SUBSCRIBE one round trip later. The 100 ms release check found the track unused in between. | Keep a new track for 1 s. |
+| A complete group was aborted. | 18 of 300 | After those edits the relay replays the open group. Only a new frame cleared `is_interrupted`. | A replayed frame clears it too. |
+| A track ended cleanly without 1 to 3 of its last 100 groups. | 12 of 600 | The end and the last group overtook earlier groups. | Declare the end when no session holds a group, after 100 ms to 2 s. |
+| The subscription after a new encoder failed. | 1 of 1,500 | The library closes a retracted broadcast in its own task, and until then gives it to new viewers. | Announce after that close. |
+| The gateway did not start on port 0. | 3 of 600 | The port was free for TCP only. | Try up to 32 ports. |
+
+The first symptom looked like a black screen, with a subscription lost when the gateway released the track.
+A probe refuted that: after 1 s, the interest lacked an unread track in 20 of 20 runs, and had it after one
+read in all 20. My guess that losing a final burst needs packet loss was wrong too: WebSocket on loopback does it.
+
+For the new encoder I considered announcing through a dynamic route, which the library distinguishes by first
+hop. By the source, it would then keep the groups of a released track for 30 s, so I did not build it.
