@@ -7,6 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::pem::PemObject;
+use trackmesh::transport::normalize_pem;
 
 use crate::AuthError;
 
@@ -22,8 +23,7 @@ pub struct Pem {
 
 impl Pem {
     pub fn new(name: impl Into<String>, text: &str) -> Self {
-        // A parser skips a section whose first line follows a byte order mark.
-        Self { name: name.into(), text: text.replace('\u{feff}', "") }
+        Self { name: name.into(), text: normalize_pem(text) }
     }
 
     pub fn read_file(path: impl AsRef<Path>) -> Result<Self, AuthError> {

@@ -61,6 +61,18 @@ fn accepts_each_listed_key_and_no_other() {
 }
 
 #[test]
+fn accepts_a_key_appended_to_a_file_with_no_final_newline() {
+    let signers = [(); 2].map(|()| TokenSigner::generate().unwrap());
+    let text = signers.each_ref().map(|signer| signer.public_key.as_str().trim_end()).concat();
+    let verifier = TokenVerifier::new(&[Pem::new("keys.pub", &text)]).unwrap();
+
+    for signer in signers {
+        let token = signer.issue_token(&Permissions::all_tracks(), LIFETIME).unwrap();
+        assert_eq!(verifier.verify_token(&token).unwrap().permissions, Permissions::all_tracks());
+    }
+}
+
+#[test]
 fn refuses_invalid_tokens_without_quoting_them() {
     let (signer, verifier) = generate_keys();
     let now = get_current_timestamp();

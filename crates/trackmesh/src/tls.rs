@@ -51,10 +51,15 @@ pub enum TlsError {
     NoCertificate,
 }
 
+/// Puts each `BEGIN` marker of concatenated PEM files at the start of a line. The parser silently
+/// skips a section that follows a byte order mark, or a file with no final newline.
+pub fn normalize_pem(text: &str) -> String {
+    text.replace('\u{feff}', "").replace("----------BEGIN ", "-----\n-----BEGIN ")
+}
+
 /// Parses a bundle of CA certificates.
 pub fn parse_ca_roots(ca_pem: &[u8]) -> Result<RootCertStore, TlsError> {
-    // Each of several concatenated files may begin with a byte order mark.
-    let ca_pem = String::from_utf8_lossy(ca_pem).replace('\u{feff}', "");
+    let ca_pem = normalize_pem(&String::from_utf8_lossy(ca_pem));
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(ca_pem.as_bytes()) {
         roots.add(certificate?)?;

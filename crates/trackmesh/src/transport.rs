@@ -15,7 +15,7 @@ use tokio_rustls::client::TlsStream;
 use trackmesh_proto::Timestamp;
 
 pub use crate::congestion::BbrSupervisor;
-pub use crate::tls::{build_client_config, create_crypto_provider, parse_ca_roots};
+pub use crate::tls::{build_client_config, create_crypto_provider, normalize_pem, parse_ca_roots};
 use crate::{RELAY_SERVER_NAME, TlsConfig};
 
 /// Bounds name resolution, the TCP handshake and the TLS handshake together.
