@@ -84,10 +84,15 @@ impl CredentialArgs {
         let Some(path) = &self.token_file else { return Ok(self.token.clone()) };
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read token file {path:?}"))?;
-        let token = text.trim_start_matches('\u{feff}').trim();
+        let token = trim_token(&text);
         ensure!(!token.is_empty(), "token file {path:?} is empty");
         Ok(Some(token.to_owned()))
     }
+}
+
+/// Returns the token in `text`, the content of a token file.
+pub fn trim_token(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
 }
 
 fn parse_address(text: &str) -> Result<String, AddressError> {

@@ -9,7 +9,7 @@ use trackmesh::{Prefix, PrefixSet};
 use trackmesh_auth::{Pem, Permissions, TokenSigner, TokenVerifier, VerifiedToken};
 
 use super::cert::write_credentials;
-use crate::client_args::CredentialArgs;
+use crate::client_args::{CredentialArgs, trim_token};
 use crate::error::CliError;
 use crate::output::{print_json, print_line};
 
@@ -114,7 +114,9 @@ pub fn run(args: Args) -> Result<(), CliError> {
 /// Replaces `path` atomically, because a running client may be reading it. The file has mode 0600.
 fn write_token_file(path: &Path, token: &str) -> anyhow::Result<()> {
     // `eyJ` is the base64 of the first bytes of a JWT's header.
-    let is_token = |content: Vec<u8>| content.is_empty() || content.starts_with(b"eyJ");
+    let is_token = |content: Vec<u8>| {
+        content.is_empty() || trim_token(&String::from_utf8_lossy(&content)).starts_with("eyJ")
+    };
     let is_replaceable = !path.exists() || path.is_file() && is_token(std::fs::read(path)?);
     anyhow::ensure!(is_replaceable, "it exists and does not contain a token");
     let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;

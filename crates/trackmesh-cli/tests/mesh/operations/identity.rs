@@ -124,3 +124,16 @@ fn token_check_prints_the_grant_or_the_refusal() {
     assert_eq!(grant["subscribe"], serde_json::json!(["/cup", "/league"]));
     check_token(&other).assert_failure(1, &["signature"]);
 }
+
+#[test]
+fn replaces_a_token_that_follows_a_byte_order_mark() {
+    let credentials = Credentials::generate();
+    credentials.issue_token("viewer", &["--subscribe", "/league"]);
+    let old_token = credentials.read_file("viewer.jwt");
+    std::fs::write(credentials.get_path("viewer.jwt"), format!("\u{feff}\r\n{old_token}")).unwrap();
+
+    credentials.issue_token("viewer", &["--subscribe", "/cup"]);
+
+    let new_token = credentials.read_file("viewer.jwt");
+    assert!(new_token.starts_with("eyJ") && new_token != old_token);
+}
