@@ -127,10 +127,14 @@ impl Plane {
         }
     }
 
-    /// Returns whether peers may still be fetching records of which this relay has the only copy.
+    /// Keeps [`Self::is_serving_orphans`] true for at least `duration`, unless the tracks expire first.
+    pub fn serve_orphans_for(&mut self, duration: Duration) {
+        self.orphans_needed_until = self.orphans_needed_until.max(self.now + duration);
+    }
+
+    /// Returns whether peers may still fetch records of which this relay has the only copy.
     pub fn is_serving_orphans(&self) -> bool {
-        !self.local_deadlines.is_empty()
-            && self.last_fetch_at.is_some_and(|time| self.now < time + self.timers.grace_period)
+        !self.local_deadlines.is_empty() && self.now < self.orphans_needed_until
     }
 
     /// Appends a record to a track that this endpoint publishes.

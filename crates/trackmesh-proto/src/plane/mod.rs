@@ -81,8 +81,8 @@ pub(crate) struct Plane {
     local_deadlines: BTreeSet<(Timestamp, TrackId)>,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
     withdrawn_gaps: BTreeMap<TrackId, Repairs>,
-    /// When a peer last sent `FETCH`.
-    last_fetch_at: Option<Timestamp>,
+    /// Until when peers may need the tracks that have lost their publisher or origin.
+    orphans_needed_until: Timestamp,
     /// `None` on a relay, a subscriber or a watcher.
     publisher: Option<PublisherState>,
     /// Whether to emit [`PlaneEvent::TrackReadable`].
@@ -149,7 +149,7 @@ impl Plane {
             handover_deadline: Timestamp::MAX,
             local_deadlines: BTreeSet::new(),
             withdrawn_gaps: BTreeMap::new(),
-            last_fetch_at: None,
+            orphans_needed_until: Timestamp::ZERO,
             publisher: None,
             has_local_reader: false,
             cache_bytes: 0,
@@ -199,7 +199,7 @@ impl Plane {
             PlaneMessage::Withdraw { origin, alias } => self.handle_withdraw(slot, origin, alias),
             _ if self.kind == PlaneKind::Watch => Err(CloseReason::violation("a watch carries no records")),
             PlaneMessage::Fetch(fetch) => {
-                self.last_fetch_at = Some(self.now);
+                self.serve_orphans_for(self.timers.grace_period);
                 self.handle_fetch(slot, fetch)
             }
             PlaneMessage::Repair { fetch_id, alias, seqs } => self.handle_repair(slot, fetch_id, alias, seqs),

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use super::role::Relay;
 use crate::node::Node;
+use crate::session::Session;
 use crate::slot::Slot;
 use crate::wire::PlaneKind;
-use crate::{CloseCode, CloseReason, RelayConfig, Timestamp};
+use crate::{CloseCode, CloseReason, PeerKind, RelayConfig, Timestamp};
 
 /// How often a draining relay checks what its sessions still lack.
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -20,7 +21,7 @@ pub(super) enum Phase {
         deadline: Timestamp,
     },
     Ready,
-    /// `is_flushing` once clients have had the grace period to move, and fetches of orphans have ceased.
+    /// `is_flushing` once clients have had the grace period to move, and orphans are no longer needed.
     Draining {
         next_check_at: Timestamp,
         is_flushing: bool,
@@ -33,6 +34,17 @@ impl Phase {
             Self::Starting { deadline } | Self::Draining { next_check_at: deadline, .. } => deadline,
             Self::Ready => Timestamp::MAX,
         }
+    }
+}
+
+/// Makes a drain outlast the tracks of the closing `session`, if it is a publisher's. A subscriber that lags
+/// and then changes its path can request them only while their origin has a path (`journal/owed-records.md`).
+pub(super) fn defer_drain_for_publisher(node: &mut Node, session: &Session, code: CloseCode) {
+    let has_tracks = session.peer.as_ref().is_some_and(|peer| peer.kind == PeerKind::Publisher)
+        && node.data.get_channel(session.id.into()).inbound.state.route_count > 0;
+    // A publisher that the drain closes takes its records to its fallback.
+    if has_tracks && code != CloseCode::Draining {
+        node.data.serve_orphans_for(node.timers().retention);
     }
 }
 
@@ -110,6 +122,7 @@ impl Relay {
             let interest = &node.data.get_channel(Slot::from(*session)).outbound.state.interest;
             interest.iter().any(|(origin, _)| origin != self.origin)
         });
-        node.sessions.is_empty() || (is_flushing && self.drain_offsets.is_empty() && !has_transit)
+        let is_flushed = is_flushing && self.drain_offsets.is_empty() && !has_transit;
+        !node.data.is_serving_orphans() && (node.sessions.is_empty() || is_flushed)
     }
 }

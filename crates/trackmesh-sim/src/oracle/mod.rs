@@ -46,7 +46,7 @@ impl Violation {
     }
 }
 
-pub type CheckResult = Result<(), Violation>;
+pub type CheckResult<T = ()> = Result<T, Violation>;
 
 /// What a script guarantees about its run, which determines the promises that apply.
 #[derive(Clone, Debug)]

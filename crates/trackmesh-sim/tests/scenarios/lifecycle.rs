@@ -1,8 +1,4 @@
-//! Relays that start or drain, paths that improve, and publishers that finish.
-
-use std::time::Duration;
-
-use trackmesh_proto::{EndReason, Event};
+//! Relays that start, paths that improve, and publishers that finish.
 
 use crate::common::*;
 
@@ -59,88 +55,6 @@ fn move_to_a_cheaper_path_duplicates_nothing() -> CheckResult {
     let sessions = simulation.world.list_sessions(edge);
     assert_eq!(sessions.iter().filter(|session| session.inbound.frame_count > 0).count(), 2);
     assert_eq!(simulation.world.sum_relay_counter("duplicate_bytes_received"), 0);
-    Ok(())
-}
-
-/// Publishes `track_count` tracks of 30 frames each, stops the publisher, and drains its origin.
-fn check_tail_arrives(
-    simulation: &mut Simulation,
-    [origin, edge]: [NodeId; 2],
-    (track_count, frame_bytes): (usize, usize),
-    claim_time: Duration,
-) -> CheckResult {
-    let world = &mut simulation.world;
-    let (publisher, subscriber) =
-        (world.add_publisher("publisher", &[origin]), world.add_subscriber("subscriber", &[edge]));
-    simulation.set_interest(subscriber, &["/"]);
-    simulation.run_for(seconds(4))?;
-    simulation.begin_faults();
-    // Without time for the claim to spread, the subscriber has to fetch the tracks.
-    let pattern = TrackPattern { max_frame_count: 0, ..TrackPattern::VIDEO };
-    simulation.publish_track(publisher, TRACK, pattern);
-    simulation.run_for(claim_time)?;
-    let paths = (0..track_count).map(|index| format!("/league/match-17/{index:0>900}/720p"));
-    let tracks: Vec<TrackId> =
-        paths.map(|path| simulation.publish_track(publisher, &path, pattern)).collect();
-    if !claim_time.is_zero() {
-        // The first hop then gets every record on the live stream, and fetches nothing.
-        simulation.run_for(millis(100))?;
-    }
-    for track in tracks {
-        (0..30).for_each(|_| simulation.write_frame(track, true, frame_bytes));
-    }
-    simulation.end_all_tracks();
-    simulation.world.update_publisher(publisher, |core, now| core.request_flush(now));
-    simulation.run_for(millis(200))?;
-    assert!(simulation.world.get_publisher(publisher).is_flushed());
-
-    simulation.world.shut_down_node(publisher);
-    simulation.world.drain_relay(origin, seconds(20));
-    simulation.run_for(seconds(7))?;
-
-    assert!(!simulation.world.has_process(origin));
-    assert_eq!(count_frames(simulation, subscriber), 30 * track_count);
-    let events = iter_events(simulation, subscriber);
-    assert!(!events.clone().any(|event| matches!(event, Event::TrackInterrupted { .. })));
-    let is_finished = |event: &&Event| matches!(event, Event::TrackEnded { track, reason: EndReason::Finished, .. } if track.as_str() != TRACK);
-    assert_eq!(events.filter(is_finished).count(), track_count);
-    Ok(())
-}
-
-/// Runs [`check_tail_arrives`] on a chain of five relays, whose link `slow_hop` carries 1 MB/s.
-fn check_tail_crosses_chain(slow_hop: usize, track_count: usize, frame_bytes: usize) -> CheckResult {
-    for claim_time in [Duration::ZERO, seconds(1)] {
-        let mut simulation = Simulation::new(1);
-        let relays: [NodeId; 5] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
-        simulation.world.update_link(relays[slow_hop], relays[slow_hop + 1], |link| {
-            link.bytes_per_second = Some(1_000_000)
-        });
-        check_tail_arrives(&mut simulation, [relays[0], relays[4]], (track_count, frame_bytes), claim_time)?;
-    }
-    Ok(())
-}
-
-#[test]
-fn tail_of_a_drained_origin_crosses_a_slow_link_at_any_hop() -> CheckResult {
-    (0..4).try_for_each(|slow_hop| check_tail_crosses_chain(slow_hop, 1, 150_000))
-}
-
-/// The announcements alone take longer than the drain.
-#[test]
-fn tail_of_a_drained_origin_includes_unannounced_tracks() -> CheckResult {
-    check_tail_crosses_chain(1, 3_000, 10)
-}
-
-/// The retraction through `backup` is late, so interest first moves to a relay without the records.
-#[test]
-fn tail_of_a_drained_origin_survives_a_move_to_a_stale_path() -> CheckResult {
-    for claim_time in [Duration::ZERO, seconds(1)] {
-        let mut simulation = Simulation::new(1);
-        let [origin, primary, backup, edge] = add_diamond(&mut simulation.world);
-        simulation.world.update_link(primary, edge, |link| link.bytes_per_second = Some(1_000_000));
-        simulation.world.update_link(origin, backup, |link| link.delay = millis(100));
-        check_tail_arrives(&mut simulation, [origin, edge], (1, 150_000), claim_time)?;
-    }
     Ok(())
 }
 

@@ -13,3 +13,4 @@ mod memory;
 mod outages;
 mod refusals;
 mod soaks;
+mod tails;

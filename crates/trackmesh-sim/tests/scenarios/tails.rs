@@ -1,0 +1,142 @@
+//! The last records of a publisher that has exited, while their origin drains.
+
+use std::time::Duration;
+
+use trackmesh_proto::{EndReason, Event};
+
+use crate::common::*;
+
+const TRACK: &str = "/league/match-17/cam-4/720p";
+
+/// When the publisher exits.
+#[derive(Clone, Copy, PartialEq)]
+enum Exit {
+    /// The origin then stays for one retention.
+    BeforeDrain,
+    /// The drain has sent it to its fallback, so the origin stays only until its peers have the records.
+    AfterDrainStart,
+}
+
+/// Each with the time for which the claim spreads before the tracks begin.
+const CASES: [(Exit, Duration); 4] = [
+    (Exit::BeforeDrain, Duration::ZERO),
+    (Exit::BeforeDrain, Duration::from_secs(1)),
+    (Exit::AfterDrainStart, Duration::ZERO),
+    (Exit::AfterDrainStart, Duration::from_secs(1)),
+];
+
+/// Publishes `track_count` tracks of 30 frames each, stops the publisher, and drains its origin.
+/// Returns the subscriber.
+fn start_tail(
+    simulation: &mut Simulation,
+    [origin, edge]: [NodeId; 2],
+    (track_count, frame_bytes): (usize, usize),
+    (exit, claim_time): (Exit, Duration),
+) -> CheckResult<NodeId> {
+    let world = &mut simulation.world;
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin, edge]), world.add_subscriber("subscriber", &[edge]));
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.run_for(seconds(4))?;
+    simulation.begin_faults();
+    // Without time for the claim to spread, the subscriber has to fetch the tracks.
+    let pattern = TrackPattern { max_frame_count: 0, ..TrackPattern::VIDEO };
+    simulation.publish_track(publisher, TRACK, pattern);
+    simulation.run_for(claim_time)?;
+    let paths = (0..track_count).map(|index| format!("/league/match-17/{index:0>900}/720p"));
+    let tracks: Vec<TrackId> =
+        paths.map(|path| simulation.publish_track(publisher, &path, pattern)).collect();
+    if !claim_time.is_zero() {
+        // The first hop then gets every record on the live stream, and fetches nothing.
+        simulation.run_for(millis(100))?;
+    }
+    for track in tracks {
+        (0..30).for_each(|_| simulation.write_frame(track, true, frame_bytes));
+    }
+    simulation.end_all_tracks();
+    simulation.world.update_publisher(publisher, |core, now| core.request_flush(now));
+    simulation.run_for(millis(200))?;
+    assert!(simulation.world.get_publisher(publisher).is_flushed());
+
+    simulation.world.shut_down_node(publisher);
+    if exit == Exit::BeforeDrain {
+        simulation.run_for(millis(10))?;
+    }
+    simulation.world.drain_relay(origin, seconds(20));
+    Ok(subscriber)
+}
+
+fn check_tail_arrives(
+    simulation: &mut Simulation,
+    [origin, edge]: [NodeId; 2],
+    (track_count, frame_bytes): (usize, usize),
+    case: (Exit, Duration),
+) -> CheckResult {
+    let subscriber = start_tail(simulation, [origin, edge], (track_count, frame_bytes), case)?;
+    simulation.run_for(seconds(7))?;
+
+    assert_eq!(simulation.world.has_process(origin), case.0 == Exit::BeforeDrain);
+    assert_eq!(count_frames(simulation, subscriber), 30 * track_count);
+    let events = iter_events(simulation, subscriber);
+    assert!(!events.clone().any(|event| matches!(event, Event::TrackInterrupted { .. })));
+    let is_finished = |event: &&Event| matches!(event, Event::TrackEnded { track, reason: EndReason::Finished, .. } if track.as_str() != TRACK);
+    assert_eq!(events.filter(is_finished).count(), track_count);
+    simulation.run_for(millis(3_500))?;
+    assert!(!simulation.world.has_process(origin));
+    Ok(())
+}
+
+/// Adds a chain of five relays, whose link `slow_hop` carries 1 MB/s.
+fn add_slow_chain(world: &mut World, slow_hop: usize) -> [NodeId; 5] {
+    let relays = add_chain(world, LinkConfig::with_delay(millis(10)));
+    world.update_link(relays[slow_hop], relays[slow_hop + 1], |link| link.bytes_per_second = Some(1_000_000));
+    relays
+}
+
+fn check_tail_crosses_chain(slow_hop: usize, track_count: usize, frame_bytes: usize) -> CheckResult {
+    for case in CASES {
+        let mut simulation = Simulation::new(1);
+        let relays = add_slow_chain(&mut simulation.world, slow_hop);
+        check_tail_arrives(&mut simulation, [relays[0], relays[4]], (track_count, frame_bytes), case)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn tail_of_a_drained_origin_crosses_a_slow_link_at_any_hop() -> CheckResult {
+    (0..4).try_for_each(|slow_hop| check_tail_crosses_chain(slow_hop, 1, 150_000))
+}
+
+/// The announcements alone take longer than the drain.
+#[test]
+fn tail_of_a_drained_origin_includes_unannounced_tracks() -> CheckResult {
+    check_tail_crosses_chain(1, 3_000, 10)
+}
+
+/// The retraction through `backup` is late, so interest first moves to a relay without the records.
+#[test]
+fn tail_of_a_drained_origin_survives_a_move_to_a_stale_path() -> CheckResult {
+    for case in CASES {
+        let mut simulation = Simulation::new(1);
+        let [origin, primary, backup, edge] = add_diamond(&mut simulation.world);
+        simulation.world.update_link(primary, edge, |link| link.bytes_per_second = Some(1_000_000));
+        simulation.world.update_link(origin, backup, |link| link.delay = millis(100));
+        check_tail_arrives(&mut simulation, [origin, edge], (1, 150_000), case)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn tail_of_a_drained_origin_survives_a_restart_of_any_other_relay() -> CheckResult {
+    for restarted_index in 1..5 {
+        let mut simulation = Simulation::new(1);
+        let relays = add_slow_chain(&mut simulation.world, 2);
+        let subscriber = start_tail(&mut simulation, [relays[0], relays[4]], (1, 150_000), CASES[1])?;
+        simulation.run_for(seconds(2))?;
+        simulation.world.crash_node(relays[restarted_index]);
+        simulation.world.restart_node(relays[restarted_index]);
+        simulation.run_for(seconds(8))?;
+        assert_eq!(count_frames(&simulation, subscriber), 30, "relay {restarted_index}");
+    }
+    Ok(())
+}
