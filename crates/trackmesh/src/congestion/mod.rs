@@ -22,9 +22,13 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(5);
 /// How long Reno outlasts a backlog. BBR then keeps its window.
 const RENO_DURATION: Duration = Duration::from_millis(50);
 /// BBR's window is at most 2.89 times its rate times the minimum round-trip time.
-const RENO_ENTRY_RTT_RATIO: u32 = 3;
+const RENO_ENTRY_RTT_RATIO: f64 = 3.0;
 /// The same factor after BBR's start-up phase.
-const RENO_EXIT_RTT_RATIO: u32 = 2;
+const RENO_EXIT_RTT_RATIO: f64 = 2.0;
+/// Until this much is acknowledged, the window is still small, and Reno starts without a rate interval.
+const RAMP_UP_BYTES: u64 = 4 << 20;
+/// Above this ratio, BBR's start-up phase less than doubles the window in a round trip.
+const RAMP_UP_RTT_RATIO: f64 = 1.5;
 /// Reno fills the buffer of a saturated link, which delays markers. BBR drains a queue above this.
 const MAX_RENO_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
@@ -68,7 +72,8 @@ impl BbrSupervisor {
         if let Some(current) = self.algorithm
             && self.saturation.is_sample_due(now)
             && let Ok(info) = TcpInfo::read(socket)
-            && let Some(is_saturated) = self.saturation.add_sample(now, info)
+            && let Some(is_saturated) =
+                self.saturation.add_sample(now, info).or(is_ramping_up(info).then_some(false))
         {
             let selected = if is_saturated { Algorithm::Bbr } else { select_algorithm(current, info) };
             if selected == Algorithm::Reno {
@@ -96,10 +101,18 @@ impl BbrSupervisor {
     }
 }
 
-fn select_algorithm(current: Algorithm, TcpInfo { smoothed_rtt, min_rtt, .. }: TcpInfo) -> Algorithm {
-    let ratio = if current == Algorithm::Bbr { RENO_ENTRY_RTT_RATIO } else { RENO_EXIT_RTT_RATIO };
-    let reno_rtts = min_rtt * ratio..min_rtt + MAX_RENO_QUEUE_DELAY;
-    if reno_rtts.contains(&smoothed_rtt) { Algorithm::Reno } else { Algorithm::Bbr }
+fn is_ramping_up(info: TcpInfo) -> bool {
+    info.acknowledged_bytes < RAMP_UP_BYTES
+}
+
+fn select_algorithm(current: Algorithm, info: TcpInfo) -> Algorithm {
+    let ratio = match current {
+        _ if is_ramping_up(info) => RAMP_UP_RTT_RATIO,
+        Algorithm::Bbr => RENO_ENTRY_RTT_RATIO,
+        Algorithm::Reno => RENO_EXIT_RTT_RATIO,
+    };
+    let reno_rtts = info.min_rtt.mul_f64(ratio)..info.min_rtt + MAX_RENO_QUEUE_DELAY;
+    if reno_rtts.contains(&info.smoothed_rtt) { Algorithm::Reno } else { Algorithm::Bbr }
 }
 
 #[cfg(test)]
@@ -131,6 +144,17 @@ mod tests {
     }
 
     #[test]
+    fn selects_reno_at_a_shorter_queue_while_the_connection_ramps_up() {
+        let [smoothed_rtt, min_rtt] = [160, 100].map(Duration::from_millis);
+        for (acknowledged_bytes, expected) in [(RAMP_UP_BYTES - 1, Reno), (RAMP_UP_BYTES, Bbr)] {
+            assert_eq!(
+                select_algorithm(Bbr, TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes }),
+                expected
+            );
+        }
+    }
+
+    #[test]
     fn selects_reno_only_while_the_queue_is_long_and_bounded() {
         let cases = [
             (Bbr, 60, 2, Reno),
@@ -142,7 +166,7 @@ mod tests {
         ];
         for (current, rtt_ms, min_rtt_ms, expected) in cases {
             let [smoothed_rtt, min_rtt] = [rtt_ms, min_rtt_ms].map(Duration::from_millis);
-            let info = TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes: 0 };
+            let info = TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes: RAMP_UP_BYTES };
             assert_eq!(select_algorithm(current, info), expected, "{current:?} with {info:?}");
         }
     }

@@ -15,7 +15,6 @@ const CAPACITY_RATIO: f64 = 1.4;
 pub(super) struct SaturationDetector {
     /// The socket has had a backlog since this time and count of acknowledged bytes.
     interval_start: Option<(Instant, u64)>,
-    has_sample: bool,
     /// In bytes per second, as is `capacity`.
     previous_rate: f64,
     previous_rtt: Duration,
@@ -36,13 +35,9 @@ impl SaturationDetector {
     }
 
     /// At the end of an interval, returns whether its rate is one at which a larger window only
-    /// lengthened the queue. A connection's first backlog needs no interval, because its window has
-    /// yet to grow, and the next sample may be many round trips away.
+    /// lengthened the queue.
     pub fn add_sample(&mut self, now: Instant, info: TcpInfo) -> Option<bool> {
-        let Some((start, start_bytes)) = self.interval_start.replace((now, info.acknowledged_bytes)) else {
-            let is_first = !std::mem::replace(&mut self.has_sample, true);
-            return is_first.then_some(false);
-        };
+        let (start, start_bytes) = self.interval_start.replace((now, info.acknowledged_bytes))?;
         let rate = (info.acknowledged_bytes - start_bytes) as f64 / (now - start).as_secs_f64();
         let is_within = |ratio: f64, other: f64| (other / ratio..other * ratio).contains(&rate);
         if std::mem::take(&mut self.has_window_grown)
@@ -82,18 +77,6 @@ mod tests {
         let steps = [(0, 10), (100, 40), (102, 80), (90, 20), (50, 60)];
         assert_eq!(detect_saturation(true, steps), [false, false, true, true, false]);
         assert_eq!(detect_saturation(false, steps), [false; 5]);
-    }
-
-    #[test]
-    fn only_the_first_backlog_is_judged_without_an_interval() {
-        let (mut detector, now) = (SaturationDetector::default(), Instant::now());
-        let info = TcpInfo { smoothed_rtt: Duration::ZERO, min_rtt: Duration::ZERO, acknowledged_bytes: 0 };
-        for expected in [Some(false), None] {
-            assert!(detector.is_sample_due(now));
-            assert_eq!(detector.add_sample(now, info), expected);
-            assert!(!detector.is_sample_due(now) && detector.is_sample_due(now + MIN_RATE_INTERVAL));
-            detector.handle_drained();
-        }
     }
 
     #[test]
