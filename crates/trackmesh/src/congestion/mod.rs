@@ -26,7 +26,7 @@ const RENO_ENTRY_RTT_RATIO: f64 = 3.0;
 /// The same factor after BBR's start-up phase.
 const RENO_EXIT_RTT_RATIO: f64 = 2.0;
 /// Until this much is acknowledged, the window is still small, and Reno starts without a rate interval.
-const RAMP_UP_BYTES: u64 = 4 << 20;
+const RAMP_UP_BYTES: u64 = 1 << 20;
 /// Above this ratio, BBR's start-up phase less than doubles the window in a round trip.
 const RAMP_UP_RTT_RATIO: f64 = 1.5;
 /// Reno fills the buffer of a saturated link, which delays markers. BBR drains a queue above this.
