@@ -11,7 +11,8 @@ use crate::wire::GapRange;
 use crate::{GapReason, Timestamp};
 
 /// A relay that dies may not have forwarded what it confirmed in this time, so the next relay gets it again.
-const REPLAY_MARGIN: Duration = Duration::from_secs(1);
+/// Anything older is fetched on demand, because a resend delays every newer record (`journal/catch-up.md`).
+const REPLAY_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct PublisherState {
