@@ -11,9 +11,11 @@ pub(crate) const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// a further delay would waste the time for which an intermittent path works.
 const STABLE_SESSION_DURATION: Duration = Duration::from_millis(500);
 /// A dial to a closed port costs its host one reset, and the relay there is probably restarting.
-const CLOSED_PORT_CEILING: Duration = Duration::from_millis(200);
-/// Lasts about 5 s, the longest break that loses nothing.
-const MAX_CLOSED_PORT_DIALS: u32 = 40;
+const CLIENT_CLOSED_PORT_CEILING: Duration = Duration::from_millis(200);
+/// Lets a restarted relay get its links before its clients' backlog fills its queues (`journal/catch-up.md`).
+const RELAY_CLOSED_PORT_CEILING: Duration = Duration::from_millis(50);
+/// How long those ceilings apply in one outage: the longest break that loses nothing.
+const MAX_CLOSED_PORT_WAIT: Duration = Duration::from_secs(5);
 
 /// Returns how long a client dials one relay before it dials the next beside it (L1). `last_close` is why
 /// its last established session closed.
@@ -32,30 +34,40 @@ pub fn select_fallback_delay(last_close: Option<CloseCode>, timers: &Timers) -> 
 #[derive(Debug)]
 pub struct Backoff {
     ceiling: Duration,
-    closed_port_count: u32,
+    closed_port_ceiling: Duration,
+    /// The sum of the delays since the last stable session.
+    total_delay: Duration,
     rng: fastrand::Rng,
 }
 
 impl Backoff {
-    pub fn new(seed: u64) -> Self {
-        Self { ceiling: INITIAL_CEILING, closed_port_count: 0, rng: fastrand::Rng::with_seed(seed) }
+    /// `is_relay` is whether the dialler is a relay.
+    pub fn new(seed: u64, is_relay: bool) -> Self {
+        let closed_port_ceiling =
+            if is_relay { RELAY_CLOSED_PORT_CEILING } else { CLIENT_CLOSED_PORT_CEILING };
+        Self {
+            ceiling: INITIAL_CEILING,
+            closed_port_ceiling,
+            total_delay: Duration::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+        }
     }
 
     /// Shortens the next delay, because a dial has reached a host with no listener.
     pub fn handle_closed_port(&mut self) {
-        if self.closed_port_count < MAX_CLOSED_PORT_DIALS {
-            self.closed_port_count += 1;
-            self.ceiling = self.ceiling.min(CLOSED_PORT_CEILING);
+        if self.total_delay < MAX_CLOSED_PORT_WAIT {
+            self.ceiling = self.ceiling.min(self.closed_port_ceiling);
         }
     }
 
     /// Returns the delay before the next dial. `session_duration` is zero after a failed dial.
     pub fn next_delay(&mut self, session_duration: Duration) -> Duration {
         if session_duration >= STABLE_SESSION_DURATION {
-            (self.ceiling, self.closed_port_count) = (INITIAL_CEILING, 0);
+            (self.ceiling, self.total_delay) = (INITIAL_CEILING, Duration::ZERO);
         }
         let delay = self.ceiling.mul_f64(0.25 + 0.75 * self.rng.f64());
         self.ceiling = (self.ceiling * 2).min(MAX_REDIAL_DELAY);
+        self.total_delay += delay;
         delay
     }
 }
@@ -66,15 +78,21 @@ mod tests {
 
     #[test]
     fn dials_a_closed_port_quickly_for_a_bounded_time_in_each_outage() {
-        let mut backoff = Backoff::new(1);
-        for _ in 0..2 {
-            let delays: [_; 50] = std::array::from_fn(|_| {
-                backoff.handle_closed_port();
-                backoff.next_delay(Duration::ZERO)
-            });
-            assert!(delays[..40].iter().all(|delay| *delay <= CLOSED_PORT_CEILING), "{delays:?}");
-            assert!(delays[42..].iter().all(|delay| *delay >= MAX_REDIAL_DELAY / 4), "{delays:?}");
-            assert!(backoff.next_delay(STABLE_SESSION_DURATION) <= INITIAL_CEILING);
+        for (is_relay, ceiling) in [(false, CLIENT_CLOSED_PORT_CEILING), (true, RELAY_CLOSED_PORT_CEILING)] {
+            let mut backoff = Backoff::new(1, is_relay);
+            for _ in 0..2 {
+                let mut elapsed = backoff.next_delay(STABLE_SESSION_DURATION);
+                while elapsed < 2 * MAX_CLOSED_PORT_WAIT {
+                    backoff.handle_closed_port();
+                    let delay = backoff.next_delay(Duration::ZERO);
+                    if elapsed < MAX_CLOSED_PORT_WAIT {
+                        assert!(delay <= ceiling, "{delay:?} after {elapsed:?}");
+                    } else if elapsed > MAX_CLOSED_PORT_WAIT + 2 * MAX_REDIAL_DELAY {
+                        assert!(delay >= MAX_REDIAL_DELAY / 4, "{delay:?} after {elapsed:?}");
+                    }
+                    elapsed += delay;
+                }
+            }
         }
     }
 }

@@ -48,7 +48,7 @@ struct Dialler {
 impl Dialler {
     async fn run(mut self) {
         let address = self.peer.borrow().address.0.clone();
-        let mut backoff = Backoff::new(fastrand::u64(..));
+        let mut backoff = Backoff::new(fastrand::u64(..), true);
         let mut logged_error = None;
         while self.peer.has_changed().is_ok() {
             let result = Box::pin(self.dial_peer()).await;

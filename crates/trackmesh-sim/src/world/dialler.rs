@@ -43,14 +43,14 @@ impl World {
         let node_id = self.links[link].nodes[0];
         let node = &mut self.nodes[node_id.0];
         let Some(process) = &mut node.process else { return };
-        let diallers = &mut process.driver.diallers;
-        if let Some(dialler) = diallers.first_mut().filter(|_| !matches!(process.core, Core::Relay(_))) {
+        let (diallers, is_relay) = (&mut process.driver.diallers, matches!(process.core, Core::Relay(_)));
+        if let Some(dialler) = diallers.first_mut().filter(|_| !is_relay) {
             dialler.links.push(link);
             return;
         }
         let id =
             DiallerId { node: node_id.0 as u32, generation: node.generation, index: diallers.len() as u32 };
-        let backoff = Backoff::new(self.rng.u64(..));
+        let backoff = Backoff::new(self.rng.u64(..), is_relay);
         diallers.push(Dialler {
             links: vec![link],
             failure_count: 0,

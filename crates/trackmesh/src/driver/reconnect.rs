@@ -27,7 +27,13 @@ pub(super) struct Reconnector<R: Role> {
 
 impl<R: Role> Reconnector<R> {
     pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, timers: Timers) -> Self {
-        Self { shared, relays, timers, backoff: Backoff::new(super::generate_seed()), last_close: None }
+        Self {
+            shared,
+            relays,
+            timers,
+            backoff: Backoff::new(super::generate_seed(), false),
+            last_close: None,
+        }
     }
 
     pub async fn run(mut self) {
