@@ -89,3 +89,19 @@ whole. The first lost its route, and was superseded after 500 ms with no frame. 
 picture soon, so it now applies only while another epoch runs. Testing just the selected successor kept a
 third, running epoch waiting for 10 s in 2 of 100,000 seeds. The independent check found the loss with a
 random schedule; the simulator's oracle accepts `superseded` on any path with two epochs.
+
+## A second restart behind a drained origin
+
+A draining origin left once its neighbours had its records, and they inherited the ended tracks (D6). But a
+route is requested by origin, so only sessions that already had the interest could get them. The independent
+check restarted the origin and then a lagging subscriber's relay, as the manual prescribes, and 8 to 16 of 206
+frames were lost, with a notice.
+
+| Option | Verdict |
+|---|---|
+| The neighbours become origins of the tracks | Every closed link to an origin would flood claims, and several partial copies would compete |
+| The neighbours advertise a path to the dead origin | Nobody can raise its `seqno`, so the path may stay infeasible |
+| The origin drains until the tracks expire | Chosen. A drain takes up to 10 s if a publisher has just left. |
+
+A publisher that the drain itself sends to its fallback does not count, or every origin would take 10 s.
+An origin that crashes still leaves only the inherited routes.

@@ -1,4 +1,4 @@
-//! S9: parsing and matching of paths.
+//! Parsing and matching of paths.
 
 use trackmesh_proto::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 use trackmesh_proto::{Path, PathError, PrefixSet};

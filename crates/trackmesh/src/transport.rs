@@ -210,7 +210,7 @@ where
 mod tests {
     use super::*;
 
-    /// S23: a refusing address costs no time, and a silent one costs one attempt delay.
+    /// A refusing address costs no time, and a silent one costs one attempt delay.
     #[tokio::test(start_paused = true)]
     async fn reaches_an_address_listed_after_a_refusing_and_a_silent_one() {
         let connect = async |target| match target {
