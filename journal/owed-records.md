@@ -101,7 +101,13 @@ frames were lost, with a notice.
 |---|---|
 | The neighbours become origins of the tracks | Every closed link to an origin would flood claims, and several partial copies would compete |
 | The neighbours advertise a path to the dead origin | Nobody can raise its `seqno`, so the path may stay infeasible |
-| The origin drains until the tracks expire | Chosen. A drain takes up to 10 s if a publisher has just left. |
+| The origin drains until the tracks expire | Chosen. A drain takes up to 10 s on every origin. |
 
-A publisher that the drain itself sends to its fallback does not count, or every origin would take 10 s.
+We first exempted a publisher that the drain itself sends to its fallback, to keep most drains at 1 s. A second
+reader lost frames that way: a publisher that exits or crashes just then never hands over its records. It also
+exited at once if everything was confirmed, even by a relay that had crashed; it now waits 2 s for another.
+
+The longer drain would have refused a client with a dead fallback for a whole retention. After three closes by
+draining relays, a client therefore declares that it has no fallback.
+
 An origin that crashes still leaves only the inherited routes.

@@ -60,6 +60,7 @@ impl PublisherCore {
             is_flush_requested: false,
             ended_tracks: VecDeque::new(),
             next_retire_at: Timestamp::MAX,
+            reconnect_deadline: None,
         };
         let mut engine = Client::build_engine(now, config, publisher);
         engine.node.data.set_confirmed_time(now);
@@ -158,7 +159,9 @@ impl PublisherCore {
     /// Returns whether a relay has confirmed every record that is not [lost](Self::has_lost_records).
     pub fn is_flushed(&self) -> bool {
         let (publisher, session) = (&self.0.role.application, self.0.node.sessions.iter().next());
-        if session.is_some_and(|(_, session)| publisher.awaits_fetches(&self.0.node, session)) {
+        if publisher.reconnect_deadline.is_some()
+            || session.is_some_and(|(_, session)| publisher.awaits_fetches(&self.0.node, session))
+        {
             return false;
         }
         session.map_or(publisher.confirmed, |(_, session)| publisher.get_confirmed(session)).write_count
@@ -209,6 +212,8 @@ struct Publisher {
     /// Ended tracks that are still announced, oldest first (D6).
     ended_tracks: VecDeque<(Checkpoint, TrackId)>,
     next_retire_at: Timestamp,
+    /// Until when ended tracks wait for another session, because the last relay may not have forwarded them.
+    reconnect_deadline: Option<Timestamp>,
 }
 
 impl Publisher {
@@ -254,11 +259,15 @@ impl Application for Publisher {
         self.confirmed = self.get_confirmed(session);
         self.checkpoints.clear();
         plane.set_confirmed_time(self.confirmed.time);
+        if session.peer.is_some() && !self.ended_tracks.is_empty() {
+            self.reconnect_deadline = Some(plane.now + plane.timers.close_timeout);
+        }
     }
 
     /// Withdraws the tracks that ended one retention ago, once a relay has had the chance to get them.
     fn handle_timeout(&mut self, node: &mut Node) {
         let (now, retention) = (node.now(), node.timers().retention);
+        self.reconnect_deadline.take_if(|deadline| now >= *deadline);
         if now < self.next_retire_at {
             return;
         }
@@ -278,6 +287,6 @@ impl Application for Publisher {
     }
 
     fn poll_timeout(&self) -> Timestamp {
-        self.next_retire_at
+        self.next_retire_at.min(self.reconnect_deadline.unwrap_or(Timestamp::MAX))
     }
 }

@@ -14,6 +14,9 @@ use crate::{
     ClientConfig, CloseCode, CloseReason, OriginId, PeerKind, Prefix, PrefixSet, SessionId, Timers, Timestamp,
 };
 
+/// After this many, no fallback has answered. The client then declares none, so a draining relay accepts it.
+const MAX_DRAIN_CLOSES: u32 = 3;
+
 /// What distinguishes a publisher, a subscriber and a watcher.
 pub(super) trait Application {
     const KIND: PeerKind;
@@ -60,6 +63,8 @@ pub(super) struct Client<A> {
     grace_deadline: Timestamp,
     /// Until this time, a silent relay gets the whole close timeout although there is a fallback (L1).
     hold_down_deadline: Timestamp,
+    /// Sessions that draining relays have closed or refused since one was last accepted.
+    drain_close_count: u32,
 }
 
 impl<A: Application> Client<A> {
@@ -80,6 +85,7 @@ impl<A: Application> Client<A> {
                 unsynced,
                 grace_deadline: Timestamp::MAX,
                 hold_down_deadline: Timestamp::ZERO,
+                drain_close_count: 0,
             },
         )
     }
@@ -184,7 +190,7 @@ impl<A: Application> Role for Client<A> {
         let ClientConfig { name, token, max_lag, has_fallback, .. } = &self.config;
         Hello {
             max_lag: *max_lag,
-            has_fallback: *has_fallback,
+            has_fallback: *has_fallback && self.drain_close_count < MAX_DRAIN_CLOSES,
             token: Token(token.clone()),
             ..Hello::new(A::KIND, name)
         }
@@ -203,6 +209,7 @@ impl<A: Application> Role for Client<A> {
             node.get_plane_mut(A::PLANE).set_upstream(OriginId::ANY, Upstream::Session(session));
         }
         node.set_policy(session.into(), policy);
+        self.drain_close_count = 0;
         Ok(())
     }
 
@@ -249,6 +256,7 @@ impl<A: Application> Role for Client<A> {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.finish_cut(node.get_plane_mut(A::PLANE));
         self.session = None;
+        self.drain_close_count += u32::from(reason.code == CloseCode::Draining);
         if reason.code.is_timeout() {
             // With one timeout, a client could reach each of two relays just as it falls silent.
             let (now, duration) = (node.now(), node.timers().retention / 2);

@@ -96,6 +96,9 @@ impl Plane {
     /// Takes over a track whose publisher's session has closed.
     pub(super) fn adopt_orphaned_track(&mut self, id: TrackId) {
         self.statistics.increment(Counter::TracksOrphaned);
+        // A subscriber that changes its path can request the track only while this origin runs. The
+        // grace period remains for the rest of a drain (`journal/owed-records.md`).
+        self.serve_orphans_for(self.timers.retention.saturating_sub(self.timers.grace_period));
         let is_complete = self.tracks[id].has_end_record();
         self.set_local_state(
             id,
@@ -128,7 +131,7 @@ impl Plane {
     }
 
     /// Keeps [`Self::is_serving_orphans`] true for at least `duration`, unless the tracks expire first.
-    pub fn serve_orphans_for(&mut self, duration: Duration) {
+    pub(super) fn serve_orphans_for(&mut self, duration: Duration) {
         self.orphans_needed_until = self.orphans_needed_until.max(self.now + duration);
     }
 

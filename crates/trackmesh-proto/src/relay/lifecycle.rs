@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use super::role::Relay;
 use crate::node::Node;
-use crate::session::Session;
 use crate::slot::Slot;
 use crate::wire::PlaneKind;
-use crate::{CloseCode, CloseReason, PeerKind, RelayConfig, Timestamp};
+use crate::{CloseCode, CloseReason, RelayConfig, Timestamp};
 
 /// How often a draining relay checks what its sessions still lack.
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,17 +33,6 @@ impl Phase {
             Self::Starting { deadline } | Self::Draining { next_check_at: deadline, .. } => deadline,
             Self::Ready => Timestamp::MAX,
         }
-    }
-}
-
-/// Makes a drain outlast the tracks of the closing `session`, if it is a publisher's. A subscriber that lags
-/// and then changes its path can request them only while their origin has a path (`journal/owed-records.md`).
-pub(super) fn defer_drain_for_publisher(node: &mut Node, session: &Session, code: CloseCode) {
-    let has_tracks = session.peer.as_ref().is_some_and(|peer| peer.kind == PeerKind::Publisher)
-        && node.data.get_channel(session.id.into()).inbound.state.route_count > 0;
-    // A publisher that the drain closes takes its records to its fallback.
-    if has_tracks && code != CloseCode::Draining {
-        node.data.serve_orphans_for(node.timers().retention);
     }
 }
 

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::admission::{Authorizer, Client};
 use super::demand::Demand;
-use super::lifecycle::{Phase, START_TIMEOUT, defer_drain_for_publisher};
+use super::lifecycle::{Phase, START_TIMEOUT};
 use super::listing_waits::{ListingKey, ListingWaits};
 use super::origin::LocalOrigin;
 use crate::engine::{Role, reject_message};
@@ -252,7 +252,6 @@ impl Role for Relay {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.remove_client(session.id);
-        defer_drain_for_publisher(node, session, reason.code);
         if self.is_neighbour(session) {
             self.neighbours.remove(&session.get_peer().origin);
             if reason.code.is_timeout() {

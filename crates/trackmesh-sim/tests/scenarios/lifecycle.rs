@@ -1,4 +1,4 @@
-//! Relays that start, paths that improve, and publishers that finish.
+//! Relays that start or drain, paths that improve, and publishers that finish.
 
 use crate::common::*;
 
@@ -160,5 +160,26 @@ fn gap_before_a_withdrawal_is_passed_on() -> CheckResult {
 
     assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
     assert_eq!(list_gaps(&simulation, subscriber).len(), 1);
+    Ok(())
+}
+
+#[test]
+fn clients_return_to_a_draining_relay_if_their_fallback_is_down() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let relays @ [relay, fallback] = add_chain(&mut simulation.world, LinkConfig::default());
+    let publisher = simulation.world.add_publisher("publisher", &relays);
+    let subscriber = simulation.world.add_subscriber("subscriber", &relays);
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(4))?;
+
+    simulation.begin_faults();
+    simulation.world.crash_node(fallback);
+    simulation.world.drain_relay(relay, seconds(10));
+    simulation.run_for(millis(300))?;
+    let frame_count = count_frames(&simulation, subscriber);
+    simulation.run_for(seconds(2))?;
+
+    assert!(count_frames(&simulation, subscriber) > frame_count);
     Ok(())
 }

@@ -8,21 +8,16 @@ use crate::common::*;
 
 const TRACK: &str = "/league/match-17/cam-4/720p";
 
-/// When the publisher exits.
-#[derive(Clone, Copy, PartialEq)]
-enum Exit {
-    /// The origin then stays for one retention.
-    BeforeDrain,
-    /// The drain has sent it to its fallback, so the origin stays only until its peers have the records.
-    AfterDrainStart,
-}
+/// The origin stays for about one retention.
+const LONG_DRAIN: Duration = Duration::from_secs(20);
+/// The origin exits while the records are still in flight beyond its neighbour.
+const SHORT_DRAIN: Duration = Duration::from_secs(1);
 
-/// Each with the time for which the claim spreads before the tracks begin.
-const CASES: [(Exit, Duration); 4] = [
-    (Exit::BeforeDrain, Duration::ZERO),
-    (Exit::BeforeDrain, Duration::from_secs(1)),
-    (Exit::AfterDrainStart, Duration::ZERO),
-    (Exit::AfterDrainStart, Duration::from_secs(1)),
+/// The drain timeout, and the time for which the claim spreads before the tracks begin.
+const CASES: [(Duration, Duration); 3] = [
+    (LONG_DRAIN, Duration::ZERO),
+    (LONG_DRAIN, Duration::from_secs(1)),
+    (SHORT_DRAIN, Duration::from_secs(1)),
 ];
 
 /// Publishes `track_count` tracks of 30 frames each, stops the publisher, and drains its origin.
@@ -31,7 +26,7 @@ fn start_tail(
     simulation: &mut Simulation,
     [origin, edge]: [NodeId; 2],
     (track_count, frame_bytes): (usize, usize),
-    (exit, claim_time): (Exit, Duration),
+    (drain_timeout, claim_time): (Duration, Duration),
 ) -> CheckResult<NodeId> {
     let world = &mut simulation.world;
     let (publisher, subscriber) =
@@ -58,11 +53,9 @@ fn start_tail(
     simulation.run_for(millis(200))?;
     assert!(simulation.world.get_publisher(publisher).is_flushed());
 
+    // The two closes cross, so the origin cannot know that the publisher will not reach its fallback.
     simulation.world.shut_down_node(publisher);
-    if exit == Exit::BeforeDrain {
-        simulation.run_for(millis(10))?;
-    }
-    simulation.world.drain_relay(origin, seconds(20));
+    simulation.world.drain_relay(origin, drain_timeout);
     Ok(subscriber)
 }
 
@@ -70,12 +63,12 @@ fn check_tail_arrives(
     simulation: &mut Simulation,
     [origin, edge]: [NodeId; 2],
     (track_count, frame_bytes): (usize, usize),
-    case: (Exit, Duration),
+    case: (Duration, Duration),
 ) -> CheckResult {
     let subscriber = start_tail(simulation, [origin, edge], (track_count, frame_bytes), case)?;
     simulation.run_for(seconds(7))?;
 
-    assert_eq!(simulation.world.has_process(origin), case.0 == Exit::BeforeDrain);
+    assert_eq!(simulation.world.has_process(origin), case.0 == LONG_DRAIN);
     assert_eq!(count_frames(simulation, subscriber), 30 * track_count);
     let events = iter_events(simulation, subscriber);
     assert!(!events.clone().any(|event| matches!(event, Event::TrackInterrupted { .. })));
@@ -94,7 +87,7 @@ fn add_slow_chain(world: &mut World, slow_hop: usize) -> [NodeId; 5] {
 }
 
 fn check_tail_crosses_chain(slow_hop: usize, track_count: usize, frame_bytes: usize) -> CheckResult {
-    for case in CASES {
+    for case in CASES.into_iter().filter(|case| slow_hop > 0 || case.0 == LONG_DRAIN) {
         let mut simulation = Simulation::new(1);
         let relays = add_slow_chain(&mut simulation.world, slow_hop);
         check_tail_arrives(&mut simulation, [relays[0], relays[4]], (track_count, frame_bytes), case)?;
@@ -128,15 +121,45 @@ fn tail_of_a_drained_origin_survives_a_move_to_a_stale_path() -> CheckResult {
 
 #[test]
 fn tail_of_a_drained_origin_survives_a_restart_of_any_other_relay() -> CheckResult {
-    for restarted_index in 1..5 {
+    for (restarted_index, case) in (1..5).flat_map(|index| [(index, CASES[0]), (index, CASES[1])]) {
         let mut simulation = Simulation::new(1);
         let relays = add_slow_chain(&mut simulation.world, 2);
-        let subscriber = start_tail(&mut simulation, [relays[0], relays[4]], (1, 150_000), CASES[1])?;
+        let subscriber = start_tail(&mut simulation, [relays[0], relays[4]], (1, 150_000), case)?;
         simulation.run_for(seconds(2))?;
         simulation.world.crash_node(relays[restarted_index]);
         simulation.world.restart_node(relays[restarted_index]);
         simulation.run_for(seconds(8))?;
         assert_eq!(count_frames(&simulation, subscriber), 30, "relay {restarted_index}");
     }
+    Ok(())
+}
+
+#[test]
+fn tail_that_a_crashed_origin_confirmed_goes_to_the_fallback() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+    let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
+    simulation.set_interest(subscriber, &["/"]);
+    let track = simulation.publish_track(
+        publisher,
+        TRACK,
+        TrackPattern { max_frame_count: 0, ..TrackPattern::VIDEO },
+    );
+    simulation.run_for(seconds(4))?;
+    simulation.begin_faults();
+    simulation.world.cut_link(origin, edge);
+    simulation.write_frame(track, true, 100);
+    simulation.end_track(track);
+    simulation.run_for(millis(400))?;
+    assert!(simulation.world.get_publisher(publisher).is_flushed());
+
+    simulation.world.crash_node(origin);
+    simulation.run_for(millis(3))?;
+    simulation.world.flush_publisher(publisher, seconds(20));
+    simulation.run_for(seconds(3))?;
+
+    assert!(!simulation.world.has_process(publisher));
+    assert_eq!(count_frames(&simulation, subscriber), 1);
     Ok(())
 }
