@@ -107,7 +107,7 @@ We first exempted a publisher that the drain itself sends to its fallback, to ke
 reader lost frames that way: a publisher that exits or crashes just then never hands over its records. It also
 exited at once if everything was confirmed, even by a relay that had crashed; it now waits 2 s for another.
 
-The longer drain would have refused a client with a dead fallback for a whole retention. After three closes by
-draining relays, a client therefore declares that it has no fallback.
+The longer drain would have refused a client with a dead fallback for a whole retention. A client that returns to
+the relay therefore declares no fallback. Counting refusals instead also declared that to healthy relays.
 
 An origin that crashes still leaves only the inherited routes.

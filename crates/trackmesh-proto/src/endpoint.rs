@@ -76,6 +76,9 @@ pub struct SessionOptions {
     pub link_cost: Option<u32>,
     /// The lag at which the peer should skip to the newest group (D11).
     pub max_lag: Option<Duration>,
+    /// Whether this relay has sent the client away as `draining`, and no other has accepted it since.
+    /// The client then declares no fallback, so that it is served until the drain ends.
+    pub is_last_resort: bool,
 }
 
 /// What the transport has proved about a peer.

@@ -93,8 +93,9 @@ impl Dialler {
             }
             None => self.relay.prepare_connection(dial_plaintext(&address).await?, None)?,
         };
+        let link_cost = cost.map(NonZeroU32::get);
         let options =
-            SessionOptions { is_dialler: true, credential, link_cost: cost.map(NonZeroU32::get), max_lag };
+            SessionOptions { is_dialler: true, credential, link_cost, max_lag, ..Default::default() };
         Ok(Session::open(&self.relay, connection, options, address))
     }
 

@@ -11,7 +11,7 @@ use crate::plane::{Plane, TrackId};
 use crate::session::Session;
 use crate::status::{Metrics, SessionStatus};
 use crate::wire::{PlaneKind, RecordKind, SessionMessage};
-use crate::{ClientConfig, Epoch, OriginId, Path, PeerKind, Timers, Timestamp};
+use crate::{ClientConfig, CloseCode, Epoch, OriginId, Path, PeerKind, Timers, Timestamp};
 
 /// How often ended tracks that the relay has not confirmed are examined again.
 const RETIRE_INTERVAL: Duration = Duration::from_millis(250);
@@ -255,11 +255,11 @@ impl Application for Publisher {
         }
     }
 
-    fn handle_closed(&mut self, plane: &mut Plane, session: &Session) {
+    fn handle_closed(&mut self, plane: &mut Plane, session: &Session, code: CloseCode) {
         self.confirmed = self.get_confirmed(session);
         self.checkpoints.clear();
         plane.set_confirmed_time(self.confirmed.time);
-        if session.peer.is_some() && !self.ended_tracks.is_empty() {
+        if session.peer.is_some() && !code.is_refusal() && !self.ended_tracks.is_empty() {
             self.reconnect_deadline = Some(plane.now + plane.timers.close_timeout);
         }
     }

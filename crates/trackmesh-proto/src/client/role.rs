@@ -14,9 +14,6 @@ use crate::{
     ClientConfig, CloseCode, CloseReason, OriginId, PeerKind, Prefix, PrefixSet, SessionId, Timers, Timestamp,
 };
 
-/// After this many, no fallback has answered. The client then declares none, so a draining relay accepts it.
-const MAX_DRAIN_CLOSES: u32 = 3;
-
 /// What distinguishes a publisher, a subscriber and a watcher.
 pub(super) trait Application {
     const KIND: PeerKind;
@@ -30,7 +27,7 @@ pub(super) trait Application {
     fn handle_synced(&mut self, _plane: &mut Plane, _prefix: Prefix) {}
     fn handle_track_changed(&mut self, _plane: &mut Plane, _id: TrackId, _interest: &PrefixSet) {}
     fn handle_track_readable(&mut self, _plane: &mut Plane, _id: TrackId) {}
-    fn handle_closed(&mut self, _plane: &mut Plane, _session: &Session) {}
+    fn handle_closed(&mut self, _plane: &mut Plane, _session: &Session, _code: CloseCode) {}
     fn handle_idle(&mut self, _node: &mut Node, _stream_bytes: u64, _batch: &mut Vec<u8>) {}
     fn handle_timeout(&mut self, _node: &mut Node) {}
     fn poll_timeout(&self) -> Timestamp {
@@ -63,8 +60,6 @@ pub(super) struct Client<A> {
     grace_deadline: Timestamp,
     /// Until this time, a silent relay gets the whole close timeout although there is a fallback (L1).
     hold_down_deadline: Timestamp,
-    /// Sessions that draining relays have closed or refused since one was last accepted.
-    drain_close_count: u32,
 }
 
 impl<A: Application> Client<A> {
@@ -85,7 +80,6 @@ impl<A: Application> Client<A> {
                 unsynced,
                 grace_deadline: Timestamp::MAX,
                 hold_down_deadline: Timestamp::ZERO,
-                drain_close_count: 0,
             },
         )
     }
@@ -186,11 +180,11 @@ impl<A: Application> Role for Client<A> {
         self.finish_cut(node.get_plane_mut(A::PLANE));
     }
 
-    fn build_hello(&self, _session: &Session) -> Hello {
+    fn build_hello(&self, session: &Session) -> Hello {
         let ClientConfig { name, token, max_lag, has_fallback, .. } = &self.config;
         Hello {
             max_lag: *max_lag,
-            has_fallback: *has_fallback && self.drain_close_count < MAX_DRAIN_CLOSES,
+            has_fallback: *has_fallback && !session.options.is_last_resort,
             token: Token(token.clone()),
             ..Hello::new(A::KIND, name)
         }
@@ -209,7 +203,6 @@ impl<A: Application> Role for Client<A> {
             node.get_plane_mut(A::PLANE).set_upstream(OriginId::ANY, Upstream::Session(session));
         }
         node.set_policy(session.into(), policy);
-        self.drain_close_count = 0;
         Ok(())
     }
 
@@ -256,14 +249,13 @@ impl<A: Application> Role for Client<A> {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.finish_cut(node.get_plane_mut(A::PLANE));
         self.session = None;
-        self.drain_close_count += u32::from(reason.code == CloseCode::Draining);
         if reason.code.is_timeout() {
             // With one timeout, a client could reach each of two relays just as it falls silent.
             let (now, duration) = (node.now(), node.timers().retention / 2);
             self.hold_down_deadline = if now < self.hold_down_deadline { now } else { now + duration };
         }
         self.interest.handle_closed();
-        self.application.handle_closed(node.get_plane_mut(A::PLANE), session);
+        self.application.handle_closed(node.get_plane_mut(A::PLANE), session, reason.code);
         if self.renewal != Renewal::Done {
             self.renewal = Renewal::Due;
         }

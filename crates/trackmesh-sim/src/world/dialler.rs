@@ -1,5 +1,6 @@
 //! Dialling and redialling, by the rules that the real drivers follow.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trackmesh_proto::{Backoff, CloseCode, Timers, select_fallback_delay};
@@ -19,6 +20,8 @@ pub(super) struct Dialler {
     failure_count: usize,
     /// Why the last established session closed.
     last_close: Option<CloseCode>,
+    /// The links that have closed a session as `draining` since one was last established.
+    draining_links: BTreeSet<usize>,
     backoff: Backoff,
     /// The relay that the last session duplicated a session with.
     duplicate_peer: Option<String>,
@@ -55,6 +58,7 @@ impl World {
             links: vec![link],
             failure_count: 0,
             last_close: None,
+            draining_links: BTreeSet::new(),
             backoff,
             duplicate_peer: None,
         });
@@ -93,9 +97,20 @@ impl World {
         }
     }
 
+    /// Returns `SessionOptions::is_last_resort` for `socket`.
+    pub(super) fn is_last_resort(&mut self, socket: SocketId) -> bool {
+        let &Connection { dialler: id, link, .. } = self.get_connection(socket);
+        !socket.is_listener && self.get_dialler_mut(id).draining_links.contains(&link)
+    }
+
     /// Redials, unless `code` forbids it, after the session on the dialler's `socket` has closed.
     pub(super) fn handle_dialled_close(&mut self, socket: SocketId, peer: &str, code: CloseCode) {
-        let &Connection { dialler: id, opened_at, .. } = self.get_connection(socket);
+        let &Connection { dialler: id, opened_at, link, .. } = self.get_connection(socket);
+        let draining_links = &mut self.get_dialler_mut(id).draining_links;
+        if !peer.is_empty() {
+            draining_links.clear();
+        }
+        draining_links.extend((code == CloseCode::Draining).then_some(link));
         let is_final = match self.get_process_mut(id.get_node()).core {
             Core::Relay(_) => code == CloseCode::SelfDial,
             Core::Raw(_) => true,

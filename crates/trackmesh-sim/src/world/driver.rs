@@ -64,6 +64,7 @@ impl World {
             credential: Credential::Trusted,
             link_cost: config.cost,
             max_lag: config.max_lag,
+            is_last_resort: self.is_last_resort(socket),
         };
         let clock = self.read_clock(node);
         let process = self.get_process_mut(node);

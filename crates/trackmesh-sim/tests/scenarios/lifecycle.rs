@@ -175,11 +175,13 @@ fn clients_return_to_a_draining_relay_if_their_fallback_is_down() -> CheckResult
 
     simulation.begin_faults();
     simulation.world.crash_node(fallback);
-    simulation.world.drain_relay(relay, seconds(10));
+    simulation.world.drain_relay(relay, seconds(20));
     simulation.run_for(millis(300))?;
     let frame_count = count_frames(&simulation, subscriber);
     simulation.run_for(seconds(2))?;
 
     assert!(count_frames(&simulation, subscriber) > frame_count);
+    simulation.run_for(seconds(8))?;
+    assert!(!simulation.world.has_process(relay));
     Ok(())
 }

@@ -7,6 +7,7 @@ use trackmesh_proto::{EndReason, Event};
 use crate::common::*;
 
 const TRACK: &str = "/league/match-17/cam-4/720p";
+const IDLE_PATTERN: TrackPattern = TrackPattern { max_frame_count: 0, ..TrackPattern::VIDEO };
 
 /// The origin stays for about one retention.
 const LONG_DRAIN: Duration = Duration::from_secs(20);
@@ -14,11 +15,28 @@ const LONG_DRAIN: Duration = Duration::from_secs(20);
 const SHORT_DRAIN: Duration = Duration::from_secs(1);
 
 /// The drain timeout, and the time for which the claim spreads before the tracks begin.
-const CASES: [(Duration, Duration); 3] = [
+type Case = (Duration, Duration);
+
+const CASES: [Case; 4] = [
     (LONG_DRAIN, Duration::ZERO),
     (LONG_DRAIN, Duration::from_secs(1)),
     (SHORT_DRAIN, Duration::from_secs(1)),
+    (SHORT_DRAIN, Duration::ZERO),
 ];
+
+/// Connects a publisher, and a subscriber of every track. Faults may follow.
+fn add_clients(
+    simulation: &mut Simulation,
+    origins: &[NodeId],
+    edge: NodeId,
+) -> CheckResult<(NodeId, NodeId)> {
+    let publisher = simulation.world.add_publisher("publisher", origins);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.run_for(seconds(4))?;
+    simulation.begin_faults();
+    Ok((publisher, subscriber))
+}
 
 /// Publishes `track_count` tracks of 30 frames each, stops the publisher, and drains its origin.
 /// Returns the subscriber.
@@ -26,21 +44,15 @@ fn start_tail(
     simulation: &mut Simulation,
     [origin, edge]: [NodeId; 2],
     (track_count, frame_bytes): (usize, usize),
-    (drain_timeout, claim_time): (Duration, Duration),
+    (drain_timeout, claim_time): Case,
 ) -> CheckResult<NodeId> {
-    let world = &mut simulation.world;
-    let (publisher, subscriber) =
-        (world.add_publisher("publisher", &[origin, edge]), world.add_subscriber("subscriber", &[edge]));
-    simulation.set_interest(subscriber, &["/"]);
-    simulation.run_for(seconds(4))?;
-    simulation.begin_faults();
+    let (publisher, subscriber) = add_clients(simulation, &[origin, edge], edge)?;
     // Without time for the claim to spread, the subscriber has to fetch the tracks.
-    let pattern = TrackPattern { max_frame_count: 0, ..TrackPattern::VIDEO };
-    simulation.publish_track(publisher, TRACK, pattern);
+    simulation.publish_track(publisher, TRACK, IDLE_PATTERN);
     simulation.run_for(claim_time)?;
     let paths = (0..track_count).map(|index| format!("/league/match-17/{index:0>900}/720p"));
     let tracks: Vec<TrackId> =
-        paths.map(|path| simulation.publish_track(publisher, &path, pattern)).collect();
+        paths.map(|path| simulation.publish_track(publisher, &path, IDLE_PATTERN)).collect();
     if !claim_time.is_zero() {
         // The first hop then gets every record on the live stream, and fetches nothing.
         simulation.run_for(millis(100))?;
@@ -63,7 +75,7 @@ fn check_tail_arrives(
     simulation: &mut Simulation,
     [origin, edge]: [NodeId; 2],
     (track_count, frame_bytes): (usize, usize),
-    case: (Duration, Duration),
+    case: Case,
 ) -> CheckResult {
     let subscriber = start_tail(simulation, [origin, edge], (track_count, frame_bytes), case)?;
     simulation.run_for(seconds(7))?;
@@ -86,8 +98,13 @@ fn add_slow_chain(world: &mut World, slow_hop: usize) -> [NodeId; 5] {
     relays
 }
 
-fn check_tail_crosses_chain(slow_hop: usize, track_count: usize, frame_bytes: usize) -> CheckResult {
-    for case in CASES.into_iter().filter(|case| slow_hop > 0 || case.0 == LONG_DRAIN) {
+fn check_tail_crosses_chain(
+    slow_hop: usize,
+    track_count: usize,
+    frame_bytes: usize,
+    cases: &[Case],
+) -> CheckResult {
+    for &case in cases {
         let mut simulation = Simulation::new(1);
         let relays = add_slow_chain(&mut simulation.world, slow_hop);
         check_tail_arrives(&mut simulation, [relays[0], relays[4]], (track_count, frame_bytes), case)?;
@@ -97,13 +114,15 @@ fn check_tail_crosses_chain(slow_hop: usize, track_count: usize, frame_bytes: us
 
 #[test]
 fn tail_of_a_drained_origin_crosses_a_slow_link_at_any_hop() -> CheckResult {
-    (0..4).try_for_each(|slow_hop| check_tail_crosses_chain(slow_hop, 1, 150_000))
+    // A short drain ends before a slow first hop has the records.
+    check_tail_crosses_chain(0, 1, 150_000, &CASES[..2])?;
+    (1..4).try_for_each(|slow_hop| check_tail_crosses_chain(slow_hop, 1, 150_000, &CASES))
 }
 
-/// The announcements alone take longer than the drain.
+/// The announcements alone take longer than a short drain, which therefore leaves no time to fetch.
 #[test]
 fn tail_of_a_drained_origin_includes_unannounced_tracks() -> CheckResult {
-    check_tail_crosses_chain(1, 3_000, 10)
+    check_tail_crosses_chain(1, 3_000, 10, &CASES[..3])
 }
 
 /// The retraction through `backup` is late, so interest first moves to a relay without the records.
@@ -138,16 +157,9 @@ fn tail_of_a_drained_origin_survives_a_restart_of_any_other_relay() -> CheckResu
 fn tail_that_a_crashed_origin_confirmed_goes_to_the_fallback() -> CheckResult {
     let mut simulation = Simulation::new(1);
     let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
-    let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
-    let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
-    simulation.set_interest(subscriber, &["/"]);
-    let track = simulation.publish_track(
-        publisher,
-        TRACK,
-        TrackPattern { max_frame_count: 0, ..TrackPattern::VIDEO },
-    );
-    simulation.run_for(seconds(4))?;
-    simulation.begin_faults();
+    let (publisher, subscriber) = add_clients(&mut simulation, &[origin, edge], edge)?;
+    let track = simulation.publish_track(publisher, TRACK, IDLE_PATTERN);
+    simulation.run_for(seconds(1))?;
     simulation.world.cut_link(origin, edge);
     simulation.write_frame(track, true, 100);
     simulation.end_track(track);
@@ -161,5 +173,22 @@ fn tail_that_a_crashed_origin_confirmed_goes_to_the_fallback() -> CheckResult {
 
     assert!(!simulation.world.has_process(publisher));
     assert_eq!(count_frames(&simulation, subscriber), 1);
+    Ok(())
+}
+
+#[test]
+fn tail_of_a_drained_origin_leaves_it_although_the_publisher_stays() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [origin, .., edge] = add_slow_chain(&mut simulation.world, 0);
+    let (publisher, subscriber) = add_clients(&mut simulation, &[origin], edge)?;
+    let track = simulation.publish_track(publisher, TRACK, IDLE_PATTERN);
+    simulation.run_for(seconds(1))?;
+    (0..30).for_each(|_| simulation.write_frame(track, true, 150_000));
+
+    simulation.world.drain_relay(origin, LONG_DRAIN);
+    simulation.run_for(seconds(7))?;
+
+    assert!(!simulation.world.has_process(origin));
+    assert_eq!(count_frames(&simulation, subscriber), 30);
     Ok(())
 }

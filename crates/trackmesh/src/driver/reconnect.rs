@@ -1,5 +1,6 @@
 //! The life of a driver task: dial the relays in order, run a session, back off, and repeat.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ pub(super) struct Reconnector<R: Role> {
     backoff: Backoff,
     /// Why the last established session closed.
     last_close: Option<CloseCode>,
+    /// The relays that have closed a session as `draining` since one was last established.
+    draining_addresses: BTreeSet<String>,
 }
 
 impl<R: Role> Reconnector<R> {
@@ -33,6 +36,7 @@ impl<R: Role> Reconnector<R> {
             timers,
             backoff: Backoff::new(super::generate_seed(), false),
             last_close: None,
+            draining_addresses: BTreeSet::new(),
         }
     }
 
@@ -68,10 +72,11 @@ impl<R: Role> Reconnector<R> {
             Box::pin(self.run_timers_during(self.dial_relays(&mut errors))).await?
         {
             let start = read_clock();
-            let mut session = Session::open(&self.shared, stream);
+            let address = &self.relays[index].address;
+            let mut session = Session::open(&self.shared, stream, self.draining_addresses.contains(address));
             let reason = poll_fn(|context| session.poll_closed(context, &self.shared)).await;
             let is_established = session.is_established;
-            tracing::debug!(relay = self.relays[index].address, code = %reason.code, detail = reason.detail, "session closed");
+            tracing::debug!(relay = address, code = %reason.code, detail = reason.detail, "session closed");
             if self.shared.lock().is_close_requested {
                 session.shut_down().await;
                 return Err(Error::Closed);
@@ -79,6 +84,12 @@ impl<R: Role> Reconnector<R> {
             tokio::spawn(session.shut_down());
             if reason.code.is_refusal() {
                 return Err(Error::Refused(reason));
+            }
+            if is_established {
+                self.draining_addresses.clear();
+            }
+            if reason.code == CloseCode::Draining {
+                self.draining_addresses.insert(address.clone());
             }
             if is_established {
                 self.last_close = Some(reason.code);

@@ -48,8 +48,8 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn open<R: Role>(shared: &Shared<R>, stream: Stream) -> Self {
-        let options = SessionOptions { is_dialler: true, ..SessionOptions::default() };
+    pub fn open<R: Role>(shared: &Shared<R>, stream: Stream, is_last_resort: bool) -> Self {
+        let options = SessionOptions { is_dialler: true, is_last_resort, ..SessionOptions::default() };
         let id = shared.update(|state, now| state.role.get_endpoint().open_session(now, options));
         let timer = Box::pin(sleep(Duration::ZERO));
         let bbr_supervisor = BbrSupervisor::new(stream.get_socket());

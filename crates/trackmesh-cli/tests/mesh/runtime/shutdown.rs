@@ -60,3 +60,18 @@ fn s26_relay_exits_at_the_deadline_when_traffic_cannot_move() {
     transit.process.wait_for_stderr("traffic remains at the drain deadline");
     transit.process.wait_for_exit().assert_success();
 }
+
+#[test]
+fn clients_return_to_a_draining_origin_when_their_fallback_is_down() {
+    // The origin serves the tracks of a publisher that it has sent away for one retention.
+    let settings = "drain_timeout = '1h'\ntimers = { retention = '1h' }";
+    let (origin, mut fallback) =
+        (ConfigDirectory::create(settings).start_relay("origin"), Relay::start("fallback", &[]));
+    let mut clients = Clients::start(&[&origin, &fallback], &[&origin, &fallback]);
+    fallback.process.kill();
+
+    origin.process.send_signal(Signal::SIGTERM);
+
+    assert_eq!(clients.subscriber.wait_for_event("session_closed")["reason"], "draining");
+    clients.assert_lossless_delivery();
+}
