@@ -90,6 +90,11 @@ picture soon, so it now applies only while another epoch runs. Testing just the 
 third, running epoch waiting for 10 s in 2 of 100,000 seeds. The independent check found the loss with a
 random schedule; the simulator's oracle accepts `superseded` on any path with two epochs.
 
+Two new seeds on six machines showed both edges of that rule. An epoch whose *end* was behind the break was still
+cut off after 500 ms by an ended successor; it now gets 5 s. And after a 14 s partition, an epoch expired between
+its announcement and its fetch, so five complete successors waited 10 s for its route. An epoch that was announced
+late and is older than retention no longer gets that wait.
+
 ## A second restart behind a drained origin
 
 A draining origin left once its neighbours had its records, and they inherited the ended tracks (D6). But a

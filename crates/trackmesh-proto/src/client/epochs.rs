@@ -97,13 +97,20 @@ impl Subscription {
         outranked_at: Timestamp,
         is_other_epoch_running: bool,
     ) -> bool {
-        let deadline = match (plane.tracks[id].is_ended, self.interrupted_at) {
+        let (track, retention) = (&plane.tracks[id], plane.timers.retention);
+        // An epoch that is announced after a long break may lose its route because it has expired.
+        let has_expired =
+            track.get_age(self.announced_at) >= retention / 2 && track.get_age(plane.now) >= retention;
+        let is_abandoned = plane.get_availability(id, OriginId::ANY) == Availability::Abandoned;
+        let deadline = match (track.is_ended, self.interrupted_at) {
             // An ended track is certain to finish, so its repairs get as long as they can succeed.
-            (true, None) => outranked_at + plane.timers.retention,
+            (true, None) => outranked_at + retention,
             // No live picture waits, so the route may take as long to return.
-            (true, Some(_)) if !is_other_epoch_running => outranked_at + plane.timers.retention,
+            (true, Some(_)) if !is_other_epoch_running && !has_expired => outranked_at + retention,
             // Routes change one at a time, so the successor may be about to go too.
             (true, Some(interrupted_at)) => outranked_at.max(interrupted_at) + TAIL_TIMEOUT,
+            // Its end may be behind a break that its successor has passed.
+            (false, _) if !is_other_epoch_running && !is_abandoned => outranked_at + retention / 2,
             (false, _) => outranked_at + TAIL_TIMEOUT,
         };
         plane.now >= deadline

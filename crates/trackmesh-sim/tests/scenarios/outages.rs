@@ -279,3 +279,47 @@ fn epoch_that_is_withdrawn_behind_a_running_epoch_is_reported() -> CheckResult {
     assert_eq!(list_transitions(&simulation, subscriber, running_track), ["started at 0"]);
     Ok(())
 }
+
+#[test]
+fn epochs_that_have_ended_wait_for_an_end_that_a_break_delays() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
+    let successor = simulation.world.add_publisher("successor", &[edge]);
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+
+    simulation.world.cut_link(edge, origin);
+    simulation.run_for(millis(100))?;
+    simulation.end_track(track);
+    publish_epochs(&mut simulation, successor, 1)?;
+    simulation.run_for(seconds(3))?;
+    simulation.world.heal_link(edge, origin);
+    simulation.end_faults(RECOVERY_TIME)?;
+
+    let frame_count = simulation.oracle.history.get_publication(track).frames.len();
+    assert_eq!(list_delays(&simulation, subscriber, track).len(), frame_count);
+    Ok(())
+}
+
+/// For some durations of the break, the first epoch expires between its announcement and its fetch.
+#[test]
+fn epochs_do_not_wait_for_one_that_expires_after_a_long_break() -> CheckResult {
+    for break_millis in (8_000..10_000).step_by(50) {
+        let mut simulation = Simulation::new(1);
+        let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+
+        simulation.world.cut_link(edge, origin);
+        simulation.run_for(seconds(3))?;
+        publish_epochs(&mut simulation, publisher, 1)?;
+        simulation.run_for(millis(break_millis))?;
+        let tracks = publish_epochs(&mut simulation, publisher, 1)?;
+        simulation.world.heal_link(edge, origin);
+        simulation.run_for(seconds(7))?;
+
+        assert!(!list_delays(&simulation, subscriber, tracks[0]).is_empty(), "break of {break_millis} ms");
+    }
+    Ok(())
+}
