@@ -302,24 +302,24 @@ fn epochs_that_have_ended_wait_for_an_end_that_a_break_delays() -> CheckResult {
     Ok(())
 }
 
-/// For some durations of the break, the first epoch expires between its announcement and its fetch.
+/// For some start times, the first epoch expires between its announcement and its fetch.
 #[test]
 fn epochs_do_not_wait_for_one_that_expires_after_a_long_break() -> CheckResult {
-    for break_millis in (8_000..10_000).step_by(50) {
+    for start_millis in (3_000..9_000).step_by(100) {
         let mut simulation = Simulation::new(1);
         let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
         simulation.run_for(seconds(3))?;
         simulation.begin_faults();
 
         simulation.world.cut_link(edge, origin);
-        simulation.run_for(seconds(3))?;
+        simulation.run_for(millis(start_millis))?;
         publish_epochs(&mut simulation, publisher, 1)?;
-        simulation.run_for(millis(break_millis))?;
+        simulation.run_for(millis(14_000 - start_millis))?;
         let tracks = publish_epochs(&mut simulation, publisher, 1)?;
         simulation.world.heal_link(edge, origin);
         simulation.run_for(seconds(7))?;
 
-        assert!(!list_delays(&simulation, subscriber, tracks[0]).is_empty(), "break of {break_millis} ms");
+        assert!(!list_delays(&simulation, subscriber, tracks[0]).is_empty(), "start at {start_millis} ms");
     }
     Ok(())
 }
