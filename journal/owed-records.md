@@ -95,6 +95,9 @@ cut off after 500 ms by an ended successor; it now gets 5 s. And after a 14 s pa
 its announcement and its fetch, so five complete successors waited 10 s for its route. An epoch that was announced
 late and is older than retention no longer gets that wait.
 
+Another seed swapped two ended epochs. Their announcements had waited in a cut link and arrived together, so a
+millisecond of flush delay decided which looked older. Within 50 ms, the order of announcement now decides.
+
 ## A second restart behind a drained origin
 
 A draining origin left once its neighbours had its records, and they inherited the ended tracks (D6). But a

@@ -9,6 +9,9 @@ use crate::slot::Slot;
 use crate::wire::{Announce, UnparkRun};
 use crate::{CloseCode, CloseReason, OriginId};
 
+/// Exceeds the time for which relays hold an announcement before they write it.
+const AGE_TOLERANCE_MICROS: i64 = 50_000;
+
 impl Plane {
     pub(super) fn handle_announce(&mut self, slot: Slot, announce: Announce) -> Result<(), CloseReason> {
         self.check_announce(slot, &announce)?;
@@ -45,11 +48,28 @@ impl Plane {
                 repairs: None,
             });
         }
+        let is_new = track.start_micros == i64::MAX;
         track.observe_age(self.now, age);
         track.observe_join_point(join);
         track.is_ended |= is_ended;
+        if is_new {
+            self.order_new_epoch(id);
+        }
         self.activate_inbound_route(slot, id, origin, next_seq, is_abandoned);
         Ok(())
+    }
+
+    /// Makes the new track `id` younger than the known epochs of about its age. Announcements that
+    /// have waited in a stalled link arrive together, so only their order is reliable (D10).
+    fn order_new_epoch(&mut self, id: TrackId) {
+        let max_start = self.tracks[id].start_micros + AGE_TOLERANCE_MICROS;
+        let starts = self
+            .tracks
+            .list_epochs_of(id)
+            .into_iter()
+            .map(|other| self.tracks[other].start_micros.saturating_add((other != id).into()));
+        self.tracks[id].start_micros =
+            starts.filter(|start| *start <= max_start).max().expect("the list includes `id`");
     }
 
     fn check_announce(&self, slot: Slot, announce: &Announce) -> Result<(), CloseReason> {

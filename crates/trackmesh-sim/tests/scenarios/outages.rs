@@ -2,6 +2,8 @@
 
 use trackmesh_proto::{Limits, RelayConfig, Timers};
 
+use trackmesh_proto::Event;
+
 use crate::common::*;
 
 const TRACK: &str = "/league/match-17/cam-4/720p";
@@ -321,5 +323,37 @@ fn epochs_do_not_wait_for_one_that_expires_after_a_long_break() -> CheckResult {
 
         assert!(!list_delays(&simulation, subscriber, tracks[0]).is_empty(), "start at {start_millis} ms");
     }
+    Ok(())
+}
+
+#[test]
+fn epochs_keep_their_order_behind_a_stalled_link() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
+    publish_epochs(&mut simulation, publisher, 1)?;
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+
+    simulation.world.cut_link(edge, origin);
+    let mut epochs = Vec::new();
+    // Each epoch is announced at a greater age than the one before.
+    for pause_millis in [0, 10, 20] {
+        let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.world.pause_node(publisher);
+        simulation.run_for(millis(pause_millis))?;
+        simulation.world.resume_node(publisher);
+        simulation.run_for(millis(100))?;
+        simulation.end_track(track);
+        epochs.push(simulation.oracle.history.get_publication(track).epoch);
+    }
+    simulation.run_for(millis(100))?;
+    simulation.world.heal_link(edge, origin);
+    simulation.end_faults(RECOVERY_TIME)?;
+
+    let started = iter_events(&simulation, subscriber).filter_map(|event| match event {
+        Event::TrackStarted { epoch, .. } => Some(*epoch),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(started.skip(1)), epochs);
     Ok(())
 }
