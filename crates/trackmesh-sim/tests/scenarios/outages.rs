@@ -1,8 +1,6 @@
 //! What begins or ends during an outage, and must still arrive after it (P1).
 
-use trackmesh_proto::{Limits, RelayConfig, Timers};
-
-use trackmesh_proto::Event;
+use trackmesh_proto::{Event, Limits, RelayConfig, Timers};
 
 use crate::common::*;
 
