@@ -95,8 +95,10 @@ cut off after 500 ms by an ended successor; it now gets 5 s. And after a 14 s pa
 its announcement and its fetch, so five complete successors waited 10 s for its route. An epoch that was announced
 late and is older than retention no longer gets that wait.
 
-Another seed swapped two ended epochs. Their announcements had waited in a cut link and arrived together, so a
-millisecond of flush delay decided which looked older. Within 50 ms, the order of announcement now decides.
+Another seed swapped two ended epochs. We guessed that their announcements had arrived together from a cut link,
+so that flush delay decided which looked older. That defect was real, and within 50 ms the order of announcement
+now decides, but 3 of 20 runs still failed, as they did with a wider rule. The relay had interleaved the two
+backlogs, so the younger epoch's end came first. A start now waits up to 500 ms for the end of an older owed epoch.
 
 ## A second restart behind a drained origin
 

@@ -144,7 +144,7 @@ pub(super) fn select_epoch(plane: &Plane, epochs: &[(TrackId, &Subscription)]) -
                 *other_id != id && other.activity.group_completions[0] > last_record_at
             })
     };
-    let candidates = deliverable
+    let mut candidates = deliverable
         .clone()
         .filter(|(id, subscription)| plane.tracks[*id].is_ended || !is_silent(*id, subscription));
     // Ended epochs that are still owed take no time to wait for, so they go first, oldest first.
@@ -152,10 +152,16 @@ pub(super) fn select_epoch(plane: &Plane, epochs: &[(TrackId, &Subscription)]) -
         |(id, _): &&(TrackId, &Subscription)| (plane.tracks[*id].start_micros, plane.tracks[*id].alias);
     let oldest_ended = candidates.clone().filter(|(id, _)| plane.tracks[*id].is_ended).min_by_key(get_start);
     let current = candidates.clone().find(|(_, subscription)| subscription.is_delivering());
-    let youngest = candidates.max_by_key(get_start)?;
-    match (current, oldest_ended) {
-        (Some(current), _) if current.0 == youngest.0 => Some(current.0),
-        (None, Some(ended)) => Some(ended.0),
-        _ => Some(youngest.0),
+    let youngest = candidates.clone().max_by_key(get_start)?;
+    if current.is_some() {
+        return Some(youngest.0);
     }
+    let next = oldest_ended.unwrap_or(youngest);
+    // A relay interleaves the backlogs of several epochs, so the end of an older one may be about to arrive.
+    let may_precede = |other: &(TrackId, &Subscription)| {
+        matches!(other.1.progress, Progress::Owed)
+            && get_start(&other) < get_start(&next)
+            && plane.now < other.1.announced_at + TAIL_TIMEOUT
+    };
+    (!is_idle || !candidates.any(may_precede)).then_some(next.0)
 }

@@ -1,6 +1,6 @@
 //! What begins or ends during an outage, and must still arrive after it (P1).
 
-use trackmesh_proto::{Event, Limits, RelayConfig, Timers};
+use trackmesh_proto::{Epoch, Event, Limits, RelayConfig, Timers};
 
 use crate::common::*;
 
@@ -348,10 +348,35 @@ fn epochs_keep_their_order_behind_a_stalled_link() -> CheckResult {
     simulation.world.heal_link(edge, origin);
     simulation.end_faults(RECOVERY_TIME)?;
 
-    let started = iter_events(&simulation, subscriber).filter_map(|event| match event {
+    assert_eq!(list_started_epochs(&simulation, subscriber)[1..], epochs);
+    Ok(())
+}
+
+#[test]
+fn epochs_keep_their_order_when_their_ends_arrive_out_of_order() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [publisher, _, _, subscriber] = add_distant_subscriber(&mut simulation);
+    simulation.run_for(seconds(3))?;
+    let first = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(1))?;
+    let second = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(millis(100))?;
+    let third = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    for track in [third, first, second] {
+        simulation.run_for(millis(50))?;
+        simulation.end_track(track);
+    }
+    simulation.run_for(seconds(1))?;
+
+    let epochs = [first, second, third].map(|track| simulation.oracle.history.get_publication(track).epoch);
+    assert_eq!(list_started_epochs(&simulation, subscriber), epochs);
+    Ok(())
+}
+
+fn list_started_epochs(simulation: &Simulation, subscriber: NodeId) -> Vec<Epoch> {
+    let get_epoch = |event: &Event| match event {
         Event::TrackStarted { epoch, .. } => Some(*epoch),
         _ => None,
-    });
-    assert_eq!(Vec::from_iter(started.skip(1)), epochs);
-    Ok(())
+    };
+    iter_events(simulation, subscriber).filter_map(get_epoch).collect()
 }
