@@ -21,11 +21,14 @@ struct Arguments {
     /// Print how often each fault, event and protocol branch was reached.
     #[arg(long)]
     counters: bool,
+    /// Print each seed's digest of all bytes, events and their times.
+    #[arg(long)]
+    digests: bool,
     /// Remove the actions that the failure of one seed does not need, and print the rest.
-    #[arg(long, conflicts_with_all = ["count", "counters"])]
+    #[arg(long, conflicts_with_all = ["count", "counters", "digests"])]
     shrink: bool,
     /// Print the faults, events and decoded messages of one seed in time order.
-    #[arg(long, short, conflicts_with_all = ["count", "counters"])]
+    #[arg(long, short, conflicts_with_all = ["count", "counters", "digests"])]
     verbose: bool,
 }
 
@@ -61,6 +64,9 @@ fn run_batch(arguments: &Arguments) -> bool {
         for ((category, name), count) in &report.counters {
             println!("{count:>14} {category}.{name}");
         }
+    }
+    if arguments.digests {
+        report.digests.iter().for_each(|(seed, digest)| println!("{seed} {digest:016x}"));
     }
     println!("{report}");
     report.failures.is_empty()

@@ -24,7 +24,7 @@ pub type Counters = BTreeMap<(&'static str, &'static str), u64>;
 pub struct Outcome {
     pub result: CheckResult,
     pub counters: Counters,
-    /// A hash of all traffic and its timing.
+    /// A hash of all traffic and events, and their timing.
     pub digest: u64,
 }
 
@@ -125,6 +125,8 @@ pub struct Report {
     pub seed_count: usize,
     /// Totals over the seeds that passed.
     pub counters: Counters,
+    /// [`Outcome::digest`] of each seed.
+    pub digests: BTreeMap<u64, u64>,
     /// For each kind of violation, its details by scenario size and seed.
     pub failures: BTreeMap<String, BTreeMap<(usize, u64), String>>,
 }
@@ -132,18 +134,24 @@ pub struct Report {
 impl Report {
     fn from_seed(seed: u64) -> Self {
         let scenario = Scenario::generate(seed);
-        let Outcome { result, counters, .. } = run_scenario(&scenario, false);
+        let Outcome { result, counters, digest } = run_scenario(&scenario, false);
         let failures = result.err().map(|Violation { kind, detail }| {
             (
                 kind,
                 BTreeMap::from([((scenario.get_size(), seed), format!("({}) {detail}", scenario.profile))]),
             )
         });
-        Self { seed_count: 1, counters, failures: failures.into_iter().collect() }
+        Self {
+            seed_count: 1,
+            counters,
+            digests: [(seed, digest)].into(),
+            failures: failures.into_iter().collect(),
+        }
     }
 
     fn merge(mut self, other: Self) -> Self {
         self.seed_count += other.seed_count;
+        self.digests.extend(other.digests);
         for (key, count) in other.counters {
             *self.counters.entry(key).or_default() += count;
         }

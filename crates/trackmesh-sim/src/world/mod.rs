@@ -16,11 +16,12 @@ mod tap;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHasher;
 use slab::Slab;
-use trackmesh_proto::{ClientConfig, RelayConfig, Timestamp};
+use trackmesh_proto::{ClientConfig, Event, RelayConfig, Timestamp};
 
 use dialler::DiallerId;
 use node::{Core, DriverState, Node, Process};
@@ -197,6 +198,14 @@ impl World {
 
     fn record_observation(&mut self, node: NodeId, observation: Observation) {
         self.log_line(format_args!("{} {observation:?}", self.get_name(node)));
+        self.digest.write_u64(self.now.as_micros());
+        match &observation {
+            // The payload is already in the digest, and formatting it would dominate a run.
+            Observation::Subscriber(Event::Frame(frame)) => {
+                (frame.epoch, frame.group, frame.index).hash(&mut self.digest)
+            }
+            _ => format!("{observation:?}").hash(&mut self.digest),
+        }
         self.observations.push_back((node, observation));
     }
 
