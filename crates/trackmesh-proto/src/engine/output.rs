@@ -52,6 +52,7 @@ impl<R: Role> Engine<R> {
         let session = &mut node.sessions[slot.index()];
         session.count_output(now, batch.len() - start);
         session.is_writable = has_more;
+        node.data.request_missing_records();
         self.dispatch_events();
         if has_more { OutputStatus::More } else { OutputStatus::Idle }
     }

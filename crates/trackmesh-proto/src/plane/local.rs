@@ -158,9 +158,17 @@ impl Plane {
         self.insert_record(id, seq, Record { alias: 0, kind, has_more_fragments, payload }, false);
     }
 
+    /// The publisher or another relay may have the missing records, so the route is withdrawn.
+    pub(super) fn withdraw_incomplete_track(&mut self, id: TrackId, is_local_requested: bool) {
+        let state = self.tracks[id].local;
+        if state == LocalState::Inherited || (state == LocalState::Abandoned && is_local_requested) {
+            self.set_local_state(id, LocalState::Absent);
+        }
+    }
+
     /// Returns the gap for missing records that nobody can supply, starting at `seqs.start` (D2).
     pub(super) fn declare_lost(
-        &mut self,
+        &self,
         id: TrackId,
         seqs: Range<u64>,
         is_local_requested: bool,
@@ -169,12 +177,7 @@ impl Plane {
         let is_last_source = match track.local {
             LocalState::Absent | LocalState::Interrupted | LocalState::AwaitingPublisher => false,
             LocalState::Offered | LocalState::Orphaned => true,
-            LocalState::Abandoned if !is_local_requested => false,
-            LocalState::Abandoned | LocalState::Inherited => {
-                // The publisher or another relay may have the records, so the route is withdrawn instead.
-                self.set_local_state(id, LocalState::Absent);
-                return None;
-            }
+            LocalState::Abandoned | LocalState::Inherited => false,
             LocalState::Retired => track.origins[..] == [self.local_origin],
         };
         if !(is_last_source && is_local_requested) || start >= track.head_seq {

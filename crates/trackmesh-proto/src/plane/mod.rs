@@ -81,6 +81,8 @@ pub(crate) struct Plane {
     local_deadlines: BTreeSet<(Timestamp, TrackId)>,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
     withdrawn_gaps: BTreeMap<TrackId, Repairs>,
+    /// The records that the current batch has found missing.
+    missing_records: Vec<(TrackId, Vec<OriginId>, std::ops::Range<u64>)>,
     /// Until when peers may need the tracks that have lost their publisher or origin.
     orphans_needed_until: Timestamp,
     /// `None` on a relay, a subscriber or a watcher.
@@ -149,6 +151,7 @@ impl Plane {
             handover_deadline: Timestamp::MAX,
             local_deadlines: BTreeSet::new(),
             withdrawn_gaps: BTreeMap::new(),
+            missing_records: Vec::new(),
             orphans_needed_until: Timestamp::ZERO,
             publisher: None,
             has_local_reader: false,

@@ -66,6 +66,19 @@ impl Plane {
         seqs: Range<u64>,
         is_joining: bool,
     ) -> Option<GapRange> {
+        let gap = self.find_gap_or_defer(id, origins, seqs, is_joining);
+        self.request_missing_records();
+        gap
+    }
+
+    /// Like [`Self::resolve_missing`], but leaves every change for [`Self::request_missing_records`].
+    pub(super) fn find_gap_or_defer(
+        &mut self,
+        id: TrackId,
+        origins: &[OriginId],
+        seqs: Range<u64>,
+        is_joining: bool,
+    ) -> Option<GapRange> {
         let track = &self.tracks[id];
         let is_requested = |origin: OriginId| origins.iter().any(|requested| requested.matches(origin));
         let list_routes = || self.iter_live_routes(track).filter(|(_, origin)| is_requested(*origin));
@@ -77,19 +90,34 @@ impl Plane {
             .filter(|(_, gap)| is_joining || gap.reason != GapReason::GroupTooLarge)
             .find(|(_, gap)| gap.seqs.start == seqs.start)
             .map(|(_, gap)| gap.clone());
-        let best_route = list_routes()
-            .max_by_key(|(source, origin)| (!source.routes.is_abandoned(*origin), source.next_seq));
-        if stored_gap.is_some() {
-            self.statistics.increment(Counter::GapsForwarded);
-            stored_gap
-        } else if let Some((source, origin)) = best_route {
-            let end =
-                seqs.end.min(source.next_seq).min(track.log.find_next_cached(seqs.start).unwrap_or(u64::MAX));
-            let origin = if source.is_publisher { OriginId::ANY } else { origin };
-            self.request_fetch(source.slot, id, origin, seqs.start..end);
-            None
-        } else {
-            self.declare_lost(id, seqs, is_requested(self.local_origin))
+        let has_route = list_routes().next().is_some();
+        self.statistics.add(Counter::GapsForwarded, stored_gap.is_some().into());
+        let gap = stored_gap
+            .or_else(|| self.declare_lost(id, seqs.clone(), !has_route && is_requested(self.local_origin)));
+        if gap.is_none() {
+            self.missing_records.push((id, origins.into(), seqs));
+        }
+        gap
+    }
+
+    pub fn request_missing_records(&mut self) {
+        for (id, origins, seqs) in std::mem::take(&mut self.missing_records) {
+            let track = &self.tracks[id];
+            let is_requested = |origin: OriginId| origins.iter().any(|requested| requested.matches(origin));
+            let best_route = self
+                .iter_live_routes(track)
+                .filter(|(_, origin)| is_requested(*origin))
+                .max_by_key(|(source, origin)| (!source.routes.is_abandoned(*origin), source.next_seq));
+            if let Some((source, origin)) = best_route {
+                let end = seqs
+                    .end
+                    .min(source.next_seq)
+                    .min(track.log.find_next_cached(seqs.start).unwrap_or(u64::MAX));
+                let origin = if source.is_publisher { OriginId::ANY } else { origin };
+                self.request_fetch(source.slot, id, origin, seqs.start..end);
+            } else {
+                self.withdraw_incomplete_track(id, is_requested(self.local_origin));
+            }
         }
     }
 

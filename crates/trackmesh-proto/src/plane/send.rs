@@ -93,7 +93,7 @@ impl Plane {
                 skipped
             } else {
                 let origins: SmallVec<[OriginId; 2]> = output.routes.iter_active().collect();
-                self.resolve_missing(id, &origins, output.cursor..u64::MAX, output.is_joining)
+                self.find_gap_or_defer(id, &origins, output.cursor..u64::MAX, output.is_joining)
             };
             let Some(gap) = gap else { return false };
             self.tracks[id].outputs[index].cursor = self.write_gap(id, 0, gap, batch);
@@ -181,7 +181,7 @@ impl Plane {
                 PlaneMessage::Repair { fetch_id: job.fetch_id, alias: track.alias, seqs }
                     .encode(self.kind, batch);
                 write_run(&run, &mut self.channels[slot.index()].outbound.state, &mut self.statistics, batch);
-            } else if let Some(gap) = self.resolve_missing(id, &[job.origin], job.seqs.clone(), false) {
+            } else if let Some(gap) = self.find_gap_or_defer(id, &[job.origin], job.seqs.clone(), false) {
                 job.seqs.start = self.write_gap(id, job.fetch_id, gap, batch);
             } else {
                 return;
