@@ -102,6 +102,11 @@ impl CloseReason {
     }
 
     #[cold]
+    /// Returns the error for a message that the peer's kind may not send.
+    pub(crate) fn unexpected_message(name: impl Into<&'static str>) -> Self {
+        Self::violation(format!("{} is invalid on this session", name.into()))
+    }
+
     pub(crate) fn violation(detail: impl Into<String>) -> Self {
         Self::new(CloseCode::ProtocolViolation, detail)
     }

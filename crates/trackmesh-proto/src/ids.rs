@@ -1,6 +1,7 @@
 //! Identifiers and small enumerations that several layers share.
 
 use std::fmt;
+use std::ops::{Add, AddAssign, Sub};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -18,14 +19,94 @@ pub struct Epoch(pub u64);
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct OriginId(pub u64);
 
-impl OriginId {
-    /// The origin of an interest that applies to every origin.
+/// The origins to which an interest or a route applies: one, or any. It holds the value on the wire.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct OriginFilter(pub u64);
+
+impl OriginFilter {
+    /// Selects every origin. A session with a client uses no other filter.
     pub const ANY: Self = Self(0);
 
-    /// Returns whether this is `other` or [`Self::ANY`].
-    pub(crate) fn matches(self, other: Self) -> bool {
-        self == Self::ANY || self == other
+    /// Returns the one selected origin, or `None` for [`Self::ANY`].
+    #[inline]
+    pub fn get_origin(self) -> Option<OriginId> {
+        (self != Self::ANY).then_some(OriginId(self.0))
     }
+
+    #[inline]
+    pub(crate) fn matches(self, origin: OriginId) -> bool {
+        self.get_origin().is_none_or(|selected| selected == origin)
+    }
+}
+
+impl From<OriginId> for OriginFilter {
+    #[inline]
+    fn from(origin: OriginId) -> Self {
+        Self(origin.0)
+    }
+}
+
+/// Defines positions in a sequence: a count can be added to one, and two differ by a count.
+macro_rules! define_counters {
+    ($($(#[$attribute:meta])* $name:ident;)*) => {$(
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+        pub struct $name(pub u64);
+
+        impl Add<u64> for $name {
+            type Output = Self;
+
+            #[inline]
+            fn add(self, count: u64) -> Self {
+                Self(self.0 + count)
+            }
+        }
+
+        impl AddAssign<u64> for $name {
+            #[inline]
+            fn add_assign(&mut self, count: u64) {
+                self.0 += count;
+            }
+        }
+
+        impl Sub for $name {
+            type Output = u64;
+
+            #[inline]
+            fn sub(self, earlier: Self) -> u64 {
+                self.0 - earlier.0
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    )*};
+}
+
+define_counters! {
+    /// A record's index in its track, from 0.
+    Seq;
+    /// The sender's number for a track, the same on all its sessions.
+    Alias;
+    /// An edit's number in its plane and direction, from 1.
+    EditId;
+    /// A fetch's number in its session and direction, from 1.
+    FetchId;
+}
+
+impl Seq {
+    pub const ZERO: Self = Self(0);
+    /// The end of a range that has no bound.
+    pub(crate) const MAX: Self = Self(u64::MAX);
 }
 
 /// A relay's configured name: ASCII letters, digits, `-`, `_` and `.`.
@@ -96,7 +177,16 @@ impl fmt::Display for Epoch {
 
 impl fmt::Display for OriginId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if *self == Self::ANY { formatter.write_str("*") } else { write!(formatter, "{:016x}", self.0) }
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for OriginFilter {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.get_origin() {
+            Some(origin) => origin.fmt(formatter),
+            None => formatter.write_str("*"),
+        }
     }
 }
 

@@ -6,38 +6,45 @@
 //! Invalid peer input closes that session with a [`CloseReason`]. A panic is a violated invariant.
 
 mod backoff;
+mod batch;
+mod budget;
 mod cache;
 mod client;
 mod close;
+mod collections;
 mod config;
+mod context;
 mod endpoint;
 mod engine;
 mod ids;
+mod interest;
 pub mod limits;
 mod node;
 mod path;
-mod plane;
-mod prefix_set;
+mod publisher;
 mod relay;
-mod route_window;
+mod requester;
+mod responder;
 pub mod routing;
 mod session;
 mod slot;
 mod statistics;
 pub mod status;
+mod store;
+mod subscriber;
 mod time;
 pub mod wire;
 
 pub use backoff::{Backoff, select_fallback_delay};
-pub use client::{
-    EndReason, Event, Frame, Gap, ListingEvent, PublishError, PublisherCore, SubscriberCore, TrackHandle,
-    WatcherCore,
-};
 pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
 pub use endpoint::{Credential, Endpoint, OutputStatus, PeerKind, SessionEvent, SessionOptions};
-pub use ids::{Epoch, GapReason, OriginId, RelayId, RelayIdError, SessionId};
+pub use ids::{
+    Alias, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, RelayId, RelayIdError, Seq, SessionId,
+};
+pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
-pub use prefix_set::{EditError, PrefixSet};
+pub use publisher::{PublishError, PublisherCore, TrackHandle};
 pub use relay::{Authorizer, Grant, RelayCore};
+pub use subscriber::{EndReason, Event, Frame, Gap, ListingEvent, SubscriberCore, WatcherCore};
 pub use time::Timestamp;

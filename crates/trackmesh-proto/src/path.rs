@@ -8,7 +8,7 @@ use std::str::FromStr;
 use arcstr::ArcStr;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::OriginId;
+use crate::OriginFilter;
 use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 
 /// `/`, or an absolute path of non-empty segments in Unicode NFC. Only parsing constructs one.
@@ -22,9 +22,9 @@ pub struct Path(ArcStr);
 pub type Prefix = Path;
 
 /// A range of paths under one origin.
-pub(crate) type OriginRange = Range<(OriginId, Path)>;
+pub(crate) type OriginRange = Range<(OriginFilter, Path)>;
 /// Ranges of paths, each under one origin.
-pub(crate) type PathRanges = rangemap::RangeSet<(OriginId, Path)>;
+pub(crate) type PathRanges = rangemap::RangeSet<(OriginFilter, Path)>;
 
 /// Text that is not a valid path.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -98,7 +98,7 @@ impl Path {
     }
 
     /// Returns [`Self::to_range`] under `origin`.
-    pub(crate) fn to_origin_range(&self, origin: OriginId) -> OriginRange {
+    pub(crate) fn to_origin_range(&self, origin: OriginFilter) -> OriginRange {
         (origin, self.clone())..(origin, self.to_upper_bound())
     }
 

@@ -1,8 +1,10 @@
 //! Dense session indexes.
 
 use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
 
 use crate::SessionId;
+use crate::collections::reserve_tightly;
 
 /// The low bits of a [`SessionId`] are its slot, and the high bits count sessions.
 const SLOT_BITS: u32 = 22;
@@ -26,6 +28,44 @@ impl Slot {
 impl From<SessionId> for Slot {
     fn from(session: SessionId) -> Self {
         Self((session.0 & ((1 << SLOT_BITS) - 1)) as u32)
+    }
+}
+
+/// A value for each slot that has had a session.
+#[derive(Debug)]
+pub(crate) struct SlotTable<T>(Vec<T>);
+
+impl<T> Default for SlotTable<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T> SlotTable<T> {
+    /// Sets the value for a new session, whose slot is either reused or the next.
+    pub fn insert(&mut self, slot: Slot, value: T) {
+        if slot.index() == self.0.len() {
+            reserve_tightly(&mut self.0, slot.index() + 1);
+            self.0.push(value);
+        } else {
+            self[slot] = value;
+        }
+    }
+}
+
+impl<T> Index<Slot> for SlotTable<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &T {
+        &self.0[slot.index()]
+    }
+}
+
+impl<T> IndexMut<Slot> for SlotTable<T> {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        &mut self.0[slot.index()]
     }
 }
 

@@ -33,9 +33,11 @@ pub(crate) enum Counter {
     GapsForwarded,
     /// Bytes evicted before their retention because the cache was over budget.
     CacheBytesEvicted,
-    TracksOrphaned,
+    #[strum(serialize = "tracks_orphaned")]
+    TracksRetained,
     TracksInherited,
-    StandbysPromoted,
+    #[strum(serialize = "standbys_promoted")]
+    PreviousUpstreamsPromoted,
     SessionsUnusable,
     LocalStalls,
 }

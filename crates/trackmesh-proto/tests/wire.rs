@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use trackmesh_proto::wire::*;
-use trackmesh_proto::{CloseCode, CloseReason, Epoch, GapReason, OriginId, Path, PeerKind, PrefixSet};
+use trackmesh_proto::{
+    Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, Path, PeerKind,
+    PrefixSet, Seq,
+};
 
 fn parse_path(text: &str) -> Path {
     text.parse().unwrap()
@@ -26,14 +29,17 @@ fn encodes_records() {
         (RecordKind::GroupStart { group: 7 }, true, b"a", b"\x85\xac\x02\x07\x01a"),
         (RecordKind::End { group_count: 8 }, false, b"", b"\x82\xac\x02\x08\0"),
     ] {
-        assert_encoding(Message::Record(Record { alias: 300, kind, has_more_fragments, payload }), expected);
+        assert_encoding(
+            Message::Record(Record { alias: Alias(300), kind, has_more_fragments, payload }),
+            expected,
+        );
     }
 }
 
 #[test]
 fn encodes_session_messages() {
     let hello = Hello {
-        origin: OriginId(9),
+        origin: Some(OriginId(9)),
         session_number: 3,
         link_cost: Some(10),
         max_lag: Some(Duration::from_millis(1)),
@@ -59,8 +65,8 @@ fn encodes_session_messages() {
 
 #[test]
 fn encodes_plane_messages() {
-    let (origin, path, epoch, alias) = (OriginId(9), parse_path("/a"), Epoch(5), 4);
-    let (join, age) = (JoinPoint { seq: 60, group: 2 }, Duration::from_micros(100));
+    let (origin, path, epoch, alias) = (OriginFilter(9), parse_path("/a"), Epoch(5), Alias(4));
+    let (join, age) = (JoinPoint { seq: Seq(60), group: 2 }, Duration::from_micros(100));
     let edit = Edit { origin, remove: vec![path.clone()], add: vec![parse_path("/a/b")] };
     let announce = Announce {
         origin,
@@ -70,24 +76,28 @@ fn encodes_plane_messages() {
         age,
         join,
         is_ended: false,
-        is_abandoned: true,
-        next_seq: 61,
+        is_detached: true,
+        next_seq: Seq(61),
     };
     let runs = [(1, 1, None), (4, 3, None), (7, 1, Some(join))].map(|(alias, count, join)| UnparkRun {
-        alias,
+        alias: Alias(alias),
         count,
         join,
     });
-    let fetch = Fetch { fetch_id: 1, origin, path: path.clone(), epoch, seqs: 10..13 };
-    let gap = GapRange { seqs: 10..13, first_group: 1, last_group: 3, reason: GapReason::Overload };
+    let fetch = Fetch {
+        path: path.clone(),
+        epoch,
+        range: FetchRange { fetch_id: FetchId(1), origin, seqs: Seq(10)..Seq(13) },
+    };
+    let gap = GapRange { seqs: Seq(10)..Seq(13), first_group: 1, last_group: 3, reason: GapReason::Overload };
     for (message, expected) in [
         (
-            PlaneMessage::Edit { edit_id: 2, is_last: true, edit },
+            PlaneMessage::Edit { edit_id: EditId(2), is_last: true, edit },
             &b"\x20\x14\x02\x01\x09\0\0\0\0\0\0\0\x01\x02/a\x01\x04/a/b"[..],
         ),
-        (PlaneMessage::Marker { edit_id: 2 }, b"\x21\x01\x02"),
+        (PlaneMessage::Marker { edit_id: EditId(2) }, b"\x21\x01\x02"),
         (PlaneMessage::Synced { origin, prefix: path.clone() }, b"\x22\x0b\x09\0\0\0\0\0\0\0\x02/a"),
-        (PlaneMessage::Resume { path, epoch, seq: 61 }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
+        (PlaneMessage::Resume { path, epoch, seq: Seq(61) }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
         (
             PlaneMessage::Announce(announce),
             b"\x24\x19\x09\0\0\0\0\0\0\0\x04\x02/a\x05\0\0\0\0\0\0\0\x64\x3c\x02\x02\x3d",
@@ -98,13 +108,19 @@ fn encodes_plane_messages() {
         ),
         (PlaneMessage::Withdraw { origin, alias }, b"\x26\x09\x09\0\0\0\0\0\0\0\x04"),
         (PlaneMessage::Fetch(fetch), b"\x27\x16\x01\x09\0\0\0\0\0\0\0\x02/a\x05\0\0\0\0\0\0\0\x0a\x03"),
-        (PlaneMessage::Repair { fetch_id: 1, alias, seqs: 10..13 }, b"\x28\x04\x01\x04\x0a\x03"),
-        (PlaneMessage::Gap { fetch_id: 0, alias, gap }, b"\x29\x07\0\x04\x0a\x03\x01\x03\x02"),
-        (PlaneMessage::Cancelled { fetch_id: 1 }, b"\x2a\x01\x01"),
+        (
+            PlaneMessage::Repair { fetch_id: FetchId(1), alias, seqs: Seq(10)..Seq(13) },
+            b"\x28\x04\x01\x04\x0a\x03",
+        ),
+        (PlaneMessage::Gap { fetch_id: None, alias, gap }, b"\x29\x07\0\x04\x0a\x03\x01\x03\x02"),
+        (PlaneMessage::Cancelled { fetch_id: FetchId(1) }, b"\x2a\x01\x01"),
     ] {
         assert_encoding(Message::Plane(PlaneKind::Data, message), expected);
     }
-    assert_encoding(Message::Plane(PlaneKind::Watch, PlaneMessage::Marker { edit_id: 2 }), b"\x61\x01\x02");
+    assert_encoding(
+        Message::Plane(PlaneKind::Watch, PlaneMessage::Marker { edit_id: EditId(2) }),
+        b"\x61\x01\x02",
+    );
 }
 
 #[test]

@@ -6,7 +6,9 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use trackmesh_proto::limits::MAX_SEQ;
 use trackmesh_proto::wire::*;
-use trackmesh_proto::{Epoch, GapReason, OriginId, Path, PeerKind};
+use trackmesh_proto::{
+    Alias, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, Path, PeerKind, Seq,
+};
 use trackmesh_sim::parse_path;
 use trackmesh_sim::world::RawPeer;
 
@@ -29,8 +31,8 @@ impl Number {
         if self.0 < 240 { offset } else { MAX_SEQ - offset }
     }
 
-    fn to_range(self, length: Self) -> Range<u64> {
-        self.to_u64()..MAX_SEQ.min(self.to_u64() + 1 + length.to_u64())
+    fn to_range(self, length: Self) -> Range<Seq> {
+        Seq(self.to_u64())..Seq(MAX_SEQ.min(self.to_u64() + 1 + length.to_u64()))
     }
 }
 
@@ -80,7 +82,7 @@ pub enum ScriptedPlaneMessage {
         age: Number,
         join: [Number; 2],
         is_ended: bool,
-        is_abandoned: bool,
+        is_detached: bool,
         next_seq: Number,
     },
     Unpark {
@@ -119,7 +121,7 @@ impl ScriptedMessage<'_> {
             age: zero,
             join: [zero; 2],
             is_ended: false,
-            is_abandoned: false,
+            is_detached: false,
             next_seq: Number(2),
         };
         let edit = ScriptedPlaneMessage::Edit { is_last: true, remove: None, is_added: true };
@@ -139,7 +141,7 @@ impl ScriptedMessage<'_> {
 /// What a scripted peer knows, which lets it get past the handshake and the sequence checks.
 pub struct Peer {
     kind: PeerKind,
-    origins: [OriginId; 4],
+    origins: [OriginFilter; 4],
     epochs: [Epoch; 4],
     session: SessionState,
 }
@@ -156,7 +158,7 @@ impl Peer {
     pub fn new(kind: PeerKind, relay_origin: OriginId, [first_epoch, second_epoch]: [Epoch; 2]) -> Self {
         Self {
             kind,
-            origins: [OriginId::ANY, OriginId(1), OriginId(2), relay_origin],
+            origins: [OriginFilter::ANY, OriginFilter(1), OriginFilter(2), relay_origin.into()],
             epochs: [first_epoch, second_epoch, Epoch(1), Epoch(2)],
             session: SessionState::default(),
         }
@@ -169,8 +171,10 @@ impl Peer {
     pub fn write_message(&mut self, raw: &mut RawPeer, message: ScriptedMessage) {
         let output = &mut raw.output;
         if !std::mem::replace(&mut self.session.has_sent_hello, true) {
-            SessionMessage::Hello(Hello { origin: self.origins[1], ..Hello::new(self.kind, "raw") }.into())
-                .encode(output);
+            SessionMessage::Hello(
+                Hello { origin: self.origins[1].get_origin(), ..Hello::new(self.kind, "raw") }.into(),
+            )
+            .encode(output);
         }
         match message {
             ScriptedMessage::Bytes(bytes) => {
@@ -191,7 +195,7 @@ impl Peer {
                     _ => RecordKind::End { group_count: group.to_u64() },
                 };
                 let payload = &vec![0; 64 * usize::from(byte_count)];
-                Record { alias: alias.to_u64(), kind, has_more_fragments, payload }.encode(output);
+                Record { alias: Alias(alias.to_u64()), kind, has_more_fragments, payload }.encode(output);
             }
             ScriptedMessage::Plane { is_watch, origin, path, epoch, message } => {
                 let (origin, epoch) =
@@ -208,16 +212,16 @@ impl SessionState {
     fn build_message(
         &mut self,
         plane: usize,
-        origin: OriginId,
+        origin: OriginFilter,
         path: Path,
         epoch: Epoch,
         message: ScriptedPlaneMessage,
     ) -> PlaneMessage {
         use ScriptedPlaneMessage as Scripted;
-        let to_join = |[seq, group]: [Number; 2]| JoinPoint { seq: seq.to_u64(), group: group.to_u64() };
+        let to_join = |[seq, group]: [Number; 2]| JoinPoint { seq: Seq(seq.to_u64()), group: group.to_u64() };
         match message {
             Scripted::Edit { is_last, remove, is_added } => {
-                let edit_id = self.edit_counts[plane] + 1;
+                let edit_id = EditId(self.edit_counts[plane] + 1);
                 self.edit_counts[plane] += u64::from(is_last);
                 let [remove, add] =
                     [remove.map(SmallPath::to_path), is_added.then_some(path)].map(Vec::from_iter);
@@ -225,13 +229,13 @@ impl SessionState {
             }
             Scripted::Marker => {
                 self.marker_counts[plane] += 1;
-                PlaneMessage::Marker { edit_id: self.marker_counts[plane] }
+                PlaneMessage::Marker { edit_id: EditId(self.marker_counts[plane]) }
             }
             Scripted::Synced => PlaneMessage::Synced { origin, prefix: path },
-            Scripted::Resume { seq } => PlaneMessage::Resume { path, epoch, seq: seq.to_u64() },
-            Scripted::Announce { alias, age, join, is_ended, is_abandoned, next_seq } => {
+            Scripted::Resume { seq } => PlaneMessage::Resume { path, epoch, seq: Seq(seq.to_u64()) },
+            Scripted::Announce { alias, age, join, is_ended, is_detached, next_seq } => {
                 let (age, join) = (Duration::from_micros(age.to_u64()), to_join(join));
-                let [alias, next_seq] = [alias, next_seq].map(Number::to_u64);
+                let (alias, next_seq) = (Alias(alias.to_u64()), Seq(next_seq.to_u64()));
                 PlaneMessage::Announce(Announce {
                     origin,
                     alias,
@@ -240,25 +244,27 @@ impl SessionState {
                     age,
                     join,
                     is_ended,
-                    is_abandoned,
+                    is_detached,
                     next_seq,
                 })
             }
             Scripted::Unpark { alias, join } => {
-                let run = UnparkRun { alias: alias.to_u64() % 8, count: 1, join: join.map(to_join) };
+                let run = UnparkRun { alias: Alias(alias.to_u64() % 8), count: 1, join: join.map(to_join) };
                 PlaneMessage::Unpark { origin, runs: vec![run] }
             }
-            Scripted::Withdraw { alias } => PlaneMessage::Withdraw { origin, alias: alias.to_u64() },
+            Scripted::Withdraw { alias } => PlaneMessage::Withdraw { origin, alias: Alias(alias.to_u64()) },
             Scripted::Fetch { fetch_id, seqs: [start, length] } => PlaneMessage::Fetch(Fetch {
-                fetch_id: fetch_id.to_u64(),
-                origin,
                 path,
                 epoch,
-                seqs: start.to_range(length),
+                range: FetchRange {
+                    fetch_id: FetchId(fetch_id.to_u64()),
+                    origin,
+                    seqs: start.to_range(length),
+                },
             }),
             Scripted::Repair { fetch_id, alias, seqs: [start, length] } => PlaneMessage::Repair {
-                fetch_id: fetch_id.to_u64(),
-                alias: alias.to_u64(),
+                fetch_id: FetchId(fetch_id.to_u64()),
+                alias: Alias(alias.to_u64()),
                 seqs: start.to_range(length),
             },
             Scripted::Gap { fetch_id, alias, seqs: [start, length], groups } => {
@@ -269,15 +275,21 @@ impl SessionState {
                     last_group,
                     reason: GapReason::Expired,
                 };
-                PlaneMessage::Gap { fetch_id: fetch_id.to_u64(), alias: alias.to_u64(), gap }
+                PlaneMessage::Gap {
+                    fetch_id: Some(fetch_id.to_u64()).filter(|id| *id != 0).map(FetchId),
+                    alias: Alias(alias.to_u64()),
+                    gap,
+                }
             }
-            Scripted::Cancelled { fetch_id } => PlaneMessage::Cancelled { fetch_id: fetch_id.to_u64() },
+            Scripted::Cancelled { fetch_id } => {
+                PlaneMessage::Cancelled { fetch_id: FetchId(fetch_id.to_u64()) }
+            }
         }
     }
 }
 
 /// Encodes the routing entries `HOPS`, `PATH`, `CLAIMS` and `TABLE_END`. Every varint is one byte.
-fn encode_advertisement(origin: OriginId, [seqno, cost, claims_base]: [u8; 3], claim: &Path) -> Vec<u8> {
+fn encode_advertisement(origin: OriginFilter, [seqno, cost, claims_base]: [u8; 3], claim: &Path) -> Vec<u8> {
     let (origin, claim) = (&origin.0.to_le_bytes()[..], claim.as_str().as_bytes());
     let claim_header = [1, b'o', claims_base, 0, 1, claim.len() as u8 + 1, claim.len() as u8];
     [&[0, 1, 0, 1], origin, &[seqno, cost, 0, claims_base + 1, 4], origin, &claim_header, claim, &[6]]

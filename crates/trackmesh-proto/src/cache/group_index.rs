@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::Seq;
 use crate::wire::JoinPoint;
 
 /// Bounds an index at 32 KiB. It then spans at least 2,048 groups, whatever their lengths.
@@ -43,7 +44,7 @@ impl GroupIndex {
         self.runs.front().map(|run| run.first).unwrap_or_default()
     }
 
-    pub fn find_group(&self, seq: u64) -> Option<u64> {
+    pub fn find_group(&self, seq: Seq) -> Option<u64> {
         let run = &self.runs[self.runs.partition_point(|run| run.first.seq <= seq).checked_sub(1)?];
         Some(run.first.group + ((seq - run.first.seq) / run.stride).min(run.count - 1))
     }
@@ -57,17 +58,20 @@ mod tests {
     fn finds_the_group_of_every_record() {
         let (mut index, mut groups) = (GroupIndex::default(), Vec::new());
         for (group, length) in (0..).zip([3, 3, 3, 1, 1, 7, 2, 2, 2, 2, 5]) {
-            index.push(JoinPoint { seq: groups.len() as u64, group });
+            index.push(JoinPoint { seq: Seq(groups.len() as u64), group });
             groups.extend(std::iter::repeat_n(Some(group), length));
         }
-        assert_eq!((0..groups.len() as u64).map(|seq| index.find_group(seq)).collect::<Vec<_>>(), groups);
+        assert_eq!(
+            (0..groups.len() as u64).map(|seq| index.find_group(Seq(seq))).collect::<Vec<_>>(),
+            groups
+        );
     }
 
     #[test]
     fn forgets_the_oldest_runs() {
         let mut index = GroupIndex::default();
-        (0..10_000).for_each(|group| index.push(JoinPoint { seq: group * group, group }));
-        assert_eq!(index.find_group(5), None);
+        (0..10_000).for_each(|group| index.push(JoinPoint { seq: Seq(group * group), group }));
+        assert_eq!(index.find_group(Seq(5)), None);
         assert_eq!(index.get_oldest().group, 10_000 - 2 * MAX_RUN_COUNT as u64);
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use super::segment::{CachedRecord, Segment};
-use crate::Timestamp;
 use crate::wire::{JoinPoint, Record, RecordKind};
+use crate::{Seq, Timestamp};
 
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
@@ -15,7 +15,7 @@ pub(crate) struct Log {
 impl Log {
     /// Returns the number of segments that start at or before `seq`.
     #[inline]
-    fn count_segments_through(&self, seq: u64) -> usize {
+    fn count_segments_through(&self, seq: Seq) -> usize {
         match self.segments.back() {
             Some(newest) if newest.seqs().start <= seq => self.segments.len(),
             _ => self.segments.partition_point(|segment| segment.seqs().start <= seq),
@@ -23,18 +23,18 @@ impl Log {
     }
 
     #[inline]
-    pub fn get(&self, seq: u64) -> Option<CachedRecord<'_>> {
+    pub fn get(&self, seq: Seq) -> Option<CachedRecord<'_>> {
         self.segments[self.count_segments_through(seq).checked_sub(1)?].get(seq)
     }
 
     /// Returns the lowest cached `seq` above `missing_seq`.
-    pub fn find_next_cached(&self, missing_seq: u64) -> Option<u64> {
+    pub fn find_next_cached(&self, missing_seq: Seq) -> Option<Seq> {
         self.segments.get(self.count_segments_through(missing_seq)).map(|segment| segment.seqs().start)
     }
 
     /// Iterates over the ranges of `seq` that are missing below the newest cached record.
-    pub fn iter_holes(&self) -> impl Iterator<Item = std::ops::Range<u64>> {
-        let starts = std::iter::once(0).chain(self.segments.iter().map(|segment| segment.seqs().end));
+    pub fn iter_holes(&self) -> impl Iterator<Item = std::ops::Range<Seq>> {
+        let starts = std::iter::once(Seq::ZERO).chain(self.segments.iter().map(|segment| segment.seqs().end));
         starts
             .zip(&self.segments)
             .map(|(start, next)| start..next.seqs().start)
@@ -42,9 +42,9 @@ impl Log {
     }
 
     /// Returns the first cached group start or end record above `missing_seq`.
-    pub fn find_next_boundary(&self, missing_seq: u64) -> Option<JoinPoint> {
-        let mut seqs =
-            self.segments.range(self.count_segments_through(missing_seq)..).flat_map(Segment::seqs);
+    pub fn find_next_boundary(&self, missing_seq: Seq) -> Option<JoinPoint> {
+        let ranges = self.segments.range(self.count_segments_through(missing_seq)..).map(Segment::seqs);
+        let mut seqs = ranges.flat_map(|seqs| seqs.start.0..seqs.end.0).map(Seq);
         seqs.find_map(|seq| match self.get(seq)?.decode().kind {
             RecordKind::Continuation => None,
             RecordKind::GroupStart { group } | RecordKind::End { group_count: group } => {
@@ -58,7 +58,7 @@ impl Log {
     pub fn insert(
         &mut self,
         now: Timestamp,
-        seq: u64,
+        seq: Seq,
         record: &Record<'_>,
         max_segment_bytes: usize,
     ) -> Option<usize> {
@@ -102,7 +102,7 @@ impl Log {
     }
 
     /// Returns the first `seq` of the first segment that was written to at or after `since`.
-    pub fn find_first_written(&self, since: Timestamp) -> Option<u64> {
+    pub fn find_first_written(&self, since: Timestamp) -> Option<Seq> {
         self.segments.iter().find(|segment| segment.written_at >= since).map(|segment| segment.seqs().start)
     }
 

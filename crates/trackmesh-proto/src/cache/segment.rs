@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::Timestamp;
 use crate::wire::{Reader, Record, RecordKind};
+use crate::{Seq, Timestamp};
 
 /// An offset in a segment fits in 16 bits.
 pub(crate) const MAX_SEGMENT_BYTES: usize = 64 * 1024;
@@ -19,7 +19,7 @@ const PREFETCH_LINE_COUNT: usize = 4;
 /// The unit of allocation and eviction. It is never empty.
 #[derive(Debug)]
 pub(crate) struct Segment {
-    first_seq: u64,
+    first_seq: Seq,
     first_arrival: Timestamp,
     pub written_at: Timestamp,
     bytes: Vec<u8>,
@@ -52,9 +52,9 @@ pub(crate) struct RecordRun<'a> {
 }
 
 impl Segment {
-    /// Allocates a segment with room for `record`, sized from the rate at which `previous` filled.
+    /// Allocates a segment with capacity for `record`, sized from the rate at which `previous` filled.
     pub(super) fn allocate(
-        seq: u64,
+        seq: Seq,
         record: &Record<'_>,
         arrival: Timestamp,
         previous: Option<&Self>,
@@ -78,7 +78,7 @@ impl Segment {
     }
 
     #[inline]
-    pub fn seqs(&self) -> Range<u64> {
+    pub fn seqs(&self) -> Range<Seq> {
         self.first_seq..self.first_seq + self.entries.len() as u64
     }
 
@@ -103,7 +103,7 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn can_append(&self, seq: u64, record: &Record<'_>, arrival: Timestamp) -> bool {
+    pub(super) fn can_append(&self, seq: Seq, record: &Record<'_>, arrival: Timestamp) -> bool {
         self.seqs().end == seq
             && !matches!(record.kind, RecordKind::End { .. })
             && self.bytes.len() + Record::MAX_HEADER_BYTES + record.payload.len() <= self.bytes.capacity()
@@ -124,7 +124,7 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn get(&self, seq: u64) -> Option<CachedRecord<'_>> {
+    pub(super) fn get(&self, seq: Seq) -> Option<CachedRecord<'_>> {
         self.seqs()
             .contains(&seq)
             .then(|| CachedRecord { segment: self, index: (seq - self.first_seq) as usize })

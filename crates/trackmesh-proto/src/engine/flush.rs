@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use super::{Engine, Role};
+use crate::context::Channel;
+use crate::responder::Responder;
+use crate::wire::PlaneKind;
 use crate::{Timers, Timestamp};
 
 /// A timer that fires this late shows that the process is short of CPU. Drivers round timers to 1 ms.
@@ -26,7 +29,7 @@ const MAX_SESSIONS_WITHOUT_SKIPPING: usize = 16;
 
 impl<R: Role> Engine<R> {
     pub(super) fn has_deferred_output(&self) -> bool {
-        !(self.node.data.deferred.is_empty() && self.node.watch.deferred.is_empty())
+        self.node.context.deferred.iter().any(|queue| !queue.is_empty())
     }
 
     /// Marks the sessions whose waiting output is due as writable.
@@ -37,21 +40,23 @@ impl<R: Role> Engine<R> {
         let node = &mut self.node;
         let mut quota = self.flush_timer.get_session_quota(node.timers(), node.sessions.len());
         let small_write_gap = self.flush_timer.get_small_write_gap(node.timers(), node.sessions.len());
-        let mut deferred = std::mem::take(&mut node.data.deferred);
-        while let Some(slot) = node.watch.deferred.pop() {
+        let mut deferred = std::mem::take(&mut node.context.deferred[0]);
+        while let Some(slot) = node.context.deferred[1].pop() {
             deferred.push(slot);
         }
         deferred.retain(|slot| {
             let Some(session) = node.sessions.get(slot.index()) else { return false };
+            let responder = self.role.get_responder(Channel { slot, plane: PlaneKind::Data });
             let is_due = quota > 0
-                && (now >= session.last_output_at + small_write_gap || !node.data.may_skip_flush(slot));
+                && (now >= session.last_output_at + small_write_gap
+                    || !responder.is_some_and(Responder::may_skip_flush));
             if is_due {
                 quota -= 1;
-                node.writable.push(slot);
+                node.context.wake_session(slot);
             }
             !is_due
         });
-        node.data.deferred = deferred;
+        node.context.deferred[0] = deferred;
     }
 }
 

@@ -1,35 +1,20 @@
 //! Splitting input into messages, and passing each to its handler.
 
 use super::{Engine, Role};
+use crate::budget::{Work, WorkBudget};
+use crate::context::Channel;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::wire::{Hello, Message, PlaneMessage, SessionMessage};
+use crate::wire::{Hello, Message, PlaneKind, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
 const MIN_EXTENSION_BYTES: usize = 512;
 
-/// A read may hold thousands of route changes. Other sessions get a turn after about 0.5 ms of them.
-const SLICE_STEP_COUNT: u64 = 256;
 /// Bounds the input of one session that waits for its next slice.
 const MAX_BACKLOG_BYTES: usize = 256 * 1024;
 /// Bounds one timer call to about a heartbeat interval. A longer one would look like a failure (L1, L2).
 const MAX_SLICES_PER_TIMEOUT: usize = 512;
-
-/// The progress of the slice of input that is being decoded.
-#[derive(Default)]
-pub(super) struct InputSlice {
-    /// Counts control messages and changes to tracks, as a measure of work.
-    pub step_count: u64,
-    /// The application learns of an edit before the client visits the tracks that it uncovers.
-    has_client_marker: bool,
-}
-
-impl InputSlice {
-    fn is_finished(&self) -> bool {
-        self.has_client_marker || self.step_count >= SLICE_STEP_COUNT
-    }
-}
 
 /// Why input processing stopped.
 enum Close {
@@ -68,7 +53,7 @@ impl<R: Role> Engine<R> {
     fn process_input(&mut self, slot: Slot, input: &[u8], max_backlog_bytes: usize) {
         let session = &mut self.node.sessions[slot.index()];
         // A client reads no more until its backlog is decoded, which is not silence of the peer.
-        session.last_input_at = self.node.data.now;
+        session.detector.handle_input(self.node.context.now);
         let (id, mut backlog) = (session.id, std::mem::take(&mut session.input_backlog));
         let input = if backlog.is_empty() {
             input
@@ -89,14 +74,12 @@ impl<R: Role> Engine<R> {
             Err(Close::Local(reason)) => self.node.pending_closes.push((id, reason)),
             Err(Close::Remote(reason)) => self.release_session(id, reason, true),
         }
-        self.node.data.report_edits(slot);
-        self.node.watch.report_edits(slot);
+        self.role.finish_input(&mut self.node.context, slot);
         self.dispatch_events();
         if self.node.sessions.get(slot.index()).is_some_and(|session| !session.is_usable) {
             self.next_liveness_check_at =
                 self.next_liveness_check_at.min(self.node.now() + self.node.timers().flush_interval);
         }
-        self.node.data.enforce_budget();
     }
 
     /// Decodes in place, and copies only a message that spans two inputs. Returns the backlog.
@@ -107,8 +90,8 @@ impl<R: Role> Engine<R> {
         max_backlog_bytes: usize,
     ) -> Result<&'a [u8], Close> {
         let slot = Slot::from(id);
-        self.input_slice = InputSlice::default();
-        self.role.prepare_input(&mut self.node);
+        self.node.context.budget = WorkBudget::default();
+        self.role.prepare_input(&mut self.node.context);
         let mut partial = std::mem::take(&mut self.node.sessions[slot.index()].partial_input);
         while !partial.is_empty() && !input.is_empty() {
             let old_length = partial.len();
@@ -123,14 +106,14 @@ impl<R: Role> Engine<R> {
         }
         let mut prefetched = 0..0;
         while self.node.find_slot(id).is_some() {
-            if self.input_slice.is_finished() {
+            if !self.node.context.budget.has_capacity() {
                 if input.len() <= max_backlog_bytes {
                     return Ok(input);
                 }
-                self.role.prepare_input(&mut self.node);
+                self.role.prepare_input(&mut self.node.context);
             }
             if prefetched.next().is_none() {
-                prefetched = 1..self.node.data.prefetch_tracks(slot, input);
+                prefetched = 1..self.role.prefetch_records(slot, input);
             }
             let Some((message, length)) = Message::decode(input)? else {
                 partial.extend_from_slice(input);
@@ -146,11 +129,14 @@ impl<R: Role> Engine<R> {
     #[inline]
     fn handle_message(&mut self, id: SessionId, message: Message<'_>, length: usize) -> Result<(), Close> {
         match message {
-            // Before `HELLO` there is no route, so the plane rejects a record.
-            Message::Record(record) => self.node.data.handle_record(id.into(), record, length)?,
+            // Before `HELLO` there is no route, so the role rejects a record.
+            Message::Record(record) => {
+                self.role.handle_record(&mut self.node.context, id.into(), &record, length)?
+            }
             message => {
-                self.node.data.statistics.add(Counter::ControlBytesReceived, length as u64);
-                self.input_slice.step_count += 1;
+                self.node.context.statistics.add(Counter::ControlBytesReceived, length as u64);
+                self.node.sessions[Slot::from(id).index()].control_bytes_read += length as u64;
+                self.node.context.budget.spend(Work::Change, 1);
                 self.handle_control(id, message)?;
             }
         }
@@ -165,18 +151,21 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Close(reason)), _) => return Err(Close::Remote(reason)),
             (Message::Session(SessionMessage::Hello(hello)), false) => self.handle_hello(id, hello)?,
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
-                session.handle_ack(now, bytes_read, self.node.data.timers.heartbeat_interval)?;
-                self.wake_route_changes(slot);
+                session.detector.handle_ack(now, bytes_read, self.node.context.timers.heartbeat_interval)?;
+                self.role.handle_ack(&mut self.node.context, slot, bytes_read);
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;
-                self.node.writable.push(slot);
+                self.node.context.wake_session(slot);
             }
-            (Message::Session(message), true) => self.role.handle_message(&mut self.node, id, message)?,
+            (Message::Session(message), true) => {
+                self.role.handle_session_message(&mut self.node, id, message)?
+            }
+            (Message::Plane(PlaneKind::Watch, message), true) if message.concerns_records() => {
+                return Err(CloseReason::violation("a watch carries no records").into());
+            }
             (Message::Plane(plane, message), true) => {
-                self.input_slice.has_client_marker |=
-                    R::IS_CLIENT && matches!(message, PlaneMessage::Marker { .. });
-                self.node.get_plane_mut(plane).handle_message(slot, message)?
+                self.role.handle_plane_message(&mut self.node.context, Channel { slot, plane }, message)?
             }
             _ => return Err(CloseReason::violation("the first message must be HELLO").into()),
         }
@@ -202,7 +191,7 @@ impl<R: Role> Engine<R> {
         });
         let session = &mut self.node.sessions[Slot::from(id).index()];
         (session.peer, session.is_ack_due) = (Some(hello), true);
-        self.node.writable.push(id.into());
+        self.node.context.wake_session(id.into());
         self.role.handle_established(&mut self.node, id)
     }
 }
@@ -218,7 +207,7 @@ mod tests {
     fn create_backlogged_relay(session_count: usize) -> (RelayCore, Vec<SessionId>) {
         let mut input = Vec::new();
         SessionMessage::Hello(Hello::new(PeerKind::Subscriber, "client").into()).encode(&mut input);
-        (0..SLICE_STEP_COUNT).for_each(|_| SessionMessage::Ping.encode(&mut input));
+        (0..crate::budget::SLICE_LENGTH).for_each(|_| SessionMessage::Ping.encode(&mut input));
         SessionMessage::Close(CloseReason::new(CloseCode::Shutdown, "")).encode(&mut input);
         let mut relay = RelayCore::new(NOW, RelayConfig::new("relay".parse().unwrap()), 1);
         let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::{Engine, Role};
+use crate::context::Channel;
 use crate::statistics::Counter;
+use crate::wire::PlaneKind;
 use crate::{CloseCode, CloseReason, Timestamp};
 
 /// Bounds how often all sessions are scanned.
@@ -15,7 +17,7 @@ impl<R: Role> Engine<R> {
     pub(super) fn advance_clock(&mut self, now: Timestamp) {
         let previous = self.node.now();
         if now > previous {
-            (self.node.data.now, self.node.watch.now) = (now, now);
+            self.node.context.now = now;
             if now > self.next_heartbeat_at && now > previous + MIN_CHECK_INTERVAL {
                 self.handle_late_heartbeat(previous);
             }
@@ -28,7 +30,7 @@ impl<R: Role> Engine<R> {
         if pause <= timers.close_timeout {
             return self.discount_local_stall(now.duration_since(last_run_at.max(self.next_heartbeat_at)));
         }
-        self.node.data.statistics.increment(Counter::LocalStalls);
+        self.node.context.statistics.increment(Counter::LocalStalls);
         let reason =
             CloseReason::new(CloseCode::LocalStall, format!("this process did not run for {pause:?}"));
         self.node
@@ -39,7 +41,10 @@ impl<R: Role> Engine<R> {
 
     fn discount_local_stall(&mut self, duration: Duration) {
         let now = self.node.now();
-        self.node.sessions.iter_mut().for_each(|(_, session)| session.discount_local_stall(now, duration));
+        self.node
+            .sessions
+            .iter_mut()
+            .for_each(|(_, session)| session.detector.discount_local_stall(now, duration));
     }
 
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
@@ -72,11 +77,17 @@ impl<R: Role> Engine<R> {
         for (_, session) in &mut self.node.sessions {
             if is_heartbeat_due && session.peer.is_some() {
                 session.is_ack_due = true;
-                self.node.data.deferred.push(session.id.into());
-                self.node.data.trim_channel(session.id.into());
+                let channel = Channel { slot: session.id.into(), plane: PlaneKind::Data };
+                self.node.context.defer_channel(channel);
+                if let Some(responder) = self.role.get_responder_mut(channel) {
+                    responder.trim_memory(&self.node.context);
+                }
             }
-            let (since, code) = session.get_last_progress(now, timers.heartbeat_interval);
-            let close_timeout = self.role.get_close_timeout(now, session, &timers);
+            let (since, code) = match session.peer {
+                Some(_) => session.detector.get_last_progress(now, timers.heartbeat_interval),
+                None => (session.opened_at, CloseCode::HandshakeTimeout),
+            };
+            let close_timeout = self.role.get_close_timeout(&self.node.context, session);
             let is_usable = now < since + timers.unusable_timeout;
             if now >= since + close_timeout {
                 let detail = format!("the peer made no progress for {close_timeout:?}");
@@ -91,7 +102,7 @@ impl<R: Role> Engine<R> {
         }
         self.next_liveness_check_at = next_check_at.max(now + MIN_CHECK_INTERVAL);
         for (session, is_usable) in changes {
-            self.node.data.statistics.add(Counter::SessionsUnusable, (!is_usable).into());
+            self.node.context.statistics.add(Counter::SessionsUnusable, (!is_usable).into());
             self.role.handle_usability_change(&mut self.node, session, is_usable);
         }
         self.dispatch_events();

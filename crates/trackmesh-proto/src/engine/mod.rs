@@ -6,17 +6,15 @@ mod input;
 mod liveness;
 mod output;
 mod role;
-
-use std::collections::BTreeSet;
+mod snapshot;
 
 use self::flush::FlushTimer;
-use self::input::InputSlice;
-pub(crate) use self::role::{Role, reject_message};
+pub(crate) use self::role::Role;
+use crate::batch::Batch;
 use crate::node::Node;
-use crate::plane::PlaneEvent;
 use crate::session::Session;
 use crate::slot::{Slot, SlotQueue};
-use crate::wire::{PlaneKind, SessionMessage};
+use crate::wire::SessionMessage;
 use crate::{CloseReason, SessionEvent, SessionId, SessionOptions, Timestamp};
 
 pub(crate) struct Engine<R> {
@@ -27,9 +25,6 @@ pub(crate) struct Engine<R> {
     next_liveness_check_at: Timestamp,
     flush_timer: FlushTimer,
     is_input_paused: bool,
-    /// When to retry each session whose route changes were blocked. An `ACK` leaves its entry to expire.
-    route_window_deadlines: BTreeSet<(Timestamp, Slot)>,
-    input_slice: InputSlice,
     /// Sessions with input that is not yet decoded.
     backlogged: SlotQueue,
 }
@@ -44,8 +39,6 @@ impl<R: Role> Engine<R> {
             next_liveness_check_at: Timestamp::MAX,
             flush_timer: FlushTimer::default(),
             is_input_paused: false,
-            route_window_deadlines: BTreeSet::new(),
-            input_slice: InputSlice::default(),
             backlogged: SlotQueue::default(),
         }
     }
@@ -59,18 +52,15 @@ impl<R: Role> Engine<R> {
         result
     }
 
-    pub fn open_session(&mut self, now: Timestamp, options: SessionOptions) -> SessionId {
-        self.update(now, R::prepare_session);
+    pub fn open_session(&mut self, now: Timestamp, mut options: SessionOptions) -> SessionId {
+        self.update(now, |role, node| role.prepare_session(node, &mut options));
         self.session_count += 1;
         let slot = Slot(self.node.sessions.vacant_key() as u32);
         let id = slot.to_session_id(self.session_count);
-        let options = SessionOptions { is_dialler: options.is_dialler || R::IS_CLIENT, ..options };
         if options.is_dialler {
-            self.node.writable.push(slot);
+            self.node.context.wake_session(slot);
         }
         self.node.sessions.insert(Session::new(now, id, options));
-        self.node.data.open_channel(slot);
-        self.node.watch.open_channel(slot);
         self.next_heartbeat_at = self.next_heartbeat_at.min(now + self.node.timers().heartbeat_interval);
         self.update(now, |role, node| role.handle_opened(node, id));
         id
@@ -87,11 +77,6 @@ impl<R: Role> Engine<R> {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
         self.check_liveness();
-        self.expire_route_windows();
-        self.update(now, |_, node| {
-            node.data.handle_timeout();
-            node.watch.handle_timeout();
-        });
         self.update(now, R::handle_timeout);
         self.process_backlogs();
     }
@@ -101,27 +86,17 @@ impl<R: Role> Engine<R> {
             return self.node.now();
         }
         let flush_at = if self.has_deferred_output() { self.flush_timer.deadline } else { Timestamp::MAX };
-        let plane_deadline = self.node.data.poll_timeout().min(self.node.watch.poll_timeout());
         let liveness_deadline = self.next_heartbeat_at.min(self.next_liveness_check_at);
-        let window_deadline = self.route_window_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
-        let deadline = flush_at.min(plane_deadline).min(liveness_deadline).min(window_deadline);
-        deadline.min(self.role.poll_timeout()).max(self.node.now())
+        flush_at.min(liveness_deadline).min(self.role.poll_timeout()).max(self.node.now())
     }
 
-    /// Passes plane events to the role, and closes the sessions that it asks to close.
+    /// Lets the role act on its events, and closes the sessions that it asks to close.
     #[inline]
     fn dispatch_events(&mut self) {
         loop {
-            if let Some(event) = self.node.data.events.pop_front() {
-                self.input_slice.step_count += u64::from(matches!(event, PlaneEvent::TrackChanged(_)));
-                self.role.handle_plane_event(&mut self.node, PlaneKind::Data, event);
-            } else if let Some(event) = self.node.watch.events.pop_front() {
-                self.role.handle_plane_event(&mut self.node, PlaneKind::Watch, event);
-            } else if let Some((id, reason)) = self.node.pending_closes.pop() {
-                self.release_session(id, reason, false);
-            } else {
-                return;
-            }
+            self.role.process_events(&mut self.node);
+            let Some((id, reason)) = self.node.pending_closes.pop() else { return };
+            self.release_session(id, reason, false);
         }
     }
 
@@ -131,14 +106,12 @@ impl<R: Role> Engine<R> {
         let mut final_output = Vec::new();
         if !is_remote {
             // Edits before an invalid one still get their markers.
-            self.write_replies(slot, &mut final_output, 2 * crate::limits::MAX_BATCH_BYTES);
+            self.write_replies(slot, &mut Batch::new(&mut final_output, 2 * crate::limits::MAX_BATCH_BYTES));
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
         let session = self.node.sessions.remove(slot.index());
         self.role.handle_closed(&mut self.node, &session, &reason);
-        self.node.data.close_channel(slot);
-        self.node.watch.close_channel(slot);
-        self.node.data.statistics.count_close(reason.code);
+        self.node.context.statistics.count_close(reason.code);
         let peer = session.peer.map(|peer| peer.name).unwrap_or_default();
         self.node.events.push_back(SessionEvent::Closed {
             session: id,

@@ -2,66 +2,103 @@
 
 use std::time::Duration;
 
+use crate::batch::Batch;
+use crate::context::{Channel, Context};
 use crate::node::Node;
-use crate::plane::PlaneEvent;
+use crate::requester::Requester;
+use crate::responder::Responder;
 use crate::session::Session;
-use crate::wire::{Hello, PlaneKind, SessionMessage};
-use crate::{CloseReason, SessionId, Timers, Timestamp};
+use crate::slot::Slot;
+use crate::store::TrackStore;
+use crate::wire::{Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
+use crate::{CloseReason, SessionId, SessionOptions, Timestamp};
 
 /// Callbacks of an [`super::Engine`]. An error closes the session with that reason.
 pub(crate) trait Role {
-    /// A client always dials.
-    const IS_CLIENT: bool;
-
     /// Called before a session opens.
-    fn prepare_session(&mut self, _node: &mut Node) {}
+    fn prepare_session(&mut self, _node: &mut Node, _options: &mut SessionOptions) {}
 
-    fn handle_opened(&mut self, _node: &mut Node, _session: SessionId) {}
-
-    /// Called before each slice of input. On a client, a marker ends a slice.
-    fn prepare_input(&mut self, _node: &mut Node) {}
+    fn handle_opened(&mut self, node: &mut Node, session: SessionId);
 
     fn build_hello(&self, session: &Session) -> Hello;
 
-    /// Decides whether the peer may have a session, and sets its policy.
-    fn accept_hello(&mut self, node: &mut Node, session: SessionId, hello: &Hello)
-    -> Result<(), CloseReason>;
-
-    /// Called once `Session::peer` is set.
-    fn handle_established(&mut self, _node: &mut Node, _session: SessionId) -> Result<(), CloseReason> {
+    /// Decides whether the peer may have a session.
+    fn accept_hello(
+        &mut self,
+        _node: &mut Node,
+        _session: SessionId,
+        _hello: &Hello,
+    ) -> Result<(), CloseReason> {
         Ok(())
     }
 
+    /// Called once `Session::peer` is set.
+    fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason>;
+
+    fn handle_usability_change(&mut self, _node: &mut Node, _session: SessionId, _is_usable: bool) {}
+
+    /// Returns how long the peer of `session` may be silent (L1).
+    fn get_close_timeout(&self, context: &Context, session: &Session) -> Duration;
+
+    fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
+
+    /// Called before each slice of input.
+    fn prepare_input(&mut self, _context: &mut Context) {}
+
+    /// Loads the state for the records at the start of `input` into the CPU cache, and returns how many.
+    fn prefetch_records(&self, _slot: Slot, _input: &[u8]) -> usize {
+        0
+    }
+
+    fn handle_record(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        record: &Record<'_>,
+        encoded_bytes: usize,
+    ) -> Result<(), CloseReason>;
+
+    fn handle_plane_message(
+        &mut self,
+        context: &mut Context,
+        channel: Channel,
+        message: PlaneMessage,
+    ) -> Result<(), CloseReason>;
+
     /// Handles a session message that the engine does not handle itself.
-    fn handle_message(
+    fn handle_session_message(
         &mut self,
         node: &mut Node,
         session: SessionId,
         message: SessionMessage<'_>,
     ) -> Result<(), CloseReason>;
 
-    fn handle_plane_event(&mut self, node: &mut Node, plane: PlaneKind, event: PlaneEvent);
+    fn handle_ack(&mut self, _context: &mut Context, _slot: Slot, _bytes_read: u64) {}
 
-    fn handle_usability_change(&mut self, _node: &mut Node, _session: SessionId, _is_usable: bool) {}
+    /// Called after each slice of input.
+    fn finish_input(&mut self, context: &mut Context, slot: Slot);
 
-    /// Called before the planes forget the session.
-    fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
+    /// Acts on the events that its components have queued. It follows every other call that changes the role.
+    fn process_events(&mut self, node: &mut Node);
 
-    /// Returns how long the peer of `session` may be silent (L1).
-    fn get_close_timeout(&self, now: Timestamp, session: &Session, timers: &Timers) -> Duration;
+    /// Writes all output that follows the markers. Returns whether more is due.
+    fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool;
 
     fn handle_timeout(&mut self, node: &mut Node);
 
     fn poll_timeout(&self) -> Timestamp;
 
-    /// Writes the role's own messages. They follow all due markers, and precede routes and records.
-    fn write_control(&mut self, node: &mut Node, session: SessionId, batch: &mut Vec<u8>, max_bytes: usize);
+    fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore>;
 
-    /// Called when all output has been written. `stream_bytes` includes `batch`.
-    fn handle_idle(&mut self, _node: &mut Node, _stream_bytes: u64, _batch: &mut Vec<u8>) {}
-}
+    fn get_requester(&self, _channel: Channel) -> Option<&Requester> {
+        None
+    }
 
-/// Returns the error for a message that the peer's kind may not send.
-pub(crate) fn reject_message(message: &SessionMessage<'_>) -> CloseReason {
-    CloseReason::violation(format!("{} is invalid on this session", <&str>::from(message)))
+    fn get_responder(&self, _channel: Channel) -> Option<&Responder> {
+        None
+    }
+
+    fn get_responder_mut(&mut self, _channel: Channel) -> Option<&mut Responder> {
+        None
+    }
 }

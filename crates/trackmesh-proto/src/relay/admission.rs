@@ -5,13 +5,15 @@ use std::time::Duration;
 use super::lifecycle::Phase;
 use super::role::Relay;
 use crate::node::Node;
-use crate::plane::{Policy, PublisherKey};
+use crate::requester::RequesterPolicy;
+use crate::responder::ResponderPolicy;
 use crate::session::Session;
 use crate::slot::Slot;
-use crate::wire::{Edit, Hello, PlaneKind, SessionMessage};
-use crate::{
-    CloseCode, CloseReason, Credential, OriginId, PeerKind, PrefixSet, RelayId, SessionId, Timestamp,
-};
+use crate::wire::{Hello, PlaneKind, SessionMessage};
+use crate::{CloseCode, CloseReason, Credential, PeerKind, PrefixSet, RelayId, SessionId, Timestamp};
+
+/// Holds the resume cursors of about 20,000 tracks.
+const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
 
 /// What a client may do.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -72,10 +74,10 @@ impl Relay {
                 CloseCode::IdentityMismatch,
                 format!("relay {id} presented the certificate of {certified_id}"),
             ),
-            _ if hello.origin == OriginId::ANY => {
+            _ if hello.origin.is_none() => {
                 (CloseCode::ProtocolViolation, format!("relay {id} has `origin` 0"))
             }
-            _ if hello.origin == self.origin => {
+            _ if hello.origin == Some(self.origin) => {
                 (CloseCode::SelfDial, format!("relay {id} dialled its own address"))
             }
             _ => return Ok(()),
@@ -110,27 +112,41 @@ impl Relay {
         }
     }
 
-    /// Derives an established session's policy from its grant and the configured limits.
-    pub fn apply_policy(&self, node: &mut Node, id: SessionId) {
+    /// Derives an established session's policies from its grant and the configured limits.
+    pub fn apply_policy(&mut self, node: &Node, id: SessionId) {
         let (slot, limits) = (Slot::from(id), &self.config.limits);
         let peer = node.sessions[slot.index()].get_peer();
-        let mut policy = Policy::for_relay(limits, node.clamp_max_lag(peer.max_lag));
-        policy.peer_kind = Some(peer.kind);
+        let mut inbound = RequesterPolicy::for_relay(limits);
+        let mut outbound = ResponderPolicy::for_relay(&node.context, peer.max_lag);
+        outbound.names_origins = peer.kind == PeerKind::Relay;
+        outbound.measures_joins = peer.kind == PeerKind::Subscriber;
         if let Some(Client { grant, .. }) = self.clients.get(&id) {
-            (policy.subscribe, policy.publish) = (grant.subscribe.clone(), grant.publish.clone());
-            (policy.max_prefixes, policy.max_routes) = (limits.max_client_prefixes, limits.max_client_routes);
-            policy.max_edit_rate = Some(limits.max_client_edit_rate);
-            policy.publisher =
-                (peer.kind == PeerKind::Publisher).then(|| PublisherKey::new(&grant.publish, &peer.name));
+            inbound = RequesterPolicy {
+                publish: grant.publish.clone(),
+                max_routes: limits.max_client_routes,
+                omits_resume_cursors: true,
+            };
+            (outbound.subscribe, outbound.max_resume_bytes) =
+                (grant.subscribe.clone(), MAX_CLIENT_RESUME_BYTES);
+            (outbound.max_prefixes, outbound.max_fetches) =
+                (limits.max_client_prefixes, limits.max_client_routes);
+            outbound.max_edit_rate = Some(limits.max_client_edit_rate);
+            if peer.kind == PeerKind::Publisher {
+                self.planes[PlaneKind::Data].set_publisher(slot, &grant.publish, &peer.name);
+            }
         }
-        node.set_policy(slot, policy);
+        for plane in &mut self.planes {
+            plane.get_requester_mut(slot).set_policy(inbound.clone());
+            plane.get_responder_mut(slot).set_policy(outbound.clone());
+        }
     }
 
     /// Hands an established session to the router, unless a better one links the same two processes.
     pub fn add_neighbour(&mut self, node: &mut Node, id: SessionId) -> Result<(), CloseReason> {
         let (now, session) = (node.now(), &node.sessions[Slot::from(id).index()]);
         let peer = session.get_peer();
-        if let Some(old_id) = self.neighbours.get(&peer.origin).copied() {
+        let origin = peer.origin.expect("`check_relay` found an origin");
+        if let Some(old_id) = self.neighbours.get(&origin).copied() {
             let old_session = &node.sessions[Slot::from(old_id).index()];
             let detail = format!("relays {} and {} already have a session", self.config.id, peer.name);
             let reason = CloseReason::new(CloseCode::DuplicateSession, detail);
@@ -140,9 +156,9 @@ impl Relay {
             self.router.remove_neighbour(now, old_id);
             node.pending_closes.push((old_id, reason));
         }
-        self.neighbours.insert(peer.origin, id);
+        self.neighbours.insert(origin, id);
         let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
-        self.router.add_neighbour(now, id, relay_id, peer.origin, session.get_link_cost());
+        self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
         self.apply_routing_events(node);
         Ok(())
     }
@@ -151,7 +167,7 @@ impl Relay {
     fn rank_session(&self, session: &Session) -> (bool, u64) {
         let (peer, is_dialler) = (session.get_peer(), session.options.is_dialler);
         (
-            is_dialler == (self.origin < peer.origin),
+            is_dialler == (Some(self.origin) < peer.origin),
             if is_dialler { session.id.0 } else { peer.session_number },
         )
     }
@@ -159,11 +175,12 @@ impl Relay {
     /// Replaces a client's grant, and cuts its interest to it. `GRANT` is the marker of that cut.
     pub fn renew_token(&mut self, node: &mut Node, id: SessionId, token: &str) -> Result<(), CloseReason> {
         let slot = Slot::from(id);
-        node.data.check_edit_rate(slot)?;
+        self.planes[PlaneKind::Data].get_responder_mut(slot).check_edit_rate(node.now())?;
         self.authorize_client(node.now(), &node.sessions[slot.index()], token)?;
         self.apply_policy(node, id);
         let grant = &self.clients[&id].grant;
-        let tracks = node.data.get_channel(slot).inbound.iter_tracks().map(|track| &node.data.tracks[track]);
+        let supply = self.planes[PlaneKind::Data].get_supply();
+        let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
         if let Some(path) = tracks
             .filter(|track| !track.is_ended && !grant.publish.covers(&track.path))
             .map(|track| &track.path)
@@ -174,17 +191,15 @@ impl Relay {
                 format!("track {path} is outside the renewed publish grant"),
             ));
         }
-        for kind in PlaneKind::ALL {
-            let plane = node.get_plane_mut(kind);
-            let interest = plane.get_channel(slot).outbound.state.interest.get(OriginId::ANY);
-            plane.cut_outbound(slot, Edit::between(interest, &interest.intersect(&grant.subscribe)))?;
+        for plane in &mut self.planes {
+            plane.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
         }
         self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));
         Ok(())
     }
 
     pub fn expire_tokens(&mut self, node: &mut Node) {
-        let expired = self.token_deadlines.iter().take_while(|(deadline, _)| *deadline <= node.data.now);
+        let expired = self.token_deadlines.iter().take_while(|(deadline, _)| *deadline <= node.context.now);
         let describe = || CloseReason::new(CloseCode::TokenExpired, "the token expired and was not renewed");
         node.pending_closes.extend(expired.map(|(_, session)| (*session, describe())));
     }

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use crate::plane::Plane;
+use super::scans::Scan;
+use super::supply::Supply;
+use crate::context::Context;
 use crate::routing::Router;
 use crate::wire::Edit;
 use crate::{OriginId, Prefix};
 
-/// The downstream interest of one plane, with nested prefixes kept. The plane holds its union.
+/// The downstream interest of one plane, with nested prefixes kept. The `UpstreamSelector` holds its union.
 #[derive(Debug, Default)]
 pub(super) struct Demand {
     /// For each remote origin and prefix: how many neighbours want it, plus one if any client does.
@@ -31,44 +33,58 @@ impl Demand {
     }
 
     /// Additions come first, so that coverage common to both sets never leaves the union.
-    pub fn apply_edit(&mut self, plane: &mut Plane, router: &Router, edit: &Edit) {
-        if edit.origin == OriginId::ANY {
-            edit.add.iter().for_each(|prefix| self.add_client_prefix(plane, router, prefix));
-            edit.remove.iter().for_each(|prefix| self.remove_client_prefix(plane, prefix));
-        } else if edit.origin != plane.local_origin {
-            edit.add.iter().for_each(|prefix| self.increment_count(plane, edit.origin, prefix));
-            edit.remove.iter().for_each(|prefix| self.decrement_count(plane, edit.origin, prefix));
+    pub fn apply_edit(&mut self, context: &mut Context, supply: &mut Supply, router: &Router, edit: &Edit) {
+        let Some(origin) = edit.origin.get_origin() else {
+            edit.add.iter().for_each(|prefix| self.add_client_prefix(context, supply, router, prefix));
+            edit.remove.iter().for_each(|prefix| self.remove_client_prefix(context, supply, prefix));
+            return;
+        };
+        if origin != supply.local_origin {
+            edit.add.iter().for_each(|prefix| self.increment_count(context, supply, origin, prefix));
+            edit.remove.iter().for_each(|prefix| self.decrement_count(context, supply, origin, prefix));
         }
     }
 
-    fn add_client_prefix(&mut self, plane: &mut Plane, router: &Router, prefix: &Prefix) {
+    fn add_client_prefix(
+        &mut self,
+        context: &mut Context,
+        supply: &mut Supply,
+        router: &Router,
+        prefix: &Prefix,
+    ) {
         let entry = self.client_prefixes.entry(prefix.clone()).or_default();
         entry.client_count += 1;
         if entry.client_count == 1 {
             entry.origins = router
                 .find_origins(prefix)
                 .into_iter()
-                .filter(|origin| *origin != plane.local_origin)
+                .filter(|origin| *origin != supply.local_origin)
                 .collect();
             for origin in entry.origins.clone() {
-                self.increment_count(plane, origin, prefix);
+                self.increment_count(context, supply, origin, prefix);
             }
         }
     }
 
-    fn remove_client_prefix(&mut self, plane: &mut Plane, prefix: &Prefix) {
+    fn remove_client_prefix(&mut self, context: &mut Context, supply: &mut Supply, prefix: &Prefix) {
         let entry = self.client_prefixes.get_mut(prefix).expect("a removed prefix was added");
         entry.client_count -= 1;
         if entry.client_count == 0 {
             for origin in std::mem::take(&mut entry.origins) {
-                self.decrement_count(plane, origin, prefix);
+                self.decrement_count(context, supply, origin, prefix);
             }
             self.client_prefixes.remove(prefix);
         }
     }
 
     /// Expands the clients' prefixes again after the claims of `origin` have changed.
-    pub fn apply_claims(&mut self, plane: &mut Plane, router: &Router, origin: OriginId) {
+    pub fn apply_claims(
+        &mut self,
+        context: &mut Context,
+        supply: &mut Supply,
+        router: &Router,
+        origin: OriginId,
+    ) {
         if self.client_prefixes.is_empty() {
             return;
         }
@@ -85,33 +101,51 @@ impl Demand {
             match (origins.binary_search(&origin), overlapping.contains(prefix)) {
                 (Err(index), true) => {
                     origins.insert(index, origin);
-                    self.increment_count(plane, origin, prefix);
+                    self.increment_count(context, supply, origin, prefix);
                 }
                 (Ok(index), false) => {
                     origins.remove(index);
-                    self.decrement_count(plane, origin, prefix);
-                    plane.refresh_tracks(origin, prefix);
+                    self.decrement_count(context, supply, origin, prefix);
+                    supply.scans.start(
+                        context,
+                        supply.store.get_index(),
+                        Scan::Refresh,
+                        origin,
+                        prefix.to_range(),
+                    );
                 }
                 _ => {}
             }
         }
     }
 
-    fn increment_count(&mut self, plane: &mut Plane, origin: OriginId, prefix: &Prefix) {
+    fn increment_count(
+        &mut self,
+        context: &mut Context,
+        supply: &mut Supply,
+        origin: OriginId,
+        prefix: &Prefix,
+    ) {
         *self.counts.entry((origin, prefix.clone())).or_default() += 1;
-        plane.add_demand(origin, prefix);
+        supply.upstreams.add_interest(context, &mut supply.fan_in, origin, prefix);
     }
 
-    fn decrement_count(&mut self, plane: &mut Plane, origin: OriginId, prefix: &Prefix) {
+    fn decrement_count(
+        &mut self,
+        context: &mut Context,
+        supply: &mut Supply,
+        origin: OriginId,
+        prefix: &Prefix,
+    ) {
         let key = (origin, prefix.clone());
         let count = self.counts.get_mut(&key).expect("a removed prefix was added");
         *count -= 1;
         if *count == 0 {
             self.counts.remove(&key);
-            if plane.remove_demand(origin, prefix) {
-                self.list_counted_within(origin, prefix)
-                    .iter()
-                    .for_each(|nested| plane.add_demand(origin, nested));
+            if supply.upstreams.remove_interest(context, &mut supply.fan_in, origin, prefix) {
+                self.list_counted_within(origin, prefix).iter().for_each(|nested| {
+                    supply.upstreams.add_interest(context, &mut supply.fan_in, origin, nested)
+                });
             }
         }
     }

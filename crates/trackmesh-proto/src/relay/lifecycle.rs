@@ -47,7 +47,7 @@ impl Relay {
                     self.drain_offsets =
                         node.sessions.iter().map(|(_, session)| (session.id, None)).collect();
                 }
-                let is_flushing = !node.data.is_serving_orphans();
+                let is_flushing = !self.has_only_copies(node);
                 self.phase =
                     Phase::Draining { next_check_at: node.now() + DRAIN_CHECK_INTERVAL, is_flushing };
                 self.check_drain_offsets(node);
@@ -60,21 +60,19 @@ impl Relay {
         self.drain_offsets.retain(|id, offset| {
             let Some(slot) = node.find_slot(*id) else { return false };
             let session = &node.sessions[slot.index()];
-            if node.data.get_channel(slot).outbound.is_caught_up() {
-                offset.get_or_insert(session.bytes_sent);
+            if self.planes[PlaneKind::Data].get_fan_out()[slot].is_caught_up() {
+                offset.get_or_insert(session.detector.count_sent_bytes());
             }
-            session.is_usable && offset.is_none_or(|offset| session.bytes_acknowledged < offset)
+            session.is_usable
+                && offset.is_none_or(|offset| session.detector.count_acknowledged_bytes() < offset)
         });
     }
 
     pub fn apply_config(&mut self, node: &mut Node) {
-        for kind in PlaneKind::ALL {
-            let plane = node.get_plane_mut(kind);
-            (plane.timers, plane.limits) = (self.config.timers.clone(), self.config.limits.clone());
-        }
-        node.data.enforce_budget();
-        for session in self.clients.keys().chain(self.neighbours.values()) {
-            self.apply_policy(node, *session);
+        (node.context.timers, node.context.limits) = (self.config.timers.clone(), self.config.limits.clone());
+        self.planes[PlaneKind::Data].enforce_cache_limit(&mut node.context);
+        for (_, session) in node.sessions.iter().filter(|(_, session)| session.peer.is_some()) {
+            self.apply_policy(node, session.id);
         }
         let transit_cost =
             if matches!(self.phase, Phase::Draining { .. }) { u32::MAX } else { self.config.transit_cost };
@@ -100,6 +98,10 @@ impl Relay {
         }
     }
 
+    fn has_only_copies(&self, node: &Node) -> bool {
+        self.planes[PlaneKind::Data].get_supply().local_tracks.has_only_copies(&node.context)
+    }
+
     pub fn describe_drain(&self) -> CloseReason {
         CloseReason::new(CloseCode::Draining, format!("relay {} is shutting down", self.config.id))
     }
@@ -107,10 +109,11 @@ impl Relay {
     pub fn is_drained(&self, node: &Node) -> bool {
         let Phase::Draining { is_flushing, .. } = self.phase else { return false };
         let has_transit = self.neighbours.values().any(|session| {
-            let interest = &node.data.get_channel(Slot::from(*session)).outbound.state.interest;
-            interest.iter().any(|(origin, _)| origin != self.origin)
+            let interest =
+                self.planes[PlaneKind::Data].get_fan_out()[Slot::from(*session)].get_state().get_interest();
+            interest.iter().any(|(origin, _)| origin != self.origin.into())
         });
         let is_flushed = is_flushing && self.drain_offsets.is_empty() && !has_transit;
-        !node.data.is_serving_orphans() && (node.sessions.is_empty() || is_flushed)
+        !self.has_only_copies(node) && (node.sessions.is_empty() || is_flushed)
     }
 }

@@ -2,16 +2,28 @@
 
 mod admission;
 mod demand;
+mod edit_batch;
+mod fan_in;
+mod fan_out;
+mod forwarder;
 mod lifecycle;
 mod listing_waits;
-mod origin;
+mod local_tracks;
+mod origin_tracks;
+mod output;
+mod quotas;
 mod role;
+mod route_window;
+mod scans;
 mod snapshot;
+mod supply;
+mod upstream;
 
 use std::sync::Arc;
 
 pub use self::admission::{Authorizer, Grant};
 use self::role::Relay;
+use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::node::Node;
 use crate::{OriginId, RelayConfig, SessionId, Timestamp};
@@ -25,8 +37,8 @@ impl RelayCore {
     /// `seed` must be random for each process: it determines the incarnation.
     pub fn new(now: Timestamp, config: RelayConfig, seed: u64) -> Self {
         let origin = OriginId(fastrand::Rng::with_seed(seed).u64(1..));
-        let mut node = Node::new(now, origin, &config.timers, &config.limits);
-        let relay = Relay::new(&mut node, config);
+        let mut node = Node::new(Context::new(now, config.timers.clone(), config.limits.clone()));
+        let relay = Relay::new(&mut node, config, origin);
         Self(Engine::new(node, relay))
     }
 

@@ -7,21 +7,23 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::admission::{Authorizer, Client};
-use super::demand::Demand;
+use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
-use super::listing_waits::{ListingKey, ListingWaits};
-use super::origin::LocalOrigin;
-use crate::engine::{Role, reject_message};
+use super::origin_tracks::OriginTracks;
+use super::route_window::RouteWindow;
+use crate::batch::Batch;
+use crate::budget::Work;
+use crate::context::{Channel, Context};
+use crate::engine::Role;
 use crate::node::Node;
-use crate::plane::PlaneEvent;
-use crate::routing::{Router, RoutingEvent, Upstream};
+use crate::requester::Requester;
+use crate::responder::Responder;
+use crate::routing::{Router, RoutingEvent};
 use crate::session::Session;
-use crate::slot::Slot;
-use crate::wire::{Edit, Hello, PlaneKind, SessionMessage};
-use crate::{
-    CloseReason, OriginId, PeerKind, Prefix, PrefixSet, RelayConfig, SessionEvent, SessionId, Timers,
-    Timestamp,
-};
+use crate::slot::{Slot, SlotTable};
+use crate::store::TrackStore;
+use crate::wire::{Edit, Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
+use crate::{CloseReason, OriginId, PeerKind, PrefixSet, RelayConfig, SessionEvent, SessionId, Timestamp};
 
 pub(super) struct Relay {
     pub config: RelayConfig,
@@ -40,19 +42,16 @@ pub(super) struct Relay {
     pub token_deadlines: BTreeSet<(Timestamp, SessionId)>,
     /// For each session, the `GRANT` or `LINK_COST` that is still to be sent.
     pub unsent_messages: BTreeMap<SessionId, SessionMessage<'static>>,
-    /// Indexed by plane.
-    demands: [Demand; 2],
-    /// Indexed by plane.
-    listing_waits: [ListingWaits; 2],
-    local_origin: LocalOrigin,
+    pub planes: [Forwarder; 2],
+    origin_tracks: OriginTracks,
+    /// Only a subscriber's session has one.
+    pub route_windows: SlotTable<Option<RouteWindow>>,
+    /// When to retry each session whose route changes were blocked. An `ACK` leaves its entry to expire.
+    pub route_window_deadlines: BTreeSet<(Timestamp, Slot)>,
 }
 
 impl Relay {
-    pub fn new(node: &mut Node, config: RelayConfig) -> Self {
-        let origin = node.data.local_origin;
-        PlaneKind::ALL
-            .into_iter()
-            .for_each(|kind| node.get_plane_mut(kind).set_upstream(origin, Upstream::Local));
+    pub fn new(node: &mut Node, config: RelayConfig, origin: OriginId) -> Self {
         let mut relay = Self {
             router: Router::new(node.now(), &config, origin),
             config,
@@ -66,9 +65,10 @@ impl Relay {
             clients: FxHashMap::default(),
             token_deadlines: BTreeSet::new(),
             unsent_messages: BTreeMap::new(),
-            demands: Default::default(),
-            listing_waits: Default::default(),
-            local_origin: LocalOrigin::default(),
+            planes: PlaneKind::ALL.map(|plane| Forwarder::new(&node.context, plane, origin)),
+            origin_tracks: OriginTracks::default(),
+            route_windows: SlotTable::default(),
+            route_window_deadlines: BTreeSet::new(),
         };
         relay.apply_routing_events(node);
         relay
@@ -78,8 +78,13 @@ impl Relay {
         self.neighbours.values().map(|session| &node.sessions[Slot::from(*session).index()])
     }
 
+    /// Returns the peer's incarnation, if `session` is the link with a neighbouring relay.
+    fn get_neighbour(&self, session: &Session) -> Option<OriginId> {
+        session.peer.as_ref()?.origin.filter(|origin| self.neighbours.get(origin) == Some(&session.id))
+    }
+
     fn is_neighbour(&self, session: &Session) -> bool {
-        session.peer.as_ref().is_some_and(|peer| self.neighbours.get(&peer.origin) == Some(&session.id))
+        self.get_neighbour(session).is_some()
     }
 
     pub fn set_link_cost(&mut self, node: &mut Node, id: SessionId, cost: Option<u32>) {
@@ -88,10 +93,10 @@ impl Relay {
         session.options.link_cost = cost;
         if session.has_sent_hello {
             self.unsent_messages.insert(id, SessionMessage::LinkCost(cost));
-            node.writable.push(slot);
+            node.context.wake_session(slot);
         }
         if self.is_neighbour(session) {
-            self.router.set_link_cost(node.data.now, id, session.get_link_cost());
+            self.router.set_link_cost(node.context.now, id, session.get_link_cost());
             self.apply_routing_events(node);
         }
     }
@@ -109,31 +114,12 @@ impl Relay {
                     continue;
                 }
             };
-            for kind in PlaneKind::ALL.into_iter().filter(|_| origin != self.origin) {
-                let (plane, demand) = (node.get_plane_mut(kind), &mut self.demands[kind as usize]);
-                match (kind, plane.get_upstream(origin), self.router.get_upstream(origin)) {
-                    (PlaneKind::Data, Upstream::Session(old), target @ Upstream::Session(new))
-                        if old != new && self.router.has_path_through(origin, old) =>
-                    {
-                        plane.start_handover(origin, old.into(), target)
-                    }
-                    (_, _, Upstream::Unreachable) => {
-                        plane.set_upstream(origin, Upstream::Unreachable);
-                        plane.set_standbys_loop_free(
-                            origin,
-                            self.router.are_upstreams_loop_free(plane.now, origin),
-                        );
-                    }
-                    (_, _, target) => plane.set_upstream(origin, target),
-                }
-                if has_new_claims {
-                    demand.apply_claims(plane, &self.router, origin);
-                }
-                self.listing_waits[kind as usize].release(plane, demand, origin, &Prefix::root());
+            for plane in self.planes.iter_mut().filter(|_| origin != self.origin) {
+                plane.follow_router(&mut node.context, &self.router, origin, has_new_claims);
             }
         }
         while let Some(session) = self.router.poll_writable() {
-            node.writable.push(session.into());
+            node.context.wake_session(session.into());
         }
         if !self.is_transit_enabled && self.router.count_synced_neighbours() >= self.config.peer_count {
             self.enable_transit(node);
@@ -150,20 +136,45 @@ impl Relay {
     /// Lets clients' listings finish, and paths through this relay be advertised (L3).
     pub fn finish_start(&mut self, node: &mut Node) {
         self.phase = Phase::Ready;
-        for kind in PlaneKind::ALL {
-            self.listing_waits[kind as usize].enable(node.get_plane_mut(kind), &self.demands[kind as usize]);
-        }
+        self.planes.iter_mut().for_each(|plane| plane.enable_client_listings(&mut node.context));
         self.enable_transit(node);
+    }
+
+    fn handle_forwarder_event(&mut self, node: &mut Node, plane: PlaneKind, event: ForwarderEvent) {
+        let context = &mut node.context;
+        match event {
+            ForwarderEvent::InterestChanged { slot, edit } => {
+                self.planes[plane].update_demand(context, &self.router, &edit);
+                if plane == PlaneKind::Watch {
+                    OriginTracks::apply_watch_edit(context, &mut self.planes, &edit);
+                }
+                self.planes[plane].update_listings(context, slot, edit);
+            }
+            ForwarderEvent::Synced { origin, prefix } => {
+                self.planes[plane].release_listings(context, origin, &prefix)
+            }
+            ForwarderEvent::ListingUnsynced(key) => self.planes[plane].examine_listing(context, key),
+            ForwarderEvent::TrackChanged(id) if plane == PlaneKind::Data => {
+                context.budget.spend(Work::Change, 1);
+                if self.origin_tracks.update_track(node, &mut self.planes, &mut self.router, id) {
+                    self.apply_routing_events(node);
+                }
+            }
+            ForwarderEvent::TrackChanged(_) => {}
+        }
     }
 }
 
 impl Role for Relay {
-    const IS_CLIENT: bool = false;
+    fn handle_opened(&mut self, _node: &mut Node, session: SessionId) {
+        self.planes.iter_mut().for_each(|plane| plane.open_session(session.into()));
+        self.route_windows.insert(session.into(), None);
+    }
 
     fn build_hello(&self, session: &Session) -> Hello {
         let is_for_client = self.clients.contains_key(&session.id);
         Hello {
-            origin: self.origin,
+            origin: Some(self.origin),
             session_number: session.id.0,
             link_cost: session.options.link_cost,
             max_lag: session.options.max_lag,
@@ -186,14 +197,15 @@ impl Role for Relay {
         match node.sessions[Slot::from(session).index()].get_peer().kind {
             PeerKind::Relay => return self.add_neighbour(node, session),
             PeerKind::Publisher => {
-                node.data.request_edit(session.into(), Edit::between(&PrefixSet::new(), &PrefixSet::all()))
+                let requester = self.planes[PlaneKind::Data].get_requester_mut(session.into());
+                requester.request_edit(&mut node.context, Edit::between(&PrefixSet::new(), &PrefixSet::all()))
             }
-            PeerKind::Subscriber => {}
+            PeerKind::Subscriber => self.route_windows[session.into()] = Some(RouteWindow::default()),
         }
         Ok(())
     }
 
-    fn handle_message(
+    fn handle_session_message(
         &mut self,
         node: &mut Node,
         id: SessionId,
@@ -212,33 +224,54 @@ impl Role for Relay {
                 self.router.set_link_cost(now, id, session.get_link_cost());
                 self.apply_routing_events(node);
             }
-            (message, _) => return Err(reject_message(&message)),
+            (message, _) => return Err(CloseReason::unexpected_message(&message)),
         }
         Ok(())
     }
 
-    fn handle_plane_event(&mut self, node: &mut Node, kind: PlaneKind, event: PlaneEvent) {
-        let (demand, waits) = (&mut self.demands[kind as usize], &mut self.listing_waits[kind as usize]);
-        match event {
-            PlaneEvent::InterestChanged { slot, edit } => {
-                demand.apply_edit(node.get_plane_mut(kind), &self.router, &edit);
-                if kind == PlaneKind::Watch {
-                    LocalOrigin::apply_watch_edit(node, &edit);
-                }
-                waits.apply_edit(node.get_plane_mut(kind), demand, slot, edit);
-            }
-            PlaneEvent::SyncedReceived { origin, prefix } => {
-                waits.release(node.get_plane_mut(kind), demand, origin, &prefix)
-            }
-            PlaneEvent::ListingUnsynced { slot, origin, prefix } => {
-                waits.wait_or_finish(node.get_plane_mut(kind), demand, ListingKey { prefix, slot, origin });
-            }
-            PlaneEvent::TrackChanged(id) if kind == PlaneKind::Data => {
-                if self.local_origin.update_track(node, &mut self.router, id) {
-                    self.apply_routing_events(node);
-                }
-            }
-            PlaneEvent::TrackChanged(_) | PlaneEvent::TrackReadable(_) | PlaneEvent::MarkerReceived => {}
+    #[inline]
+    fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
+        self.planes[PlaneKind::Data].prefetch_records(slot, input)
+    }
+
+    #[inline]
+    fn handle_record(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        record: &Record<'_>,
+        encoded_bytes: usize,
+    ) -> Result<(), CloseReason> {
+        self.planes[PlaneKind::Data].handle_record(context, slot, record, encoded_bytes)
+    }
+
+    fn handle_plane_message(
+        &mut self,
+        context: &mut Context,
+        channel: Channel,
+        message: PlaneMessage,
+    ) -> Result<(), CloseReason> {
+        self.planes[channel.plane].handle_message(context, channel.slot, message)
+    }
+
+    fn handle_ack(&mut self, context: &mut Context, slot: Slot, bytes_read: u64) {
+        if let Some(window) = &mut self.route_windows[slot] {
+            window.handle_ack(context.now, bytes_read);
+        }
+        self.wake_route_changes(context, slot);
+    }
+
+    fn finish_input(&mut self, context: &mut Context, slot: Slot) {
+        self.planes.iter_mut().for_each(|plane| plane.report_edits(slot));
+        self.planes[PlaneKind::Data].enforce_cache_limit(context);
+    }
+
+    #[inline]
+    fn process_events(&mut self, node: &mut Node) {
+        while let Some((plane, event)) =
+            PlaneKind::ALL.into_iter().find_map(|plane| Some((plane, self.planes[plane].poll_event()?)))
+        {
+            self.handle_forwarder_event(node, plane, event);
         }
     }
 
@@ -252,27 +285,35 @@ impl Role for Relay {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.remove_client(session.id);
-        if self.is_neighbour(session) {
-            self.neighbours.remove(&session.get_peer().origin);
+        if let Some(origin) = self.get_neighbour(session) {
+            self.neighbours.remove(&origin);
             if reason.code.is_timeout() {
                 self.hold_down_deadlines.retain(|_, deadline| node.now() < *deadline);
-                self.hold_down_deadlines
-                    .insert(session.get_peer().origin, node.now() + node.timers().retention);
+                self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
             }
-            node.data.inherit_ended_tracks(session.id.into(), session.get_peer().origin);
+            self.planes[PlaneKind::Data].inherit_ended_tracks(&mut node.context, session.id.into(), origin);
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
+        self.planes.iter_mut().for_each(|plane| plane.close_session(&mut node.context, session.id.into()));
     }
 
     /// An intermittent link keeps its session for longer: a new session and its repairs may need
     /// more time than the link works for between two outages.
-    fn get_close_timeout(&self, now: Timestamp, session: &Session, timers: &Timers) -> Duration {
-        let deadline = session.peer.as_ref().and_then(|peer| self.hold_down_deadlines.get(&peer.origin));
-        timers.close_timeout * if deadline.is_some_and(|deadline| now < *deadline) { 2 } else { 1 }
+    fn get_close_timeout(&self, context: &Context, session: &Session) -> Duration {
+        let deadline = session.peer.as_ref().and_then(|peer| self.hold_down_deadlines.get(&peer.origin?));
+        context.timers.close_timeout
+            * if deadline.is_some_and(|deadline| context.now < *deadline) { 2 } else { 1 }
     }
 
     fn handle_timeout(&mut self, node: &mut Node) {
+        while let Some(&(_, slot)) = self.route_window_deadlines.first().filter(|entry| entry.0 <= node.now())
+        {
+            self.route_window_deadlines.pop_first();
+            self.wake_route_changes(&mut node.context, slot);
+        }
+        self.planes.iter_mut().for_each(|plane| plane.handle_timeout(&mut node.context));
+        self.process_events(node);
         self.expire_tokens(node);
         self.advance_phase(node);
         if node.now() >= self.router.poll_timeout() {
@@ -283,19 +324,34 @@ impl Role for Relay {
 
     fn poll_timeout(&self) -> Timestamp {
         let token_deadline = self.token_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
-        self.router.poll_timeout().min(self.phase.get_deadline()).min(token_deadline)
+        let window_deadline = self.route_window_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
+        let deadline = self
+            .router
+            .poll_timeout()
+            .min(self.phase.get_deadline())
+            .min(token_deadline)
+            .min(window_deadline);
+        self.planes.iter().map(Forwarder::poll_timeout).fold(deadline, Ord::min)
     }
 
-    fn write_control(&mut self, node: &mut Node, session: SessionId, batch: &mut Vec<u8>, max_bytes: usize) {
-        if let Some(message) = self.unsent_messages.remove(&session) {
-            message.encode(batch);
-        }
-        if node.data.get_channel(session.into()).is_between_relays() {
-            let mut body = Vec::new();
-            while batch.len() < max_bytes && self.router.encode_message(node.now(), session, &mut body) {
-                SessionMessage::Routing(&body).encode(batch);
-                body.clear();
-            }
-        }
+    fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
+        self.write_requests(node, session, batch);
+        self.write_tracks(node, session.into(), batch)
+    }
+
+    fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore> {
+        Some(&self.planes[plane].get_supply().store)
+    }
+
+    fn get_requester(&self, channel: Channel) -> Option<&Requester> {
+        Some(&self.planes[channel.plane].get_supply().fan_in[channel.slot])
+    }
+
+    fn get_responder(&self, channel: Channel) -> Option<&Responder> {
+        Some(&self.planes[channel.plane].get_fan_out()[channel.slot])
+    }
+
+    fn get_responder_mut(&mut self, channel: Channel) -> Option<&mut Responder> {
+        Some(self.planes[channel.plane].get_responder_mut(channel.slot))
     }
 }

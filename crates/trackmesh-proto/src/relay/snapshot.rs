@@ -1,21 +1,26 @@
 //! Read-only views of a relay.
 
 use super::RelayCore;
-use crate::plane::{Routes, Track};
+use crate::interest::Routes;
 use crate::slot::Slot;
 use crate::status::{Metrics, OriginStatus, RouteStatus, SessionStatus, TrackStatus};
-use crate::{OriginId, Prefix, Timestamp};
+use crate::store::TrackId;
+use crate::wire::PlaneKind;
+use crate::{OriginFilter, Prefix, Seq, Timestamp};
 
 impl RelayCore {
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
-        self.0.node.list_sessions(now)
+        self.0.list_sessions(now)
     }
 
     /// Lists, in path order, up to `max_count` carried tracks within `prefix`.
     pub fn list_tracks(&self, now: Timestamp, prefix: &Prefix, max_count: usize) -> Vec<TrackStatus> {
-        let plane = &self.0.node.data;
-        let ids = plane.tracks.iter_within(OriginId::ANY, prefix).filter(|id| plane.is_available(*id));
-        ids.take(max_count).map(|id| self.get_track_status(now, &plane.tracks[id])).collect()
+        let supply = self.0.role.planes[PlaneKind::Data].get_supply();
+        let ids = supply.store.get_index().iter_range(OriginFilter::ANY, prefix.to_range());
+        ids.filter(|id| supply.is_available(*id))
+            .take(max_count)
+            .map(|id| self.get_track_status(now, id))
+            .collect()
     }
 
     /// Lists the origins whose claims overlap `prefix`.
@@ -29,20 +34,24 @@ impl RelayCore {
     }
 
     pub fn get_metrics(&self) -> Metrics {
-        let mut metrics = self.0.node.get_metrics();
+        let mut metrics = self.0.get_metrics();
         self.0.role.router.add_metrics(&mut metrics);
         metrics
     }
 
-    fn get_track_status(&self, now: Timestamp, track: &Track) -> TrackStatus {
+    fn get_track_status(&self, now: Timestamp, id: TrackId) -> TrackStatus {
+        let plane = &self.0.role.planes[PlaneKind::Data];
+        let track = &plane.get_supply().store[id];
+        let (suppliers, readers) =
+            (plane.get_supply().fan_in.iter_suppliers(id), plane.get_fan_out().iter_readers(id));
         let elapsed_ms = |since: Timestamp| now.duration_since(since).as_millis() as u64;
-        let list_routes = |slot: Slot, routes: &Routes, cursor: u64| -> Vec<RouteStatus> {
+        let list_routes = |slot: Slot, routes: &Routes, cursor: Seq| -> Vec<RouteStatus> {
             let session = &self.0.node.sessions[slot.index()];
-            let to_status = |origin: OriginId| RouteStatus {
+            let to_status = |(origin, _): (OriginFilter, _)| RouteStatus {
                 session: session.id.0,
                 peer: session.get_peer().name.clone(),
                 origin: origin.to_string(),
-                cursor,
+                cursor: cursor.0,
                 lag_ms: track.log.get(cursor).map_or(0, |record| elapsed_ms(record.get_arrival())),
             };
             routes.iter_active().map(to_status).collect()
@@ -53,19 +62,15 @@ impl RelayCore {
             epoch: track.epoch.to_string(),
             age_ms,
             is_ended: track.is_ended,
-            join_seq: track.join.seq,
-            head_seq: track.head_seq,
+            join_seq: track.join.seq.0,
+            head_seq: track.head_seq.0,
             idle_ms: track.log.get_last_write().map_or(age_ms, elapsed_ms),
             cached_bytes: track.log.count_allocated_bytes() as u64,
-            upstreams: track
-                .sources
-                .iter()
-                .flat_map(|source| list_routes(source.slot, &source.routes, source.next_seq))
+            upstreams: suppliers
+                .flat_map(|(slot, inbound)| list_routes(slot, &inbound.routes, inbound.next_seq))
                 .collect(),
-            downstreams: track
-                .outputs
-                .iter()
-                .flat_map(|output| list_routes(output.slot, &output.routes, output.cursor))
+            downstreams: readers
+                .flat_map(|(slot, cursor)| list_routes(slot, &cursor.routes, cursor.next_seq))
                 .collect(),
         }
     }

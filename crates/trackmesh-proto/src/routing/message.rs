@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use super::claims::MAX_CLAIM_BYTES;
 use super::hops::{HopList, HopTag, MAX_LISTED_HOPS};
-use crate::OriginId;
 use crate::limits::MAX_RELAY_ID_BYTES;
 use crate::wire::{Reader, WireError, Writer};
+use crate::{OriginFilter, OriginId};
 
 /// Costs saturate here, which takes 2^23 hops at the highest link and transit costs.
 pub const MAX_COST: u64 = (1 << 56) - 1;
@@ -166,10 +166,7 @@ impl<'a> Entry<'a> {
 }
 
 fn read_origin(reader: &mut Reader<'_>) -> Result<OriginId, WireError> {
-    match OriginId(reader.read_u64()?) {
-        OriginId::ANY => Err(WireError::InvalidValue { field: "origin", value: OriginId::ANY.0 }),
-        origin => Ok(origin),
-    }
+    OriginFilter(reader.read_u64()?).get_origin().ok_or(WireError::InvalidValue { field: "origin", value: 0 })
 }
 
 fn read_seqno(reader: &mut Reader<'_>) -> Result<u32, WireError> {

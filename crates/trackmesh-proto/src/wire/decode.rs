@@ -7,11 +7,13 @@ use super::encode::MAX_DETAIL_BYTES;
 use super::message::{MessageType, WATCH_FLAG};
 use super::record::RECORD_FLAG;
 use super::{
-    Announce, Edit, Fetch, GapRange, Hello, JoinPoint, Message, PlaneKind, PlaneMessage, Reader, Record,
-    SessionMessage, Token, UnparkRun, VERSION, WireError,
+    Announce, Edit, Fetch, FetchRange, GapRange, Hello, JoinPoint, Message, PlaneKind, PlaneMessage, Reader,
+    Record, SessionMessage, Token, UnparkRun, VERSION, WireError,
 };
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
-use crate::{CloseCode, CloseReason, Epoch, GapReason, OriginId, PeerKind, Prefix};
+use crate::{
+    Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, OriginFilter, PeerKind, Prefix, Seq,
+};
 
 impl<'a> Message<'a> {
     /// Returns the first message of `input` and its length, or `None` if `input` ends inside it.
@@ -63,7 +65,7 @@ fn decode_body(
         MessageType::LinkCost => Message::Session(SessionMessage::LinkCost(read_link_cost(reader)?)),
         MessageType::Routing => Message::Session(SessionMessage::Routing(reader.read_remaining())),
         MessageType::Edit => in_plane(PlaneMessage::Edit {
-            edit_id: reader.read_varint()?,
+            edit_id: EditId(reader.read_varint()?),
             is_last: read_bool(reader, "is_last")?,
             edit: Edit {
                 origin: read_origin(reader)?,
@@ -71,43 +73,55 @@ fn decode_body(
                 add: read_prefixes(reader)?,
             },
         }),
-        MessageType::Marker => in_plane(PlaneMessage::Marker { edit_id: reader.read_varint()? }),
+        MessageType::Marker => in_plane(PlaneMessage::Marker { edit_id: EditId(reader.read_varint()?) }),
         MessageType::Synced => {
             in_plane(PlaneMessage::Synced { origin: read_origin(reader)?, prefix: reader.read_path()? })
         }
         MessageType::Resume => in_plane(PlaneMessage::Resume {
             path: reader.read_path()?,
             epoch: Epoch(reader.read_u64()?),
-            seq: reader.read_bounded("seq", MAX_SEQ)?,
+            seq: read_seq(reader, "seq")?,
         }),
         MessageType::Announce => in_plane(PlaneMessage::Announce(read_announce(reader)?)),
         MessageType::Unpark => {
             in_plane(PlaneMessage::Unpark { origin: read_origin(reader)?, runs: read_unpark_runs(reader)? })
         }
-        MessageType::Withdraw => {
-            in_plane(PlaneMessage::Withdraw { origin: read_origin(reader)?, alias: reader.read_varint()? })
-        }
-        MessageType::Fetch => in_plane(PlaneMessage::Fetch(Fetch {
-            fetch_id: read_positive(reader, "fetch_id", MAX_SEQ)?,
+        MessageType::Withdraw => in_plane(PlaneMessage::Withdraw {
             origin: read_origin(reader)?,
-            path: reader.read_path()?,
-            epoch: Epoch(reader.read_u64()?),
-            seqs: read_seqs(reader)?,
-        })),
+            alias: Alias(reader.read_varint()?),
+        }),
+        MessageType::Fetch => in_plane(PlaneMessage::Fetch(read_fetch(reader)?)),
         MessageType::Repair => in_plane(PlaneMessage::Repair {
-            fetch_id: read_positive(reader, "fetch_id", MAX_SEQ)?,
-            alias: reader.read_varint()?,
+            fetch_id: read_fetch_id(reader)?,
+            alias: Alias(reader.read_varint()?),
             seqs: read_seqs(reader)?,
         }),
         MessageType::Gap => in_plane(read_gap(reader)?),
-        MessageType::Cancelled => in_plane(PlaneMessage::Cancelled { fetch_id: reader.read_varint()? }),
+        MessageType::Cancelled => {
+            in_plane(PlaneMessage::Cancelled { fetch_id: FetchId(reader.read_varint()?) })
+        }
     };
     body.finish()?;
     Ok(message)
 }
 
+fn read_fetch(reader: &mut Reader<'_>) -> Result<Fetch, WireError> {
+    let (fetch_id, origin) = (read_fetch_id(reader)?, read_origin(reader)?);
+    let (path, epoch) = (reader.read_path()?, Epoch(reader.read_u64()?));
+    Ok(Fetch { path, epoch, range: FetchRange { fetch_id, origin, seqs: read_seqs(reader)? } })
+}
+
+fn read_fetch_id(reader: &mut Reader<'_>) -> Result<FetchId, WireError> {
+    read_positive(reader, "fetch_id", MAX_SEQ).map(FetchId)
+}
+
+fn read_seq(reader: &mut Reader<'_>, field: &'static str) -> Result<Seq, WireError> {
+    reader.read_bounded(field, MAX_SEQ).map(Seq)
+}
+
 fn read_gap(reader: &mut Reader<'_>) -> Result<PlaneMessage, WireError> {
-    let (fetch_id, alias) = (reader.read_varint()?, reader.read_varint()?);
+    let (fetch_id, alias) =
+        (Some(reader.read_varint()?).filter(|id| *id != 0).map(FetchId), Alias(reader.read_varint()?));
     let gap = GapRange {
         seqs: read_seqs(reader)?,
         first_group: reader.read_bounded("first_group", MAX_SEQ)?,
@@ -115,7 +129,7 @@ fn read_gap(reader: &mut Reader<'_>) -> Result<PlaneMessage, WireError> {
         reason: read_enum(reader, "gap reason", GapReason::from_repr)?,
     };
     // Only the live stream skips an oversized group (D1). A reader would repeat the fetch indefinitely.
-    if fetch_id != 0 && gap.reason == GapReason::GroupTooLarge {
+    if fetch_id.is_some() && gap.reason == GapReason::GroupTooLarge {
         return Err(WireError::InvalidValue { field: "gap reason", value: gap.reason as u64 });
     }
     Ok(PlaneMessage::Gap { fetch_id, alias, gap })
@@ -129,7 +143,7 @@ fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, WireError> {
     Ok(Hello {
         kind: read_enum(reader, "peer kind", PeerKind::from_repr)?,
         name: reader.read_text("name length", MAX_NAME_BYTES)?.into(),
-        origin: read_origin(reader)?,
+        origin: read_origin(reader)?.get_origin(),
         session_number: reader.read_u64()?,
         link_cost: read_link_cost(reader)?,
         max_lag: Some(Duration::from_micros(reader.read_bounded("max_lag", MAX_SEQ)?))
@@ -160,8 +174,8 @@ fn read_positive(reader: &mut Reader<'_>, field: &'static str, max_value: u64) -
     }
 }
 
-fn read_origin(reader: &mut Reader<'_>) -> Result<OriginId, WireError> {
-    reader.read_u64().map(OriginId)
+fn read_origin(reader: &mut Reader<'_>) -> Result<OriginFilter, WireError> {
+    reader.read_u64().map(OriginFilter)
 }
 
 fn read_token(reader: &mut Reader<'_>) -> Result<Token, WireError> {
@@ -179,29 +193,26 @@ fn read_prefixes<T: FromIterator<Prefix>>(reader: &mut Reader<'_>) -> Result<T, 
 
 fn read_announce(reader: &mut Reader<'_>) -> Result<Announce, WireError> {
     let origin = read_origin(reader)?;
-    let alias = reader.read_bounded("alias", MAX_SEQ - 1)?;
+    let alias = Alias(reader.read_bounded("alias", MAX_SEQ - 1)?);
     let (path, epoch) = (reader.read_path()?, Epoch(reader.read_u64()?));
     let age = Duration::from_micros(reader.read_bounded("age", MAX_SEQ)?);
     let (join, flags) = (read_join_point(reader)?, reader.read_bounded("flags", 3)?);
-    let (is_ended, is_abandoned) = (flags & 1 != 0, flags & 2 != 0);
-    let next_seq = reader.read_bounded("next_seq", MAX_SEQ)?;
-    Ok(Announce { origin, alias, path, epoch, age, join, is_ended, is_abandoned, next_seq })
+    let (is_ended, is_detached) = (flags & 1 != 0, flags & 2 != 0);
+    let next_seq = read_seq(reader, "next_seq")?;
+    Ok(Announce { origin, alias, path, epoch, age, join, is_ended, is_detached, next_seq })
 }
 
 fn read_join_point(reader: &mut Reader<'_>) -> Result<JoinPoint, WireError> {
-    Ok(JoinPoint {
-        seq: reader.read_bounded("join_seq", MAX_SEQ)?,
-        group: reader.read_bounded("join_group", MAX_SEQ)?,
-    })
+    Ok(JoinPoint { seq: read_seq(reader, "join_seq")?, group: reader.read_bounded("join_group", MAX_SEQ)? })
 }
 
-fn read_seqs(reader: &mut Reader<'_>) -> Result<Range<u64>, WireError> {
-    let start = reader.read_bounded("first_seq", MAX_SEQ)?;
-    Ok(start..start + read_positive(reader, "record_count", MAX_SEQ - start)?)
+fn read_seqs(reader: &mut Reader<'_>) -> Result<Range<Seq>, WireError> {
+    let start = read_seq(reader, "first_seq")?;
+    Ok(start..start + read_positive(reader, "record_count", MAX_SEQ - start.0)?)
 }
 
 fn read_unpark_runs(reader: &mut Reader<'_>) -> Result<Vec<UnparkRun>, WireError> {
-    let (mut runs, mut next_alias) = (Vec::new(), 0);
+    let (mut runs, mut next_alias) = (Vec::new(), Alias(0));
     while !reader.is_empty() {
         let header = reader.read_varint()?;
         let alias = next_alias + (header >> 1);
@@ -210,8 +221,8 @@ fn read_unpark_runs(reader: &mut Reader<'_>) -> Result<Vec<UnparkRun>, WireError
             count => UnparkRun { alias, count, join: None },
         };
         next_alias = alias + run.count;
-        if next_alias > MAX_SEQ {
-            return Err(WireError::InvalidValue { field: "alias", value: next_alias - 1 });
+        if next_alias.0 > MAX_SEQ {
+            return Err(WireError::InvalidValue { field: "alias", value: next_alias.0 - 1 });
         }
         runs.push(run);
     }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::message::{MessageType, WATCH_FLAG};
 use super::{JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage, UnparkRun, VERSION, Writer};
-use crate::Prefix;
 use crate::limits::{MAX_NAME_BYTES, MAX_SEQ};
 use crate::time::to_micros;
+use crate::{Alias, OriginFilter, Prefix, Seq};
 
 /// Holds a close description that names two paths of the maximum length.
 pub(super) const MAX_DETAIL_BYTES: usize = 4096;
@@ -34,7 +34,7 @@ impl SessionMessage<'_> {
                 body.write_varint(VERSION);
                 body.push(hello.kind as u8);
                 write_truncated(body, &hello.name, MAX_NAME_BYTES);
-                body.write_u64(hello.origin.0);
+                body.write_u64(hello.origin.map_or(OriginFilter::ANY, OriginFilter::from).0);
                 body.write_u64(hello.session_number);
                 body.write_varint(hello.link_cost.map_or(0, u64::from));
                 write_duration(
@@ -85,7 +85,7 @@ impl PlaneMessage {
     fn encode_body(&self, body: &mut Vec<u8>) -> MessageType {
         match self {
             Self::Edit { edit_id, is_last, edit } => {
-                body.write_varint(*edit_id);
+                body.write_varint(edit_id.0);
                 body.push((*is_last).into());
                 body.write_u64(edit.origin.0);
                 write_prefixes(body, edit.remove.len(), edit.remove.iter());
@@ -93,7 +93,7 @@ impl PlaneMessage {
                 MessageType::Edit
             }
             Self::Marker { edit_id } => {
-                body.write_varint(*edit_id);
+                body.write_varint(edit_id.0);
                 MessageType::Marker
             }
             Self::Synced { origin, prefix } => {
@@ -104,18 +104,18 @@ impl PlaneMessage {
             Self::Resume { path, epoch, seq } => {
                 body.write_text(path.as_str());
                 body.write_u64(epoch.0);
-                body.write_varint(*seq);
+                body.write_varint(seq.0);
                 MessageType::Resume
             }
             Self::Announce(announce) => {
                 body.write_u64(announce.origin.0);
-                body.write_varint(announce.alias);
+                body.write_varint(announce.alias.0);
                 body.write_text(announce.path.as_str());
                 body.write_u64(announce.epoch.0);
                 write_duration(body, announce.age);
                 write_join_point(body, announce.join);
-                body.push(u8::from(announce.is_ended) | u8::from(announce.is_abandoned) << 1);
-                body.write_varint(announce.next_seq);
+                body.push(u8::from(announce.is_ended) | u8::from(announce.is_detached) << 1);
+                body.write_varint(announce.next_seq.0);
                 MessageType::Announce
             }
             Self::Unpark { origin, runs } => {
@@ -125,26 +125,26 @@ impl PlaneMessage {
             }
             Self::Withdraw { origin, alias } => {
                 body.write_u64(origin.0);
-                body.write_varint(*alias);
+                body.write_varint(alias.0);
                 MessageType::Withdraw
             }
             Self::Fetch(fetch) => {
-                body.write_varint(fetch.fetch_id);
-                body.write_u64(fetch.origin.0);
+                body.write_varint(fetch.range.fetch_id.0);
+                body.write_u64(fetch.range.origin.0);
                 body.write_text(fetch.path.as_str());
                 body.write_u64(fetch.epoch.0);
-                write_seqs(body, &fetch.seqs);
+                write_seqs(body, &fetch.range.seqs);
                 MessageType::Fetch
             }
             Self::Repair { fetch_id, alias, seqs } => {
-                body.write_varint(*fetch_id);
-                body.write_varint(*alias);
+                body.write_varint(fetch_id.0);
+                body.write_varint(alias.0);
                 write_seqs(body, seqs);
                 MessageType::Repair
             }
             Self::Gap { fetch_id, alias, gap } => {
-                body.write_varint(*fetch_id);
-                body.write_varint(*alias);
+                body.write_varint(fetch_id.unwrap_or_default().0);
+                body.write_varint(alias.0);
                 write_seqs(body, &gap.seqs);
                 body.write_varint(gap.first_group);
                 body.write_varint(gap.last_group);
@@ -152,7 +152,7 @@ impl PlaneMessage {
                 MessageType::Gap
             }
             Self::Cancelled { fetch_id } => {
-                body.write_varint(*fetch_id);
+                body.write_varint(fetch_id.0);
                 MessageType::Cancelled
             }
         }
@@ -188,17 +188,17 @@ fn write_prefixes<'a>(body: &mut Vec<u8>, count: usize, prefixes: impl Iterator<
 }
 
 fn write_join_point(body: &mut Vec<u8>, join: JoinPoint) {
-    body.write_varint(join.seq);
+    body.write_varint(join.seq.0);
     body.write_varint(join.group);
 }
 
-fn write_seqs(body: &mut Vec<u8>, seqs: &Range<u64>) {
-    body.write_varint(seqs.start);
+fn write_seqs(body: &mut Vec<u8>, seqs: &Range<Seq>) {
+    body.write_varint(seqs.start.0);
     body.write_varint(seqs.end - seqs.start);
 }
 
 fn write_unpark_runs(body: &mut Vec<u8>, runs: &[UnparkRun]) {
-    let mut next_alias = 0;
+    let mut next_alias = Alias(0);
     for run in runs {
         let is_single = run.count == 1 && run.join.is_none();
         body.write_varint((run.alias - next_alias) << 1 | u64::from(!is_single));

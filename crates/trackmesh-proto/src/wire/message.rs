@@ -1,11 +1,14 @@
 //! The messages of a session.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use super::Record;
-use crate::{CloseReason, Epoch, GapReason, OriginId, Path, PeerKind, Prefix, PrefixSet};
+use crate::{
+    Alias, CloseReason, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, Path, PeerKind, Prefix,
+    PrefixSet, Seq,
+};
 
 /// Set in the type byte of a message of the watch plane.
 pub(super) const WATCH_FLAG: u8 = 0x40;
@@ -54,6 +57,22 @@ impl PlaneKind {
     pub const ALL: [Self; 2] = [Self::Data, Self::Watch];
 }
 
+impl<T> Index<PlaneKind> for [T; 2] {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, plane: PlaneKind) -> &T {
+        &self[plane as usize]
+    }
+}
+
+impl<T> IndexMut<PlaneKind> for [T; 2] {
+    #[inline]
+    fn index_mut(&mut self, plane: PlaneKind) -> &mut T {
+        &mut self[plane as usize]
+    }
+}
+
 /// A message about the session as a whole.
 #[derive(Clone, Debug, Eq, PartialEq, strum::IntoStaticStr)]
 #[strum(serialize_all = "SCREAMING_SNAKE_CASE")]
@@ -91,8 +110,8 @@ pub struct Hello {
     pub kind: PeerKind,
     /// A relay's id or a client's name.
     pub name: String,
-    /// A relay's incarnation; [`OriginId::ANY`] for a client.
-    pub origin: OriginId,
+    /// A relay's incarnation; `None` for a client.
+    pub origin: Option<OriginId>,
     /// Increases with each session of the sender. It decides between duplicate sessions.
     pub session_number: u64,
     pub link_cost: Option<u32>,
@@ -108,7 +127,7 @@ impl Hello {
         Self {
             kind,
             name: name.into(),
-            origin: OriginId::ANY,
+            origin: None,
             session_number: 0,
             link_cost: None,
             max_lag: None,
@@ -119,120 +138,150 @@ impl Hello {
     }
 }
 
-/// A message about interest, routes or repair. The requester sends `Edit`, `Resume` and `Fetch`.
-#[derive(Clone, Debug, Eq, PartialEq)]
+/// A message about interest, routes or repair.
+#[derive(Clone, Debug, Eq, PartialEq, strum::IntoStaticStr)]
+#[strum(serialize_all = "SCREAMING_SNAKE_CASE")]
 pub enum PlaneMessage {
     /// A part of an edit. The parts have one `edit_id`, and apply together at the last (E1).
     Edit {
-        edit_id: u64,
+        edit_id: EditId,
         is_last: bool,
         edit: Edit,
     },
     Marker {
-        edit_id: u64,
+        edit_id: EditId,
     },
     Synced {
-        origin: OriginId,
+        origin: OriginFilter,
         prefix: Prefix,
     },
     /// The requester needs no live record below `seq` (D4).
     Resume {
         path: Path,
         epoch: Epoch,
-        seq: u64,
+        seq: Seq,
     },
     Announce(Announce),
     /// Reactivates parked routes, in ascending order of alias (E6).
     Unpark {
-        origin: OriginId,
+        origin: OriginFilter,
         runs: Vec<UnparkRun>,
     },
     /// Removes an active or parked route.
     Withdraw {
-        origin: OriginId,
-        alias: u64,
+        origin: OriginFilter,
+        alias: Alias,
     },
     Fetch(Fetch),
     /// The next messages are the records `seqs`, outside the live stream.
     Repair {
-        fetch_id: u64,
-        alias: u64,
-        seqs: Range<u64>,
+        fetch_id: FetchId,
+        alias: Alias,
+        seqs: Range<Seq>,
     },
-    /// Replaces records of a fetch, or of the live stream if `fetch_id` is 0.
+    /// Replaces records of a fetch, or of the live stream if there is no `fetch_id`.
     Gap {
-        fetch_id: u64,
-        alias: u64,
+        fetch_id: Option<FetchId>,
+        alias: Alias,
         gap: GapRange,
     },
     /// The route of a fetch is no longer active.
     Cancelled {
-        fetch_id: u64,
+        fetch_id: FetchId,
     },
+}
+
+impl PlaneMessage {
+    /// Returns whether a requester sends it. Otherwise a responder does.
+    pub(crate) fn is_request(&self) -> bool {
+        matches!(self, Self::Edit { .. } | Self::Resume { .. } | Self::Fetch(_))
+    }
+
+    /// Returns whether only the data plane has it.
+    pub(crate) fn concerns_records(&self) -> bool {
+        matches!(self, Self::Fetch(_) | Self::Repair { .. } | Self::Gap { .. } | Self::Cancelled { .. })
+    }
 }
 
 /// A change to the interest set for one origin.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Edit {
-    pub origin: OriginId,
+    pub origin: OriginFilter,
     pub remove: Vec<Prefix>,
     pub add: Vec<Prefix>,
 }
 
 impl Edit {
+    /// Returns an edit that changes nothing.
+    pub fn new(origin: OriginFilter) -> Self {
+        Self { origin, remove: Vec::new(), add: Vec::new() }
+    }
+
     /// Returns the edit for any origin that turns `current` into `target`.
     pub fn between(current: &PrefixSet, target: &PrefixSet) -> Self {
         let (remove, add) = current.compute_edit(target);
-        Self { origin: OriginId::ANY, remove, add }
+        Self { origin: OriginFilter::ANY, remove, add }
     }
 }
 
 /// The newest group start of a track, or its end record, whose `group` is the group count.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct JoinPoint {
-    pub seq: u64,
+    pub seq: Seq,
     pub group: u64,
 }
 
-/// Activates a route (D3), or changes `is_abandoned` of an active one.
+/// Activates a route (D3), or changes `is_detached` of an active one.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Announce {
-    pub origin: OriginId,
-    pub alias: u64,
+    pub origin: OriginFilter,
+    pub alias: Alias,
     pub path: Path,
     pub epoch: Epoch,
     pub age: Duration,
     pub join: JoinPoint,
     pub is_ended: bool,
     /// Whether the publisher has left without ending the track (E7).
-    pub is_abandoned: bool,
+    pub is_detached: bool,
     /// The `seq` of the next live record.
-    pub next_seq: u64,
+    pub next_seq: Seq,
 }
 
 /// Consecutive aliases in `UNPARK`.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct UnparkRun {
-    pub alias: u64,
+    pub alias: Alias,
     pub count: u64,
     /// A join point at or after the parked cursor, which skips to it. `count` is then 1.
     pub join: Option<JoinPoint>,
 }
 
+impl UnparkRun {
+    pub(crate) fn iter_aliases(&self) -> impl Iterator<Item = Alias> {
+        (0..self.count).map(|offset| self.alias + offset)
+    }
+}
+
 /// Requests records that the live stream has passed (D5).
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Fetch {
-    pub fetch_id: u64,
-    pub origin: OriginId,
     pub path: Path,
     pub epoch: Epoch,
-    pub seqs: Range<u64>,
+    pub range: FetchRange,
+}
+
+/// The records of a fetch, and the route that is to supply them.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct FetchRange {
+    pub fetch_id: FetchId,
+    pub origin: OriginFilter,
+    pub seqs: Range<Seq>,
 }
 
 /// Records that will not be sent (D2).
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct GapRange {
-    pub seqs: Range<u64>,
+    pub seqs: Range<Seq>,
     /// The group of the first record, or 0 if the sender does not know it.
     pub first_group: u64,
     /// The group of the last record.

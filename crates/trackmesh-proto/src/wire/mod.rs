@@ -8,8 +8,8 @@ mod record;
 
 pub use codec::{Reader, WireError, Writer};
 pub use message::{
-    Announce, Edit, Fetch, GapRange, Hello, JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage,
-    Token, UnparkRun,
+    Announce, Edit, Fetch, FetchRange, GapRange, Hello, JoinPoint, Message, PlaneKind, PlaneMessage,
+    SessionMessage, Token, UnparkRun,
 };
 pub use record::{Record, RecordKind};
 

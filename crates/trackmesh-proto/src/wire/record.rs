@@ -1,6 +1,7 @@
 //! Records: the only message on the per-frame path.
 
 use super::{Reader, WireError, Writer};
+use crate::Alias;
 use crate::limits::{MAX_FRAGMENT_BYTES, MAX_SEQ};
 
 /// Set in the first byte of a record, and clear in that of every other message.
@@ -12,7 +13,7 @@ const MORE_FRAGMENTS_FLAG: u8 = 0x04;
 /// A frame, a fragment of a frame, or the end of a track. Its `seq` is implicit.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Record<'a> {
-    pub alias: u64,
+    pub alias: Alias,
     pub kind: RecordKind,
     /// Whether the next record continues the same frame.
     pub has_more_fragments: bool,
@@ -43,7 +44,7 @@ impl<'a> Record<'a> {
     #[inline]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, WireError> {
         let flags = reader.read_u8()?;
-        let alias = reader.read_varint()?;
+        let alias = Alias(reader.read_varint()?);
         let has_more_fragments = flags & MORE_FRAGMENTS_FLAG != 0;
         let kind = match (flags ^ RECORD_FLAG) & !MORE_FRAGMENTS_FLAG {
             0 => RecordKind::Continuation,
@@ -67,7 +68,7 @@ impl<'a> Record<'a> {
             RecordKind::End { group_count } => (END_FLAG, Some(group_count)),
         };
         output.push(RECORD_FLAG | kind_flag | if self.has_more_fragments { MORE_FRAGMENTS_FLAG } else { 0 });
-        output.write_varint(self.alias);
+        output.write_varint(self.alias.0);
         if let Some(group) = group {
             output.write_varint(group);
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use trackmesh_proto::status::SessionStatus;
 use trackmesh_proto::wire::{Announce, Edit, Hello, Message, PlaneKind, PlaneMessage, SessionMessage};
 use trackmesh_proto::{
-    ClientConfig, CloseCode, Epoch, Event, Gap, Limits, OriginId, PeerKind, RelayConfig, SessionEvent,
-    TrackHandle,
+    Alias, ClientConfig, CloseCode, EditId, Epoch, Event, Gap, Limits, OriginFilter, OriginId, PeerKind,
+    RelayConfig, SessionEvent, TrackHandle,
 };
 use trackmesh_sim::oracle::Position;
 pub use trackmesh_sim::oracle::mesh;
@@ -65,7 +65,7 @@ pub fn encode_message(message: Message<'_>) -> Vec<u8> {
 }
 
 pub fn encode_hello(kind: PeerKind) -> Vec<u8> {
-    let origin = OriginId((kind == PeerKind::Relay).into());
+    let origin = (kind == PeerKind::Relay).then_some(OriginId(1));
     encode_message(Message::Session(SessionMessage::Hello(
         Hello { origin, ..Hello::new(kind, "raw") }.into(),
     )))
@@ -77,25 +77,25 @@ pub fn encode_data(message: PlaneMessage) -> Vec<u8> {
 
 /// Encodes the announcement of the epoch `alias` of `/a`.
 pub fn encode_announce(alias: u64) -> Vec<u8> {
-    let (origin, path, epoch) = (OriginId::ANY, parse_path("/a"), Epoch(alias));
-    let (age, join, is_ended, is_abandoned, next_seq) = Default::default();
+    let (origin, path, epoch) = (OriginFilter::ANY, parse_path("/a"), Epoch(alias));
+    let (age, join, is_ended, is_detached, next_seq) = Default::default();
     encode_data(PlaneMessage::Announce(Announce {
         origin,
-        alias,
+        alias: Alias(alias),
         path,
         epoch,
         age,
         join,
         is_ended,
-        is_abandoned,
+        is_detached,
         next_seq,
     }))
 }
 
 pub fn encode_edit(edit_id: u64, remove: &[&str], add: &[&str]) -> Vec<u8> {
     let [remove, add] = [remove, add].map(|prefixes| prefixes.iter().copied().map(parse_path).collect());
-    let edit = Edit { origin: OriginId::ANY, remove, add };
-    encode_data(PlaneMessage::Edit { edit_id, is_last: true, edit })
+    let edit = Edit { origin: OriginFilter::ANY, remove, add };
+    encode_data(PlaneMessage::Edit { edit_id: EditId(edit_id), is_last: true, edit })
 }
 
 /// Publishes tracks without frames and without the oracle, for tables of realistic size.

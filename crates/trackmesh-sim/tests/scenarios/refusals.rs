@@ -48,7 +48,7 @@ impl Listener {
         let id = relay.open_session(now, SessionOptions { credential, ..Default::default() });
         relay.handle_input(now, id, &encode_message(Message::Session(SessionMessage::Hello(hello.into()))));
         relay.poll_output(now, id, &mut Vec::new(), MAX_BATCH_BYTES);
-        relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: 1 }));
+        relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: EditId(1) }));
         id
     }
 
@@ -121,7 +121,8 @@ fn encode_unchecked_edit(text: &[u8]) -> Vec<u8> {
 
 #[test]
 fn invalid_edits_and_messages_close_with_their_own_codes() {
-    let record = Record { alias: 0, kind: RecordKind::Continuation, has_more_fragments: false, payload: b"" };
+    let record =
+        Record { alias: Alias(0), kind: RecordKind::Continuation, has_more_fragments: false, payload: b"" };
     let cases = [
         (encode_edit(2, &["/cup"], &[]), UnknownPrefix),
         (encode_edit(2, &["/league/match-17"], &[]), UnknownPrefix),
@@ -132,8 +133,11 @@ fn invalid_edits_and_messages_close_with_their_own_codes() {
         (encode_edit(2, &["/league"], &["/cup/final", "/cup"]), NestedPrefix),
         (encode_edit(1, &[], &["/cup"]), EditOutOfOrder),
         (encode_edit(3, &[], &["/cup"]), EditOutOfOrder),
-        (encode_data(PlaneMessage::Marker { edit_id: 1 }), MarkerOutOfOrder),
-        (encode_data(PlaneMessage::Withdraw { origin: OriginId::ANY, alias: 0 }), ProtocolViolation),
+        (encode_data(PlaneMessage::Marker { edit_id: EditId(1) }), MarkerOutOfOrder),
+        (
+            encode_data(PlaneMessage::Withdraw { origin: OriginFilter::ANY, alias: Alias(0) }),
+            ProtocolViolation,
+        ),
         (encode_message(Message::Record(record)), ProtocolViolation),
         (encode_message(Message::Session(SessionMessage::Routing(&[]))), ProtocolViolation),
         (encode_hello(PeerKind::Subscriber), ProtocolViolation),
@@ -163,14 +167,14 @@ fn malformed_paths_and_paths_past_a_limit_are_refused() {
 fn prefix_count_is_limited_for_clients_and_relays() {
     let limits = Limits { max_client_prefixes: 10, max_relay_entries: 20, ..Limits::default() };
     for (kind, origin, limit) in
-        [(PeerKind::Subscriber, OriginId::ANY, 10), (PeerKind::Relay, OriginId(7), 20)]
+        [(PeerKind::Subscriber, OriginFilter::ANY, 10), (PeerKind::Relay, OriginFilter(7), 20)]
     {
         // The parts of an edit that never ends count too.
         for is_last in [true, false] {
             let encode_addition = |index: usize| {
                 let edit = Edit { origin, remove: vec![], add: vec![parse_path(&format!("/{index}"))] };
                 encode_data(PlaneMessage::Edit {
-                    edit_id: if is_last { index as u64 } else { 1 },
+                    edit_id: EditId(if is_last { index as u64 } else { 1 }),
                     is_last,
                     edit,
                 })
@@ -265,7 +269,7 @@ fn resume_cursors_of_a_client_are_bounded_inside_its_grant_and_ignored_outside()
     for (prefix, expected_bytes) in [("/league", 1 << 20..3 << 20), ("/cup", 0..16 << 10)] {
         let encode_resume = |index| {
             let path = parse_path(&format_track_path(prefix, index));
-            encode_data(PlaneMessage::Resume { path, epoch: Epoch(index as u64), seq: 1 })
+            encode_data(PlaneMessage::Resume { path, epoch: Epoch(index as u64), seq: Seq(1) })
         };
         let mut input = encode_hello(PeerKind::Subscriber);
         input.extend((0..200_000).flat_map(encode_resume));
@@ -284,8 +288,15 @@ fn resume_cursors_of_a_client_are_bounded_inside_its_grant_and_ignored_outside()
 #[test]
 fn unanswered_fetches_are_limited() {
     let encode_fetch = |fetch_id| {
-        let fetch =
-            Fetch { fetch_id, origin: OriginId::ANY, path: parse_path("/a"), epoch: Epoch(1), seqs: 0..1 };
+        let fetch = Fetch {
+            path: parse_path("/a"),
+            epoch: Epoch(1),
+            range: FetchRange {
+                fetch_id: FetchId(fetch_id),
+                origin: OriginFilter::ANY,
+                seqs: Seq(0)..Seq(1),
+            },
+        };
         encode_data(PlaneMessage::Fetch(fetch))
     };
     let limits = Limits { max_client_routes: 1_000, ..Limits::default() };

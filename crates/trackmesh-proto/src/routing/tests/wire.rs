@@ -100,7 +100,7 @@ fn invalid_entries_give_named_close_codes() {
     let long_prefix = "x".repeat(1_000);
     let cases = [
         (vec![path_without_hops], CloseCode::MalformedMessage),
-        (build_path(OriginId::ANY, &[]).into(), CloseCode::MalformedMessage),
+        (build_path(OriginId(0), &[]).into(), CloseCode::MalformedMessage),
         (build_path(ORIGIN, &[HopTag(1); 3]).into(), CloseCode::MalformedMessage),
         (build_path(LOCAL_ORIGIN, &[]).into(), CloseCode::ProtocolViolation),
         (vec![build_claims(ORIGIN, 0, 0, &["/a//b"])], CloseCode::MalformedPath),

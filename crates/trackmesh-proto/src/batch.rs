@@ -1,0 +1,60 @@
+//! The output of one session for one write.
+
+use crate::wire::{PlaneKind, PlaneMessage, SessionMessage};
+
+/// Writers test [`Batch::has_capacity`] before each message, so the last one may exceed the limit.
+pub(crate) struct Batch<'a> {
+    bytes: &'a mut Vec<u8>,
+    /// The bytes before this index belong to the driver.
+    start: usize,
+    max_bytes: usize,
+    record_bytes: usize,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(bytes: &'a mut Vec<u8>, max_bytes: usize) -> Self {
+        Self { start: bytes.len(), bytes, max_bytes, record_bytes: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.start
+    }
+
+    pub fn count_control_bytes(&self) -> usize {
+        self.len() - self.record_bytes
+    }
+
+    #[inline]
+    pub fn has_capacity(&self) -> bool {
+        self.bytes.len() < self.max_bytes
+    }
+
+    #[inline]
+    pub fn count_free_bytes(&self) -> usize {
+        self.max_bytes.saturating_sub(self.bytes.len())
+    }
+
+    /// Calls `write` with at most `free_bytes` of capacity.
+    #[inline]
+    pub fn with_limit<T>(&mut self, free_bytes: usize, write: impl FnOnce(&mut Self) -> T) -> T {
+        let max_bytes = self.max_bytes;
+        self.max_bytes = max_bytes.min(self.bytes.len().saturating_add(free_bytes));
+        let result = write(self);
+        self.max_bytes = max_bytes;
+        result
+    }
+
+    pub fn write_message(&mut self, plane: PlaneKind, message: PlaneMessage) {
+        message.encode(plane, self.bytes);
+    }
+
+    pub fn write_session_message(&mut self, message: SessionMessage<'_>) {
+        message.encode(self.bytes);
+    }
+
+    #[inline]
+    pub fn write_records(&mut self, encoded_records: &[u8]) {
+        self.bytes.extend_from_slice(encoded_records);
+        self.record_bytes += encoded_records.len();
+    }
+}

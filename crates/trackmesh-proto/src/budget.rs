@@ -1,0 +1,56 @@
+//! The one bound on the work of a call. Whatever grows with a table is done in slices, and continues
+//! in a later call once the budget is spent, so that no session delays another for long.
+
+use std::time::Duration;
+
+/// In the unit of [`Work`], which is about one nanosecond.
+const BASE_BUDGET: usize = 512_000;
+/// A busy process calls less often, so late work gets a quarter of its delay, up to this.
+const MAX_BUDGET: usize = 4 * BASE_BUDGET;
+/// The items that are listed, prefetched and visited between two tests of the budget.
+pub(crate) const SLICE_LENGTH: usize = 256;
+
+/// A step of work. The discriminant is its estimated cost.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Work {
+    /// Testing a field of a track or cursor.
+    Read = 32,
+    /// Looking up the state of a track, and perhaps changing it.
+    Visit = 500,
+    /// Handling or writing one control message or route change.
+    Change = 2_000,
+}
+
+/// It counts steps and not time, so a run is deterministic.
+#[derive(Debug)]
+pub(crate) struct WorkBudget {
+    remaining: usize,
+}
+
+impl Default for WorkBudget {
+    fn default() -> Self {
+        Self::with_delay(Duration::ZERO)
+    }
+}
+
+impl WorkBudget {
+    /// Returns the budget for work that has been due for `delay`.
+    pub fn with_delay(delay: Duration) -> Self {
+        Self { remaining: (BASE_BUDGET as u128 + delay.as_nanos() / 4).min(MAX_BUDGET as u128) as usize }
+    }
+
+    #[inline]
+    pub fn has_capacity(&self) -> bool {
+        self.remaining > 0
+    }
+
+    #[inline]
+    pub fn spend(&mut self, work: Work, step_count: usize) {
+        self.remaining = self.remaining.saturating_sub(step_count.saturating_mul(work as usize));
+    }
+
+    /// Leaves all further work for a later call.
+    pub fn exhaust(&mut self) {
+        self.remaining = 0;
+    }
+}

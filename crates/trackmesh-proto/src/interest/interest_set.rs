@@ -1,0 +1,47 @@
+//! A prefix set for each origin.
+
+use std::collections::BTreeMap;
+
+use crate::{OriginFilter, PrefixSet};
+
+#[derive(Debug, Default)]
+pub(crate) struct InterestSet {
+    by_origin: BTreeMap<OriginFilter, PrefixSet>,
+    prefix_count: usize,
+}
+
+impl InterestSet {
+    pub fn len(&self) -> usize {
+        self.prefix_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.prefix_count == 0
+    }
+
+    pub fn get(&self, origin: impl Into<OriginFilter>) -> &PrefixSet {
+        static EMPTY: PrefixSet = PrefixSet::new();
+        self.by_origin.get(&origin.into()).unwrap_or(&EMPTY)
+    }
+
+    /// Iterates over the origins that have a prefix.
+    pub fn iter(&self) -> impl Iterator<Item = (OriginFilter, &PrefixSet)> {
+        self.by_origin.iter().map(|(origin, prefixes)| (*origin, prefixes))
+    }
+
+    pub fn update<T>(
+        &mut self,
+        origin: impl Into<OriginFilter>,
+        change: impl FnOnce(&mut PrefixSet) -> T,
+    ) -> T {
+        let origin = origin.into();
+        let prefixes = self.by_origin.entry(origin).or_default();
+        self.prefix_count -= prefixes.len();
+        let result = change(prefixes);
+        self.prefix_count += prefixes.len();
+        if prefixes.is_empty() {
+            self.by_origin.remove(&origin);
+        }
+        result
+    }
+}

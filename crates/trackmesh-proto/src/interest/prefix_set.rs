@@ -1,0 +1,174 @@
+//! Sets of prefixes in which no prefix contains another.
+
+use std::collections::BTreeSet;
+use std::ops::{Bound, Range};
+
+use crate::path::{OriginRange, PathRanges};
+use crate::{OriginFilter, Path, Prefix};
+
+/// Most sets are this small, and scanning them is faster than building a range.
+const MAX_LINEAR_SEARCH_LENGTH: usize = 4;
+
+/// A set of non-nested prefixes. Operations take logarithmic time plus the size of their result.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct PrefixSet(BTreeSet<Prefix>);
+
+/// An invalid edit. The interest set is unchanged, and a responder closes the session (E4).
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum EditError {
+    #[error("`remove` contains prefix {prefix}, which is not in the interest set")]
+    UnknownPrefix { prefix: Prefix },
+    #[error("`add` contains prefix {prefix}, which overlaps {other_prefix} in the resulting set")]
+    NestedPrefix { prefix: Prefix, other_prefix: Prefix },
+}
+
+impl PrefixSet {
+    pub const fn new() -> Self {
+        Self(BTreeSet::new())
+    }
+
+    /// Returns the set that covers every path.
+    pub fn all() -> Self {
+        Self(BTreeSet::from([Prefix::root()]))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Iterates in the order of [`Path`].
+    pub fn iter(&self) -> impl Iterator<Item = &Prefix> + Clone {
+        self.0.iter()
+    }
+
+    /// Returns whether `prefix` itself is a member.
+    pub fn contains(&self, prefix: &Prefix) -> bool {
+        self.0.contains(prefix)
+    }
+
+    /// Returns the member that equals or contains `path`.
+    pub fn find_covering(&self, path: &Path) -> Option<&Prefix> {
+        if self.len() <= MAX_LINEAR_SEARCH_LENGTH {
+            return self.iter().find(|prefix| prefix.contains(path));
+        }
+        self.0.range::<Path, _>(..=path).next_back().filter(|prefix| prefix.contains(path))
+    }
+
+    pub fn covers(&self, path: &Path) -> bool {
+        self.find_covering(path).is_some()
+    }
+
+    /// Iterates over the members that `prefix` equals or contains.
+    pub fn iter_within<'a>(&'a self, prefix: &'a Prefix) -> impl Iterator<Item = &'a Prefix> {
+        let members = self.0.range::<Path, _>((Bound::Included(prefix), Bound::Unbounded));
+        members.take_while(|member| prefix.contains(member))
+    }
+
+    /// Returns a member that contains `prefix` or lies within it.
+    pub fn find_overlapping<'a>(&'a self, prefix: &'a Prefix) -> Option<&'a Prefix> {
+        self.find_covering(prefix).or_else(|| self.iter_within(prefix).next())
+    }
+
+    /// Adds the coverage of `prefix`, replacing members within it. Returns whether coverage grew.
+    pub fn insert(&mut self, prefix: Prefix) -> bool {
+        if self.covers(&prefix) {
+            return false;
+        }
+        self.remove_within(&prefix);
+        self.0.insert(prefix)
+    }
+
+    /// Removes the member `prefix`. Returns whether it was a member.
+    pub fn remove(&mut self, prefix: &Prefix) -> bool {
+        self.0.remove(prefix)
+    }
+
+    /// Removes and returns the members that `prefix` equals or contains.
+    pub fn remove_within(&mut self, prefix: &Prefix) -> Vec<Prefix> {
+        let members: Vec<Prefix> = self.iter_within(prefix).cloned().collect();
+        for member in &members {
+            self.0.remove(member);
+        }
+        members
+    }
+
+    /// Removes the members in `remove`, then adds those in `add`, atomically (E1, E4).
+    pub fn apply_edit(&mut self, remove: &[Prefix], add: &[Prefix]) -> Result<(), EditError> {
+        let removed_count = remove.iter().take_while(|prefix| self.0.remove(*prefix)).count();
+        let mut result = match remove.get(removed_count) {
+            Some(prefix) => Err(EditError::UnknownPrefix { prefix: prefix.clone() }),
+            None => Ok(()),
+        };
+        let mut added_count = 0;
+        while let (Ok(()), Some(prefix)) = (&result, add.get(added_count)) {
+            if let Some(other_prefix) = self.find_overlapping(prefix).cloned() {
+                result = Err(EditError::NestedPrefix { prefix: prefix.clone(), other_prefix });
+            } else {
+                self.0.insert(prefix.clone());
+                added_count += 1;
+            }
+        }
+        if result.is_err() {
+            for prefix in &add[..added_count] {
+                self.0.remove(prefix);
+            }
+            self.0.extend(remove[..removed_count].iter().cloned());
+        }
+        result
+    }
+
+    /// Returns the `(remove, add)` lists of the edit that turns this set into `target`.
+    pub fn compute_edit(&self, target: &Self) -> (Vec<Prefix>, Vec<Prefix>) {
+        (self.0.difference(&target.0).cloned().collect(), target.0.difference(&self.0).cloned().collect())
+    }
+
+    /// Returns the key ranges, in order, of the paths within `prefix` that this set does not cover.
+    pub(crate) fn list_uncovered_ranges(&self, prefix: &Prefix) -> Vec<Range<Path>> {
+        let mut ranges = Vec::new();
+        if !self.covers(prefix) {
+            let mut start = prefix.clone();
+            for member in self.iter_within(prefix) {
+                ranges.push(start..member.clone());
+                start = member.to_upper_bound();
+            }
+            ranges.push(start..prefix.to_upper_bound());
+        }
+        ranges
+    }
+
+    /// Returns the ranges within `prefixes` that this set does not cover, and that `visited` lacks.
+    pub(crate) fn list_unvisited_ranges(
+        &self,
+        origin: OriginFilter,
+        prefixes: &[Prefix],
+        visited: &PathRanges,
+    ) -> Vec<OriginRange> {
+        let mut ranges = Vec::new();
+        for range in prefixes.iter().flat_map(|prefix| self.list_uncovered_ranges(prefix)) {
+            ranges.extend(visited.gaps(&((origin, range.start)..(origin, range.end))));
+        }
+        ranges
+    }
+
+    /// Returns the set that covers exactly the paths that both sets cover.
+    pub fn intersect(&self, other: &Self) -> Self {
+        let own_members = self.iter().filter(|prefix| other.covers(prefix));
+        own_members.chain(other.iter().filter(|prefix| self.covers(prefix))).cloned().collect()
+    }
+}
+
+/// Collects the union of the prefixes: one that is nested in another is dropped.
+impl FromIterator<Prefix> for PrefixSet {
+    fn from_iter<I: IntoIterator<Item = Prefix>>(prefixes: I) -> Self {
+        let mut set = Self::new();
+        for prefix in prefixes {
+            set.insert(prefix);
+        }
+        set
+    }
+}

@@ -1,0 +1,107 @@
+//! The routes of one track in one direction of a session.
+
+use crate::collections::CompactList;
+use crate::{Alias, Epoch, OriginFilter};
+
+/// Whether a route can be offered downstream (E7).
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Availability {
+    /// It is withdrawn wherever it is announced.
+    Gone,
+    /// It has no publisher. It is announced as such, for the readers that lack its last records.
+    Detached,
+    /// It stays announced, and is not announced anew.
+    Held,
+    Live,
+}
+
+impl Availability {
+    /// Returns the state in which a covered route is announced, if it is.
+    pub fn to_announced_state(self) -> Option<RouteState> {
+        match self {
+            Self::Live => Some(RouteState::Live),
+            Self::Detached => Some(RouteState::Detached),
+            Self::Gone | Self::Held => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum RouteState {
+    Live,
+    /// Its latest `ANNOUNCE` had `is_detached`.
+    Detached,
+    /// Dropped by a cut, with its cursor kept (E6).
+    Parked,
+}
+
+impl RouteState {
+    /// Returns whether the route carries records.
+    #[inline]
+    pub fn is_active(self) -> bool {
+        self != Self::Parked
+    }
+}
+
+/// What identifies a route to both ends of a session.
+#[derive(Clone, Copy)]
+pub(crate) struct RouteKey {
+    pub origin: OriginFilter,
+    pub alias: Alias,
+    pub epoch: Epoch,
+}
+
+impl RouteKey {
+    /// Folds the fields through the SplitMix64 finaliser, as `docs/protocol.md` specifies.
+    pub(super) fn compute_hash(self) -> u64 {
+        [self.origin.0, self.alias.0, self.epoch.0].into_iter().fold(0, |hash: u64, field| {
+            let hash = (hash ^ field).wrapping_add(0x9e37_79b9_7f4a_7c15);
+            let hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+            hash ^ hash >> 31
+        })
+    }
+}
+
+/// A track has several routes on a session only while its publisher moves between origins (D9).
+#[derive(Debug, Default)]
+pub(crate) struct Routes(CompactList<(OriginFilter, RouteState)>);
+
+impl Routes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn get(&self, origin: impl Into<OriginFilter>) -> Option<RouteState> {
+        let origin = origin.into();
+        self.0.iter().find(|route| route.0 == origin).map(|route| route.1)
+    }
+
+    pub fn is_active(&self, origin: impl Into<OriginFilter>) -> bool {
+        self.get(origin).is_some_and(RouteState::is_active)
+    }
+
+    #[inline]
+    pub fn has_active(&self) -> bool {
+        self.0.iter().any(|route| route.1.is_active())
+    }
+
+    pub fn has_parked(&self) -> bool {
+        self.0.iter().any(|route| route.1 == RouteState::Parked)
+    }
+
+    /// Iterates over the active routes, the most recently announced last.
+    pub fn iter_active(&self) -> impl Iterator<Item = (OriginFilter, RouteState)> {
+        self.0.iter().copied().filter(|route| route.1.is_active())
+    }
+
+    /// Sets or removes the route of `origin`, and returns its previous state.
+    pub(super) fn replace(&mut self, origin: OriginFilter, state: Option<RouteState>) -> Option<RouteState> {
+        let previous = self.0.remove_first(|route| route.0 == origin);
+        if let Some(state) = state {
+            self.0.push((origin, state));
+        }
+        previous.map(|route| route.1)
+    }
+}

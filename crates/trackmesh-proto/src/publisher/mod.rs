@@ -1,0 +1,147 @@
+//! The publisher: a responder with its own cache, which its relay has standing interest in (D9).
+
+mod confirmations;
+mod role;
+mod tracks;
+
+use self::role::Publisher;
+use crate::client::Client;
+use crate::engine::{Engine, implement_endpoint};
+use crate::limits::MAX_FRAME_BYTES;
+use crate::status::{Metrics, SessionStatus};
+use crate::store::{TrackId, TrackStore};
+use crate::wire::RecordKind;
+use crate::{ClientConfig, Epoch, OriginFilter, Path, Seq, Timestamp};
+
+/// One live track of a [`PublisherCore`].
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct TrackHandle {
+    id: TrackId,
+    epoch: Epoch,
+}
+
+impl TrackHandle {
+    pub fn epoch(self) -> Epoch {
+        self.epoch
+    }
+}
+
+/// A refused call of a publisher. It changes nothing.
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum PublishError {
+    #[error("`/` is not a track path")]
+    RootPath,
+    #[error("frame has {byte_count} bytes, the limit is {MAX_FRAME_BYTES}")]
+    FrameTooLarge { byte_count: usize },
+    #[error("the first frame of track {track} must start a group")]
+    MissingGroupStart { track: Path },
+    #[error("the track with epoch {epoch} has ended")]
+    TrackEnded { epoch: Epoch },
+}
+
+/// The state machine of a publisher.
+pub struct PublisherCore(Engine<Publisher>);
+
+implement_endpoint!(PublisherCore);
+
+impl PublisherCore {
+    /// `seed` must be random for each instance: it determines the epochs.
+    pub fn new(now: Timestamp, config: ClientConfig, seed: u64) -> Self {
+        let client = Client::new(config);
+        let node = client.build_node(now);
+        let publisher = Publisher::new(&node.context, client, seed);
+        Self(Engine::new(node, publisher))
+    }
+
+    /// Starts and announces a new epoch of `path`.
+    pub fn create_track(&mut self, now: Timestamp, path: Path) -> Result<TrackHandle, PublishError> {
+        if path.is_root() {
+            return Err(PublishError::RootPath);
+        }
+        let (id, epoch) =
+            self.0.update(now, |publisher, node| publisher.create_track(&mut node.context, &path));
+        Ok(TrackHandle { id, epoch })
+    }
+
+    /// Appends a frame, in fragments if it is large.
+    pub fn write_frame(
+        &mut self,
+        now: Timestamp,
+        track: TrackHandle,
+        is_group_start: bool,
+        payload: &[u8],
+    ) -> Result<(), PublishError> {
+        let group = count_groups(self.0.role.get_tracks(), track)?;
+        if payload.len() > MAX_FRAME_BYTES {
+            return Err(PublishError::FrameTooLarge { byte_count: payload.len() });
+        }
+        if group == 0 && !is_group_start {
+            return Err(PublishError::MissingGroupStart {
+                track: self.0.role.get_tracks()[track.id].path.clone(),
+            });
+        }
+        let kind = if is_group_start { RecordKind::GroupStart { group } } else { RecordKind::Continuation };
+        self.0
+            .update(now, |publisher, node| publisher.write_frame(&mut node.context, track.id, kind, payload));
+        Ok(())
+    }
+
+    pub fn end_track(&mut self, now: Timestamp, track: TrackHandle) -> Result<(), PublishError> {
+        let group_count = count_groups(self.0.role.get_tracks(), track)?;
+        self.0.update(now, |publisher, node| publisher.end_track(&mut node.context, track.id, group_count));
+        Ok(())
+    }
+
+    pub fn end_all_tracks(&mut self, now: Timestamp) {
+        let tracks = self.0.role.get_tracks();
+        let ids = tracks
+            .get_index()
+            .iter_range(OriginFilter::ANY, Path::root().to_range())
+            .filter(|id| !tracks[*id].is_ended);
+        for track in ids.map(|id| TrackHandle { id, epoch: tracks[id].epoch }).collect::<Vec<_>>() {
+            self.end_track(now, track).expect("the track has not ended");
+        }
+    }
+
+    /// Returns roughly the bytes written by the application and not yet passed to `poll_output`.
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.0.role.count_unsent_bytes(&self.0.node)
+    }
+
+    /// Asks the relay to confirm receipt as soon as all records are sent, ahead of its heartbeat.
+    pub fn request_flush(&mut self, now: Timestamp) {
+        self.0.update(now, |publisher, node| publisher.request_flush(&mut node.context));
+    }
+
+    /// Returns whether records expired, or were skipped for lag, before any relay confirmed them.
+    pub fn has_lost_records(&self) -> bool {
+        self.0.role.has_lost_records()
+    }
+
+    /// Returns whether a relay has confirmed every record that is not [lost](Self::has_lost_records).
+    pub fn is_flushed(&self) -> bool {
+        self.0.role.is_flushed(&self.0.node)
+    }
+
+    /// Presents a new token on the current session and on later ones.
+    pub fn renew_token(&mut self, now: Timestamp, token: String) {
+        self.0.update(now, |publisher, node| publisher.renew_token(&mut node.context, token));
+    }
+
+    pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {
+        self.0.list_sessions(now).pop()
+    }
+
+    pub fn get_metrics(&self) -> Metrics {
+        self.0.get_metrics()
+    }
+}
+
+/// Returns how many groups a live track has begun.
+#[inline]
+fn count_groups(store: &TrackStore, handle: TrackHandle) -> Result<u64, PublishError> {
+    let track = store.get(handle.id).filter(|track| track.epoch == handle.epoch && !track.is_ended);
+    let track = track.ok_or(PublishError::TrackEnded { epoch: handle.epoch })?;
+    Ok(if track.head_seq == Seq::ZERO { 0 } else { track.join.group + 1 })
+}

@@ -1,0 +1,65 @@
+//! The requesters of one plane, indexed by track.
+
+use std::ops::{Index, IndexMut};
+
+use crate::collections::CompactList;
+use crate::context::Channel;
+use crate::requester::{InboundTrack, Requester};
+use crate::slot::{Slot, SlotTable};
+use crate::store::{EntryId, TrackColumn, TrackId, TrackStore};
+
+#[derive(Debug, Default)]
+pub(super) struct FanIn {
+    requesters: SlotTable<Requester>,
+    /// The sessions that have a route of each track, in the order of their first announcements.
+    suppliers: TrackColumn<CompactList<(Slot, EntryId)>>,
+}
+
+impl FanIn {
+    pub fn open_session(&mut self, channel: Channel) {
+        self.requesters.insert(channel.slot, Requester::new(channel));
+    }
+
+    /// Iterates over a track's state on each session that has a route of it.
+    #[inline]
+    pub fn iter_suppliers(&self, id: TrackId) -> impl Iterator<Item = (Slot, &InboundTrack)> {
+        self.suppliers[id].iter().map(|&(slot, entry)| (slot, &self.requesters[slot][entry]))
+    }
+
+    pub fn get_supplier(&self, id: TrackId, slot: Slot) -> Option<&InboundTrack> {
+        self.iter_suppliers(id).find(|supplier| supplier.0 == slot).map(|supplier| supplier.1)
+    }
+
+    pub fn insert_supplier(&mut self, id: TrackId, slot: Slot, entry: EntryId) {
+        if !self.suppliers[id].contains(&(slot, entry)) {
+            self.suppliers[id].push((slot, entry));
+        }
+    }
+
+    pub fn remove_supplier(&mut self, store: &mut TrackStore, id: TrackId, slot: Slot) {
+        self.suppliers[id].remove_first(|supplier| supplier.0 == slot);
+        store.clear_inbound_routes(id);
+        self.iter_suppliers(id).for_each(|(_, inbound)| store.observe_inbound_route(id, inbound.next_seq));
+    }
+
+    /// Calls `change` with each requester that has a route of a track.
+    pub fn update_suppliers(&mut self, id: TrackId, mut change: impl FnMut(&mut Requester)) {
+        self.suppliers[id].iter().for_each(|(slot, _)| change(&mut self.requesters[*slot]));
+    }
+}
+
+impl Index<Slot> for FanIn {
+    type Output = Requester;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &Requester {
+        &self.requesters[slot]
+    }
+}
+
+impl IndexMut<Slot> for FanIn {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut Requester {
+        &mut self.requesters[slot]
+    }
+}

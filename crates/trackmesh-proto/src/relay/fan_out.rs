@@ -1,0 +1,215 @@
+//! The responders of one plane, indexed by prefix and by track.
+
+use std::hint::black_box;
+use std::ops::{Index, IndexMut};
+
+use smallvec::SmallVec;
+
+use crate::collections::{HashMap, reserve_tightly};
+use crate::context::{Channel, Context};
+use crate::interest::Availability;
+use crate::responder::{Cursor, NewRecord, Responder};
+use crate::slot::{Slot, SlotTable};
+use crate::store::{EntryId, Readers, Track, TrackColumn, TrackId};
+use crate::wire::Edit;
+use crate::{OriginFilter, Path, Prefix, Seq};
+
+#[derive(Debug, Default)]
+pub(super) struct FanOut {
+    responders: SlotTable<Responder>,
+    /// The sorted sessions that have each prefix in their interest set.
+    interest: HashMap<OriginFilter, HashMap<Prefix, SmallVec<[Slot; 4]>>>,
+    /// The sessions that have a cursor for each track, sorted by slot.
+    readers: TrackColumn<Vec<Reader>>,
+    /// Whether a cursor of the track may be parked or without a route.
+    has_expiring_cursors: TrackColumn<bool>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Reader {
+    slot: Slot,
+    /// `None` while the cursor needs no records, so that a record does not load it into the CPU cache.
+    entry: Option<EntryId>,
+}
+
+impl FanOut {
+    pub fn open_session(&mut self, channel: Channel) {
+        self.responders.insert(channel.slot, Responder::new(channel));
+    }
+
+    /// Removes a session's cursors. Returns the edits that remove its interest.
+    pub fn close_session(&mut self, channel: Channel) -> Vec<Edit> {
+        let responder = std::mem::replace(&mut self.responders[channel.slot], Responder::new(channel));
+        for id in responder.iter_tracks() {
+            self.readers[id].retain(|reader| reader.slot != channel.slot);
+        }
+        let interest = responder.get_state().get_interest().iter();
+        interest
+            .map(|(origin, prefixes)| Edit {
+                remove: prefixes.iter().cloned().collect(),
+                ..Edit::new(origin)
+            })
+            .collect()
+    }
+
+    /// Follows [`crate::responder::ResponderEvent::InterestChanged`].
+    pub fn index_edit(&mut self, slot: Slot, edit: &Edit) {
+        let by_prefix = self.interest.entry(edit.origin).or_default();
+        for prefix in &edit.remove {
+            let slots = by_prefix.get_mut(prefix).expect("an applied edit removes an indexed prefix");
+            slots.remove(slots.partition_point(|other| *other < slot));
+            if slots.is_empty() {
+                by_prefix.remove(prefix);
+            }
+        }
+        for prefix in &edit.add {
+            let slots = by_prefix.entry(prefix.clone()).or_default();
+            slots.insert(slots.partition_point(|other| *other < slot), slot);
+        }
+        if by_prefix.is_empty() {
+            self.interest.remove(&edit.origin);
+        }
+    }
+
+    /// Follows [`crate::responder::ResponderEvent::CursorChanged`].
+    pub fn index_cursor(&mut self, slot: Slot, id: TrackId, entry: Option<EntryId>) {
+        let readers = &mut self.readers[id];
+        match readers.binary_search_by_key(&slot, |reader| reader.slot) {
+            Ok(index) => {
+                readers[index].entry = entry;
+                self.has_expiring_cursors[id] = true;
+            }
+            Err(index) => {
+                reserve_tightly(readers, readers.len() + 1);
+                readers.insert(index, Reader { slot, entry });
+            }
+        }
+    }
+
+    /// Returns whether some session's interest for `origin` covers `path`.
+    pub fn has_interest(&self, origin: OriginFilter, path: &Path) -> bool {
+        self.interest
+            .get(&origin)
+            .is_some_and(|by_prefix| path.ancestor_keys().any(|key| by_prefix.contains_key(key)))
+    }
+
+    #[inline]
+    pub fn has_cursors(&self, id: TrackId) -> bool {
+        !self.readers[id].is_empty()
+    }
+
+    /// Iterates over all the cursors of a track.
+    pub fn iter_cursors(&self, id: TrackId) -> impl Iterator<Item = &Cursor> {
+        let responders = self.readers[id].iter().map(|reader| &self.responders[reader.slot]);
+        responders.filter_map(move |responder| Some(&responder[responder.find_cursor(id)?]))
+    }
+
+    /// Iterates over a set of a track's cursors that includes each one with an active route or a fetch.
+    pub fn iter_readers(&self, id: TrackId) -> impl Iterator<Item = (Slot, &Cursor)> {
+        iter_entries(&self.readers[id]).map(|(slot, entry)| (slot, &self.responders[slot][entry]))
+    }
+
+    #[inline]
+    pub fn handle_record(&mut self, context: &mut Context, id: TrackId, record: &NewRecord<'_>) {
+        for (slot, entry) in iter_entries(&self.readers[id]) {
+            self.responders[slot].handle_record(context, entry, record);
+        }
+    }
+
+    /// Loads the cursors of the tracks `ids` into the CPU cache.
+    #[inline]
+    pub fn prefetch_cursors(&self, ids: &[TrackId]) {
+        for id in ids {
+            black_box(self.readers[*id].first().copied());
+        }
+        for (_, cursor) in ids.iter().flat_map(|id| self.iter_readers(*id)) {
+            black_box(cursor.next_seq);
+        }
+    }
+
+    /// Schedules the announcements or withdrawals that the `availability` of a track from `origin` requires.
+    pub fn schedule_route_changes(
+        &mut self,
+        context: &mut Context,
+        id: TrackId,
+        track: &Track,
+        origin: OriginFilter,
+        availability: Availability,
+    ) {
+        if availability == Availability::Gone {
+            for (slot, entry) in iter_entries(&self.readers[id]) {
+                self.responders[slot].schedule_withdrawal(context, entry, origin);
+            }
+        } else if let Some(state) = availability.to_announced_state()
+            && let Some(by_prefix) = self.interest.get(&origin)
+        {
+            for (prefix, slots) in track.path.ancestor_keys().filter_map(|key| by_prefix.get_key_value(key)) {
+                for slot in slots {
+                    self.responders[*slot].schedule_announcement(
+                        context,
+                        (id, track),
+                        (origin, prefix),
+                        state,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Queues the cursors that wait for a missing record, so that they look for it again (D5).
+    pub fn wake_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
+        for (slot, entry) in iter_entries(&self.readers[id]) {
+            self.responders[slot].wake_cursor(context, track, entry);
+        }
+    }
+
+    pub fn expire_cursors(&mut self, context: &mut Context, id: TrackId) {
+        if !self.has_expiring_cursors[id] {
+            return;
+        }
+        let (readers, has_expiring_cursors) = (&mut self.readers[id], &mut self.has_expiring_cursors[id]);
+        *has_expiring_cursors = false;
+        readers.retain(|reader| {
+            let responder = &mut self.responders[reader.slot];
+            let entry = reader.entry.or_else(|| responder.find_cursor(id)).expect("a reader has a cursor");
+            *has_expiring_cursors |= responder[entry].is_expiring();
+            !responder.expire_cursor(context, entry)
+        });
+        if readers.capacity() > 2 * readers.len() {
+            readers.shrink_to_fit();
+        }
+    }
+}
+
+#[inline]
+fn iter_entries(readers: &[Reader]) -> impl Iterator<Item = (Slot, EntryId)> {
+    readers.iter().filter_map(|reader| Some((reader.slot, reader.entry?)))
+}
+
+impl Readers for FanOut {
+    fn list_read_seqs(&self, id: TrackId, track: &Track, seqs: &mut Vec<Seq>) {
+        for (slot, entry) in iter_entries(&self.readers[id]) {
+            self.responders[slot].list_cursor_seqs(track, entry, seqs);
+        }
+    }
+
+    fn is_awaited(&self, id: TrackId, seq: Seq) -> bool {
+        self.readers[id].iter().any(|reader| self.responders[reader.slot].is_awaited(id, seq))
+    }
+}
+
+impl Index<Slot> for FanOut {
+    type Output = Responder;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &Responder {
+        &self.responders[slot]
+    }
+}
+
+impl IndexMut<Slot> for FanOut {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut Responder {
+        &mut self.responders[slot]
+    }
+}

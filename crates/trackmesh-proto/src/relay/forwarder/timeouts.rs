@@ -1,0 +1,126 @@
+//! The timed and the sliced work of a plane.
+
+use super::{Forwarder, ForwarderEvent};
+use crate::budget::Work;
+use crate::context::Context;
+use crate::interest::Availability;
+use crate::relay::local_tracks::LocalState;
+use crate::relay::scans::Scan;
+use crate::relay::supply::Supply;
+use crate::responder::TrackProvider;
+use crate::slot::Slot;
+use crate::store::{TrackId, Usage};
+use crate::{OriginId, Prefix, Timestamp};
+
+impl Forwarder {
+    pub fn poll_timeout(&self) -> Timestamp {
+        let Supply { store, upstreams, local_tracks, scans, .. } = &self.supply;
+        let local_deadline = local_tracks.get_next_timeout().map_or(Timestamp::MAX, |entry| entry.0);
+        store.poll_timeout().min(upstreams.poll_timeout()).min(scans.poll_timeout()).min(local_deadline)
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        // The sweep frees tracks, so it precedes every step that queues an event with a track id.
+        for id in self.supply.store.advance_sweep(context) {
+            self.sweep_track(context, id);
+        }
+        self.supply.upstreams.expire_handovers(context, &mut self.supply.fan_in);
+        context.budget = Default::default();
+        if context.now >= self.supply.upstreams.get_check_deadline() {
+            for (_, (origin, slot)) in self.supply.upstreams.list_due_checks(context.now) {
+                self.check_previous_upstream(context, origin, slot);
+            }
+            self.supply.upstreams.schedule_checks(context.now);
+        }
+        self.handle_upstream_events(context);
+        context.budget = Default::default();
+        while let Some(&slot) =
+            self.supply.scans.parking_sessions.first().filter(|_| context.budget.has_capacity())
+        {
+            match self.supply.fan_in[slot].park_slice(&self.supply.store) {
+                Some(visit_count) => context.budget.spend(Work::Visit, visit_count),
+                None => _ = self.supply.scans.parking_sessions.remove(&slot),
+            }
+        }
+        self.advance_scans(context);
+        while let Some((_, id)) =
+            self.supply.local_tracks.get_next_timeout().filter(|entry| entry.0 <= context.now)
+        {
+            self.expire_local_state(context, id);
+        }
+    }
+
+    fn expire_local_state(&mut self, context: &mut Context, id: TrackId) {
+        let timeout = self.supply.local_tracks.get_state(id).get_timeout(&context.timers);
+        self.set_local_state(context, id, timeout.expect("a state with a timer has a timeout").1);
+    }
+
+    fn check_previous_upstream(&mut self, context: &mut Context, origin: OriginId, slot: Slot) {
+        let Supply { fan_in, upstreams, .. } = &mut self.supply;
+        let Some(mut previous) = upstreams.start_check(origin, slot) else { return };
+        let old_prefixes = previous.restrict(context, fan_in, upstreams.get_interest(origin));
+        let verdict = previous.check(context, &self.supply, &self.fan_out);
+        self.supply.upstreams.finish_check(context, &mut self.supply.fan_in, previous, old_prefixes, verdict);
+    }
+
+    fn advance_scans(&mut self, context: &mut Context) {
+        while context.budget.has_capacity()
+            && let Some((scan, origin, ids)) = self.supply.scans.take_slice(self.supply.store.get_index())
+        {
+            context.budget.spend(Work::Visit, ids.len());
+            for id in ids {
+                if (scan == Scan::Refresh || self.supply.get_upstream_track(id, origin).is_none())
+                    && self.needs_refresh(id)
+                {
+                    self.refresh_track(context, id);
+                }
+            }
+            if scan == Scan::Refresh && !self.supply.scans.is_pending(scan, origin, &Prefix::root()) {
+                // Listings have waited for the announcements that the scan may cause (E5).
+                self.events.push_back(ForwarderEvent::Synced { origin, prefix: Prefix::root() });
+            }
+        }
+    }
+
+    /// Returns false for a track that nobody offers or reads, which no change of upstream affects.
+    fn needs_refresh(&self, id: TrackId) -> bool {
+        self.supply.local_tracks.get_state(id) != LocalState::Absent
+            || self.supply.fan_in.iter_suppliers(id).any(|(_, inbound)| inbound.routes.has_active())
+            || self.fan_out.iter_readers(id).any(|(_, cursor)| cursor.routes.has_active())
+    }
+
+    fn sweep_track(&mut self, context: &mut Context, id: TrackId) {
+        self.fan_out.expire_cursors(context, id);
+        self.supply.store.expire_records(context, &self.fan_out, id);
+        self.supply
+            .fan_in
+            .update_suppliers(id, |requester| requester.expire_gaps(context, &self.fan_out, id));
+        if self.supply.store[id].origins.len() > 1 {
+            for origin in self.supply.store[id].origins.clone().iter() {
+                self.remove_origin_if_unused(id, *origin);
+            }
+        }
+        let usage = match self.supply.local_tracks.get_state(id).get_availability() {
+            Availability::Gone => Usage::from_reference(self.fan_out.has_cursors(id)),
+            _ => Usage::Offered,
+        };
+        if self.supply.store.expire_track(context, id, usage) {
+            debug_assert!(self.events.is_empty(), "a queued event may refer to track {id:?}");
+            self.supply.local_tracks.set_state(context, id, LocalState::Absent);
+            self.quotas.remove_track(id);
+        }
+    }
+
+    fn remove_origin_if_unused(&mut self, id: TrackId, origin: OriginId) {
+        let inbound_routes = self.supply.fan_in.iter_suppliers(id).map(|(_, inbound)| &inbound.routes);
+        let outbound_routes = self.fan_out.iter_cursors(id).map(|cursor| &cursor.routes);
+        if inbound_routes.chain(outbound_routes).all(|routes| routes.get(origin).is_none())
+            && self.supply.get_availability(id, origin.into()) == Availability::Gone
+        {
+            self.supply.store.remove_origin(id, origin);
+            if origin == self.supply.local_origin {
+                self.quotas.remove_track(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The order of a relay's output to one session, after the markers.
+
+use super::role::Relay;
+use crate::SessionId;
+use crate::batch::Batch;
+use crate::budget::WorkBudget;
+use crate::context::Context;
+use crate::node::Node;
+use crate::responder::RouteChanges;
+use crate::slot::Slot;
+use crate::wire::{PlaneKind, SessionMessage};
+
+impl Relay {
+    /// Writes session messages, routing messages, edits and fetches.
+    pub fn write_requests(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) {
+        let (slot, context) = (Slot::from(session), &mut node.context);
+        if batch.has_capacity()
+            && let Some(message) = self.unsent_messages.remove(&session)
+        {
+            batch.write_session_message(message);
+        }
+        if node.sessions[slot.index()].has_relay_peer() {
+            let mut body = Vec::new();
+            while batch.has_capacity() && self.router.encode_message(context.now, session, &mut body) {
+                batch.write_session_message(SessionMessage::Routing(&body));
+                body.clear();
+            }
+        }
+        self.planes.iter_mut().for_each(|plane| plane.write_edits(context, slot, batch));
+        self.planes[PlaneKind::Data].write_fetches(context, slot, batch);
+    }
+
+    /// Writes route changes and records. Returns whether more is due.
+    pub fn write_tracks(&mut self, node: &mut Node, slot: Slot, batch: &mut Batch<'_>) -> bool {
+        let (context, [data, watch], window) =
+            (&mut node.context, &mut self.planes, &mut self.route_windows[slot]);
+        // A watch listing gets a quarter of a batch, and whatever the data plane leaves.
+        let write_watch =
+            |batch: &mut Batch<'_>| watch.poll_transmit(context, slot, batch, RouteChanges::Allowed);
+        let has_watch_output = batch.with_limit(batch.count_free_bytes() / 4, write_watch);
+        // Edits and watches must not starve joins.
+        context.budget = WorkBudget::default();
+        let window_deadline = window.as_ref().and_then(|window| window.get_blocking_deadline(context.now));
+        let route_changes =
+            if window_deadline.is_none() { RouteChanges::Allowed } else { RouteChanges::Blocked };
+        let mut has_more = data.poll_transmit(context, slot, batch, route_changes);
+        has_more |= has_watch_output && watch.poll_transmit(context, slot, batch, RouteChanges::Allowed);
+        has_more |= !batch.has_capacity();
+
+        let responder = &data.get_fan_out()[slot];
+        let stream_bytes = node.sessions[slot.index()].detector.count_sent_bytes() + batch.len() as u64;
+        if let Some(window) = window
+            // A full batch may end inside a buffered record.
+            && !responder.has_buffered_records()
+            && window.try_probe(context.now, stream_bytes, responder.get_state().count_route_changes())
+        {
+            batch.write_session_message(SessionMessage::Ping);
+        }
+        if !has_more && responder.has_route_changes() {
+            self.route_window_deadlines.extend(window_deadline.map(|deadline| (deadline, slot)));
+        }
+        has_more
+    }
+
+    /// Wakes a session whose route window may have opened (E9).
+    pub fn wake_route_changes(&self, context: &mut Context, slot: Slot) {
+        if self.planes[PlaneKind::Data].get_fan_out()[slot].has_route_changes() {
+            context.wake_session(slot);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! How many of an origin's cached tracks each publisher has created. A track outlives its session, so
+//! the limit of a session does not bound a publisher that reconnects.
+
+use std::sync::Arc;
+
+use crate::collections::HashMap;
+use crate::limits::MAX_EPOCHS_PER_PATH;
+use crate::slot::Slot;
+use crate::store::{TrackColumn, TrackId, TrackStore};
+use crate::wire::Announce;
+use crate::{CloseCode, CloseReason, Limits, Prefix, PrefixSet};
+
+/// Identifies a publisher across its sessions. A client chooses its name, but not its grant.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+enum Scope {
+    /// A keyed hash of the grant and the name, so that no client can choose to share another's quota.
+    Publisher(u64),
+    Grant(u64),
+    Relay,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Quotas {
+    hasher: std::hash::RandomState,
+    /// For each publisher's session: the scopes in which its tracks count.
+    publishers: HashMap<Slot, Arc<[Scope; 3]>>,
+    /// The scopes of the publisher that first announced each track.
+    creators: TrackColumn<Option<Arc<[Scope; 3]>>>,
+    track_counts: HashMap<Scope, usize>,
+}
+
+impl Quotas {
+    pub fn set_publisher(&mut self, slot: Slot, publish_grant: &PrefixSet, name: &str) {
+        use std::hash::BuildHasher;
+        let grant_hash = self.hasher.hash_one(Vec::<&Prefix>::from_iter(publish_grant.iter()));
+        let scopes = [
+            Scope::Publisher(self.hasher.hash_one((grant_hash, name))),
+            Scope::Grant(grant_hash),
+            Scope::Relay,
+        ];
+        self.publishers.insert(slot, scopes.into());
+    }
+
+    /// Returns whether the session was a publisher's.
+    pub fn remove_session(&mut self, slot: Slot) -> bool {
+        self.publishers.remove(&slot).is_some()
+    }
+
+    pub fn is_publisher(&self, slot: Slot) -> bool {
+        self.publishers.contains_key(&slot)
+    }
+
+    /// Refuses a publisher's new track beyond a limit. One that reconnects keeps its cached tracks (D9).
+    pub fn check_announce(
+        &self,
+        limits: &Limits,
+        store: &TrackStore,
+        slot: Slot,
+        announce: &Announce,
+    ) -> Result<(), CloseReason> {
+        let (Some(scopes), path) = (self.publishers.get(&slot), &announce.path) else { return Ok(()) };
+        if announce.is_detached {
+            return Err(CloseReason::violation(format!("a publisher announces track {path} as detached")));
+        }
+        let Limits { max_client_routes, max_relay_entries, .. } = *limits;
+        let max_grant_routes = max_client_routes.max(max_relay_entries / 2);
+        let [publisher_count, grant_count, relay_count] =
+            scopes.map(|scope| self.track_counts.get(&scope).copied().unwrap_or(0));
+        let (limit, scope) = if publisher_count >= max_client_routes {
+            (max_client_routes, "tracks of one publisher (`max_client_routes`)")
+        } else if grant_count >= max_grant_routes {
+            (max_grant_routes, "tracks of one publish grant (its share of `max_relay_entries`)")
+        } else if relay_count >= max_relay_entries {
+            (max_relay_entries, "tracks of this relay's publishers (`max_relay_entries`)")
+        } else if store.get_index().iter_epochs(path).count() >= MAX_EPOCHS_PER_PATH {
+            (MAX_EPOCHS_PER_PATH, "epochs")
+        } else {
+            return Ok(());
+        };
+        if store.find(path, announce.epoch).is_some() {
+            return Ok(());
+        }
+        let detail = format!("track {path} exceeds the limit of {limit} cached {scope}");
+        Err(CloseReason::new(CloseCode::TooManyRoutes, detail))
+    }
+
+    /// Counts a track toward the limits of the publisher in `slot`, unless it is already counted.
+    pub fn insert_track(&mut self, id: TrackId, slot: Slot) {
+        if self.creators[id].is_none()
+            && let Some(scopes) = self.publishers.get(&slot)
+        {
+            scopes.iter().for_each(|scope| *self.track_counts.entry(*scope).or_default() += 1);
+            self.creators[id] = Some(scopes.clone());
+        }
+    }
+
+    pub fn remove_track(&mut self, id: TrackId) {
+        let Some(scopes) = self.creators[id].as_deref().copied() else { return };
+        self.creators[id] = None;
+        for scope in scopes {
+            match self.track_counts[&scope] - 1 {
+                0 => self.track_counts.remove(&scope),
+                track_count => self.track_counts.insert(scope, track_count),
+            };
+        }
+    }
+}

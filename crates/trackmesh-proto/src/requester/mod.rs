@@ -1,0 +1,238 @@
+//! The end of one session direction that owns the interest set: it sends edits and fetches, and
+//! puts the routes and records that it receives into a [`TrackStore`] (E1 to E6, D2 to D5).
+
+mod edit_queue;
+mod fetches;
+mod markers;
+mod records;
+mod routes;
+
+use std::collections::VecDeque;
+use std::ops::{Index, Range};
+
+use self::edit_queue::EditQueue;
+use self::fetches::Fetches;
+pub(crate) use self::records::ReceivedRecord;
+pub(crate) use self::routes::InboundTrack;
+use crate::batch::Batch;
+use crate::collections::HashMap;
+use crate::context::{Channel, Context};
+use crate::interest::DirectionState;
+use crate::path::PathRanges;
+use crate::store::{EntryId, Gaps, Readers, TrackId, TrackMap, TrackStore};
+use crate::wire::{Edit, PlaneMessage};
+use crate::{Alias, CloseReason, Limits, OriginFilter, Path, Prefix, PrefixSet, Seq};
+
+#[derive(Debug)]
+pub(crate) struct Requester {
+    channel: Channel,
+    policy: RequesterPolicy,
+    state: DirectionState,
+    edits: EditQueue,
+    /// Paths that have lost coverage. Until they are parked, their routes are as if the marker were in flight.
+    pending_cut: PathRanges,
+    /// The paths that have been cut since a route was last activated.
+    parked_paths: PathRanges,
+    tracks: TrackMap<InboundTrack>,
+    /// The same tracks, by the peer's alias.
+    aliases: HashMap<Alias, (TrackId, EntryId)>,
+    fetches: Fetches,
+    events: VecDeque<RequesterEvent>,
+}
+
+/// What the peer may announce and learn. The default permits nothing.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RequesterPolicy {
+    /// The prefixes within which the peer may announce routes.
+    pub publish: PrefixSet,
+    pub max_routes: usize,
+    /// Whether to omit resume cursors, which reveal the paths of cached tracks.
+    pub omits_resume_cursors: bool,
+}
+
+impl RequesterPolicy {
+    /// Returns the policy for a peer that is a relay, which is trusted with every path.
+    pub fn for_relay(limits: &Limits) -> Self {
+        Self { publish: PrefixSet::all(), max_routes: limits.max_relay_entries, omits_resume_cursors: false }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum RequesterEvent {
+    /// The marker of the oldest outstanding edit arrived. [`Requester::start_parking`] must follow.
+    EditApplied(Edit),
+    /// The listing of `prefix` is complete. `listed_paths` are those that were not yet synced.
+    Synced { origin: OriginFilter, prefix: Prefix, listed_paths: Vec<Range<Path>> },
+    /// A route became active, or changed between live and detached.
+    RouteActivated { track: TrackId, entry: EntryId, origin: OriginFilter },
+    /// If `is_last`, the session has no other route of the track.
+    RouteWithdrawn { track: TrackId, was_active: bool, is_last: bool },
+    /// A gap of the track arrived, or a fetch for it ended.
+    RepairProgressed(TrackId),
+}
+
+impl Requester {
+    pub fn new(channel: Channel) -> Self {
+        let (policy, state, edits, pending_cut, parked_paths, tracks, aliases, fetches, events) =
+            Default::default();
+        Self { channel, policy, state, edits, pending_cut, parked_paths, tracks, aliases, fetches, events }
+    }
+
+    pub fn set_policy(&mut self, policy: RequesterPolicy) {
+        self.policy = policy;
+    }
+
+    pub fn get_state(&self) -> &DirectionState {
+        &self.state
+    }
+
+    /// Returns the state of a track that has an active or parked route.
+    #[inline]
+    pub fn get_track(&self, id: TrackId) -> Option<&InboundTrack> {
+        self.tracks.get(id)
+    }
+
+    pub fn iter_tracks(&self) -> impl Iterator<Item = &InboundTrack> {
+        self.tracks.iter()
+    }
+
+    /// Returns the oldest unread event.
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<RequesterEvent> {
+        self.events.pop_front()
+    }
+
+    /// Queues an edit that gets a marker of its own. It is not validated.
+    pub fn request_edit(&mut self, context: &mut Context, edit: Edit) {
+        self.edits.push_edit(edit);
+        context.wake_channel(self.channel);
+    }
+
+    /// Queues changes that merge with the other unsent changes for `origin`.
+    pub fn request_changes<'a>(
+        &mut self,
+        context: &mut Context,
+        origin: OriginFilter,
+        prefixes: impl IntoIterator<Item = &'a Prefix>,
+        change: PrefixChange,
+    ) {
+        for prefix in prefixes {
+            if self.edits.push_change(origin, prefix.clone(), change) {
+                context.wake_channel(self.channel);
+            }
+        }
+    }
+
+    /// Returns whether a change for `origin` has been requested, and no marker has answered it yet.
+    pub fn awaits_marker(&self, origin: OriginFilter) -> bool {
+        self.edits.awaits_marker(origin)
+    }
+
+    pub fn has_edits_in_flight(&self) -> bool {
+        self.edits.count_in_flight() > 0
+    }
+
+    /// Fetches the start of `seqs` from a track with a route, unless the live stream will bring it.
+    pub fn request_records(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        id: TrackId,
+        origin: OriginFilter,
+        seqs: Range<Seq>,
+    ) {
+        let next_seq = self.get_track(id).expect("the caller found a route").next_seq;
+        let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
+        if self.fetches.request(id, origin, seqs.start..end, store.has_evicted_unread_records()) {
+            context.wake_channel(self.channel);
+        }
+    }
+
+    pub fn request_range(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        id: TrackId,
+        seqs: Range<Seq>,
+    ) {
+        if self.fetches.request(id, OriginFilter::ANY, seqs, store.has_evicted_unread_records()) {
+            context.wake_channel(self.channel);
+        }
+    }
+
+    pub fn count_fetches(&self) -> usize {
+        self.fetches.len()
+    }
+
+    pub fn is_fetching(&self, id: TrackId) -> bool {
+        self.fetches.is_fetching(id)
+    }
+
+    pub fn get_gaps(&self, id: TrackId) -> Option<&Gaps> {
+        self.fetches.get_gaps(id)
+    }
+
+    pub fn expire_gaps(&mut self, context: &Context, readers: &impl Readers, id: TrackId) {
+        self.fetches.expire_gaps(context, id, |seq| readers.is_awaited(id, seq));
+    }
+
+    /// Handles a message of the peer's responder. An error closes the session.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        store: &mut TrackStore,
+        message: PlaneMessage,
+    ) -> Result<(), CloseReason> {
+        self.fetches.check_no_repair()?;
+        match message {
+            PlaneMessage::Marker { edit_id } => self.handle_marker(context, store, edit_id),
+            PlaneMessage::Synced { origin, prefix } => self.handle_synced(origin, prefix),
+            PlaneMessage::Announce(announce) => self.handle_announce(context, store, &announce),
+            PlaneMessage::Unpark { origin, runs } => self.handle_unpark(store, origin, &runs),
+            PlaneMessage::Withdraw { origin, alias } => self.handle_withdraw(store, origin, alias),
+            PlaneMessage::Repair { fetch_id, alias, seqs } => self.handle_repair(fetch_id, alias, seqs),
+            PlaneMessage::Gap { fetch_id, alias, gap } => {
+                self.handle_gap(context, store, fetch_id, alias, gap)
+            }
+            PlaneMessage::Cancelled { fetch_id } => {
+                self.advance_fetch(fetch_id, Seq::MAX);
+                Ok(())
+            }
+            PlaneMessage::Edit { .. } | PlaneMessage::Resume { .. } | PlaneMessage::Fetch(_) => {
+                Err(CloseReason::unexpected_message(&message))
+            }
+        }
+    }
+
+    /// Writes unsent edits, each after its resume cursors (D4).
+    pub fn write_edits(&mut self, context: &mut Context, store: &TrackStore, batch: &mut Batch<'_>) {
+        // An ended track starts at its end record, which is smaller than a resume cursor.
+        let is_resumed = |id: TrackId| {
+            let track = &store[id];
+            !track.has_end_record()
+                && track.head_seq > Seq::ZERO
+                && self.tracks.get(id).is_none_or(|inbound| track.head_seq > inbound.next_seq)
+        };
+        let is_resumed = (!self.policy.omits_resume_cursors).then_some(is_resumed);
+        self.edits.write(context, self.channel, store, is_resumed, batch);
+    }
+
+    pub fn write_fetches(&mut self, context: &mut Context, store: &TrackStore, batch: &mut Batch<'_>) {
+        self.fetches.write(context, store, batch);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum PrefixChange {
+    Add,
+    Remove,
+}
+
+impl Index<EntryId> for Requester {
+    type Output = InboundTrack;
+
+    #[inline]
+    fn index(&self, entry: EntryId) -> &InboundTrack {
+        &self.tracks[entry]
+    }
+}

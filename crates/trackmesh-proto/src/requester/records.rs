@@ -1,0 +1,142 @@
+//! Inbound records, `REPAIR` and `GAP` (D2, D5).
+
+use std::hint::black_box;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::{Requester, RequesterEvent};
+use crate::context::Context;
+use crate::limits::MAX_SEQ;
+use crate::statistics::Counter;
+use crate::store::{EntryId, PREFETCH_LENGTH, TrackId, TrackStore};
+use crate::wire::{GapRange, Reader, Record};
+use crate::{Alias, CloseReason, FetchId, Seq};
+
+/// Where a received record belongs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReceivedRecord {
+    pub track: TrackId,
+    pub seq: Seq,
+    /// Whether it answers a fetch. Only then can it cause a [`RequesterEvent`].
+    pub is_repair: bool,
+    /// False if the store already had it (P6).
+    pub is_new: bool,
+}
+
+impl Requester {
+    /// Returns the track that has an active route with the peer's `alias`.
+    #[inline]
+    fn resolve_alias(&self, alias: Alias) -> Result<(TrackId, EntryId), CloseReason> {
+        match self.aliases.get(&alias) {
+            Some(&(id, entry)) if self.tracks[entry].routes.has_active() => Ok((id, entry)),
+            _ => Err(CloseReason::violation(format!("no active route has `alias` {alias}"))),
+        }
+    }
+
+    /// Stores a record of `encoded_bytes`, from the live stream or from the current repair.
+    #[inline]
+    pub fn handle_record(
+        &mut self,
+        context: &mut Context,
+        store: &mut TrackStore,
+        record: &Record<'_>,
+        encoded_bytes: usize,
+    ) -> Result<ReceivedRecord, CloseReason> {
+        let (id, entry) = self.resolve_alias(record.alias)?;
+        let (is_repair, next_seq) = (self.fetches.is_repairing(), &mut self.tracks[entry].next_seq);
+        let seq = if is_repair {
+            self.take_repair_seq(store, id)?
+        } else if next_seq.0 < MAX_SEQ {
+            std::mem::replace(next_seq, *next_seq + 1)
+        } else {
+            return Err(CloseReason::violation(format!("record `seq` reaches the limit of {MAX_SEQ}")));
+        };
+        let is_new = store.insert_record(context.now, id, seq, record);
+        let (frame_count, payload_bytes) = (u64::from(record.completes_frame()), record.payload.len() as u64);
+        let totals = &mut self.state.totals;
+        totals.frame_count += frame_count;
+        totals.payload_bytes += payload_bytes;
+        totals.header_bytes += encoded_bytes as u64 - payload_bytes;
+        context.statistics.add(Counter::FramesReceived, frame_count);
+        context.statistics.add(Counter::PayloadBytesReceived, payload_bytes);
+        if !is_new {
+            totals.duplicate_bytes += payload_bytes;
+            context.statistics.add(Counter::DuplicateBytesReceived, payload_bytes);
+        }
+        Ok(ReceivedRecord { track: id, seq, is_repair, is_new })
+    }
+
+    #[cold]
+    fn take_repair_seq(&mut self, store: &TrackStore, id: TrackId) -> Result<Seq, CloseReason> {
+        let Some((seq, finished_fetch)) = self.fetches.take_repair_seq(id) else {
+            return Err(CloseReason::violation(format!(
+                "a record of track {} interrupts a REPAIR",
+                store[id].path
+            )));
+        };
+        if let Some(fetch_id) = finished_fetch {
+            self.advance_fetch(fetch_id, seq + 1);
+        }
+        Ok(seq)
+    }
+
+    pub(super) fn advance_fetch(&mut self, fetch_id: FetchId, answered_end: Seq) {
+        self.events
+            .extend(self.fetches.advance(fetch_id, answered_end).map(RequesterEvent::RepairProgressed));
+    }
+
+    pub(super) fn handle_repair(
+        &mut self,
+        fetch_id: FetchId,
+        alias: Alias,
+        seqs: Range<Seq>,
+    ) -> Result<(), CloseReason> {
+        let (id, _) = self.resolve_alias(alias)?;
+        self.fetches.check_id(fetch_id)?;
+        self.fetches.start_repair(fetch_id, id, seqs);
+        Ok(())
+    }
+
+    pub(super) fn handle_gap(
+        &mut self,
+        context: &Context,
+        store: &mut TrackStore,
+        fetch_id: Option<FetchId>,
+        alias: Alias,
+        gap: GapRange,
+    ) -> Result<(), CloseReason> {
+        let (id, entry) = self.resolve_alias(alias)?;
+        let next_seq = &mut self.tracks[entry].next_seq;
+        if let Some(fetch_id) = fetch_id {
+            self.fetches.check_id(fetch_id)?;
+            self.advance_fetch(fetch_id, gap.seqs.end);
+        } else if gap.seqs.start == *next_seq {
+            *next_seq = gap.seqs.end;
+            store.observe_inbound_route(id, *next_seq);
+        } else {
+            return Err(CloseReason::violation(format!(
+                "GAP starts at `seq` {}, expected {next_seq}",
+                gap.seqs.start
+            )));
+        }
+        self.fetches.insert_gap(context.now, id, gap);
+        self.events.push_back(RequesterEvent::RepairProgressed(id));
+        Ok(())
+    }
+
+    /// Loads the state for the records at the start of `input` into the CPU cache, and returns their tracks.
+    #[inline]
+    pub fn prefetch_records(&self, store: &TrackStore, input: &[u8]) -> SmallVec<[TrackId; PREFETCH_LENGTH]> {
+        let mut reader = Reader::new(input);
+        let records = std::iter::from_fn(|| Record::decode(&mut reader).ok()).take(PREFETCH_LENGTH);
+        let aliases: SmallVec<[Alias; PREFETCH_LENGTH]> = records.map(|record| record.alias).collect();
+        let ids: SmallVec<[_; PREFETCH_LENGTH]> =
+            aliases.iter().filter_map(|alias| self.aliases.get(alias).copied()).collect();
+        for (id, entry) in &ids {
+            let track = &store[*id];
+            black_box((track.head_seq, track.log.get_last_write(), self.tracks[*entry].next_seq));
+        }
+        ids.iter().map(|(id, _)| *id).inspect(|id| store[*id].log.prefetch_tail()).collect()
+    }
+}

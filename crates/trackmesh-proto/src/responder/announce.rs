@@ -1,0 +1,271 @@
+//! Outbound routes: announcements, unparking, withdrawals and `SYNCED` (E5 to E7, D3).
+
+use smallvec::{SmallVec, smallvec};
+
+use super::cursor::{CursorState, QueueState};
+use super::scheduler::Class;
+use super::{Cursor, Responder, ResponderEvent, TrackProvider};
+use crate::batch::Batch;
+use crate::budget::Work;
+use crate::context::Context;
+use crate::interest::{Availability, RouteState};
+use crate::statistics::Counter;
+use crate::store::{EntryId, Track, TrackId, TrackStore};
+use crate::wire::{Announce, PlaneKind, PlaneMessage, UnparkRun};
+use crate::{OriginFilter, OriginId, Prefix, Seq};
+
+/// The output for one slice of tracks. `UNPARK` comes last, so that consecutive aliases form runs.
+struct RouteOutput<'a, 'b> {
+    batch: &'a mut Batch<'b>,
+    unparked: Vec<(OriginFilter, UnparkRun)>,
+}
+
+impl RouteOutput<'_, '_> {
+    fn finish(mut self, plane: PlaneKind) {
+        self.unparked.sort_unstable_by_key(|(origin, run)| (*origin, run.alias));
+        for routes in self.unparked.chunk_by(|left, right| left.0 == right.0) {
+            let mut runs: Vec<UnparkRun> = Vec::new();
+            for (_, run) in routes {
+                match runs.last_mut() {
+                    Some(last)
+                        if last.alias + last.count == run.alias && last.join.or(run.join).is_none() =>
+                    {
+                        last.count += 1
+                    }
+                    _ => runs.push(*run),
+                }
+            }
+            self.batch.write_message(plane, PlaneMessage::Unpark { origin: routes[0].0, runs });
+        }
+    }
+}
+
+impl Responder {
+    /// Returns whether the peer's `prefix` still awaits `SYNCED`.
+    pub fn has_listing(&self, origin: OriginFilter, prefix: &Prefix) -> bool {
+        self.listings.contains(&(origin, prefix.clone()))
+    }
+
+    /// Lets the listing of the peer's `prefix` end with `SYNCED`, because `origins` are all synced.
+    pub fn allow_synced(
+        &mut self,
+        context: &mut Context,
+        origin: OriginFilter,
+        prefix: Prefix,
+        origins: &[OriginId],
+    ) {
+        if self.listings.allow_synced((origin, prefix), origins) {
+            context.wake_channel(self.channel);
+        }
+    }
+
+    /// Schedules an announcement of `track`, which the peer's `prefix` covers, unless its route has `state`.
+    pub fn schedule_announcement(
+        &mut self,
+        context: &mut Context,
+        (id, track): (TrackId, &Track),
+        (origin, prefix): (OriginFilter, &Prefix),
+        state: RouteState,
+    ) {
+        if self.cursors.get(id).is_some_and(|cursor| cursor.routes.get(origin) == Some(state)) {
+            return;
+        }
+        if self.state.get_synced().get(origin).covers(&track.path) {
+            self.listings.insert_changed_track(id);
+        } else {
+            self.listings.insert_listed_track((origin, prefix.clone()), id);
+        }
+        context.wake_channel(self.channel);
+    }
+
+    /// Schedules the withdrawal of a cursor's route from `origin`, if that is active.
+    pub fn schedule_withdrawal(&mut self, context: &mut Context, entry: EntryId, origin: OriginFilter) {
+        if self.cursors[entry].routes.is_active(origin) {
+            self.listings.insert_changed_track(self.cursors[entry].track);
+            context.wake_channel(self.channel);
+        }
+    }
+
+    /// Writes the route changes of one slice of tracks, then `SYNCED` if that completes a listing.
+    pub(super) fn write_routes(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        batch: &mut Batch<'_>,
+    ) {
+        self.listings.fill_slice(provider.get_store());
+        let mut visit_count = 0;
+        let mut output = RouteOutput { batch, unparked: Vec::new() };
+        while output.batch.has_capacity()
+            && let Some((id, is_sorted)) = self.listings.pop_track()
+        {
+            self.reconcile_routes(context, provider, id, is_sorted, &mut output);
+            visit_count += 1;
+        }
+        output.finish(self.channel.plane);
+        self.write_synced(provider, batch);
+        context.budget.spend(Work::Visit, visit_count.max(1));
+    }
+
+    fn write_synced(&mut self, provider: &impl TrackProvider, batch: &mut Batch<'_>) {
+        let Some((scope, origins)) = self.listings.finish_slice() else { return };
+        // A marker or a path change may have unsynced an upstream while the listing waited for the socket.
+        if origins.iter().all(|origin| provider.is_synced(*origin, &scope.1)) {
+            self.listings.remove(&scope);
+            let (origin, prefix) = scope;
+            self.state.mark_synced(origin, prefix.clone());
+            batch.write_message(self.channel.plane, PlaneMessage::Synced { origin, prefix });
+        } else {
+            self.events.push_back(ResponderEvent::ListingUnsynced { origin: scope.0, prefix: scope.1 });
+        }
+    }
+
+    /// Brings a track's routes into line with its availability. It is idempotent.
+    fn reconcile_routes(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        id: TrackId,
+        is_sorted: bool,
+        output: &mut RouteOutput<'_, '_>,
+    ) {
+        let Some(track) = provider.get_store().get(id) else { return };
+        let origins: SmallVec<[OriginFilter; 2]> = match self.policy.names_origins {
+            true => track.origins.iter().copied().map(OriginFilter::from).collect(),
+            false => smallvec![OriginFilter::ANY],
+        };
+        let mut entry = self.cursors.find(id);
+        // Announcements come first, so that the cursor runs on when a track changes origin (D9).
+        let mut remaining: SmallVec<[(OriginFilter, Availability); 2]> = SmallVec::new();
+        for origin in origins.iter().copied() {
+            let availability = provider.get_availability(id, origin);
+            let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(origin));
+            let Some(state) = availability.to_announced_state().filter(|state| {
+                old_state != Some(*state) && self.state.get_interest().get(origin).covers(&track.path)
+            }) else {
+                remaining.push((origin, availability));
+                continue;
+            };
+            if entry.is_none() && !is_sorted && self.schedule_older_epochs(provider.get_store(), id) {
+                return;
+            }
+            let entry =
+                *entry.get_or_insert_with(|| self.cursors.insert(Cursor { track: id, ..Cursor::default() }));
+            let is_detached = state == RouteState::Detached;
+            if is_detached && self.defer_route_change(context, entry, origin) {
+                continue;
+            }
+            // `UNPARK` is written later, so it must be the track's only message in this slice.
+            let may_unpark = old_state == Some(RouteState::Parked) && origins.len() == 1 && !is_detached;
+            let unpark_run = self.position_cursor(context, provider, track, entry).filter(|_| may_unpark);
+            let next_seq = self.cursors[entry].next_seq;
+            if let Some(run) = unpark_run {
+                output.unparked.push((origin, run));
+                context.statistics.increment(Counter::RoutesUnparked);
+            } else {
+                let Track { alias, epoch, join, is_ended, .. } = *track;
+                let (path, age) = (track.path.clone(), track.get_age(context.now));
+                let announce =
+                    Announce { origin, alias, path, epoch, age, join, is_ended, is_detached, next_seq };
+                output.batch.write_message(self.channel.plane, PlaneMessage::Announce(announce));
+                context.statistics.increment(Counter::RoutesAnnounced);
+            }
+            if next_seq < track.known_end {
+                self.enqueue_cursor(context, entry, Class::Join);
+            }
+            self.set_route(context.now, track, entry, origin, Some(state));
+        }
+        let Some(entry) = entry else { return };
+        for (origin, availability) in remaining {
+            if self.try_withdraw_route(context, provider, entry, origin, availability) {
+                output
+                    .batch
+                    .write_message(self.channel.plane, PlaneMessage::Withdraw { origin, alias: track.alias });
+            }
+        }
+    }
+
+    /// If other epochs of the path of the new track `id` have no active route, queues them all, oldest
+    /// first, and returns true. A subscriber that has started one epoch would pass over an older one (D10).
+    fn schedule_older_epochs(&mut self, store: &TrackStore, id: TrackId) -> bool {
+        let is_inactive =
+            |other: &TrackId| self.cursors.get(*other).is_none_or(|cursor| !cursor.routes.has_active());
+        let mut ids = Vec::from_iter(store.get_index().iter_epochs_of(id).skip(1).filter(is_inactive));
+        if ids.is_empty() {
+            return false;
+        }
+        ids.push(id);
+        ids.sort_unstable_by_key(|other| store[*other].get_epoch_order());
+        self.listings.prepend_epochs(&ids);
+        true
+    }
+
+    /// Sets where the live stream of a route that is being activated starts (D3). Returns the `UNPARK`
+    /// run that says so, if one can.
+    fn position_cursor(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        track: &Track,
+        entry: EntryId,
+    ) -> Option<UnparkRun> {
+        let resume_seq = self.resume_cursors.remove(track).unwrap_or_default();
+        let cursor = &mut self.cursors[entry];
+        let (old_seq, join) = (cursor.next_seq, track.join);
+        if !cursor.routes.has_active() {
+            let start_seq = old_seq.max(provider.get_start_seq(track));
+            context.statistics.add(Counter::ResumeCursorsUsed, (resume_seq > start_seq).into());
+            cursor.next_seq = start_seq.max(resume_seq);
+            cursor.state = if cursor.next_seq == join.seq { CursorState::Joining } else { CursorState::Live };
+        }
+        // `UNPARK` cannot say that a track has ended, so the peer must have its end record.
+        (cursor.next_seq == old_seq.max(join.seq) && (!track.is_ended || old_seq > join.seq)).then(|| {
+            UnparkRun {
+                alias: track.alias,
+                count: 1,
+                join: (join.seq >= old_seq.max(Seq(1))).then_some(join),
+            }
+        })
+    }
+
+    /// Returns whether an active route has records queued, and if so examines it again after them.
+    /// They may exist nowhere else, so they go before any message that interrupts the track.
+    fn defer_route_change(&mut self, context: &mut Context, entry: EntryId, origin: OriginFilter) -> bool {
+        let cursor = &mut self.cursors[entry];
+        let is_deferred = cursor.queue_state != QueueState::Idle && cursor.routes.is_active(origin);
+        if is_deferred {
+            cursor.queue_state = QueueState::BeforeRouteChange;
+            context.statistics.increment(Counter::WithdrawalsDeferred);
+        }
+        is_deferred
+    }
+
+    /// Removes a route that is gone, or has been parked for `park_duration`. Returns whether it did.
+    fn try_withdraw_route(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        entry: EntryId,
+        origin: OriginFilter,
+        availability: Availability,
+    ) -> bool {
+        let Cursor { track: id, ref routes, changed_at, .. } = self.cursors[entry];
+        let counter = match routes.get(origin) {
+            Some(RouteState::Parked) if context.now >= changed_at + context.timers.park_duration => {
+                Counter::RoutesForgotten
+            }
+            Some(RouteState::Live | RouteState::Detached) if availability == Availability::Gone => {
+                if provider.get_availability(id, OriginFilter::ANY) != Availability::Live
+                    && self.defer_route_change(context, entry, origin)
+                {
+                    return false;
+                }
+                Counter::RoutesWithdrawn
+            }
+            _ => return false,
+        };
+        context.statistics.increment(counter);
+        self.deactivate_route(context, &provider.get_store()[id], entry, origin, None);
+        true
+    }
+}

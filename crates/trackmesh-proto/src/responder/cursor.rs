@@ -1,0 +1,168 @@
+//! One track's position and routes on one session, and their expiry (E6).
+
+use super::scheduler::Class;
+use super::{Responder, ResponderEvent};
+use crate::context::Context;
+use crate::interest::{RouteKey, RouteState, Routes};
+use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId};
+use crate::{OriginFilter, Seq, Timestamp};
+
+/// It outlives its routes by `park_duration`, so that an edit that crosses a withdrawal causes no
+/// duplicate. It is read-only outside its responder.
+#[derive(Debug, Default)]
+pub(crate) struct Cursor {
+    pub(super) track: TrackId,
+    /// The `seq` of the next live record.
+    pub next_seq: Seq,
+    pub routes: Routes,
+    /// When `routes` last changed.
+    pub(super) changed_at: Timestamp,
+    pub(super) state: CursorState,
+    pub(super) queue_state: QueueState,
+    pub has_fetches: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(super) enum CursorState {
+    /// The first frame since activation is still to be sent.
+    Joining,
+    #[default]
+    Live,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(super) enum QueueState {
+    /// The cursor has sent all that the store has for it.
+    #[default]
+    Idle,
+    /// The cursor is in one of the scheduler's queues.
+    Queued,
+    /// It is queued, and a withdrawal or the announcement of a detached route waits for its records.
+    BeforeRouteChange,
+}
+
+impl TrackEntry for Cursor {
+    #[inline]
+    fn get_track(&self) -> TrackId {
+        self.track
+    }
+}
+
+impl Cursor {
+    /// Returns whether the cursor has a fetch, or an active route that is behind `end`.
+    #[inline]
+    pub(super) fn needs_records_below(&self, end: Seq) -> bool {
+        self.has_fetches || (self.next_seq < end && self.routes.has_active())
+    }
+
+    /// Returns the class of records that have become available, by a repair if `is_repair`.
+    #[inline]
+    pub(super) fn get_send_class(&self, is_repair: bool) -> Class {
+        match self.state {
+            CursorState::Joining => Class::Join,
+            CursorState::Live if is_repair || self.has_fetches => Class::Backlog,
+            CursorState::Live => Class::Live,
+        }
+    }
+
+    /// Returns whether [`Responder::expire_cursor`] will at some time change the cursor.
+    pub fn is_expiring(&self) -> bool {
+        self.routes.has_parked() || self.routes.is_empty()
+    }
+}
+
+impl Responder {
+    pub(super) fn set_route(
+        &mut self,
+        now: Timestamp,
+        track: &Track,
+        entry: EntryId,
+        origin: OriginFilter,
+        state: Option<RouteState>,
+    ) {
+        let cursor = &mut self.cursors[entry];
+        cursor.changed_at = now;
+        self.state.set_route(
+            &mut cursor.routes,
+            RouteKey { origin, alias: track.alias, epoch: track.epoch },
+            state,
+        );
+        self.report_cursor(entry);
+    }
+
+    /// Parks or removes a route. Its fetches are then cancelled (D5).
+    pub(super) fn deactivate_route(
+        &mut self,
+        context: &mut Context,
+        track: &Track,
+        entry: EntryId,
+        origin: OriginFilter,
+        state: Option<RouteState>,
+    ) {
+        if self.cursors[entry].has_fetches {
+            self.enqueue_cursor(context, entry, Class::Backlog);
+        }
+        self.set_route(context.now, track, entry, origin, state);
+    }
+
+    pub(super) fn report_cursor(&mut self, entry: EntryId) {
+        let cursor = &self.cursors[entry];
+        let reader = cursor.needs_records_below(Seq::MAX).then_some(entry);
+        self.events.push_back(ResponderEvent::CursorChanged { track: cursor.track, reader });
+    }
+
+    pub(super) fn enqueue_cursor(&mut self, context: &mut Context, entry: EntryId, class: Class) {
+        self.scheduler.push(class, entry, &mut self.cursors[entry]);
+        context.wake_channel(self.channel);
+    }
+
+    /// Queues a cursor that waits for a missing record of `track`, so that it looks for it again (D5).
+    pub fn wake_cursor(&mut self, context: &mut Context, track: &Track, entry: EntryId) {
+        let cursor = &self.cursors[entry];
+        if cursor.needs_records_below(track.known_end) {
+            self.enqueue_cursor(context, entry, cursor.get_send_class(true));
+        }
+    }
+
+    /// Schedules the withdrawal of parked routes, and later removes the cursor. Returns whether it is removed.
+    pub fn expire_cursor(&mut self, context: &mut Context, entry: EntryId) -> bool {
+        let cursor = &self.cursors[entry];
+        if context.now < cursor.changed_at + context.timers.park_duration {
+            return false;
+        }
+        if cursor.routes.has_parked() {
+            self.listings.insert_changed_track(cursor.track);
+            context.defer_channel(self.channel);
+        }
+        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle;
+        if is_unused {
+            self.cursors.remove(entry);
+        }
+        is_unused
+    }
+
+    /// See [`Readers::list_read_seqs`].
+    pub fn list_cursor_seqs(&self, track: &Track, entry: EntryId, seqs: &mut Vec<Seq>) {
+        let cursor = &self.cursors[entry];
+        if cursor.next_seq < track.head_seq && cursor.routes.has_active() {
+            seqs.push(cursor.next_seq);
+        }
+        if cursor.has_fetches {
+            seqs.extend(self.fetches.get_jobs(cursor.track).iter().map(|job| job.seqs.start));
+        }
+    }
+}
+
+impl Readers for Responder {
+    fn list_read_seqs(&self, id: TrackId, track: &Track, seqs: &mut Vec<Seq>) {
+        if let Some(entry) = self.cursors.find(id) {
+            self.list_cursor_seqs(track, entry, seqs);
+        }
+    }
+
+    fn is_awaited(&self, id: TrackId, seq: Seq) -> bool {
+        self.cursors
+            .get(id)
+            .is_some_and(|cursor| cursor.queue_state != QueueState::Idle && cursor.next_seq <= seq)
+    }
+}

@@ -1,0 +1,139 @@
+//! Answering `FETCH` with `REPAIR`, `GAP` or `CANCELLED` (D5).
+
+use smallvec::smallvec;
+
+use super::scheduler::Class;
+use super::send::count_run;
+use super::{MissingRecords, Responder, TrackProvider};
+use crate::batch::Batch;
+use crate::collections::HashMap;
+use crate::context::Context;
+use crate::limits::MAX_FETCHES_PER_TRACK;
+use crate::statistics::Counter;
+use crate::store::{EntryId, TrackId, TrackStore};
+use crate::wire::{Fetch, FetchRange, PlaneMessage};
+use crate::{CloseCode, CloseReason, FetchId};
+
+#[derive(Debug, Default)]
+pub(super) struct FetchJobs {
+    /// The unanswered part of each fetch.
+    by_track: HashMap<TrackId, Vec<FetchRange>>,
+    cancelled_ids: Vec<FetchId>,
+    /// Jobs and unsent cancellations.
+    count: usize,
+}
+
+impl FetchJobs {
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn get_jobs(&self, id: TrackId) -> &[FetchRange] {
+        self.by_track.get(&id).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Responder {
+    pub(super) fn handle_fetch(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        Fetch { path, epoch, range }: Fetch,
+    ) -> Result<(), CloseReason> {
+        let (id, fetch_count) = (store.find(&path, epoch), self.fetches.count);
+        let job_count = id.map_or(0, |id| self.fetches.get_jobs(id).len());
+        if fetch_count >= self.policy.max_fetches.max(MAX_FETCHES_PER_TRACK)
+            || job_count >= MAX_FETCHES_PER_TRACK
+        {
+            let detail =
+                format!("{fetch_count} fetches are unanswered, {job_count} of them for track {path}");
+            return Err(CloseReason::new(CloseCode::TooManyFetches, detail));
+        }
+        self.fetches.count += 1;
+        context.statistics.increment(Counter::FetchesReceived);
+        if let Some(id) = id
+            && let Some(entry) = self.cursors.find(id)
+        {
+            self.fetches.by_track.entry(id).or_default().push(range);
+            self.cursors[entry].has_fetches = true;
+            self.report_cursor(entry);
+            self.enqueue_cursor(context, entry, Class::Backlog);
+        } else {
+            self.cancel_fetch(context, range.fetch_id);
+        }
+        Ok(())
+    }
+
+    fn cancel_fetch(&mut self, context: &mut Context, fetch_id: FetchId) {
+        self.fetches.cancelled_ids.push(fetch_id);
+        context.wake_channel(self.channel);
+    }
+
+    pub fn write_cancellations(&mut self, context: &mut Context, batch: &mut Batch<'_>) {
+        while batch.has_capacity()
+            && let Some(fetch_id) = self.fetches.cancelled_ids.pop()
+        {
+            self.fetches.count -= 1;
+            batch.write_message(self.channel.plane, PlaneMessage::Cancelled { fetch_id });
+            context.statistics.increment(Counter::FetchesCancelled);
+        }
+    }
+
+    #[cold]
+    pub(super) fn write_repairs(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        entry: EntryId,
+        batch: &mut Batch<'_>,
+    ) {
+        let id = self.cursors[entry].track;
+        let mut jobs = self.fetches.by_track.remove(&id).unwrap_or_default();
+        jobs.retain_mut(|job| {
+            if !self.cursors[entry].routes.is_active(job.origin) {
+                self.cancel_fetch(context, job.fetch_id);
+                return false;
+            }
+            self.write_repair(context, provider, id, job, batch);
+            self.fetches.count -= usize::from(job.seqs.is_empty());
+            !job.seqs.is_empty()
+        });
+        self.cursors[entry].has_fetches = !jobs.is_empty();
+        if !jobs.is_empty() {
+            self.fetches.by_track.insert(id, jobs);
+        }
+    }
+
+    fn write_repair(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        id: TrackId,
+        job: &mut FetchRange,
+        batch: &mut Batch<'_>,
+    ) {
+        let (track, fetch_id) = (&provider.get_store()[id], job.fetch_id);
+        while !job.seqs.is_empty() && batch.has_capacity() {
+            if let Some(record) = track.log.get(job.seqs.start) {
+                let run = record.get_run(job.seqs.end - job.seqs.start, batch.count_free_bytes());
+                let seqs = job.seqs.start..job.seqs.start + run.record_count;
+                job.seqs.start = seqs.end;
+                batch.write_message(
+                    self.channel.plane,
+                    PlaneMessage::Repair { fetch_id, alias: track.alias, seqs },
+                );
+                batch.write_records(run.bytes);
+                count_run(&run, &mut self.state, &mut context.statistics);
+            } else {
+                let missing = MissingRecords {
+                    track: id,
+                    origins: smallvec![job.origin],
+                    seqs: job.seqs.clone(),
+                    is_joining: false,
+                };
+                let Some(gap) = self.resolve_missing(context, provider, missing) else { return };
+                job.seqs.start = self.write_gap(context, track, Some(fetch_id), gap, batch);
+            }
+        }
+    }
+}

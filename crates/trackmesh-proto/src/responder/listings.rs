@@ -1,0 +1,149 @@
+//! Which tracks a session must next be told about, in bounded slices (E5).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Bound, Range};
+
+use smallvec::SmallVec;
+
+use crate::budget::SLICE_LENGTH;
+use crate::store::{TrackId, TrackKey, TrackStore, to_key_range};
+use crate::wire::Edit;
+use crate::{OriginFilter, OriginId, Prefix, PrefixSet};
+
+pub(super) type Scope = (OriginFilter, Prefix);
+
+/// The pending route changes of one session. Each prefix that awaits `SYNCED` has a listing. They
+/// are served in round-robin order, so that a small listing does not wait behind a large one.
+#[derive(Debug, Default)]
+pub(super) struct Listings {
+    by_scope: BTreeMap<Scope, Listing>,
+    /// The listings that have output.
+    runnable: BTreeSet<Scope>,
+    last_served: Option<Scope>,
+    /// Tracks that may need a withdrawal, or an announcement within a synced prefix.
+    changed_tracks: BTreeSet<TrackId>,
+    /// The tracks that are being examined.
+    slice: VecDeque<TrackId>,
+    /// How many tracks at the front of `slice` are sorted epochs.
+    sorted_count: usize,
+}
+
+#[derive(Debug)]
+struct Listing {
+    /// The parts of the track index still to examine, the next one last.
+    ranges: Vec<Range<TrackKey>>,
+    /// Tracks that became live after the listing began.
+    new_tracks: BTreeSet<TrackId>,
+    /// Whether part of the prefix was already synced, and so uses `Listings::changed_tracks`.
+    is_partly_synced: bool,
+    /// The prefix's origins, once they have all been found synced.
+    synced_origins: Option<SmallVec<[OriginId; 2]>>,
+}
+
+impl Listings {
+    pub fn len(&self) -> usize {
+        self.by_scope.len()
+    }
+
+    pub fn contains(&self, scope: &Scope) -> bool {
+        self.by_scope.contains_key(scope)
+    }
+
+    pub fn remove(&mut self, scope: &Scope) {
+        self.by_scope.remove(scope);
+        self.runnable.remove(scope);
+    }
+
+    /// `synced` is the synced set after the cut.
+    pub fn apply_edit(&mut self, edit: &Edit, synced: &PrefixSet) {
+        for prefix in &edit.remove {
+            self.remove(&(edit.origin, prefix.clone()));
+        }
+        for prefix in &edit.add {
+            let ranges: Vec<_> =
+                synced.list_uncovered_ranges(prefix).into_iter().rev().map(to_key_range).collect();
+            if !ranges.is_empty() {
+                let is_partly_synced = ranges.len() > 1;
+                let listing =
+                    Listing { ranges, new_tracks: BTreeSet::new(), is_partly_synced, synced_origins: None };
+                self.by_scope.insert((edit.origin, prefix.clone()), listing);
+                self.runnable.insert((edit.origin, prefix.clone()));
+            }
+        }
+    }
+
+    /// Lets the listing of `scope` finish. Returns whether there is one.
+    pub fn allow_synced(&mut self, scope: Scope, origins: &[OriginId]) -> bool {
+        let Some(listing) = self.by_scope.get_mut(&scope) else { return false };
+        listing.synced_origins = Some(origins.into());
+        self.runnable.insert(scope);
+        true
+    }
+
+    #[inline]
+    pub fn has_output(&self) -> bool {
+        !(self.slice.is_empty() && self.changed_tracks.is_empty() && self.runnable.is_empty())
+    }
+
+    pub fn insert_changed_track(&mut self, id: TrackId) {
+        self.changed_tracks.insert(id);
+    }
+
+    /// Adds a newly live track to the listing of the unsynced `scope`.
+    pub fn insert_listed_track(&mut self, scope: Scope, id: TrackId) {
+        self.by_scope.get_mut(&scope).expect("an unsynced prefix has a listing").new_tracks.insert(id);
+        self.runnable.insert(scope);
+    }
+
+    /// Starts a slice unless one is in progress: some changed tracks, and some of the next listing.
+    pub fn fill_slice(&mut self, store: &TrackStore) {
+        let slice = &mut self.slice;
+        if !slice.is_empty() {
+            return;
+        }
+        let start = self.last_served.take().map_or(Bound::Unbounded, Bound::Excluded);
+        self.last_served =
+            self.runnable.range((start, Bound::Unbounded)).next().or(self.runnable.first()).cloned();
+        if let Some(scope) = &self.last_served {
+            let listing = self.by_scope.get_mut(scope).expect("a runnable listing exists");
+            // New tracks are known to be live, whereas the index may hold thousands that are not.
+            let new_count = SLICE_LENGTH / if listing.ranges.is_empty() { 1 } else { 2 };
+            slice.extend(std::iter::from_fn(|| listing.new_tracks.pop_first()).take(new_count));
+            while let Some(range) = listing.ranges.pop() {
+                let mut keys = store.get_index().iter_keys(scope.0, range.clone());
+                slice.extend(keys.by_ref().take(SLICE_LENGTH - slice.len()).map(|key| key.1));
+                if let Some(next_key) = keys.next() {
+                    listing.ranges.push(next_key.clone()..range.end);
+                    break;
+                }
+            }
+        }
+        slice.extend(std::iter::from_fn(|| self.changed_tracks.pop_first()).take(SLICE_LENGTH));
+        store.prefetch_tracks(slice.make_contiguous());
+    }
+
+    /// Returns the next track, and whether it comes from [`Self::prepend_epochs`].
+    pub fn pop_track(&mut self) -> Option<(TrackId, bool)> {
+        let is_sorted = self.sorted_count > 0;
+        self.sorted_count -= usize::from(is_sorted);
+        Some((self.slice.pop_front()?, is_sorted))
+    }
+
+    /// Makes the sorted epochs `ids` of one path the next tracks of the slice.
+    pub fn prepend_epochs(&mut self, ids: &[TrackId]) {
+        ids.iter().rev().for_each(|id| self.slice.push_front(*id));
+        self.sorted_count += ids.len();
+    }
+
+    /// Ends the slice if it is empty. Returns the listing's scope and `synced_origins` if it has no more tracks.
+    pub fn finish_slice(&mut self) -> Option<(Scope, SmallVec<[OriginId; 2]>)> {
+        let scope = self.last_served.as_ref().filter(|_| self.slice.is_empty())?;
+        let listing = self.by_scope.get_mut(scope)?;
+        let awaits_changes = listing.is_partly_synced && !self.changed_tracks.is_empty();
+        if awaits_changes || !listing.ranges.is_empty() || !listing.new_tracks.is_empty() {
+            return None;
+        }
+        self.runnable.remove(scope);
+        Some((scope.clone(), listing.synced_origins.take()?))
+    }
+}

@@ -1,0 +1,254 @@
+//! The end of one session direction that serves an interest set: it applies edits, announces routes,
+//! and sends records and repairs (E2 to E7, D3, D5, D11).
+//!
+//! A responder only reads its [`TrackProvider`]. Whatever else it needs is a [`ResponderEvent`].
+
+mod announce;
+mod cursor;
+mod cut;
+mod edit_validator;
+mod fetches;
+mod listings;
+mod resume_cursors;
+mod scheduler;
+mod send;
+mod send_buffer;
+mod transmit;
+
+use std::collections::VecDeque;
+use std::ops::{Index, Range};
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+pub(crate) use self::cursor::Cursor;
+use self::edit_validator::EditValidator;
+use self::fetches::FetchJobs;
+use self::listings::Listings;
+use self::resume_cursors::ResumeCursors;
+use self::scheduler::Scheduler;
+pub(crate) use self::send_buffer::NewRecord;
+use self::send_buffer::SendBuffer;
+pub(crate) use self::transmit::RouteChanges;
+use crate::context::{Channel, Context};
+use crate::interest::{Availability, DirectionState};
+use crate::path::PathRanges;
+use crate::statistics::Statistics;
+use crate::store::{EntryId, Track, TrackId, TrackMap, TrackStore};
+use crate::wire::{Edit, GapRange, PlaneMessage};
+use crate::{CloseReason, EditId, GapReason, OriginFilter, OriginId, Prefix, PrefixSet, Seq, Timestamp};
+
+/// Holds the resume cursors of about 600,000 tracks.
+const MAX_RELAY_RESUME_BYTES: usize = 64 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Responder {
+    channel: Channel,
+    policy: ResponderPolicy,
+    state: DirectionState,
+    edit_validator: EditValidator,
+    /// Paths that have lost coverage, and whose routes are still to be parked.
+    pending_cut: PathRanges,
+    /// Markers are due for the edits after this one.
+    last_marker_id: EditId,
+    last_edit_at: Timestamp,
+    resume_cursors: ResumeCursors,
+    listings: Listings,
+    cursors: TrackMap<Cursor>,
+    send_buffer: SendBuffer,
+    scheduler: Scheduler,
+    fetches: FetchJobs,
+    events: VecDeque<ResponderEvent>,
+}
+
+/// What the peer may request, and how it is served. The default permits nothing.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ResponderPolicy {
+    /// Whether interest and routes name origins. Otherwise they use [`OriginFilter::ANY`].
+    pub names_origins: bool,
+    /// The prefixes within which the peer may have interest.
+    pub subscribe: PrefixSet,
+    pub max_prefixes: usize,
+    pub max_fetches: usize,
+    pub max_resume_bytes: usize,
+    pub max_edit_rate: Option<u32>,
+    /// The lag at which records for the peer are skipped (D11).
+    pub max_lag: Duration,
+    /// The largest open group that the peer can join (D1).
+    pub max_group_bytes: usize,
+    /// Whether the time from an edit to each first frame counts as `join_time`.
+    pub measures_joins: bool,
+}
+
+impl ResponderPolicy {
+    /// Returns the policy for a peer that is a relay, which is trusted with every path.
+    pub fn for_relay(context: &Context, requested_max_lag: Option<Duration>) -> Self {
+        Self {
+            subscribe: PrefixSet::all(),
+            max_prefixes: context.limits.max_relay_entries,
+            max_fetches: context.limits.max_relay_entries,
+            max_resume_bytes: MAX_RELAY_RESUME_BYTES,
+            // A lagging session skips whole groups before their records expire.
+            max_lag: requested_max_lag.unwrap_or(Duration::MAX).min(context.timers.retention / 10 * 9),
+            max_group_bytes: context.limits.max_group_bytes,
+            ..Self::default()
+        }
+    }
+}
+
+/// A responder's read-only view of its endpoint: the store, and which of its tracks are offered.
+pub(crate) trait TrackProvider {
+    fn get_store(&self) -> &TrackStore;
+
+    /// Returns the best availability of a track among the origins that `origin` selects.
+    fn get_availability(&self, id: TrackId, origin: OriginFilter) -> Availability;
+
+    /// Returns the gap that starts at the first missing record, if that record cannot be obtained (D2).
+    fn find_gap(&self, missing: &MissingRecords, statistics: &mut Statistics) -> Option<GapRange>;
+
+    /// Returns whether every live route of `origin` within `prefix` is known, and scheduled where it is due (E5).
+    fn is_synced(&self, _origin: OriginId, _prefix: &Prefix) -> bool {
+        true
+    }
+
+    /// Returns the `seq` at which a new route of `track` starts (D3).
+    fn get_start_seq(&self, track: &Track) -> Seq {
+        track.join.seq
+    }
+}
+
+/// Records that a reader needs from one of `origins`, of which the first is not cached.
+#[derive(Debug)]
+pub(crate) struct MissingRecords {
+    pub track: TrackId,
+    pub origins: SmallVec<[OriginFilter; 2]>,
+    pub seqs: Range<Seq>,
+    /// Whether the reader has yet to get its first frame.
+    pub is_joining: bool,
+}
+
+impl MissingRecords {
+    /// Returns whether the reader takes records from `origin`.
+    pub fn accepts(&self, origin: OriginId) -> bool {
+        self.origins.iter().any(|filter| filter.matches(origin))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum ResponderEvent {
+    /// An added prefix gets `SYNCED` only after [`Responder::allow_synced`].
+    InterestChanged(Edit),
+    /// The routes or fetches of a track's cursor changed. `reader` is set if it needs the track's records.
+    CursorChanged { track: TrackId, reader: Option<EntryId> },
+    /// The cursor waits for [`Responder::handle_record`] or [`Responder::wake_cursor`].
+    RecordsMissing(MissingRecords),
+    /// A gap replaced records of the live stream.
+    RecordsSkipped(GapReason),
+    /// A listing needs [`Responder::allow_synced`] again, because an origin lost its synced state first.
+    ListingUnsynced { origin: OriginFilter, prefix: Prefix },
+}
+
+impl Responder {
+    pub fn new(channel: Channel) -> Self {
+        let (policy, state, edit_validator, pending_cut, last_marker_id, last_edit_at) = Default::default();
+        let (resume_cursors, listings, cursors, send_buffer, scheduler, fetches, events) = Default::default();
+        Self {
+            channel,
+            policy,
+            state,
+            edit_validator,
+            pending_cut,
+            last_marker_id,
+            last_edit_at,
+            resume_cursors,
+            listings,
+            cursors,
+            send_buffer,
+            scheduler,
+            fetches,
+            events,
+        }
+    }
+
+    pub fn set_policy(&mut self, policy: ResponderPolicy) {
+        self.policy = policy;
+    }
+
+    pub fn get_state(&self) -> &DirectionState {
+        &self.state
+    }
+
+    #[inline]
+    pub fn find_cursor(&self, id: TrackId) -> Option<EntryId> {
+        self.cursors.find(id)
+    }
+
+    pub fn iter_tracks(&self) -> impl Iterator<Item = TrackId> {
+        self.cursors.iter().map(|cursor| cursor.track)
+    }
+
+    pub fn count_cursors(&self) -> usize {
+        self.cursors.len()
+    }
+
+    pub fn count_listings(&self) -> usize {
+        self.listings.len()
+    }
+
+    pub fn count_fetches(&self) -> usize {
+        self.fetches.len()
+    }
+
+    /// Returns whether the last batch left nothing unsent, and no fetch is unanswered.
+    pub fn is_caught_up(&self) -> bool {
+        self.send_buffer.is_open() && self.fetches.len() == 0 && !self.has_route_changes()
+    }
+
+    pub fn has_route_changes(&self) -> bool {
+        self.listings.has_output()
+    }
+
+    /// Returns the oldest unread event.
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<ResponderEvent> {
+        self.events.pop_front()
+    }
+
+    /// Handles a message of the peer's requester. An error closes the session.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        message: PlaneMessage,
+    ) -> Result<(), CloseReason> {
+        match message {
+            PlaneMessage::Edit { edit_id, is_last, edit } => {
+                self.handle_edit(context, store, edit_id, is_last, edit)
+            }
+            PlaneMessage::Fetch(fetch) => self.handle_fetch(context, store, fetch),
+            PlaneMessage::Resume { path, epoch, seq } => {
+                if self.policy.subscribe.covers(&path) {
+                    self.resume_cursors.insert(context.now, (epoch, path), seq, self.policy.max_resume_bytes);
+                }
+                Ok(())
+            }
+            _ => Err(CloseReason::unexpected_message(&message)),
+        }
+    }
+
+    /// Frees spare buffer capacity, and the resume cursors if the peer has sent none for one retention.
+    pub fn trim_memory(&mut self, context: &Context) {
+        self.send_buffer.shrink();
+        self.events.shrink_to_fit();
+        self.resume_cursors.expire(context);
+    }
+}
+
+impl Index<EntryId> for Responder {
+    type Output = Cursor;
+
+    #[inline]
+    fn index(&self, entry: EntryId) -> &Cursor {
+        &self.cursors[entry]
+    }
+}

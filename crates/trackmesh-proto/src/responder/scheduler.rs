@@ -1,0 +1,110 @@
+//! How one session's bandwidth is shared between routes, joins, live records and backlog (D11).
+
+use std::collections::VecDeque;
+
+use super::Cursor;
+use super::cursor::QueueState;
+use crate::store::EntryId;
+
+/// The payload of one packet. A smaller write costs about as much CPU time.
+const PACKET_BYTES: usize = 1400;
+
+/// A kind of output that competes for a saturated session.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Class {
+    /// The first frame of each newly covered track, which ends a black screen.
+    Join,
+    /// Records of running tracks.
+    Live,
+    /// The rest of a joined group, and repairs.
+    Backlog,
+    /// Announcements and withdrawals.
+    Routes,
+}
+
+impl Class {
+    /// In order of precedence among classes that have used equal shares.
+    const ALL: [Self; 4] = [Self::Routes, Self::Join, Self::Live, Self::Backlog];
+
+    /// Returns the virtual time per byte. The resulting shares are 50%, 20%, 20% and 10%.
+    fn get_cost(self) -> u64 {
+        match self {
+            Self::Live => 2,
+            Self::Routes | Self::Join => 5,
+            Self::Backlog => 10,
+        }
+    }
+}
+
+/// The cursors that may have records to send. Each is in at most one queue.
+#[derive(Debug, Default)]
+pub(super) struct Scheduler {
+    /// One for each class of records.
+    queues: [VecDeque<EntryId>; 3],
+    /// For each class: how far it is ahead of its share.
+    virtual_times: [u64; 4],
+    /// Payload that has arrived since the session last had nothing to send.
+    waiting_bytes: usize,
+    /// Whether that payload starts a group.
+    has_group_start: bool,
+}
+
+impl Scheduler {
+    #[inline]
+    pub fn push(&mut self, class: Class, entry: EntryId, cursor: &mut Cursor) {
+        if cursor.queue_state == QueueState::Idle {
+            cursor.queue_state = QueueState::Queued;
+            self.requeue(class, entry);
+        }
+    }
+
+    /// Appends a cursor that has been popped, and is still marked as queued.
+    #[inline]
+    pub fn requeue(&mut self, class: Class, entry: EntryId) {
+        self.queues[class as usize].push_back(entry);
+    }
+
+    #[inline]
+    pub fn pop(&mut self, class: Class) -> Option<EntryId> {
+        self.queues[class as usize].pop_front()
+    }
+
+    pub fn iter_queue(&self, class: Class) -> impl Iterator<Item = EntryId> + Clone {
+        self.queues[class as usize].iter().copied()
+    }
+
+    /// Counts a record that waits to be written, and returns the payload that now waits.
+    #[inline]
+    pub fn add_waiting_record(&mut self, payload_bytes: usize, is_group_start: bool) -> usize {
+        self.has_group_start |= is_group_start;
+        self.waiting_bytes += payload_bytes;
+        self.waiting_bytes
+    }
+
+    /// Returns whether the waiting records fill no packet, and start no group that a join could need.
+    pub fn may_skip_flush(&self) -> bool {
+        self.waiting_bytes < PACKET_BYTES && !self.has_group_start
+    }
+
+    /// Returns the class with output that is furthest behind its share.
+    #[inline]
+    pub fn select_class(&self, has_routes: bool) -> Option<Class> {
+        let runnable = Class::ALL.into_iter().filter(|class| match class {
+            Class::Routes => has_routes,
+            _ => !self.queues[*class as usize].is_empty(),
+        });
+        runnable.min_by_key(|class| self.virtual_times[*class as usize])
+    }
+
+    /// Records that the selected `class` has written `byte_count` bytes.
+    pub fn charge_class(&mut self, class: Class, byte_count: usize) {
+        let elapsed = self.virtual_times[class as usize];
+        self.virtual_times = self.virtual_times.map(|time| time.saturating_sub(elapsed));
+        self.virtual_times[class as usize] = byte_count as u64 * class.get_cost();
+    }
+
+    /// Records that the session has nothing to send.
+    pub fn reset_shares(&mut self) {
+        (self.virtual_times, self.waiting_bytes, self.has_group_start) = Default::default();
+    }
+}

@@ -1,0 +1,164 @@
+//! Copying the live stream of one track from the store to the batch, or skipping part of it (D1, D2, D11).
+
+use super::cursor::CursorState;
+use super::{Cursor, MissingRecords, Responder, ResponderEvent, TrackProvider};
+use crate::batch::Batch;
+use crate::cache::{CachedRecord, RecordRun};
+use crate::context::Context;
+use crate::interest::DirectionState;
+use crate::statistics::{Counter, Statistics};
+use crate::store::{EntryId, Track};
+use crate::wire::{GapRange, PlaneMessage, RecordKind};
+use crate::{FetchId, GapReason, Seq, Timestamp};
+
+impl Responder {
+    /// Writes a cursor's repairs, then its live records. Returns false once it must wait for input.
+    #[inline]
+    pub(super) fn write_cursor(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        entry: EntryId,
+        batch: &mut Batch<'_>,
+    ) -> bool {
+        if self.cursors[entry].has_fetches {
+            self.write_repairs(context, provider, entry, batch);
+            if !batch.has_capacity() {
+                return true;
+            }
+        }
+        if !self.cursors[entry].routes.has_active() {
+            return false;
+        }
+        let track = &provider.get_store()[self.cursors[entry].track];
+        loop {
+            let cursor = &self.cursors[entry];
+            if cursor.next_seq >= track.known_end || !batch.has_capacity() {
+                return cursor.next_seq < track.known_end;
+            }
+            let gap = if let Some(gap) = self.skip_oversized_group(track, cursor) {
+                gap
+            } else if let Some(record) = track.log.get(cursor.next_seq) {
+                let Some(gap) = self.skip_late_groups(context.now, track, cursor, record) else {
+                    self.write_live_run(context, track, entry, record, batch);
+                    continue;
+                };
+                gap
+            } else {
+                let missing = MissingRecords {
+                    track: cursor.track,
+                    origins: cursor.routes.iter_active().map(|(origin, _)| origin).collect(),
+                    seqs: cursor.next_seq..Seq::MAX,
+                    is_joining: cursor.state == CursorState::Joining,
+                };
+                let Some(gap) = self.resolve_missing(context, provider, missing) else { return false };
+                gap
+            };
+            self.events.push_back(ResponderEvent::RecordsSkipped(gap.reason));
+            self.cursors[entry].next_seq = self.write_gap(context, track, None, gap, batch);
+            self.cursors[entry].state = CursorState::Live;
+        }
+    }
+
+    #[inline]
+    fn write_live_run(
+        &mut self,
+        context: &mut Context,
+        track: &Track,
+        entry: EntryId,
+        first_record: CachedRecord<'_>,
+        batch: &mut Batch<'_>,
+    ) {
+        let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
+        batch.write_records(run.bytes);
+        count_run(&run, &mut self.state, &mut context.statistics);
+        let cursor = &mut self.cursors[entry];
+        cursor.next_seq += run.record_count;
+        if cursor.state == CursorState::Joining && run.frame_count > 0 {
+            cursor.state = CursorState::Live;
+            if self.policy.measures_joins {
+                let wait = context.now.duration_since(self.last_edit_at);
+                context.statistics.join_time.record(wait.min(track.get_age(context.now)));
+            }
+        }
+    }
+
+    /// Returns the gap over the open group, if the cursor is about to join one that is too large (D1).
+    #[inline]
+    fn skip_oversized_group(&self, track: &Track, cursor: &Cursor) -> Option<GapRange> {
+        let join = track.join;
+        let is_joining = cursor.state == CursorState::Joining && cursor.next_seq == join.seq;
+        (is_joining && track.is_open_group_above(self.policy.max_group_bytes)).then_some(GapRange {
+            seqs: join.seq..track.head_seq,
+            first_group: join.group,
+            last_group: join.group,
+            reason: GapReason::GroupTooLarge,
+        })
+    }
+
+    /// Returns the gap up to the newest group, if `record` starts a group and is late by `max_lag` (D11).
+    #[inline]
+    fn skip_late_groups(
+        &self,
+        now: Timestamp,
+        track: &Track,
+        cursor: &Cursor,
+        record: CachedRecord<'_>,
+    ) -> Option<GapRange> {
+        if !record.is_boundary()
+            || cursor.next_seq >= track.join.seq
+            || now.duration_since(record.get_arrival().max(cursor.changed_at)) < self.policy.max_lag
+        {
+            return None;
+        }
+        let RecordKind::GroupStart { group: first_group } = record.decode().kind else { return None };
+        let last_group = track.join.group.saturating_sub(1);
+        Some(GapRange {
+            seqs: cursor.next_seq..track.join.seq,
+            first_group,
+            last_group,
+            reason: GapReason::Overload,
+        })
+    }
+
+    /// Returns the gap that replaces the first of the `missing` records. If there is none, it reports them.
+    pub(super) fn resolve_missing(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        missing: MissingRecords,
+    ) -> Option<GapRange> {
+        let gap = provider.find_gap(&missing, &mut context.statistics);
+        if gap.is_none() {
+            self.events.push_back(ResponderEvent::RecordsMissing(missing));
+        }
+        gap
+    }
+
+    /// Writes `gap`, and returns the `seq` after it.
+    pub(super) fn write_gap(
+        &self,
+        context: &mut Context,
+        track: &Track,
+        fetch_id: Option<FetchId>,
+        gap: GapRange,
+        batch: &mut Batch<'_>,
+    ) -> Seq {
+        let end = gap.seqs.end;
+        context.statistics.count_gap(gap.reason);
+        batch.write_message(self.channel.plane, PlaneMessage::Gap { fetch_id, alias: track.alias, gap });
+        end
+    }
+}
+
+/// Counts `run` as sent.
+#[inline]
+pub(super) fn count_run(run: &RecordRun<'_>, state: &mut DirectionState, statistics: &mut Statistics) {
+    let header_bytes = run.bytes.len() as u64 - run.payload_bytes;
+    state.totals.frame_count += run.frame_count;
+    state.totals.payload_bytes += run.payload_bytes;
+    state.totals.header_bytes += header_bytes;
+    statistics.add(Counter::FramesSent, run.frame_count);
+    statistics.add(Counter::PayloadBytesSent, run.payload_bytes);
+    statistics.add(Counter::HeaderBytesSent, header_bytes);
+}

@@ -1,0 +1,114 @@
+//! Filling a batch with route changes and records, in the order that the scheduler selects (D11).
+
+use std::hint::black_box;
+
+use super::cursor::{CursorState, QueueState};
+use super::scheduler::Class;
+use super::{Responder, TrackProvider};
+use crate::batch::Batch;
+use crate::context::Context;
+use crate::store::{PREFETCH_LENGTH, TrackStore};
+
+/// A class, and a track within it, yields after about this many bytes.
+const QUANTUM_BYTES: usize = 16 * 1024;
+
+/// Whether a batch may have route changes (E9).
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum RouteChanges {
+    Allowed,
+    Blocked,
+}
+
+impl Responder {
+    pub fn may_skip_flush(&self) -> bool {
+        self.scheduler.may_skip_flush()
+    }
+
+    /// Writes records and route changes. Returns whether the work budget has left some for another call.
+    #[inline]
+    pub fn poll_transmit(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        batch: &mut Batch<'_>,
+        route_changes: RouteChanges,
+    ) -> bool {
+        if self.is_cutting() {
+            self.advance_cut(context, provider.get_store());
+            if self.is_cutting() {
+                return true;
+            }
+        }
+        context.budget = Default::default();
+        let max_change_count = self.state.count_route_changes() + 192;
+        let has_routes =
+            |responder: &Self| route_changes == RouteChanges::Allowed && responder.has_route_changes();
+        while batch.has_capacity()
+            && let Some(class) = self.scheduler.select_class(
+                has_routes(self)
+                    && context.budget.has_capacity()
+                    && self.state.count_route_changes() < max_change_count,
+            )
+        {
+            let start = batch.len();
+            batch.with_limit(QUANTUM_BYTES, |batch| match class {
+                Class::Routes => self.write_routes(context, provider, batch),
+                _ => self.write_queue(context, provider, class, batch),
+            });
+            self.scheduler.charge_class(class, batch.len() - start);
+        }
+        self.send_buffer.set_open(batch.has_capacity());
+        if self.scheduler.select_class(self.has_route_changes()).is_none() {
+            self.scheduler.reset_shares();
+        }
+        has_routes(self)
+    }
+
+    /// Serves the cursors of one class in round-robin order.
+    fn write_queue(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        class: Class,
+        batch: &mut Batch<'_>,
+    ) {
+        let (store, mut should_sample_lag) = (provider.get_store(), class == Class::Live);
+        let mut prefetched = 0..0;
+        while batch.has_capacity()
+            && let Some(entry) = self.scheduler.pop(class)
+        {
+            if prefetched.next().is_none() && store.exceeds_cpu_cache() {
+                prefetched = 1..self.prefetch_queue(store, class);
+            }
+            if std::mem::take(&mut should_sample_lag)
+                && let Some(record) = store[self.cursors[entry].track].log.get(self.cursors[entry].next_seq)
+            {
+                context.statistics.lag.record(context.now.duration_since(record.get_arrival()));
+            }
+            // A join sends one record at a time, so that every first frame precedes any backlog.
+            let max_bytes = if class == Class::Join { 1 } else { usize::MAX };
+            let has_more =
+                batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
+            let cursor = &mut self.cursors[entry];
+            if has_more {
+                let has_joined = class == Class::Join && cursor.state == CursorState::Live;
+                self.scheduler.requeue(if has_joined { Class::Backlog } else { class }, entry);
+            } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeRouteChange {
+                self.listings.insert_changed_track(cursor.track);
+            }
+        }
+    }
+
+    /// Loads the next records of the first cursors in a queue into the CPU cache, and returns how many.
+    fn prefetch_queue(&self, store: &TrackStore, class: Class) -> usize {
+        let cursors =
+            self.scheduler.iter_queue(class).take(PREFETCH_LENGTH).map(|entry| &self.cursors[entry]);
+        for track in cursors.clone().map(|cursor| &store[cursor.track]) {
+            black_box((track.known_end, track.log.get_last_write()));
+        }
+        for record in cursors.clone().filter_map(|cursor| store[cursor.track].log.get(cursor.next_seq)) {
+            record.prefetch_bytes();
+        }
+        cursors.count()
+    }
+}

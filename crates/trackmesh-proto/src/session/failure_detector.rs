@@ -1,0 +1,97 @@
+//! When a peer was last known to work (L1, L2).
+
+use std::time::Duration;
+
+use crate::{CloseCode, CloseReason, Timestamp};
+
+/// An `ACK` may queue behind a batch for this long: 96 KiB at 26 kbit/s.
+const MAX_ACK_DELAY: Duration = Duration::from_secs(30);
+
+/// A peer makes progress while it sends, and acknowledges what it is sent.
+#[derive(Debug)]
+pub(crate) struct FailureDetector {
+    bytes_sent: u64,
+    bytes_acknowledged: u64,
+    last_input_at: Timestamp,
+    /// When `bytes_acknowledged` last grew, or last fell behind `bytes_sent`.
+    last_progress_at: Timestamp,
+    last_ack_at: Timestamp,
+}
+
+impl FailureDetector {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            bytes_sent: 0,
+            bytes_acknowledged: 0,
+            last_input_at: now,
+            last_progress_at: now,
+            last_ack_at: now,
+        }
+    }
+
+    pub fn count_sent_bytes(&self) -> u64 {
+        self.bytes_sent
+    }
+
+    /// Returns how many of the sent bytes the peer has reported as read.
+    pub fn count_acknowledged_bytes(&self) -> u64 {
+        self.bytes_acknowledged
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp) {
+        self.last_input_at = now;
+    }
+
+    pub fn handle_output(&mut self, now: Timestamp, byte_count: usize) {
+        if self.bytes_acknowledged == self.bytes_sent {
+            self.last_progress_at = now;
+        }
+        self.bytes_sent += byte_count as u64;
+    }
+
+    pub fn handle_ack(
+        &mut self,
+        now: Timestamp,
+        bytes_read: u64,
+        heartbeat_interval: Duration,
+    ) -> Result<(), CloseReason> {
+        let expected = self.bytes_acknowledged..=self.bytes_sent;
+        if !expected.contains(&bytes_read) {
+            return Err(CloseReason::violation(format!(
+                "ACK has `bytes_read` {bytes_read}, expected {expected:?}"
+            )));
+        }
+        self.last_progress_at = if bytes_read > self.bytes_acknowledged {
+            now
+        } else {
+            self.get_send_progress(now, heartbeat_interval)
+        };
+        (self.bytes_acknowledged, self.last_ack_at) = (bytes_read, now);
+        Ok(())
+    }
+
+    /// Returns `last_progress_at`, advanced by the time for which the next `ACK` is overdue. On a
+    /// slow link an `ACK` waits behind records, which says nothing about the peer's reading.
+    fn get_send_progress(&self, now: Timestamp, heartbeat_interval: Duration) -> Timestamp {
+        let overdue = now.duration_since(self.last_ack_at + heartbeat_interval);
+        now.min(self.last_progress_at + overdue.min(MAX_ACK_DELAY))
+    }
+
+    /// Excludes `duration`, in which this end was not running or reading, from the peer's silence (L2).
+    pub fn discount_local_stall(&mut self, now: Timestamp, duration: Duration) {
+        self.last_input_at = now.min(self.last_input_at + duration);
+        self.last_progress_at = now.min(self.last_progress_at + duration);
+    }
+
+    /// Returns when the peer was last known to work, and the close code if it does not recover.
+    pub fn get_last_progress(&self, now: Timestamp, heartbeat_interval: Duration) -> (Timestamp, CloseCode) {
+        let has_outstanding_bytes = self.bytes_acknowledged < self.bytes_sent;
+        let since = if has_outstanding_bytes {
+            self.get_send_progress(now, heartbeat_interval).min(self.last_input_at)
+        } else {
+            self.last_input_at
+        };
+        let is_still_sending = self.last_input_at > since + 2 * heartbeat_interval;
+        (since, if is_still_sending { CloseCode::SendTimeout } else { CloseCode::ReceiveTimeout })
+    }
+}

@@ -1,0 +1,69 @@
+//! One session's handshake state and byte counts.
+
+mod failure_detector;
+
+pub(crate) use self::failure_detector::FailureDetector;
+use crate::wire::Hello;
+use crate::{PeerKind, SessionId, SessionOptions, Timestamp};
+
+/// The cost of a link that neither end has configured.
+const DEFAULT_LINK_COST: u32 = 10;
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub id: SessionId,
+    pub options: SessionOptions,
+    /// The peer's `HELLO` without its token, once it is accepted.
+    pub peer: Option<Box<Hello>>,
+    pub has_sent_hello: bool,
+    pub opened_at: Timestamp,
+    /// The start of a message whose end has not arrived.
+    pub partial_input: Vec<u8>,
+    /// Input that waits for a work budget. It is not yet in `bytes_read`.
+    pub input_backlog: Vec<u8>,
+    pub bytes_read: u64,
+    pub control_bytes_read: u64,
+    pub control_bytes_sent: u64,
+    pub last_output_at: Timestamp,
+    pub detector: FailureDetector,
+    pub is_usable: bool,
+    pub is_ack_due: bool,
+    /// Whether the driver has been told that there is output.
+    pub is_writable: bool,
+}
+
+impl Session {
+    pub fn new(now: Timestamp, id: SessionId, options: SessionOptions) -> Self {
+        Self {
+            id,
+            options,
+            peer: None,
+            has_sent_hello: false,
+            opened_at: now,
+            partial_input: Vec::new(),
+            input_backlog: Vec::new(),
+            bytes_read: 0,
+            control_bytes_read: 0,
+            control_bytes_sent: 0,
+            last_output_at: now,
+            detector: FailureDetector::new(now),
+            is_usable: true,
+            is_ack_due: false,
+            is_writable: false,
+        }
+    }
+
+    /// Returns the `HELLO` of a session that is known to be established.
+    pub fn get_peer(&self) -> &Hello {
+        self.peer.as_ref().expect("the session is established")
+    }
+
+    pub fn has_relay_peer(&self) -> bool {
+        self.peer.as_ref().is_some_and(|peer| peer.kind == PeerKind::Relay)
+    }
+
+    pub fn get_link_cost(&self) -> u32 {
+        let peer_cost = self.peer.as_ref().and_then(|peer| peer.link_cost);
+        self.options.link_cost.filter(|cost| *cost != 0).max(peer_cost).unwrap_or(DEFAULT_LINK_COST)
+    }
+}

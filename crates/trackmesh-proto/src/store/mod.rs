@@ -1,0 +1,203 @@
+//! The tracks of one plane and their cached records (D1). No session appears here.
+
+mod evict;
+mod expire;
+mod gaps;
+mod index;
+mod side_tables;
+mod track;
+
+use std::collections::BTreeMap;
+use std::hint::black_box;
+use std::ops::Index;
+use std::time::Duration;
+
+use slab::Slab;
+
+use self::evict::Evictor;
+pub(crate) use self::evict::Readers;
+use self::expire::Sweep;
+pub(crate) use self::expire::Usage;
+pub(crate) use self::gaps::Gaps;
+pub(crate) use self::index::{TrackIndex, TrackKey, to_key_range};
+pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
+pub(crate) use self::track::{Track, TrackId};
+use crate::collections::compute_growth;
+use crate::wire::{Announce, JoinPoint, Record};
+use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
+
+/// Exceeds the time for which relays hold an announcement before they write it.
+const AGE_TOLERANCE_MICROS: i64 = 50_000;
+/// One record follows several dependent pointers, each a cache miss. Taking one step for this many
+/// records at a time lets the processor overlap those misses.
+pub(crate) const PREFETCH_LENGTH: usize = 32;
+/// With fewer tracks, their state stays in the CPU cache.
+const MIN_PREFETCH_TRACK_COUNT: usize = 256;
+
+#[derive(Debug)]
+pub(crate) struct TrackStore {
+    tracks: Slab<Track>,
+    index: TrackIndex,
+    next_alias: Alias,
+    max_segment_bytes: usize,
+    cache_bytes: usize,
+    /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
+    withdrawn_gaps: BTreeMap<TrackId, Gaps>,
+    evictor: Evictor,
+    sweep: Sweep,
+}
+
+impl TrackStore {
+    pub fn new(retention: Duration, max_segment_bytes: usize) -> Self {
+        let (tracks, index, next_alias, cache_bytes, withdrawn_gaps, sweep) = Default::default();
+        let evictor = Evictor::new(retention);
+        Self { tracks, index, next_alias, max_segment_bytes, cache_bytes, withdrawn_gaps, evictor, sweep }
+    }
+
+    pub fn len(&self) -> usize {
+        self.tracks.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tracks.is_empty()
+    }
+
+    pub fn count_cache_bytes(&self) -> usize {
+        self.cache_bytes
+    }
+
+    #[inline]
+    pub fn get(&self, id: TrackId) -> Option<&Track> {
+        self.tracks.get(id.index())
+    }
+
+    pub fn get_index(&self) -> &TrackIndex {
+        &self.index
+    }
+
+    pub fn find(&self, path: &Path, epoch: Epoch) -> Option<TrackId> {
+        self.index.iter_epochs(path).find(|id| self[*id].epoch == epoch)
+    }
+
+    /// Returns the track, which is created if it is new. It began at least `age` ago.
+    pub fn insert(&mut self, now: Timestamp, path: &Path, epoch: Epoch, age: Duration) -> TrackId {
+        let mut other_epoch = None;
+        let mut ids = self.index.iter_epochs(path).inspect(|id| other_epoch = Some(*id));
+        if let Some(id) = ids.find(|id| self.tracks[id.index()].epoch == epoch) {
+            self.tracks[id.index()].observe_age(now, age);
+            return id;
+        }
+        drop(ids);
+        // Epochs share the text of their path, which saves memory, and cache misses in the index.
+        let path = other_epoch.map_or(path, |other| &self[other].path).clone();
+        if self.tracks.len() == self.tracks.capacity() {
+            self.tracks.reserve_exact(compute_growth(self.tracks.len()));
+        }
+        let id =
+            TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias, now, age)) as u32);
+        self.next_alias += 1;
+        self.index.insert_track(path, id, other_epoch);
+        id
+    }
+
+    /// Inserts the track of `announce`, and records what that says of it.
+    pub fn insert_announced(&mut self, now: Timestamp, announce: &Announce) -> TrackId {
+        let old_length = self.len();
+        let id = self.insert(now, &announce.path, announce.epoch, announce.age);
+        self.observe_announce(now, id, announce);
+        if self.len() > old_length {
+            self.order_new_epoch(id);
+        }
+        id
+    }
+
+    /// Records what `announce` says of track `id`.
+    pub fn observe_announce(&mut self, now: Timestamp, id: TrackId, announce: &Announce) {
+        let track = &mut self.tracks[id.index()];
+        track.observe_age(now, announce.age);
+        track.observe_join_point(announce.join);
+        track.is_ended |= announce.is_ended;
+    }
+
+    /// Makes the new track `id` younger than the known epochs of about its age. Announcements that
+    /// have waited in a stalled link arrive together, so only their order is reliable (D10).
+    fn order_new_epoch(&mut self, id: TrackId) {
+        let max_start = self[id].start_micros + AGE_TOLERANCE_MICROS;
+        let starts =
+            self.index.iter_epochs_of(id).map(|other| self[other].start_micros + i64::from(other != id));
+        self.tracks[id.index()].start_micros =
+            starts.filter(|start| *start <= max_start).max().expect("the epochs include `id`");
+    }
+
+    pub fn observe_join_point(&mut self, id: TrackId, join: JoinPoint) {
+        self.tracks[id.index()].observe_join_point(join);
+    }
+
+    /// Records that the track has an inbound route whose live stream is at `next_seq`.
+    pub fn observe_inbound_route(&mut self, id: TrackId, next_seq: Seq) {
+        let track = &mut self.tracks[id.index()];
+        (track.has_inbound_route, track.known_end) = (true, track.known_end.max(next_seq));
+    }
+
+    /// Undoes [`Self::observe_inbound_route`].
+    pub fn clear_inbound_routes(&mut self, id: TrackId) {
+        let track = &mut self.tracks[id.index()];
+        (track.has_inbound_route, track.known_end) = (false, track.head_seq);
+    }
+
+    /// Records that `origin` offers the track.
+    pub fn add_origin(&mut self, id: TrackId, origin: OriginId) {
+        let track = &mut self.tracks[id.index()];
+        if !track.origins.contains(&origin) {
+            track.origins.push(origin);
+            self.index.insert_key(origin.into(), (track.path.clone(), id));
+        }
+    }
+
+    pub fn remove_origin(&mut self, id: TrackId, origin: OriginId) {
+        let track = &mut self.tracks[id.index()];
+        track.origins.remove_first(|other| *other == origin);
+        self.index.remove_key(origin.into(), &(track.path.clone(), id));
+    }
+
+    /// Encodes `record` once, with this endpoint's alias. Returns false if it was already cached.
+    #[inline]
+    pub fn insert_record(&mut self, now: Timestamp, id: TrackId, seq: Seq, record: &Record<'_>) -> bool {
+        let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, self.max_segment_bytes);
+        self.cache_bytes += allocated_bytes.unwrap_or(0);
+        allocated_bytes.is_some()
+    }
+
+    /// Keeps the gaps of a withdrawn route, without which readers could not reach the records after them.
+    pub fn keep_withdrawn_gaps(&mut self, id: TrackId, gaps: Gaps) {
+        if !gaps.is_empty() {
+            self.withdrawn_gaps.insert(id, gaps);
+        }
+    }
+
+    pub fn get_withdrawn_gaps(&self, id: TrackId) -> Option<&Gaps> {
+        self.withdrawn_gaps.get(&id)
+    }
+
+    #[inline]
+    pub fn exceeds_cpu_cache(&self) -> bool {
+        self.len() >= MIN_PREFETCH_TRACK_COUNT
+    }
+
+    /// Loads the tracks `ids` and their paths into the CPU cache. The misses overlap, because no branch
+    /// depends on them.
+    pub fn prefetch_tracks(&self, ids: &[TrackId]) {
+        for track in ids.iter().filter_map(|id| self.get(*id)) {
+            black_box((track.origins.len(), track.head_seq, track.is_ended, track.path.is_root()));
+        }
+    }
+}
+
+impl Index<TrackId> for TrackStore {
+    type Output = Track;
+
+    #[inline]
+    fn index(&self, id: TrackId) -> &Track {
+        &self.tracks[id.index()]
+    }
+}

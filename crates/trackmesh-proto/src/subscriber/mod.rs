@@ -1,0 +1,74 @@
+//! The clients that have an interest set: a requester, its store, and what turns them into events.
+
+mod coverage;
+mod delivery;
+mod epochs;
+mod event;
+mod feed;
+mod interest;
+mod role;
+mod subscriptions;
+mod tombstones;
+mod watcher;
+
+pub use self::event::{EndReason, Event, Frame, Gap, ListingEvent};
+use self::role::Receiver;
+use self::subscriptions::Subscriber;
+pub use self::watcher::WatcherCore;
+use crate::engine::{Engine, implement_endpoint};
+use crate::status::{Metrics, SessionStatus};
+use crate::wire::Edit;
+use crate::{ClientConfig, OriginFilter, Prefix, PrefixSet, Timestamp};
+
+/// The state machine of a subscriber.
+pub struct SubscriberCore(Engine<Receiver<Subscriber>>);
+
+implement_endpoint!(SubscriberCore);
+
+impl SubscriberCore {
+    pub fn new(now: Timestamp, config: ClientConfig) -> Self {
+        Self(Receiver::build_engine(now, config))
+    }
+
+    /// Replaces the interest set. Returns the `edit_id` of the matching `EditApplied`.
+    pub fn set_interest(&mut self, now: Timestamp, prefixes: PrefixSet) -> u64 {
+        self.0.update(now, |client, node| client.set_interest(&mut node.context, &prefixes))
+    }
+
+    /// Sends an edit to the relay unchecked. Returns the `edit_id` of the matching `EditApplied`.
+    pub fn request_raw_edit(&mut self, now: Timestamp, remove: Vec<Prefix>, add: Vec<Prefix>) -> u64 {
+        self.0.update(now, |client, node| {
+            client.request_edit(&mut node.context, Edit { origin: OriginFilter::ANY, remove, add })
+        })
+    }
+
+    /// Returns the interest set after all requested edits.
+    pub fn get_requested_interest(&self) -> &PrefixSet {
+        self.0.role.get_requested_interest()
+    }
+
+    /// Presents a new token on the current session and on later ones.
+    pub fn renew_token(&mut self, now: Timestamp, token: String) {
+        self.0.update(now, |client, node| client.renew_token(&mut node.context, token));
+    }
+
+    /// Returns the oldest unread event. It only pops a queue, so it needs no other driver step.
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.0.role.get_consumer_mut().queue.events.pop_front()
+    }
+
+    /// Tells the state machine that the driver has stopped reading the socket because the
+    /// application is slow, so that silence is not blamed on the relay.
+    pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
+        self.0.set_input_paused(now, is_paused);
+    }
+
+    pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {
+        self.0.list_sessions(now).pop()
+    }
+
+    pub fn get_metrics(&self) -> Metrics {
+        self.0.get_metrics()
+    }
+}
