@@ -5,8 +5,8 @@ use std::time::Duration;
 
 /// In the unit of [`Work`], which is about one nanosecond.
 const BASE_BUDGET: usize = 512_000;
-/// A busy process calls less often, so late work gets a quarter of its delay, up to this.
-const MAX_BUDGET: usize = 4 * BASE_BUDGET;
+/// A busy process calls less often, so late work gets its delay in addition, up to this.
+const MAX_BUDGET: usize = 6 * BASE_BUDGET;
 /// The items that are listed, prefetched and visited between two tests of the budget.
 pub(crate) const SLICE_LENGTH: usize = 256;
 
@@ -36,7 +36,7 @@ impl Default for WorkBudget {
 impl WorkBudget {
     /// Returns the budget for work that has been due for `delay`.
     pub fn with_delay(delay: Duration) -> Self {
-        Self { remaining: (BASE_BUDGET as u128 + delay.as_nanos() / 4).min(MAX_BUDGET as u128) as usize }
+        Self { remaining: (BASE_BUDGET as u128 + delay.as_nanos()).min(MAX_BUDGET as u128) as usize }
     }
 
     #[inline]

@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use crate::batch::Batch;
-use crate::context::Context;
+use crate::context::{Channel, Context};
 use crate::node::Node;
 use crate::session::Session;
-use crate::wire::{Hello, SessionMessage, Token};
+use crate::slot::Slot;
+use crate::wire::{Hello, PlaneKind, SessionMessage, Token};
 use crate::{
     ClientConfig, CloseCode, CloseReason, PeerKind, PrefixSet, SessionId, SessionOptions, Timers, Timestamp,
 };
@@ -43,6 +44,11 @@ impl Client {
         // A client's flush is one write, not one for each neighbour, so it can afford a shorter wait.
         timers.flush_interval /= 2;
         Node::new(Context::new(now, timers, self.config.limits.clone()))
+    }
+
+    /// The only session has the first slot.
+    pub const fn get_channel(plane: PlaneKind) -> Channel {
+        Channel { slot: Slot(0), plane }
     }
 
     pub fn has_session(&self) -> bool {
@@ -109,7 +115,7 @@ impl Client {
 
     pub fn wake_session(&self, context: &mut Context) {
         if let Some(session) = self.session {
-            context.wake_session(session.into());
+            context.urgent.push(session.into());
         }
     }
 

@@ -1,8 +1,11 @@
 //! What every component of one endpoint shares: the clock, the settings, and its schedules.
 
+use std::time::Duration;
+
 use crate::budget::WorkBudget;
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
+use crate::timer::{Timer, TimerTable};
 use crate::wire::PlaneKind;
 use crate::{Limits, Timers, Timestamp};
 
@@ -12,15 +15,16 @@ pub(crate) struct Context {
     pub timers: Timers,
     pub limits: Limits,
     pub statistics: Statistics,
+    pub timer_table: TimerTable,
     pub budget: WorkBudget,
-    /// For each plane, then for the sessions themselves: those with output that is due now.
-    pub urgent: [SlotQueue; 3],
-    /// For each plane: the sessions with output that waits for the flush timer.
-    pub deferred: [SlotQueue; 2],
+    /// The sessions with output that is due now.
+    pub urgent: SlotQueue,
+    /// The sessions with output that waits for the flush timer.
+    pub deferred: SlotQueue,
 }
 
 /// One plane of one session.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct Channel {
     pub slot: Slot,
     pub plane: PlaneKind,
@@ -28,22 +32,17 @@ pub(crate) struct Channel {
 
 impl Context {
     pub fn new(now: Timestamp, timers: Timers, limits: Limits) -> Self {
-        let (statistics, budget, urgent, deferred) = Default::default();
-        Self { now, timers, limits, statistics, budget, urgent, deferred }
+        let (statistics, timer_table, budget, urgent, deferred) = Default::default();
+        Self { now, timers, limits, statistics, timer_table, budget, urgent, deferred }
     }
 
-    /// Records that the session in `slot` has output that is due now.
-    pub fn wake_session(&mut self, slot: Slot) {
-        self.urgent[2].push(slot);
+    /// Sets `timer` to expire after `timeout`.
+    pub fn start_timer(&mut self, timer: Timer, timeout: Duration) {
+        self.timer_table.set(timer, self.now + timeout);
     }
 
-    #[inline]
-    pub fn wake_channel(&mut self, channel: Channel) {
-        self.urgent[channel.plane as usize].push(channel.slot);
-    }
-
-    #[inline]
-    pub fn defer_channel(&mut self, channel: Channel) {
-        self.deferred[channel.plane as usize].push(channel.slot);
+    /// Makes `timer` due, so that its work continues with the next budget.
+    pub fn schedule_work(&mut self, timer: Timer) {
+        self.timer_table.set_if_earlier(timer, self.now);
     }
 }

@@ -33,6 +33,7 @@ pub mod status;
 mod store;
 mod subscriber;
 mod time;
+mod timer;
 pub mod wire;
 
 pub use backoff::{Backoff, select_fallback_delay};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{Engine, Role};
 use crate::context::Channel;
 use crate::responder::Responder;
+use crate::timer::Timer;
 use crate::wire::PlaneKind;
 use crate::{Timers, Timestamp};
 
@@ -28,23 +29,26 @@ const MAX_SKIPPED_FLUSHES: u32 = 3;
 const MAX_SESSIONS_WITHOUT_SKIPPING: usize = 16;
 
 impl<R: Role> Engine<R> {
-    pub(super) fn has_deferred_output(&self) -> bool {
-        self.node.context.deferred.iter().any(|queue| !queue.is_empty())
-    }
-
-    /// Marks the sessions whose waiting output is due as writable.
+    /// Marks the sessions whose waiting output is due as writable, and sets the timer for the others.
+    #[inline]
     pub(super) fn flush_deferred_output(&mut self, now: Timestamp) {
-        if !(self.has_deferred_output() && self.flush_timer.try_flush(now, self.node.timers())) {
+        if self.node.context.deferred.is_empty() || self.flush_timer.is_waiting(now) {
             return;
         }
+        if self.flush_timer.try_flush(now, self.node.timers()) {
+            self.flush_sessions(now);
+        }
+        match self.node.context.deferred.is_empty() {
+            true => self.node.context.timer_table.stop(Timer::Flush),
+            false => self.node.context.timer_table.set(Timer::Flush, self.flush_timer.deadline),
+        }
+    }
+
+    fn flush_sessions(&mut self, now: Timestamp) {
         let node = &mut self.node;
         let mut quota = self.flush_timer.get_session_quota(node.timers(), node.sessions.len());
         let small_write_gap = self.flush_timer.get_small_write_gap(node.timers(), node.sessions.len());
-        let mut deferred = std::mem::take(&mut node.context.deferred[0]);
-        while let Some(slot) = node.context.deferred[1].pop() {
-            deferred.push(slot);
-        }
-        deferred.retain(|slot| {
+        node.context.deferred.retain(|slot| {
             let Some(session) = node.sessions.get(slot.index()) else { return false };
             let responder = self.role.get_responder(Channel { slot, plane: PlaneKind::Data });
             let is_due = quota > 0
@@ -52,11 +56,10 @@ impl<R: Role> Engine<R> {
                     || !responder.is_some_and(Responder::may_skip_flush));
             if is_due {
                 quota -= 1;
-                node.context.wake_session(slot);
+                node.context.urgent.push(slot);
             }
             !is_due
         });
-        node.context.deferred[0] = deferred;
     }
 }
 
@@ -64,7 +67,7 @@ impl<R: Role> Engine<R> {
 /// then leave room for joins, which never wait for this timer (`journal/flush-policy.md`).
 #[derive(Debug, Default)]
 pub(super) struct FlushTimer {
-    pub deadline: Timestamp,
+    deadline: Timestamp,
     /// Whether output has been waiting for `deadline`.
     is_waiting: bool,
     load_factor: f32,
@@ -79,7 +82,7 @@ impl FlushTimer {
             .max(timers.flush_interval)
     }
 
-    /// Returns the number of flushes in which each of `session_count` sessions has one turn.
+    /// Returns the number of flushes in which each of `session_count` sessions is served once.
     fn count_cycle_flushes(&self, timers: &Timers, session_count: usize) -> usize {
         let max_count = get_max_cycle_duration(timers).div_duration_f64(self.get_interval(timers)) as usize;
         session_count.div_ceil(SESSIONS_PER_FLUSH).min(max_count).max(1)
@@ -103,6 +106,11 @@ impl FlushTimer {
     pub fn get_max_delay(&self, timers: &Timers, session_count: usize) -> Duration {
         self.get_small_write_gap(timers, session_count)
             + self.get_interval(timers) * self.count_cycle_flushes(timers, session_count) as u32
+    }
+
+    #[inline]
+    fn is_waiting(&self, now: Timestamp) -> bool {
+        self.is_waiting && now < self.deadline
     }
 
     /// Returns whether waiting output may be written now, and if so restarts the timer.

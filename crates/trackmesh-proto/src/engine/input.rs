@@ -5,6 +5,7 @@ use crate::budget::{Work, WorkBudget};
 use crate::context::Channel;
 use crate::slot::Slot;
 use crate::statistics::Counter;
+use crate::timer::Timer;
 use crate::wire::{Hello, Message, PlaneKind, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
@@ -12,9 +13,7 @@ use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 const MIN_EXTENSION_BYTES: usize = 512;
 
 /// Bounds the input of one session that waits for its next slice.
-const MAX_BACKLOG_BYTES: usize = 256 * 1024;
-/// Bounds one timer call to about a heartbeat interval. A longer one would look like a failure (L1, L2).
-const MAX_SLICES_PER_TIMEOUT: usize = 512;
+pub(super) const MAX_BACKLOG_BYTES: usize = 256 * 1024;
 
 /// Why input processing stopped.
 enum Close {
@@ -32,15 +31,8 @@ impl<R: Role> Engine<R> {
     pub fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
         self.advance_clock(now);
         let Some(slot) = self.node.find_slot(id).filter(|_| !input.is_empty()) else { return };
+        self.node.context.budget = WorkBudget::default();
         self.process_input(slot, input, MAX_BACKLOG_BYTES);
-    }
-
-    /// Decodes one more slice of each session's backlog, in round-robin order.
-    pub(super) fn process_backlogs(&mut self) {
-        for slot in Vec::from_iter(std::iter::from_fn(|| self.backlogged.pop()).take(MAX_SLICES_PER_TIMEOUT))
-        {
-            self.process_backlog(slot, MAX_BACKLOG_BYTES);
-        }
     }
 
     pub(super) fn process_backlog(&mut self, slot: Slot, max_backlog_bytes: usize) {
@@ -67,7 +59,7 @@ impl<R: Role> Engine<R> {
                     session.bytes_read += (input.len() - remainder.len()) as u64;
                     if !remainder.is_empty() {
                         session.input_backlog = remainder.to_vec();
-                        self.backlogged.push(slot);
+                        self.node.context.schedule_work(Timer::Input(slot));
                     }
                 }
             }
@@ -77,8 +69,8 @@ impl<R: Role> Engine<R> {
         self.role.finish_input(&mut self.node.context, slot);
         self.dispatch_events();
         if self.node.sessions.get(slot.index()).is_some_and(|session| !session.is_usable) {
-            self.next_liveness_check_at =
-                self.next_liveness_check_at.min(self.node.now() + self.node.timers().flush_interval);
+            let context = &mut self.node.context;
+            context.timer_table.set_if_earlier(Timer::Liveness, context.now + context.timers.flush_interval);
         }
     }
 
@@ -90,7 +82,6 @@ impl<R: Role> Engine<R> {
         max_backlog_bytes: usize,
     ) -> Result<&'a [u8], Close> {
         let slot = Slot::from(id);
-        self.node.context.budget = WorkBudget::default();
         self.role.prepare_input(&mut self.node.context);
         let mut partial = std::mem::take(&mut self.node.sessions[slot.index()].partial_input);
         while !partial.is_empty() && !input.is_empty() {
@@ -156,7 +147,7 @@ impl<R: Role> Engine<R> {
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;
-                self.node.context.wake_session(slot);
+                self.node.context.urgent.push(slot);
             }
             (Message::Session(message), true) => {
                 self.role.handle_session_message(&mut self.node, id, message)?
@@ -191,7 +182,7 @@ impl<R: Role> Engine<R> {
         });
         let session = &mut self.node.sessions[Slot::from(id).index()];
         (session.peer, session.is_ack_due) = (Some(hello), true);
-        self.node.context.wake_session(id.into());
+        self.node.context.urgent.push(id.into());
         self.role.handle_established(&mut self.node, id)
     }
 }
@@ -199,6 +190,7 @@ impl<R: Role> Engine<R> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::budget::SLICE_LENGTH;
     use crate::{CloseCode, Credential, Endpoint, RelayConfig, RelayCore, SessionOptions};
 
     const NOW: Timestamp = Timestamp::ZERO;
@@ -207,7 +199,7 @@ mod tests {
     fn create_backlogged_relay(session_count: usize) -> (RelayCore, Vec<SessionId>) {
         let mut input = Vec::new();
         SessionMessage::Hello(Hello::new(PeerKind::Subscriber, "client").into()).encode(&mut input);
-        (0..crate::budget::SLICE_LENGTH).for_each(|_| SessionMessage::Ping.encode(&mut input));
+        (0..SLICE_LENGTH).for_each(|_| SessionMessage::Ping.encode(&mut input));
         SessionMessage::Close(CloseReason::new(CloseCode::Shutdown, "")).encode(&mut input);
         let mut relay = RelayCore::new(NOW, RelayConfig::new("relay".parse().unwrap()), 1);
         let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };
@@ -223,13 +215,17 @@ mod tests {
     }
 
     #[test]
-    fn one_timeout_decodes_a_bounded_number_of_slices() {
-        let (mut relay, _) = create_backlogged_relay(MAX_SLICES_PER_TIMEOUT + 1);
-        for expected in [MAX_SLICES_PER_TIMEOUT, 1] {
-            assert_eq!(relay.poll_timeout(), NOW);
-            relay.handle_timeout(NOW);
-            assert_eq!(count_remote_closes(&mut relay), expected);
-        }
+    fn backlogs_share_the_work_budget_of_a_timeout() {
+        let (mut relay, _) = create_backlogged_relay(1_000);
+        let run_timeout = || {
+            (relay.poll_timeout() == NOW).then(|| {
+                relay.handle_timeout(NOW);
+                count_remote_closes(&mut relay)
+            })
+        };
+        let close_counts = Vec::from_iter(std::iter::from_fn(run_timeout));
+        assert_eq!(close_counts.iter().sum::<usize>(), 1_000);
+        assert!(close_counts.iter().all(|count| *count <= SLICE_LENGTH), "{close_counts:?}");
     }
 
     #[test]

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use super::{Engine, Role};
 use crate::context::Channel;
+use crate::node::Node;
 use crate::statistics::Counter;
+use crate::timer::Timer;
 use crate::wire::PlaneKind;
 use crate::{CloseCode, CloseReason, Timestamp};
 
@@ -18,17 +20,20 @@ impl<R: Role> Engine<R> {
         let previous = self.node.now();
         if now > previous {
             self.node.context.now = now;
-            if now > self.next_heartbeat_at && now > previous + MIN_CHECK_INTERVAL {
-                self.handle_late_heartbeat(previous);
+            if now > previous + MIN_CHECK_INTERVAL
+                && let Some(due_at) =
+                    self.node.context.timer_table.get(Timer::Heartbeat).filter(|due_at| now > *due_at)
+            {
+                self.handle_late_heartbeat(previous, due_at);
             }
         }
     }
 
-    fn handle_late_heartbeat(&mut self, last_run_at: Timestamp) {
+    fn handle_late_heartbeat(&mut self, last_run_at: Timestamp, due_at: Timestamp) {
         let (now, timers) = (self.node.now(), self.node.timers());
         let pause = now.duration_since(last_run_at);
         if pause <= timers.close_timeout {
-            return self.discount_local_stall(now.duration_since(last_run_at.max(self.next_heartbeat_at)));
+            return self.discount_local_stall(now.duration_since(last_run_at.max(due_at)));
         }
         self.node.context.statistics.increment(Counter::LocalStalls);
         let reason =
@@ -54,35 +59,35 @@ impl<R: Role> Engine<R> {
         }
     }
 
+    /// A heartbeat waits for the flush timer, so that it shares a write with records.
+    pub(super) fn send_heartbeats(&mut self) {
+        let Node { context, sessions, .. } = &mut self.node;
+        if !sessions.is_empty() {
+            let flush_delay = self.flush_timer.get_max_delay(&context.timers, sessions.len());
+            let interval = context.timers.heartbeat_interval.saturating_sub(flush_delay);
+            context.start_timer(Timer::Heartbeat, interval.max(MIN_CHECK_INTERVAL));
+        }
+        for (_, session) in sessions.iter_mut().filter(|(_, session)| session.peer.is_some()) {
+            session.is_ack_due = true;
+            context.deferred.push(session.id.into());
+            for plane in PlaneKind::ALL {
+                if let Some(responder) =
+                    self.role.get_responder_mut(Channel { slot: session.id.into(), plane })
+                {
+                    responder.trim_memory(context);
+                }
+            }
+        }
+        self.check_liveness();
+    }
+
     pub(super) fn check_liveness(&mut self) {
         let (now, timers) = (self.node.now(), self.node.timers().clone());
-        let is_heartbeat_due = now >= self.next_heartbeat_at;
-        if !is_heartbeat_due && now < self.next_liveness_check_at {
-            return;
-        }
-        if self.node.sessions.is_empty() {
-            self.next_heartbeat_at = Timestamp::MAX;
-        } else if is_heartbeat_due {
-            // A heartbeat waits for the flush timer, so that it shares a write with records.
-            self.next_heartbeat_at = now
-                + timers
-                    .heartbeat_interval
-                    .saturating_sub(self.flush_timer.get_max_delay(&timers, self.node.sessions.len()))
-                    .max(MIN_CHECK_INTERVAL);
-        }
         if self.is_input_paused {
             self.discount_local_stall(Duration::MAX);
         }
         let (mut next_check_at, mut changes) = (Timestamp::MAX, Vec::new());
         for (_, session) in &mut self.node.sessions {
-            if is_heartbeat_due && session.peer.is_some() {
-                session.is_ack_due = true;
-                let channel = Channel { slot: session.id.into(), plane: PlaneKind::Data };
-                self.node.context.defer_channel(channel);
-                if let Some(responder) = self.role.get_responder_mut(channel) {
-                    responder.trim_memory(&self.node.context);
-                }
-            }
             let (since, code) = match session.peer {
                 Some(_) => session.detector.get_last_progress(now, timers.heartbeat_interval),
                 None => (session.opened_at, CloseCode::HandshakeTimeout),
@@ -100,11 +105,10 @@ impl<R: Role> Engine<R> {
             next_check_at =
                 next_check_at.min(since + if is_usable { timers.unusable_timeout } else { close_timeout });
         }
-        self.next_liveness_check_at = next_check_at.max(now + MIN_CHECK_INTERVAL);
+        self.node.context.timer_table.set(Timer::Liveness, next_check_at.max(now + MIN_CHECK_INTERVAL));
         for (session, is_usable) in changes {
             self.node.context.statistics.add(Counter::SessionsUnusable, (!is_usable).into());
             self.role.handle_usability_change(&mut self.node, session, is_usable);
         }
-        self.dispatch_events();
     }
 }

@@ -11,9 +11,11 @@ mod snapshot;
 use self::flush::FlushTimer;
 pub(crate) use self::role::Role;
 use crate::batch::Batch;
+use crate::budget::{Work, WorkBudget};
 use crate::node::Node;
 use crate::session::Session;
-use crate::slot::{Slot, SlotQueue};
+use crate::slot::Slot;
+use crate::timer::{Lane, Timer};
 use crate::wire::SessionMessage;
 use crate::{CloseReason, SessionEvent, SessionId, SessionOptions, Timestamp};
 
@@ -21,32 +23,20 @@ pub(crate) struct Engine<R> {
     pub node: Node,
     pub role: R,
     session_count: u64,
-    next_heartbeat_at: Timestamp,
-    next_liveness_check_at: Timestamp,
     flush_timer: FlushTimer,
     is_input_paused: bool,
-    /// Sessions with input that is not yet decoded.
-    backlogged: SlotQueue,
 }
 
 impl<R: Role> Engine<R> {
     pub fn new(node: Node, role: R) -> Self {
-        Self {
-            node,
-            role,
-            session_count: 0,
-            next_heartbeat_at: Timestamp::MAX,
-            next_liveness_check_at: Timestamp::MAX,
-            flush_timer: FlushTimer::default(),
-            is_input_paused: false,
-            backlogged: SlotQueue::default(),
-        }
+        Self { node, role, session_count: 0, flush_timer: FlushTimer::default(), is_input_paused: false }
     }
 
     /// Runs an application's call at time `now`, then processes its consequences.
     #[inline]
     pub fn update<T>(&mut self, now: Timestamp, change: impl FnOnce(&mut R, &mut Node) -> T) -> T {
         self.advance_clock(now);
+        self.node.context.budget = WorkBudget::default();
         let result = change(&mut self.role, &mut self.node);
         self.dispatch_events();
         result
@@ -58,10 +48,11 @@ impl<R: Role> Engine<R> {
         let slot = Slot(self.node.sessions.vacant_key() as u32);
         let id = slot.to_session_id(self.session_count);
         if options.is_dialler {
-            self.node.context.wake_session(slot);
+            self.node.context.urgent.push(slot);
         }
         self.node.sessions.insert(Session::new(now, id, options));
-        self.next_heartbeat_at = self.next_heartbeat_at.min(now + self.node.timers().heartbeat_interval);
+        let context = &mut self.node.context;
+        context.timer_table.set_if_earlier(Timer::Heartbeat, now + context.timers.heartbeat_interval);
         self.update(now, |role, node| role.handle_opened(node, id));
         id
     }
@@ -76,18 +67,32 @@ impl<R: Role> Engine<R> {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
-        self.check_liveness();
-        self.update(now, R::handle_timeout);
-        self.process_backlogs();
+        for lane in Lane::ALL {
+            let context = &mut self.node.context;
+            context.budget = WorkBudget::with_delay(
+                context.now.duration_since(context.timer_table.get_next_deadline(lane)),
+            );
+            while self.node.context.budget.has_capacity()
+                && let Some(timer) = self.node.context.timer_table.pop_expired(lane, self.node.context.now)
+            {
+                match timer {
+                    Timer::Heartbeat => self.send_heartbeats(),
+                    Timer::Liveness => self.check_liveness(),
+                    // `poll_writable` flushes, so that the records of further input can share the write.
+                    Timer::Flush => {}
+                    Timer::Input(slot) => self.process_backlog(slot, input::MAX_BACKLOG_BYTES),
+                    timer => self.role.handle_timer(&mut self.node, timer),
+                }
+                self.node.context.budget.spend(Work::Visit, 1);
+                self.dispatch_events();
+            }
+        }
     }
 
+    #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        if !self.backlogged.is_empty() {
-            return self.node.now();
-        }
-        let flush_at = if self.has_deferred_output() { self.flush_timer.deadline } else { Timestamp::MAX };
-        let liveness_deadline = self.next_heartbeat_at.min(self.next_liveness_check_at);
-        flush_at.min(liveness_deadline).min(self.role.poll_timeout()).max(self.node.now())
+        let [sessions, tracks] = Lane::ALL.map(|lane| self.node.context.timer_table.get_next_deadline(lane));
+        sessions.min(tracks).max(self.node.now())
     }
 
     /// Lets the role act on its events, and closes the sessions that it asks to close.

@@ -16,7 +16,7 @@ impl<R: Role> Engine<R> {
         self.flush_deferred_output(now);
         let node = &mut self.node;
         loop {
-            let slot = node.context.urgent.iter_mut().find_map(|queue| queue.pop())?;
+            let slot = node.context.urgent.pop()?;
             if let Some(session) = node.sessions.get_mut(slot.index()).filter(|session| !session.is_writable)
             {
                 session.is_writable = true;

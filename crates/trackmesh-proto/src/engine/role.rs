@@ -10,8 +10,9 @@ use crate::responder::Responder;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::TrackStore;
+use crate::timer::Timer;
 use crate::wire::{Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
-use crate::{CloseReason, SessionId, SessionOptions, Timestamp};
+use crate::{CloseReason, SessionId, SessionOptions};
 
 /// Callbacks of an [`super::Engine`]. An error closes the session with that reason.
 pub(crate) trait Role {
@@ -84,9 +85,8 @@ pub(crate) trait Role {
     /// Writes all output that follows the markers. Returns whether more is due.
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool;
 
-    fn handle_timeout(&mut self, node: &mut Node);
-
-    fn poll_timeout(&self) -> Timestamp;
+    /// Handles a timer that the role or one of its components has set.
+    fn handle_timer(&mut self, node: &mut Node, timer: Timer);
 
     fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore>;
 

@@ -16,16 +16,15 @@ use crate::responder::{NewRecord, Responder, ResponderEvent, ResponderPolicy, Ro
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
+use crate::timer::Timer;
 use crate::wire::{Hello, PlaneKind, PlaneMessage, Record, RecordKind, SessionMessage};
 use crate::{
     Alias, CloseReason, Epoch, GapReason, OriginFilter, Path, PeerKind, SessionId, SessionOptions, Timers,
-    Timestamp,
 };
 
 /// How often ended tracks that the relay has not confirmed are examined again.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
-/// A client's only session has the first slot.
-const CHANNEL: Channel = Channel { slot: Slot(0), plane: PlaneKind::Data };
+const CHANNEL: Channel = Client::get_channel(PlaneKind::Data);
 
 pub(super) struct Publisher {
     client: Client,
@@ -38,9 +37,6 @@ pub(super) struct Publisher {
     has_lost_records: bool,
     /// Ended tracks that are still announced, oldest first (D6).
     ended_tracks: VecDeque<(Checkpoint, TrackId)>,
-    next_release_at: Timestamp,
-    /// Until when ended tracks wait for another session, because the last relay may not have forwarded them.
-    reconnect_deadline: Option<Timestamp>,
 }
 
 fn get_session(node: &Node) -> Option<&Session> {
@@ -58,8 +54,6 @@ impl Publisher {
             is_flush_requested: false,
             has_lost_records: false,
             ended_tracks: VecDeque::new(),
-            next_release_at: Timestamp::MAX,
-            reconnect_deadline: None,
         }
     }
 
@@ -70,7 +64,7 @@ impl Publisher {
 
     pub fn create_track(&mut self, context: &mut Context, path: &Path) -> (TrackId, Epoch) {
         let epoch = Epoch(self.rng.u64(..));
-        let id = self.tracks.create_track(context.now, path, epoch);
+        let id = self.tracks.create_track(context, path, epoch);
         if let Some(prefix) =
             self.responder.get_state().get_interest().get(OriginFilter::ANY).find_covering(path).cloned()
         {
@@ -101,7 +95,7 @@ impl Publisher {
     pub fn end_track(&mut self, context: &mut Context, id: TrackId, group_count: u64) {
         self.write_record(context, id, RecordKind::End { group_count }, false, &[]);
         self.ended_tracks.push_back((self.confirmations.add_write(context.now, 0), id));
-        self.next_release_at = self.next_release_at.min(context.now + context.timers.retention);
+        context.timer_table.set_if_earlier(Timer::Release, context.now + context.timers.retention);
     }
 
     #[inline]
@@ -143,7 +137,7 @@ impl Publisher {
 
     pub fn is_flushed(&self, node: &Node) -> bool {
         let session = get_session(node);
-        self.reconnect_deadline.is_none()
+        node.context.timer_table.get(Timer::Reconnect).is_none()
             && !session.is_some_and(|session| self.awaits_fetches(&node.context, session))
             && self.confirmations.get_confirmed(session).write_count == self.confirmations.count_writes()
     }
@@ -176,8 +170,9 @@ impl Publisher {
                 self.responder.wake_cursor(&mut node.context, &self.tracks.get_store()[id], entry);
             }
         }
-        let next_deadline = self.ended_tracks.front().map_or(Timestamp::MAX, |(end, _)| end.time + retention);
-        self.next_release_at = next_deadline.max(now + RELEASE_INTERVAL);
+        if let Some((end, _)) = self.ended_tracks.front() {
+            node.context.timer_table.set(Timer::Release, (end.time + retention).max(now + RELEASE_INTERVAL));
+        }
     }
 }
 
@@ -215,7 +210,8 @@ impl Role for Publisher {
         self.confirmations.handle_closed(session);
         self.tracks.set_confirmed_time(self.confirmations.get_confirmed(None).time);
         if session.peer.is_some() && !reason.code.is_refusal() && !self.ended_tracks.is_empty() {
-            self.reconnect_deadline = Some(node.now() + node.timers().close_timeout);
+            // Ended tracks wait for another session, because this relay may not have forwarded them.
+            node.context.start_timer(Timer::Reconnect, node.context.timers.close_timeout);
         }
     }
 
@@ -298,18 +294,14 @@ impl Role for Publisher {
         has_more
     }
 
-    fn handle_timeout(&mut self, node: &mut Node) {
-        self.tracks.advance_sweep(&mut node.context, &mut self.responder);
-        self.reconnect_deadline.take_if(|deadline| node.now() >= *deadline);
-        if node.now() >= self.next_release_at {
-            self.release_ended_tracks(node);
+    fn handle_timer(&mut self, node: &mut Node, timer: Timer) {
+        match timer {
+            Timer::Sweep(_) => self.tracks.advance_sweep(&mut node.context, &mut self.responder),
+            Timer::Release => self.release_ended_tracks(node),
+            // `is_flushed` waits while it is set.
+            Timer::Reconnect => {}
+            _ => unreachable!("a publisher does not set {timer:?}"),
         }
-    }
-
-    fn poll_timeout(&self) -> Timestamp {
-        self.next_release_at
-            .min(self.reconnect_deadline.unwrap_or(Timestamp::MAX))
-            .min(self.get_tracks().poll_timeout())
     }
 
     fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore> {

@@ -9,7 +9,7 @@ use crate::interest::Availability;
 use crate::responder::{MissingRecords, Responder, TrackProvider};
 use crate::statistics::Statistics;
 use crate::store::{Track, TrackColumn, TrackId, TrackStore, Usage};
-use crate::wire::{GapRange, JoinPoint, Record, RecordKind};
+use crate::wire::{GapRange, JoinPoint, PlaneKind, Record, RecordKind};
 use crate::{Epoch, GapReason, OriginFilter, Path, Seq, Timestamp};
 
 /// A relay that dies may not have forwarded what it confirmed in this time, so the next relay gets it again.
@@ -29,12 +29,12 @@ pub(super) struct PublishedTracks {
 impl PublishedTracks {
     pub fn new(context: &Context) -> Self {
         let (is_offered, group_indexes) = Default::default();
-        let store = TrackStore::new(context.timers.retention, MAX_SEGMENT_BYTES);
+        let store = TrackStore::new(context, PlaneKind::Data, MAX_SEGMENT_BYTES);
         Self { store, is_offered, group_indexes, confirmed_at: context.now }
     }
 
-    pub fn create_track(&mut self, now: Timestamp, path: &Path, epoch: Epoch) -> TrackId {
-        let id = self.store.insert(now, path, epoch, Duration::ZERO);
+    pub fn create_track(&mut self, context: &mut Context, path: &Path, epoch: Epoch) -> TrackId {
+        let id = self.store.insert(context, path, epoch, Duration::ZERO);
         self.is_offered[id] = true;
         id
     }
@@ -69,7 +69,8 @@ impl PublishedTracks {
     }
 
     pub fn advance_sweep(&mut self, context: &mut Context, responder: &mut Responder) {
-        for id in self.store.advance_sweep(context) {
+        let mut step = self.store.advance_sweep(context);
+        while let Some(id) = step.pop_track(&self.store) {
             let has_cursor =
                 responder.find_cursor(id).is_some_and(|entry| !responder.expire_cursor(context, entry));
             self.store.expire_records(context, responder, id);

@@ -106,13 +106,7 @@ impl Demand {
                 (Ok(index), false) => {
                     origins.remove(index);
                     self.decrement_count(context, supply, origin, prefix);
-                    supply.scans.start(
-                        context,
-                        supply.store.get_index(),
-                        Scan::Refresh,
-                        origin,
-                        prefix.to_range(),
-                    );
+                    supply.scans.start(context, &supply.store, Scan::Refresh, origin, prefix.to_range());
                 }
                 _ => {}
             }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use super::drain::Drain;
 use super::role::Relay;
 use crate::node::Node;
-use crate::slot::Slot;
+use crate::timer::Timer;
 use crate::wire::PlaneKind;
-use crate::{CloseCode, CloseReason, RelayConfig, Timestamp};
+use crate::{CloseCode, CloseReason, RelayConfig};
 
 /// How often a draining relay checks what its sessions still lack.
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -14,58 +15,23 @@ const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// dial it, so it allows them the longest redial delay and a handshake.
 pub(super) const START_TIMEOUT: Duration = Duration::from_millis(1500);
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Debug)]
 pub(super) enum Phase {
-    Starting {
-        deadline: Timestamp,
-    },
+    Starting,
     Ready,
-    /// `is_flushing` once clients have had the grace period to move, and orphans are no longer needed.
-    Draining {
-        next_check_at: Timestamp,
-        is_flushing: bool,
-    },
-}
-
-impl Phase {
-    pub fn get_deadline(self) -> Timestamp {
-        match self {
-            Self::Starting { deadline } | Self::Draining { next_check_at: deadline, .. } => deadline,
-            Self::Ready => Timestamp::MAX,
-        }
-    }
+    Draining(Drain),
 }
 
 impl Relay {
     pub fn advance_phase(&mut self, node: &mut Node) {
-        match self.phase {
-            _ if node.now() < self.phase.get_deadline() => {}
-            Phase::Starting { .. } => self.finish_start(node),
+        match &mut self.phase {
+            Phase::Starting => self.finish_start(node),
             Phase::Ready => {}
-            Phase::Draining { is_flushing, .. } => {
-                if !is_flushing {
-                    self.drain_offsets =
-                        node.sessions.iter().map(|(_, session)| (session.id, None)).collect();
-                }
-                let is_flushing = !self.has_only_copies(node);
-                self.phase =
-                    Phase::Draining { next_check_at: node.now() + DRAIN_CHECK_INTERVAL, is_flushing };
-                self.check_drain_offsets(node);
+            Phase::Draining(drain) => {
+                drain.advance(node, &self.planes[PlaneKind::Data]);
+                node.context.start_timer(Timer::Phase, DRAIN_CHECK_INTERVAL);
             }
         }
-    }
-
-    /// The records of a departed publisher exist only here, so each peer must catch up and confirm once.
-    fn check_drain_offsets(&mut self, node: &Node) {
-        self.drain_offsets.retain(|id, offset| {
-            let Some(slot) = node.find_slot(*id) else { return false };
-            let session = &node.sessions[slot.index()];
-            if self.planes[PlaneKind::Data].get_fan_out()[slot].is_caught_up() {
-                offset.get_or_insert(session.detector.count_sent_bytes());
-            }
-            session.is_usable
-                && offset.is_none_or(|offset| session.detector.count_acknowledged_bytes() < offset)
-        });
     }
 
     pub fn apply_config(&mut self, node: &mut Node) {
@@ -75,31 +41,25 @@ impl Relay {
             self.apply_policy(node, session.id);
         }
         let transit_cost =
-            if matches!(self.phase, Phase::Draining { .. }) { u32::MAX } else { self.config.transit_cost };
+            if matches!(self.phase, Phase::Draining(_)) { u32::MAX } else { self.config.transit_cost };
         self.router.update_config(node.now(), &RelayConfig { transit_cost, ..self.config.clone() });
         self.apply_routing_events(node);
     }
 
     pub fn start_drain(&mut self, node: &mut Node) {
         match self.phase {
-            Phase::Draining { .. } => return,
-            Phase::Starting { .. } => self.finish_start(node),
+            Phase::Draining(_) => return,
+            Phase::Starting => self.finish_start(node),
             Phase::Ready => {}
         }
-        self.phase = Phase::Draining {
-            next_check_at: node.now() + self.config.timers.grace_period,
-            is_flushing: false,
-        };
+        self.phase = Phase::Draining(Drain::Serving);
+        node.context.start_timer(Timer::Phase, self.config.timers.grace_period);
         self.apply_config(node);
-        for session in self.clients.keys() {
-            if node.sessions[Slot::from(*session).index()].get_peer().has_fallback {
-                node.pending_closes.push((*session, self.describe_drain()));
+        for (_, session) in node.sessions.iter() {
+            if self.admission.is_client(session.id) && session.get_peer().has_fallback {
+                node.pending_closes.push((session.id, self.describe_drain()));
             }
         }
-    }
-
-    fn has_only_copies(&self, node: &Node) -> bool {
-        self.planes[PlaneKind::Data].get_supply().local_tracks.has_only_copies(&node.context)
     }
 
     pub fn describe_drain(&self) -> CloseReason {
@@ -107,13 +67,6 @@ impl Relay {
     }
 
     pub fn is_drained(&self, node: &Node) -> bool {
-        let Phase::Draining { is_flushing, .. } = self.phase else { return false };
-        let has_transit = self.neighbours.values().any(|session| {
-            let interest =
-                self.planes[PlaneKind::Data].get_fan_out()[Slot::from(*session)].get_state().get_interest();
-            interest.iter().any(|(origin, _)| origin != self.origin.into())
-        });
-        let is_flushed = is_flushing && self.drain_offsets.is_empty() && !has_transit;
-        !self.has_only_copies(node) && (node.sessions.is_empty() || is_flushed)
+        matches!(&self.phase, Phase::Draining(drain) if drain.is_complete(node, &self.planes[PlaneKind::Data]))
     }
 }

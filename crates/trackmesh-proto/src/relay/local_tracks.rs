@@ -1,12 +1,12 @@
 //! Tracks that a relay offers without an upstream session: an origin's after their publisher has
 //! gone, a neighbour's after their origin has gone, and an origin's entries in the watch plane.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::store::{TrackColumn, TrackId};
+use crate::timer::Timer;
 use crate::{Timers, Timestamp};
 
 /// What this relay does for a track by itself.
@@ -60,8 +60,8 @@ impl LocalState {
 #[derive(Debug, Default)]
 pub(super) struct LocalTracks {
     states: TrackColumn<LocalState>,
-    deadlines: BTreeMap<TrackId, Timestamp>,
-    queue: BTreeSet<(Timestamp, TrackId)>,
+    /// The number of states that have a timeout. The watch plane has none.
+    timed_count: usize,
     /// Until when peers may need the tracks that have lost their publisher or origin.
     needed_until: Timestamp,
 }
@@ -76,18 +76,14 @@ impl LocalTracks {
         if self.states[id] == LocalState::Absent && state == LocalState::Absent {
             return;
         }
-        self.states[id] = state;
-        if let Some(deadline) = self.deadlines.remove(&id) {
-            self.queue.remove(&(deadline, id));
+        if std::mem::replace(&mut self.states[id], state).get_timeout(&context.timers).is_some() {
+            self.timed_count -= 1;
+            context.timer_table.stop(Timer::Track(id));
         }
         if let Some((timeout, _)) = state.get_timeout(&context.timers) {
-            self.deadlines.insert(id, context.now + timeout);
-            self.queue.insert((context.now + timeout, id));
+            self.timed_count += 1;
+            context.start_timer(Timer::Track(id), timeout);
         }
-    }
-
-    pub fn get_next_timeout(&self) -> Option<(Timestamp, TrackId)> {
-        self.queue.first().copied()
     }
 
     /// Keeps [`Self::has_only_copies`] true until at least `deadline`, unless the tracks expire first.
@@ -97,6 +93,6 @@ impl LocalTracks {
 
     /// Returns whether peers may still fetch records of which this relay has the only copy.
     pub fn has_only_copies(&self, context: &Context) -> bool {
-        !self.queue.is_empty() && context.now < self.needed_until
+        self.timed_count > 0 && context.now < self.needed_until
     }
 }

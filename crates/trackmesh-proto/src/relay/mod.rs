@@ -2,6 +2,7 @@
 
 mod admission;
 mod demand;
+mod drain;
 mod edit_batch;
 mod fan_in;
 mod fan_out;
@@ -11,6 +12,7 @@ mod listing_waits;
 mod local_tracks;
 mod origin_tracks;
 mod output;
+mod peers;
 mod quotas;
 mod role;
 mod route_window;
@@ -44,7 +46,7 @@ impl RelayCore {
 
     /// Without an authorizer, every [`crate::Credential::Anonymous`] client is refused.
     pub fn set_authorizer(&mut self, authorizer: Arc<dyn Authorizer>) {
-        self.0.role.authorizer = Some(authorizer);
+        self.0.role.admission.set_authorizer(authorizer);
     }
 
     /// Applies all of `config` except `id`.
@@ -67,7 +69,7 @@ impl RelayCore {
 
     /// True once neighbours and publishers have had time to connect (L3), false while it drains.
     pub fn is_ready(&self) -> bool {
-        self.0.role.phase == lifecycle::Phase::Ready
+        matches!(self.0.role.phase, lifecycle::Phase::Ready)
     }
 
     /// Raises the transit cost, and sends the clients that have a fallback to it.

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::node::Node;
 use crate::responder::RouteChanges;
 use crate::slot::Slot;
+use crate::timer::Timer;
 use crate::wire::{PlaneKind, SessionMessage};
 
 impl Relay {
@@ -24,6 +25,7 @@ impl Relay {
             while batch.has_capacity() && self.router.encode_message(context.now, session, &mut body) {
                 batch.write_session_message(SessionMessage::Routing(&body));
                 body.clear();
+                context.timer_table.set(Timer::Routing, self.router.poll_timeout());
             }
         }
         self.planes.iter_mut().for_each(|plane| plane.write_edits(context, slot, batch));
@@ -56,8 +58,11 @@ impl Relay {
         {
             batch.write_session_message(SessionMessage::Ping);
         }
-        if !has_more && responder.has_route_changes() {
-            self.route_window_deadlines.extend(window_deadline.map(|deadline| (deadline, slot)));
+        if !has_more
+            && responder.has_route_changes()
+            && let Some(deadline) = window_deadline
+        {
+            context.timer_table.set(Timer::RouteWindow(slot), deadline);
         }
         has_more
     }
@@ -65,7 +70,7 @@ impl Relay {
     /// Wakes a session whose route window may have opened (E9).
     pub fn wake_route_changes(&self, context: &mut Context, slot: Slot) {
         if self.planes[PlaneKind::Data].get_fan_out()[slot].has_route_changes() {
-            context.wake_session(slot);
+            context.urgent.push(slot);
         }
     }
 }

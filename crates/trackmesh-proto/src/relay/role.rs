@@ -1,12 +1,9 @@
 //! The relay's state, and its reactions to session, plane and routing events.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
-use super::admission::{Authorizer, Client};
+use super::admission::Admission;
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
 use super::origin_tracks::OriginTracks;
@@ -22,32 +19,29 @@ use crate::routing::{Router, RoutingEvent};
 use crate::session::Session;
 use crate::slot::{Slot, SlotTable};
 use crate::store::TrackStore;
+use crate::timer::Timer;
 use crate::wire::{Edit, Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
-use crate::{CloseReason, OriginId, PeerKind, PrefixSet, RelayConfig, SessionEvent, SessionId, Timestamp};
+use crate::{
+    CloseCode, CloseReason, OriginId, PeerKind, PrefixSet, RelayConfig, SessionEvent, SessionId, Timestamp,
+};
 
 pub(super) struct Relay {
     pub config: RelayConfig,
     pub origin: OriginId,
     pub phase: Phase,
     is_transit_enabled: bool,
-    /// While draining: the sessions that may still lack records, with the offset at which they have all.
-    pub drain_offsets: BTreeMap<SessionId, Option<u64>>,
     pub router: Router,
-    pub authorizer: Option<Arc<dyn Authorizer>>,
+    pub admission: Admission,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
     /// Until when the link to each neighbour whose session has timed out counts as intermittent.
-    hold_down_deadlines: FxHashMap<OriginId, Timestamp>,
-    pub clients: FxHashMap<SessionId, Client>,
-    pub token_deadlines: BTreeSet<(Timestamp, SessionId)>,
+    hold_down_deadlines: BTreeMap<OriginId, Timestamp>,
     /// For each session, the `GRANT` or `LINK_COST` that is still to be sent.
     pub unsent_messages: BTreeMap<SessionId, SessionMessage<'static>>,
     pub planes: [Forwarder; 2],
     origin_tracks: OriginTracks,
     /// Only a subscriber's session has one.
     pub route_windows: SlotTable<Option<RouteWindow>>,
-    /// When to retry each session whose route changes were blocked. An `ACK` leaves its entry to expire.
-    pub route_window_deadlines: BTreeSet<(Timestamp, Slot)>,
 }
 
 impl Relay {
@@ -56,20 +50,17 @@ impl Relay {
             router: Router::new(node.now(), &config, origin),
             config,
             origin,
-            phase: Phase::Starting { deadline: node.now() + START_TIMEOUT },
+            phase: Phase::Starting,
             is_transit_enabled: false,
-            drain_offsets: BTreeMap::new(),
-            authorizer: None,
+            admission: Admission::default(),
             neighbours: BTreeMap::new(),
-            hold_down_deadlines: FxHashMap::default(),
-            clients: FxHashMap::default(),
-            token_deadlines: BTreeSet::new(),
+            hold_down_deadlines: BTreeMap::default(),
             unsent_messages: BTreeMap::new(),
             planes: PlaneKind::ALL.map(|plane| Forwarder::new(&node.context, plane, origin)),
             origin_tracks: OriginTracks::default(),
             route_windows: SlotTable::default(),
-            route_window_deadlines: BTreeSet::new(),
         };
+        node.context.start_timer(Timer::Phase, START_TIMEOUT);
         relay.apply_routing_events(node);
         relay
     }
@@ -88,12 +79,12 @@ impl Relay {
     }
 
     pub fn set_link_cost(&mut self, node: &mut Node, id: SessionId, cost: Option<u32>) {
-        let Some(slot) = node.find_slot(id).filter(|_| !self.clients.contains_key(&id)) else { return };
+        let Some(slot) = node.find_slot(id).filter(|_| !self.admission.is_client(id)) else { return };
         let session = &mut node.sessions[slot.index()];
         session.options.link_cost = cost;
         if session.has_sent_hello {
             self.unsent_messages.insert(id, SessionMessage::LinkCost(cost));
-            node.context.wake_session(slot);
+            node.context.urgent.push(slot);
         }
         if self.is_neighbour(session) {
             self.router.set_link_cost(node.context.now, id, session.get_link_cost());
@@ -119,8 +110,9 @@ impl Relay {
             }
         }
         while let Some(session) = self.router.poll_writable() {
-            node.context.wake_session(session.into());
+            node.context.urgent.push(session.into());
         }
+        node.context.timer_table.set(Timer::Routing, self.router.poll_timeout());
         if !self.is_transit_enabled && self.router.count_synced_neighbours() >= self.config.peer_count {
             self.enable_transit(node);
         }
@@ -172,7 +164,7 @@ impl Role for Relay {
     }
 
     fn build_hello(&self, session: &Session) -> Hello {
-        let is_for_client = self.clients.contains_key(&session.id);
+        let is_for_client = self.admission.is_client(session.id);
         Hello {
             origin: Some(self.origin),
             session_number: session.id.0,
@@ -284,7 +276,7 @@ impl Role for Relay {
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
-        self.remove_client(session.id);
+        self.admission.remove_session(&mut node.context, session.id);
         if let Some(origin) = self.get_neighbour(session) {
             self.neighbours.remove(&origin);
             if reason.code.is_timeout() {
@@ -306,32 +298,29 @@ impl Role for Relay {
             * if deadline.is_some_and(|deadline| context.now < *deadline) { 2 } else { 1 }
     }
 
-    fn handle_timeout(&mut self, node: &mut Node) {
-        while let Some(&(_, slot)) = self.route_window_deadlines.first().filter(|entry| entry.0 <= node.now())
-        {
-            self.route_window_deadlines.pop_first();
-            self.wake_route_changes(&mut node.context, slot);
+    fn handle_timer(&mut self, node: &mut Node, timer: Timer) {
+        let context = &mut node.context;
+        match timer {
+            Timer::Sweep(plane) => self.planes[plane].advance_sweep(context),
+            Timer::Track(id) => self.planes[PlaneKind::Data].expire_local_state(context, id),
+            Timer::Handover(plane, origin) => self.planes[plane].finish_handover(context, origin),
+            Timer::PreviousUpstream(channel, origin) => {
+                self.planes[channel.plane].check_previous_upstream(context, origin, channel.slot)
+            }
+            Timer::Park(channel) => self.planes[channel.plane].park_routes(context, channel),
+            Timer::Scan(plane) => self.planes[plane].advance_scans(context),
+            Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
+            Timer::Phase => self.advance_phase(node),
+            Timer::Token(session) => node.pending_closes.push((
+                session,
+                CloseReason::new(CloseCode::TokenExpired, "the token expired and was not renewed"),
+            )),
+            Timer::Routing => {
+                self.router.handle_timeout(context.now);
+                self.apply_routing_events(node);
+            }
+            _ => unreachable!("a relay does not set {timer:?}"),
         }
-        self.planes.iter_mut().for_each(|plane| plane.handle_timeout(&mut node.context));
-        self.process_events(node);
-        self.expire_tokens(node);
-        self.advance_phase(node);
-        if node.now() >= self.router.poll_timeout() {
-            self.router.handle_timeout(node.now());
-            self.apply_routing_events(node);
-        }
-    }
-
-    fn poll_timeout(&self) -> Timestamp {
-        let token_deadline = self.token_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
-        let window_deadline = self.route_window_deadlines.first().map_or(Timestamp::MAX, |entry| entry.0);
-        let deadline = self
-            .router
-            .poll_timeout()
-            .min(self.phase.get_deadline())
-            .min(token_deadline)
-            .min(window_deadline);
-        self.planes.iter().map(Forwarder::poll_timeout).fold(deadline, Ord::min)
     }
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {

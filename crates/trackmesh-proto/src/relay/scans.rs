@@ -1,14 +1,14 @@
 //! Pending work on every track in a range of paths. One link may carry hundreds of thousands of routes,
 //! so a relay does it in slices, between which it serves its sessions (`journal/sliced-scans.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::context::Context;
 use crate::path::PathRanges;
-use crate::slot::Slot;
-use crate::store::{TrackId, TrackIndex};
-use crate::{OriginId, Path, Prefix, Timestamp};
+use crate::store::{TrackId, TrackIndex, TrackStore};
+use crate::timer::Timer;
+use crate::{OriginId, Path, Prefix};
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) enum Scan {
@@ -22,30 +22,21 @@ pub(super) enum Scan {
 pub(super) struct Scans {
     /// The paths that are still to be visited. No set is empty.
     pending: BTreeMap<Scan, PathRanges>,
-    /// The sessions whose requesters may have routes to park.
-    pub parking_sessions: BTreeSet<Slot>,
 }
 
 impl Scans {
-    pub fn poll_timeout(&self) -> Timestamp {
-        if self.pending.is_empty() && self.parking_sessions.is_empty() {
-            Timestamp::MAX
-        } else {
-            Timestamp::ZERO
-        }
-    }
-
     /// Schedules `scan` for the tracks of `origin` in `paths`.
     pub fn start(
         &mut self,
-        _context: &mut Context,
-        index: &TrackIndex,
+        context: &mut Context,
+        store: &TrackStore,
         scan: Scan,
         origin: OriginId,
         paths: Range<Path>,
     ) {
         let origin = origin.into();
-        if index.has_tracks(origin, &paths) {
+        if store.get_index().has_tracks(origin, &paths) {
+            context.schedule_work(Timer::Scan(store.get_plane()));
             self.pending.entry(scan).or_default().insert((origin, paths.start)..(origin, paths.end));
         }
     }

@@ -102,7 +102,7 @@ impl EditQueue {
             }
             let Some(outgoing) = &mut self.outgoing else { return };
             if !context.budget.has_capacity() {
-                return context.wake_channel(channel);
+                return context.urgent.push(channel.slot);
             }
             if let Some(id) = outgoing.resumed_tracks.pop() {
                 if let Some(track) = store.get(id) {

@@ -105,7 +105,7 @@ impl Requester {
     /// Queues an edit that gets a marker of its own. It is not validated.
     pub fn request_edit(&mut self, context: &mut Context, edit: Edit) {
         self.edits.push_edit(edit);
-        context.wake_channel(self.channel);
+        context.urgent.push(self.channel.slot);
     }
 
     /// Queues changes that merge with the other unsent changes for `origin`.
@@ -118,7 +118,7 @@ impl Requester {
     ) {
         for prefix in prefixes {
             if self.edits.push_change(origin, prefix.clone(), change) {
-                context.wake_channel(self.channel);
+                context.urgent.push(self.channel.slot);
             }
         }
     }
@@ -144,19 +144,7 @@ impl Requester {
         let next_seq = self.get_track(id).expect("the caller found a route").next_seq;
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
         if self.fetches.request(id, origin, seqs.start..end, store.has_evicted_unread_records()) {
-            context.wake_channel(self.channel);
-        }
-    }
-
-    pub fn request_range(
-        &mut self,
-        context: &mut Context,
-        store: &TrackStore,
-        id: TrackId,
-        seqs: Range<Seq>,
-    ) {
-        if self.fetches.request(id, OriginFilter::ANY, seqs, store.has_evicted_unread_records()) {
-            context.wake_channel(self.channel);
+            context.urgent.push(self.channel.slot);
         }
     }
 

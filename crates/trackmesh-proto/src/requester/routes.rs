@@ -30,7 +30,7 @@ impl TrackEntry for InboundTrack {
 impl Requester {
     pub(super) fn handle_announce(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         store: &mut TrackStore,
         announce: &Announce,
     ) -> Result<(), CloseReason> {
@@ -48,7 +48,7 @@ impl Requester {
                     })
             }
             None => {
-                let id = store.insert_announced(context.now, announce);
+                let id = store.insert_announced(context, announce);
                 self.tracks.find(id).is_none().then(|| {
                     let entry =
                         self.tracks.insert(InboundTrack { id, alias, next_seq, routes: Routes::default() });

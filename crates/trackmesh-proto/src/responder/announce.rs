@@ -55,7 +55,7 @@ impl Responder {
         origins: &[OriginId],
     ) {
         if self.listings.allow_synced((origin, prefix), origins) {
-            context.wake_channel(self.channel);
+            context.urgent.push(self.channel.slot);
         }
     }
 
@@ -75,14 +75,14 @@ impl Responder {
         } else {
             self.listings.insert_listed_track((origin, prefix.clone()), id);
         }
-        context.wake_channel(self.channel);
+        context.urgent.push(self.channel.slot);
     }
 
     /// Schedules the withdrawal of a cursor's route from `origin`, if that is active.
     pub fn schedule_withdrawal(&mut self, context: &mut Context, entry: EntryId, origin: OriginFilter) {
         if self.cursors[entry].routes.is_active(origin) {
             self.listings.insert_changed_track(self.cursors[entry].track);
-            context.wake_channel(self.channel);
+            context.urgent.push(self.channel.slot);
         }
     }
 
@@ -94,7 +94,7 @@ impl Responder {
         batch: &mut Batch<'_>,
     ) {
         self.listings.fill_slice(provider.get_store());
-        let mut visit_count = 0;
+        let (old_change_count, mut visit_count) = (self.state.count_route_changes(), 0);
         let mut output = RouteOutput { batch, unparked: Vec::new() };
         while output.batch.has_capacity()
             && let Some((id, is_sorted)) = self.listings.pop_track()
@@ -105,6 +105,7 @@ impl Responder {
         output.finish(self.channel.plane);
         self.write_synced(provider, batch);
         context.budget.spend(Work::Visit, visit_count.max(1));
+        context.budget.spend(Work::Change, (self.state.count_route_changes() - old_change_count) as usize);
     }
 
     fn write_synced(&mut self, provider: &impl TrackProvider, batch: &mut Batch<'_>) {

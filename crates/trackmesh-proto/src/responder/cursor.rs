@@ -113,7 +113,7 @@ impl Responder {
 
     pub(super) fn enqueue_cursor(&mut self, context: &mut Context, entry: EntryId, class: Class) {
         self.scheduler.push(class, entry, &mut self.cursors[entry]);
-        context.wake_channel(self.channel);
+        context.urgent.push(self.channel.slot);
     }
 
     /// Queues a cursor that waits for a missing record of `track`, so that it looks for it again (D5).
@@ -132,7 +132,7 @@ impl Responder {
         }
         if cursor.routes.has_parked() {
             self.listings.insert_changed_track(cursor.track);
-            context.defer_channel(self.channel);
+            context.deferred.push(self.channel.slot);
         }
         let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle;
         if is_unused {

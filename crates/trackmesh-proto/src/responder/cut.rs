@@ -56,7 +56,7 @@ impl Responder {
         let ranges =
             Vec::from_iter(edit.remove.iter().flat_map(|prefix| interest.list_uncovered_ranges(prefix)));
         self.events.push_back(ResponderEvent::InterestChanged(edit));
-        context.wake_channel(self.channel);
+        context.urgent.push(self.channel.slot);
         let iter_tracks = |range: &Range<Path>| store.get_index().iter_range(origin, range.clone());
         let ids = Vec::from_iter(ranges.iter().flat_map(iter_tracks).take(SLICE_LENGTH));
         if ids.len() < SLICE_LENGTH {

@@ -66,7 +66,7 @@ impl Responder {
 
     fn cancel_fetch(&mut self, context: &mut Context, fetch_id: FetchId) {
         self.fetches.cancelled_ids.push(fetch_id);
-        context.wake_channel(self.channel);
+        context.urgent.push(self.channel.slot);
     }
 
     pub fn write_cancellations(&mut self, context: &mut Context, batch: &mut Batch<'_>) {

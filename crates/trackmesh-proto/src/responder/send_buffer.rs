@@ -107,9 +107,9 @@ impl Responder {
         }
         let waiting_bytes = self.scheduler.add_waiting_record(record.payload_bytes, record.is_group_start);
         if class == Class::Live && waiting_bytes < MAX_BATCH_BYTES {
-            context.defer_channel(self.channel);
+            context.deferred.push(self.channel.slot);
         } else {
-            context.wake_channel(self.channel);
+            context.urgent.push(self.channel.slot);
         }
     }
 

@@ -39,16 +39,11 @@ impl Responder {
                 return true;
             }
         }
-        context.budget = Default::default();
-        let max_change_count = self.state.count_route_changes() + 192;
         let has_routes =
             |responder: &Self| route_changes == RouteChanges::Allowed && responder.has_route_changes();
         while batch.has_capacity()
-            && let Some(class) = self.scheduler.select_class(
-                has_routes(self)
-                    && context.budget.has_capacity()
-                    && self.state.count_route_changes() < max_change_count,
-            )
+            && let Some(class) =
+                self.scheduler.select_class(has_routes(self) && context.budget.has_capacity())
         {
             let start = batch.len();
             batch.with_limit(QUANTUM_BYTES, |batch| match class {

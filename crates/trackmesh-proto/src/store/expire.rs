@@ -1,20 +1,26 @@
 //! The sweep, which visits every track once a second, and expires records and unused tracks (D1).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::evict::Protection;
 use super::{Readers, TrackId, TrackStore};
 use crate::Timestamp;
+use crate::budget::Work;
 use crate::context::Context;
+use crate::timer::Timer;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds one step of the sweep to about half a millisecond.
 const SWEEP_STEP_TRACK_COUNT: usize = 1024;
 
-#[derive(Debug, Default)]
-pub(super) struct Sweep {
-    next_index: usize,
-    deadline: Timestamp,
+/// The track indexes that one step of the sweep has yet to visit.
+pub(crate) struct SweepStep(Range<usize>);
+
+impl SweepStep {
+    pub fn pop_track(&mut self, store: &TrackStore) -> Option<TrackId> {
+        self.0.find(|index| store.tracks.contains(*index)).map(|index| TrackId(index as u32))
+    }
 }
 
 /// What keeps a track in its store, apart from an inbound route.
@@ -34,24 +40,24 @@ impl Usage {
 }
 
 impl TrackStore {
-    pub fn poll_timeout(&self) -> Timestamp {
-        if self.is_empty() { Timestamp::MAX } else { self.sweep.deadline }
+    pub(super) fn schedule_sweep(&self, context: &mut Context) {
+        let step_count = self.tracks.capacity().div_ceil(SWEEP_STEP_TRACK_COUNT);
+        if let Some(interval) = SWEEP_PERIOD.checked_div(step_count as u32) {
+            context.start_timer(Timer::Sweep(self.plane), interval);
+        }
     }
 
-    /// Returns the tracks that the sweep visits now. The owner expires its own state for each.
-    pub fn advance_sweep(&mut self, context: &mut Context) -> Vec<TrackId> {
-        if context.now < self.sweep.deadline {
-            return Vec::new();
-        }
+    /// Handles [`Timer::Sweep`], and returns the tracks to visit. The owner expires its own state for each.
+    pub fn advance_sweep(&mut self, context: &mut Context) -> SweepStep {
         let capacity = self.tracks.capacity();
-        let end = capacity.min(self.sweep.next_index + SWEEP_STEP_TRACK_COUNT);
-        let start = std::mem::replace(&mut self.sweep.next_index, if end == capacity { 0 } else { end });
-        self.sweep.deadline =
-            context.now + SWEEP_PERIOD / capacity.div_ceil(SWEEP_STEP_TRACK_COUNT).max(1) as u32;
+        let end = capacity.min(self.sweep_index + SWEEP_STEP_TRACK_COUNT);
+        let start = std::mem::replace(&mut self.sweep_index, if end == capacity { 0 } else { end });
+        self.schedule_sweep(context);
+        context.budget.spend(Work::Read, end - start);
         if end == capacity {
             self.evictor.relax(context.timers.retention);
         }
-        (start..end).filter(|index| self.tracks.contains(*index)).map(|index| TrackId(index as u32)).collect()
+        SweepStep(start..end)
     }
 
     /// Drops the records and withdrawn gaps of a track that are older than one retention.
@@ -93,7 +99,7 @@ impl TrackStore {
         self.withdrawn_gaps.remove(&id);
         self.index.remove_track(track.path, id);
         if self.tracks.is_empty() {
-            (self.tracks, self.index) = Default::default();
+            (self.tracks, self.index, self.sweep_index) = Default::default();
         }
     }
 }

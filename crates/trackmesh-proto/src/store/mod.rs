@@ -16,14 +16,14 @@ use slab::Slab;
 
 use self::evict::Evictor;
 pub(crate) use self::evict::Readers;
-use self::expire::Sweep;
 pub(crate) use self::expire::Usage;
 pub(crate) use self::gaps::Gaps;
 pub(crate) use self::index::{TrackIndex, TrackKey, to_key_range};
 pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
 pub(crate) use self::track::{Track, TrackId};
 use crate::collections::compute_growth;
-use crate::wire::{Announce, JoinPoint, Record};
+use crate::context::Context;
+use crate::wire::{Announce, JoinPoint, PlaneKind, Record};
 use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
 
 /// Exceeds the time for which relays hold an announcement before they write it.
@@ -36,6 +36,7 @@ const MIN_PREFETCH_TRACK_COUNT: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct TrackStore {
+    plane: PlaneKind,
     tracks: Slab<Track>,
     index: TrackIndex,
     next_alias: Alias,
@@ -44,22 +45,33 @@ pub(crate) struct TrackStore {
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
     withdrawn_gaps: BTreeMap<TrackId, Gaps>,
     evictor: Evictor,
-    sweep: Sweep,
+    /// The next track that the sweep visits.
+    sweep_index: usize,
 }
 
 impl TrackStore {
-    pub fn new(retention: Duration, max_segment_bytes: usize) -> Self {
-        let (tracks, index, next_alias, cache_bytes, withdrawn_gaps, sweep) = Default::default();
-        let evictor = Evictor::new(retention);
-        Self { tracks, index, next_alias, max_segment_bytes, cache_bytes, withdrawn_gaps, evictor, sweep }
+    pub fn new(context: &Context, plane: PlaneKind, max_segment_bytes: usize) -> Self {
+        let (tracks, index, next_alias, cache_bytes, withdrawn_gaps, sweep_index) = Default::default();
+        let evictor = Evictor::new(context.timers.retention);
+        Self {
+            plane,
+            tracks,
+            index,
+            next_alias,
+            max_segment_bytes,
+            cache_bytes,
+            withdrawn_gaps,
+            evictor,
+            sweep_index,
+        }
+    }
+
+    pub fn get_plane(&self) -> PlaneKind {
+        self.plane
     }
 
     pub fn len(&self) -> usize {
         self.tracks.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.tracks.is_empty()
     }
 
     pub fn count_cache_bytes(&self) -> usize {
@@ -80,7 +92,8 @@ impl TrackStore {
     }
 
     /// Returns the track, which is created if it is new. It began at least `age` ago.
-    pub fn insert(&mut self, now: Timestamp, path: &Path, epoch: Epoch, age: Duration) -> TrackId {
+    pub fn insert(&mut self, context: &mut Context, path: &Path, epoch: Epoch, age: Duration) -> TrackId {
+        let now = context.now;
         let mut other_epoch = None;
         let mut ids = self.index.iter_epochs(path).inspect(|id| other_epoch = Some(*id));
         if let Some(id) = ids.find(|id| self.tracks[id.index()].epoch == epoch) {
@@ -97,14 +110,17 @@ impl TrackStore {
             TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias, now, age)) as u32);
         self.next_alias += 1;
         self.index.insert_track(path, id, other_epoch);
+        if self.len() == 1 {
+            self.schedule_sweep(context);
+        }
         id
     }
 
     /// Inserts the track of `announce`, and records what that says of it.
-    pub fn insert_announced(&mut self, now: Timestamp, announce: &Announce) -> TrackId {
+    pub fn insert_announced(&mut self, context: &mut Context, announce: &Announce) -> TrackId {
         let old_length = self.len();
-        let id = self.insert(now, &announce.path, announce.epoch, announce.age);
-        self.observe_announce(now, id, announce);
+        let id = self.insert(context, &announce.path, announce.epoch, announce.age);
+        self.observe_announce(context.now, id, announce);
         if self.len() > old_length {
             self.order_new_epoch(id);
         }

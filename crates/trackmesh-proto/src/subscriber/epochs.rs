@@ -36,8 +36,6 @@ pub(super) struct Subscription {
     pub withdrawn_at: Option<Timestamp>,
     /// Since when another epoch has been preferable to this delivered one.
     pub preempted_at: Option<Timestamp>,
-    /// When the subscriber next examines the track's path.
-    pub review_at: Timestamp,
     activity: Activity,
 }
 
@@ -65,7 +63,6 @@ impl Subscription {
             interrupted_at: None,
             withdrawn_at: None,
             preempted_at: None,
-            review_at: Timestamp::MAX,
             activity,
         }
     }

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::batch::Batch;
+use crate::client::Client;
 use crate::context::{Channel, Context};
 use crate::interest::{Availability, RouteState};
 use crate::requester::{Requester, RequesterEvent, RequesterPolicy};
-use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore, Usage};
 use crate::wire::{Edit, GapRange, PlaneKind, PlaneMessage, Record, RecordKind};
@@ -40,17 +40,14 @@ pub(super) enum FeedEvent {
     Synced(Prefix),
     /// The track's availability may have changed, or it has ended.
     TrackChanged(TrackId),
-    /// The availability of a track without a route may have changed.
-    TrackUnlisted(TrackId),
     /// A record or gap of the track arrived, or a fetch for it ended.
     TrackReadable(TrackId),
 }
 
 impl Feed {
     pub fn new(context: &Context, plane: PlaneKind) -> Self {
-        // A client's only session has the first slot.
-        let channel = Channel { slot: Slot(0), plane };
-        let store = TrackStore::new(context.timers.retention, MAX_SEGMENT_BYTES);
+        let channel = Client::get_channel(plane);
+        let store = TrackStore::new(context, plane, MAX_SEGMENT_BYTES);
         Self {
             channel,
             store,
@@ -121,7 +118,7 @@ impl Feed {
     fn report_tracks(&mut self, paths: Range<Path>) {
         for id in self.store.get_index().iter_range(OriginFilter::ANY, paths) {
             if !self.get_route(id).is_some_and(RouteState::is_active) {
-                self.events.push_back(FeedEvent::TrackUnlisted(id));
+                self.events.push_back(FeedEvent::TrackChanged(id));
             }
         }
     }
@@ -249,7 +246,8 @@ impl Feed {
     }
 
     pub fn advance_sweep(&mut self, context: &mut Context, is_referenced: impl Fn(TrackId) -> bool) {
-        for id in self.store.advance_sweep(context) {
+        let mut step = self.store.advance_sweep(context);
+        while let Some(id) = step.pop_track(&self.store) {
             self.store.expire_records(context, &(), id);
             self.requester.expire_gaps(context, &(), id);
             self.store.expire_track(context, id, Usage::from_reference(is_referenced(id)));

@@ -15,6 +15,7 @@ use crate::requester::Requester;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
+use crate::timer::Timer;
 use crate::wire::{Edit, Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
 use crate::{ClientConfig, CloseReason, PeerKind, Prefix, PrefixSet, SessionId, SessionOptions, Timestamp};
 
@@ -53,10 +54,7 @@ pub(super) trait Consumer: Default {
     fn refers_to(&self, _id: TrackId) -> bool {
         false
     }
-    fn handle_timeout(&mut self, _context: &mut Context, _feed: &mut Feed) {}
-    fn poll_timeout(&self) -> Timestamp {
-        Timestamp::MAX
-    }
+    fn handle_timer(&mut self, _context: &mut Context, _feed: &mut Feed, _timer: Timer) {}
 }
 
 pub(super) struct Receiver<C> {
@@ -68,17 +66,15 @@ pub(super) struct Receiver<C> {
     unfinished_cut: Option<Request>,
     /// Added prefixes whose `Synced` event is still due.
     unsynced: BTreeSet<Prefix>,
-    /// When tracks count as interrupted, unless a session is established first.
-    grace_deadline: Timestamp,
 }
 
 impl<C: Consumer> Receiver<C> {
     pub fn build_engine(now: Timestamp, config: ClientConfig) -> Engine<Self> {
         let client = Client::new(config);
         let node = client.build_node(now);
-        let (feed, grace_deadline) = (Feed::new(&node.context, C::PLANE), Timestamp::MAX);
+        let feed = Feed::new(&node.context, C::PLANE);
         let (interest, consumer, unfinished_cut, unsynced) = Default::default();
-        Engine::new(node, Self { client, feed, interest, consumer, unfinished_cut, unsynced, grace_deadline })
+        Engine::new(node, Self { client, feed, interest, consumer, unfinished_cut, unsynced })
     }
 
     #[inline]
@@ -123,6 +119,7 @@ impl<C: Consumer> Receiver<C> {
     fn start_cut(&mut self, context: &mut Context, request: Request) {
         self.consumer.handle_applied(context, &mut self.feed, &request, &self.interest.applied);
         self.unfinished_cut = Some(request);
+        context.schedule_work(Timer::Park(Client::get_channel(C::PLANE)));
     }
 
     /// Parks and ends the uncovered tracks. It precedes further input, timers and a close.
@@ -158,7 +155,7 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn handle_established(&mut self, node: &mut Node, _session: SessionId) -> Result<(), CloseReason> {
-        self.grace_deadline = Timestamp::MAX;
+        node.context.timer_table.stop(Timer::Reconnect);
         self.feed.set_connection(&node.context, Connection::Established);
         Ok(())
     }
@@ -174,7 +171,7 @@ impl<C: Consumer> Role for Receiver<C> {
         self.interest.handle_closed();
         self.feed.remove_routes();
         if self.feed.get_connection() == Connection::Established {
-            self.grace_deadline = context.now + context.timers.grace_period;
+            context.start_timer(Timer::Reconnect, context.timers.grace_period);
             self.feed.set_connection(context, Connection::Reconnecting);
         }
         if !reason.code.is_refusal() {
@@ -243,10 +240,8 @@ impl<C: Consumer> Role for Receiver<C> {
                 FeedEvent::TrackReadable(id) => {
                     self.consumer.handle_track_readable(context, &mut self.feed, id)
                 }
-                FeedEvent::TrackUnlisted(id)
-                    if C::PLANE == PlaneKind::Data && !self.consumer.refers_to(id) => {}
-                FeedEvent::TrackChanged(id) | FeedEvent::TrackUnlisted(id) => {
-                    context.budget.spend(Work::Change, usize::from(C::PLANE == PlaneKind::Data));
+                FeedEvent::TrackChanged(id) => {
+                    context.budget.spend(Work::Change, 1);
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
                 }
                 FeedEvent::EditApplied => {
@@ -274,22 +269,15 @@ impl<C: Consumer> Role for Receiver<C> {
         !batch.has_capacity()
     }
 
-    fn handle_timeout(&mut self, node: &mut Node) {
+    fn handle_timer(&mut self, node: &mut Node, timer: Timer) {
         let context = &mut node.context;
-        self.feed.advance_sweep(context, |id| self.consumer.refers_to(id));
         self.finish_cut(context);
-        if context.now >= self.grace_deadline {
-            self.grace_deadline = Timestamp::MAX;
-            self.feed.set_connection(context, Connection::Lost);
+        match timer {
+            Timer::Park(_) => {}
+            Timer::Sweep(_) => self.feed.advance_sweep(context, |id| self.consumer.refers_to(id)),
+            Timer::Reconnect => self.feed.set_connection(context, Connection::Lost),
+            _ => self.consumer.handle_timer(context, &mut self.feed, timer),
         }
-        self.consumer.handle_timeout(context, &mut self.feed);
-    }
-
-    fn poll_timeout(&self) -> Timestamp {
-        if self.unfinished_cut.is_some() {
-            return Timestamp::ZERO;
-        }
-        self.grace_deadline.min(self.consumer.poll_timeout()).min(self.feed.get_store().poll_timeout())
     }
 
     fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore> {

@@ -46,7 +46,7 @@ pub enum Message<'a> {
 }
 
 /// The two independent instances of interest sets and routes on a session.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum PlaneKind {
     Data,
     /// Routes without records (E8).

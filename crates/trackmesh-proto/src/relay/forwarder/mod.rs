@@ -62,10 +62,10 @@ pub(super) enum ForwarderEvent {
 
 impl Forwarder {
     pub fn new(context: &Context, plane: PlaneKind, local_origin: OriginId) -> Self {
-        let store = TrackStore::new(context.timers.retention, MAX_SEGMENT_BYTES);
+        let store = TrackStore::new(context, plane, MAX_SEGMENT_BYTES);
         let (fan_in, local_tracks, scans, fan_out, demand, listing_waits, quotas, edit_batch, events) =
             Default::default();
-        let upstreams = UpstreamSelector::new(local_origin);
+        let upstreams = UpstreamSelector::new(plane, local_origin);
         let supply = Supply { local_origin, store, fan_in, upstreams, local_tracks, scans };
         Self { plane, supply, fan_out, demand, listing_waits, quotas, edit_batch, events }
     }
@@ -149,7 +149,7 @@ impl Forwarder {
 
     /// Offers a copy of `track`, without its records, until [`Self::release_track`].
     pub fn offer_track(&mut self, context: &mut Context, track: &Track) {
-        let id = self.supply.store.insert(context.now, &track.path, track.epoch, track.get_age(context.now));
+        let id = self.supply.store.insert(context, &track.path, track.epoch, track.get_age(context.now));
         self.supply.store.add_origin(id, self.supply.local_origin);
         if self.supply.local_tracks.get_state(id) != LocalState::Offered {
             self.set_local_state(context, id, LocalState::Offered);

@@ -2,7 +2,7 @@
 
 use super::{Forwarder, ForwarderEvent};
 use crate::budget::Work;
-use crate::context::Context;
+use crate::context::{Channel, Context};
 use crate::interest::Availability;
 use crate::relay::local_tracks::LocalState;
 use crate::relay::scans::Scan;
@@ -10,63 +10,47 @@ use crate::relay::supply::Supply;
 use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::store::{TrackId, Usage};
-use crate::{OriginId, Prefix, Timestamp};
+use crate::timer::Timer;
+use crate::{OriginId, Prefix};
 
 impl Forwarder {
-    pub fn poll_timeout(&self) -> Timestamp {
-        let Supply { store, upstreams, local_tracks, scans, .. } = &self.supply;
-        let local_deadline = local_tracks.get_next_timeout().map_or(Timestamp::MAX, |entry| entry.0);
-        store.poll_timeout().min(upstreams.poll_timeout()).min(scans.poll_timeout()).min(local_deadline)
-    }
-
-    pub fn handle_timeout(&mut self, context: &mut Context) {
-        // The sweep frees tracks, so it precedes every step that queues an event with a track id.
-        for id in self.supply.store.advance_sweep(context) {
+    pub fn advance_sweep(&mut self, context: &mut Context) {
+        let mut step = self.supply.store.advance_sweep(context);
+        while let Some(id) = step.pop_track(&self.supply.store) {
             self.sweep_track(context, id);
         }
-        self.supply.upstreams.expire_handovers(context, &mut self.supply.fan_in);
-        context.budget = Default::default();
-        if context.now >= self.supply.upstreams.get_check_deadline() {
-            for (_, (origin, slot)) in self.supply.upstreams.list_due_checks(context.now) {
-                self.check_previous_upstream(context, origin, slot);
-            }
-            self.supply.upstreams.schedule_checks(context.now);
-        }
+    }
+
+    pub fn finish_handover(&mut self, context: &mut Context, origin: OriginId) {
+        self.supply.upstreams.finish_handover(context, &mut self.supply.fan_in, origin);
         self.handle_upstream_events(context);
-        context.budget = Default::default();
-        while let Some(&slot) =
-            self.supply.scans.parking_sessions.first().filter(|_| context.budget.has_capacity())
-        {
-            match self.supply.fan_in[slot].park_slice(&self.supply.store) {
-                Some(visit_count) => context.budget.spend(Work::Visit, visit_count),
-                None => _ = self.supply.scans.parking_sessions.remove(&slot),
+    }
+
+    pub fn park_routes(&mut self, context: &mut Context, channel: Channel) {
+        while let Some(visit_count) = self.supply.fan_in[channel.slot].park_slice(&self.supply.store) {
+            context.budget.spend(Work::Visit, visit_count);
+            if !context.budget.has_capacity() {
+                return context.schedule_work(Timer::Park(channel));
             }
-        }
-        self.advance_scans(context);
-        while let Some((_, id)) =
-            self.supply.local_tracks.get_next_timeout().filter(|entry| entry.0 <= context.now)
-        {
-            self.expire_local_state(context, id);
         }
     }
 
-    fn expire_local_state(&mut self, context: &mut Context, id: TrackId) {
+    pub fn expire_local_state(&mut self, context: &mut Context, id: TrackId) {
         let timeout = self.supply.local_tracks.get_state(id).get_timeout(&context.timers);
         self.set_local_state(context, id, timeout.expect("a state with a timer has a timeout").1);
     }
 
-    fn check_previous_upstream(&mut self, context: &mut Context, origin: OriginId, slot: Slot) {
+    pub fn check_previous_upstream(&mut self, context: &mut Context, origin: OriginId, slot: Slot) {
         let Supply { fan_in, upstreams, .. } = &mut self.supply;
         let Some(mut previous) = upstreams.start_check(origin, slot) else { return };
         let old_prefixes = previous.restrict(context, fan_in, upstreams.get_interest(origin));
         let verdict = previous.check(context, &self.supply, &self.fan_out);
         self.supply.upstreams.finish_check(context, &mut self.supply.fan_in, previous, old_prefixes, verdict);
+        self.handle_upstream_events(context);
     }
 
-    fn advance_scans(&mut self, context: &mut Context) {
-        while context.budget.has_capacity()
-            && let Some((scan, origin, ids)) = self.supply.scans.take_slice(self.supply.store.get_index())
-        {
+    pub fn advance_scans(&mut self, context: &mut Context) {
+        while let Some((scan, origin, ids)) = self.supply.scans.take_slice(self.supply.store.get_index()) {
             context.budget.spend(Work::Visit, ids.len());
             for id in ids {
                 if (scan == Scan::Refresh || self.supply.get_upstream_track(id, origin).is_none())
@@ -78,6 +62,9 @@ impl Forwarder {
             if scan == Scan::Refresh && !self.supply.scans.is_pending(scan, origin, &Prefix::root()) {
                 // Listings have waited for the announcements that the scan may cause (E5).
                 self.events.push_back(ForwarderEvent::Synced { origin, prefix: Prefix::root() });
+            }
+            if !context.budget.has_capacity() {
+                return context.schedule_work(Timer::Scan(self.plane));
             }
         }
     }

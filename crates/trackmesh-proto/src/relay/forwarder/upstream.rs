@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
-use crate::context::Context;
+use crate::context::{Channel, Context};
 use crate::relay::local_tracks::LocalState;
 use crate::relay::scans::Scan;
 use crate::relay::supply::Supply;
@@ -15,8 +15,9 @@ use crate::routing::{Router, Upstream};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::TrackId;
+use crate::timer::Timer;
 use crate::wire::{PlaneKind, PlaneMessage, Record, RecordKind};
-use crate::{CloseReason, OriginId, Path, Prefix};
+use crate::{CloseReason, OriginFilter, OriginId, Path, Prefix};
 
 impl Forwarder {
     #[inline]
@@ -71,13 +72,13 @@ impl Forwarder {
 
     fn handle_requester_events(&mut self, context: &mut Context, slot: Slot) {
         while let Some(event) = self.supply.fan_in[slot].poll_event() {
-            let Supply { local_origin, store, fan_in, upstreams, scans, .. } = &mut self.supply;
+            let Supply { local_origin, store, fan_in, upstreams, .. } = &mut self.supply;
             match event {
                 RequesterEvent::EditApplied(edit) => {
                     // The uncovered routes are held downstream (E7).
                     fan_in[slot].start_parking(store, &edit);
                     if fan_in[slot].is_parking() {
-                        scans.parking_sessions.insert(slot);
+                        context.schedule_work(Timer::Park(Channel { slot, plane: self.plane }));
                     }
                     if let Some(origin) = edit.origin.get_origin() {
                         upstreams.advance_handover(context, fan_in, origin);
@@ -171,7 +172,7 @@ impl Forwarder {
     pub fn backfill_track(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
         let Supply { store, fan_in, .. } = &mut self.supply;
         for seqs in store[id].log.iter_holes() {
-            fan_in[slot].request_range(context, store, id, seqs);
+            fan_in[slot].request_records(context, store, id, OriginFilter::ANY, seqs);
         }
     }
 
@@ -236,6 +237,6 @@ impl Forwarder {
         origin: OriginId,
         paths: Range<Path>,
     ) {
-        self.supply.scans.start(context, self.supply.store.get_index(), scan, origin, paths);
+        self.supply.scans.start(context, &self.supply.store, scan, origin, paths);
     }
 }

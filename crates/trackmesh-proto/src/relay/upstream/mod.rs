@@ -8,29 +8,28 @@ use std::time::Duration;
 pub(super) use self::previous::{PreviousUpstream, Verdict};
 use super::fan_in::FanIn;
 use crate::collections::HashMap;
-use crate::context::Context;
+use crate::context::{Channel, Context};
 use crate::interest::InterestSet;
 use crate::requester::PrefixChange;
 use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::{OriginId, Prefix, PrefixSet, Timestamp};
+use crate::timer::Timer;
+use crate::wire::PlaneKind;
+use crate::{OriginId, Prefix, PrefixSet};
 
 /// Exceeds the longest expected round trip. An upstream that is slower may be failing silently.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(300);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct UpstreamSelector {
+    plane: PlaneKind,
     /// An origin without an entry is unreachable.
     upstreams: HashMap<OriginId, Upstream>,
     /// The union of the demand, which follows each origin's upstream.
     interest: InterestSet,
     handovers: BTreeMap<OriginId, Handover>,
-    /// No later than the earliest deadline in `handovers`.
-    handover_deadline: Option<Timestamp>,
     previous: BTreeMap<(OriginId, Slot), PreviousUpstream>,
-    /// No later than the earliest check in `previous`.
-    check_deadline: Timestamp,
     events: Vec<UpstreamEvent>,
 }
 
@@ -40,7 +39,6 @@ pub(super) struct UpstreamSelector {
 struct Handover {
     old_slot: Slot,
     target: Upstream,
-    deadline: Timestamp,
 }
 
 #[derive(Debug)]
@@ -54,8 +52,16 @@ pub(super) enum UpstreamEvent {
 }
 
 impl UpstreamSelector {
-    pub fn new(local_origin: OriginId) -> Self {
-        Self { upstreams: HashMap::from_iter([(local_origin, Upstream::Local)]), ..Self::default() }
+    pub fn new(plane: PlaneKind, local_origin: OriginId) -> Self {
+        let (interest, handovers, previous, events) = Default::default();
+        Self {
+            plane,
+            upstreams: HashMap::from_iter([(local_origin, Upstream::Local)]),
+            interest,
+            handovers,
+            previous,
+            events,
+        }
     }
 
     #[inline]
@@ -144,8 +150,13 @@ impl UpstreamSelector {
             old if old == upstream => return,
             // `Pending` follows a session that has closed, or that a handover stops.
             Upstream::Session(old) if upstream != Upstream::Pending && !prefixes.is_empty() => {
-                let previous = PreviousUpstream::new(context.now, origin, old.into(), prefixes.clone());
-                self.check_deadline = self.get_check_deadline().min(previous.check_at);
+                let previous = PreviousUpstream::new(
+                    context,
+                    origin,
+                    Channel { slot: old.into(), plane: self.plane },
+                    prefixes.clone(),
+                );
+
                 self.previous.insert((origin, old.into()), previous);
             }
             _ => self.request_changes(context, fan_in, origin, prefixes.iter(), PrefixChange::Remove),
@@ -177,18 +188,25 @@ impl UpstreamSelector {
         target: Upstream,
     ) {
         self.set_upstream(context, fan_in, origin, Upstream::Pending);
-        let deadline = context.now + HANDOVER_TIMEOUT;
-        self.handovers.insert(origin, Handover { old_slot, target, deadline });
-        self.handover_deadline.get_or_insert(deadline);
+        self.handovers.insert(origin, Handover { old_slot, target });
+        context.start_timer(Timer::Handover(self.plane, origin), HANDOVER_TIMEOUT);
         self.advance_handover(context, fan_in, origin);
     }
 
-    /// Finishes the handover of `origin` if its marker has arrived or it has timed out.
+    /// Finishes the handover of `origin` if its marker has arrived.
     pub fn advance_handover(&mut self, context: &mut Context, fan_in: &mut FanIn, origin: OriginId) {
-        let Some(&Handover { old_slot, target, deadline }) = self.handovers.get(&origin) else { return };
-        if context.now >= deadline || !fan_in[old_slot].awaits_marker(origin.into()) {
-            self.handovers.remove(&origin);
-            self.set_upstream(context, fan_in, origin, target);
+        if self
+            .handovers
+            .get(&origin)
+            .is_some_and(|handover| !fan_in[handover.old_slot].awaits_marker(origin.into()))
+        {
+            self.finish_handover(context, fan_in, origin);
+        }
+    }
+
+    pub fn finish_handover(&mut self, context: &mut Context, fan_in: &mut FanIn, origin: OriginId) {
+        if let Some(handover) = self.handovers.remove(&origin) {
+            self.set_upstream(context, fan_in, origin, handover.target);
         }
     }
 
@@ -226,36 +244,5 @@ impl UpstreamSelector {
         } else {
             self.previous.insert((origin, slot), previous);
         }
-    }
-
-    pub fn expire_handovers(&mut self, context: &mut Context, fan_in: &mut FanIn) {
-        if self.handover_deadline.is_some_and(|deadline| context.now >= deadline) {
-            for origin in Vec::from_iter(self.handovers.keys().copied()) {
-                self.advance_handover(context, fan_in, origin);
-            }
-            self.handover_deadline = self.handovers.values().map(|handover| handover.deadline).min();
-        }
-    }
-
-    pub fn get_check_deadline(&self) -> Timestamp {
-        if self.previous.is_empty() { Timestamp::MAX } else { self.check_deadline }
-    }
-
-    pub fn list_due_checks(&self, now: Timestamp) -> Vec<(Timestamp, (OriginId, Slot))> {
-        let entries = self.previous.iter().map(|(key, previous)| (previous.check_at, *key));
-        let mut due_entries = Vec::from_iter(entries.filter(|(check_at, _)| *check_at <= now));
-        due_entries.sort_unstable();
-        due_entries
-    }
-
-    pub fn schedule_checks(&mut self, now: Timestamp) {
-        let earliest =
-            self.previous.values().map(|previous| previous.check_at).fold(Timestamp::MAX, Ord::min);
-        self.check_deadline =
-            if earliest <= now { now } else { earliest.max(now + previous::MIN_CHECK_INTERVAL) };
-    }
-
-    pub fn poll_timeout(&self) -> Timestamp {
-        self.get_check_deadline().min(self.handover_deadline.unwrap_or(Timestamp::MAX))
     }
 }

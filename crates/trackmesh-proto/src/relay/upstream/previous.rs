@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::budget::Work;
-use crate::context::Context;
+use crate::context::{Channel, Context};
 use crate::interest::RouteState;
 use crate::path::PathRanges;
 use crate::relay::fan_in::FanIn;
@@ -14,6 +14,7 @@ use crate::responder::{Cursor, TrackProvider};
 use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::store::TrackId;
+use crate::timer::Timer;
 use crate::{OriginId, PrefixSet, Timestamp};
 
 /// A check may visit every track of the origin, so the interval grows with the time since the change.
@@ -29,7 +30,7 @@ pub(in crate::relay) struct PreviousUpstream {
     started_at: Timestamp,
     /// The start of the current timeout.
     renewed_at: Timestamp,
-    pub(super) check_at: Timestamp,
+    timer: Timer,
     /// What an unfinished check has yet to visit.
     unchecked_paths: PathRanges,
     /// Whether routing excludes a cycle of previous upstreams, for as long as the origin stays unreachable.
@@ -45,15 +46,22 @@ pub(in crate::relay) enum Verdict {
 }
 
 impl PreviousUpstream {
-    pub(super) fn new(now: Timestamp, origin: OriginId, slot: Slot, prefixes: PrefixSet) -> Self {
-        let (check_at, unchecked_paths) = (now + MIN_CHECK_INTERVAL, PathRanges::new());
+    pub(super) fn new(
+        context: &mut Context,
+        origin: OriginId,
+        channel: Channel,
+        prefixes: PrefixSet,
+    ) -> Self {
+        let (now, slot, timer, unchecked_paths) =
+            (context.now, channel.slot, Timer::PreviousUpstream(channel, origin), PathRanges::new());
+        context.start_timer(timer, MIN_CHECK_INTERVAL);
         Self {
             origin,
             slot,
             prefixes,
             started_at: now,
             renewed_at: now,
-            check_at,
+            timer,
             unchecked_paths,
             is_loop_free: false,
         }
@@ -94,7 +102,7 @@ impl PreviousUpstream {
         };
         let has_timed_out = context.now >= self.renewed_at + timeout;
         if !has_timed_out && !self.prefixes.iter().all(|prefix| supply.is_synced(self.origin, prefix)) {
-            return self.schedule_check(context.now);
+            return self.schedule_check(context);
         }
         if self.unchecked_paths.is_empty() {
             self.unchecked_paths
@@ -115,15 +123,22 @@ impl PreviousUpstream {
                 if has_timed_out {
                     self.renewed_at = context.now;
                 }
-                return self.schedule_check(context.now);
+                return self.schedule_check(context);
             }
         }
-        if self.unchecked_paths.is_empty() { Verdict::Release } else { Verdict::Undecided }
+        if self.unchecked_paths.is_empty() {
+            Verdict::Release
+        } else {
+            context.schedule_work(self.timer);
+            Verdict::Undecided
+        }
     }
 
-    fn schedule_check(&mut self, now: Timestamp) -> Verdict {
-        self.check_at =
-            now + (now.duration_since(self.started_at) / 8).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+    fn schedule_check(&mut self, context: &mut Context) -> Verdict {
+        context.start_timer(
+            self.timer,
+            (context.now.duration_since(self.started_at) / 8).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL),
+        );
         self.restart_check();
         Verdict::Keep
     }

@@ -5,8 +5,6 @@ mod review;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
 use super::coverage::Coverage;
 use super::delivery::EventQueue;
 use super::epochs::{Progress, Subscription};
@@ -15,12 +13,14 @@ use super::feed::Feed;
 use super::interest::Request;
 use super::role::Consumer;
 use super::tombstones::Tombstones;
+use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::path::PathRanges;
 use crate::store::TrackId;
+use crate::timer::Timer;
 use crate::wire::PlaneKind;
-use crate::{Prefix, PrefixSet, Timestamp};
+use crate::{Prefix, PrefixSet};
 
 /// How often a path with several epochs is examined, and how long a gap may grow unreported.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,12 +28,11 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(super) struct Subscriber {
     /// The covered tracks that have a route or are being delivered.
-    subscriptions: FxHashMap<TrackId, Subscription>,
+    subscriptions: HashMap<TrackId, Subscription>,
     coverage: Coverage,
     /// The paths that have been uncovered since a subscription was last inserted.
     uncovered_paths: PathRanges,
     tombstones: Tombstones,
-    reviews: BTreeSet<(Timestamp, TrackId)>,
     /// Includes every track with an unreported gap.
     gap_tracks: BTreeSet<TrackId>,
     /// Newly announced tracks. They start after the run of announcements, which may include a younger epoch.
@@ -94,6 +93,7 @@ impl Consumer for Subscriber {
             self.reconcile_epochs(context, feed, id);
         } else if self.insert_subscription(context, feed, id) {
             self.new_tracks.push(id);
+            context.schedule_work(Timer::NewTracks);
         }
     }
 
@@ -109,21 +109,12 @@ impl Consumer for Subscriber {
         self.subscriptions.contains_key(&id)
     }
 
-    fn handle_timeout(&mut self, context: &mut Context, feed: &mut Feed) {
+    fn handle_timer(&mut self, context: &mut Context, feed: &mut Feed, timer: Timer) {
         self.start_new_tracks(context, feed);
-        while let Some((_, id)) = self.reviews.first().copied().filter(|entry| entry.0 <= context.now) {
-            self.reviews.pop_first();
-            self.get_subscription(id).review_at = Timestamp::MAX;
+        if let Timer::Track(id) = timer {
             self.report_gap(feed, id);
             self.reconcile_epochs(context, feed, id);
         }
-    }
-
-    fn poll_timeout(&self) -> Timestamp {
-        if !self.new_tracks.is_empty() {
-            return Timestamp::ZERO;
-        }
-        self.reviews.first().map_or(Timestamp::MAX, |entry| entry.0)
     }
 }
 
@@ -158,7 +149,7 @@ impl Subscriber {
 
     fn remove_subscription(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId, is_covered: bool) {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
-        self.reviews.remove(&(subscription.review_at, id));
+        context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
         let track = &feed[id];
         if is_covered || matches!(subscription.progress, Progress::Finished) {
@@ -183,15 +174,6 @@ impl Subscriber {
         }
     }
 
-    fn schedule_review(&mut self, id: TrackId, deadline: Timestamp) {
-        let review_at = &mut self.get_subscription(id).review_at;
-        if deadline < *review_at {
-            let old_deadline = std::mem::replace(review_at, deadline);
-            self.reviews.remove(&(old_deadline, id));
-            self.reviews.insert((deadline, id));
-        }
-    }
-
     /// Delivers a track's new records. Returns whether its path needs a review.
     #[inline]
     fn advance_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
@@ -210,7 +192,7 @@ impl Subscriber {
                 } else if delivery.has_pending_gap() || (is_detached && subscription.interrupted_at.is_none())
                 {
                     self.gap_tracks.insert(id);
-                    self.schedule_review(id, context.now + REVIEW_INTERVAL);
+                    context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
                 }
                 is_finished
             }

@@ -10,6 +10,7 @@ use crate::subscriber::delivery::Delivery;
 use crate::subscriber::epochs::{Progress, Subscription, select_epoch};
 use crate::subscriber::event::{EndReason, Event};
 use crate::subscriber::feed::Feed;
+use crate::timer::Timer;
 
 impl Subscriber {
     /// Brings delivery into line with the routes and epochs of the path of track `id`.
@@ -24,7 +25,7 @@ impl Subscriber {
         }
         ids.retain(|id| !matches!(self.subscriptions[id].progress, Progress::Finished));
         if ids.len() > 1 {
-            self.schedule_review(ids[0], context.now + REVIEW_INTERVAL);
+            context.timer_table.set_if_earlier(Timer::Track(ids[0]), context.now + REVIEW_INTERVAL);
             ids.iter().for_each(|id| self.fetch_waiting_epoch(context, feed, *id));
         }
     }
@@ -80,7 +81,7 @@ impl Subscriber {
                 let reason = if track.is_ended { EndReason::Finished } else { EndReason::Lost };
                 self.end_delivery(feed, id, reason);
             }
-            Some(deadline) => self.schedule_review(id, deadline),
+            Some(deadline) => context.timer_table.set_if_earlier(Timer::Track(id), deadline),
             None => {}
         }
         if availability >= Availability::Held

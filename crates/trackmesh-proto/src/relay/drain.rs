@@ -1,0 +1,48 @@
+//! Whether the peers of a draining relay have all its records. Those of a departed publisher exist
+//! only here, so each peer must catch up and confirm once.
+
+use std::collections::BTreeMap;
+
+use super::forwarder::Forwarder;
+use crate::SessionId;
+use crate::node::Node;
+
+#[derive(Debug)]
+pub(super) enum Drain {
+    /// Clients have the grace period to move, or peers may still request retained tracks.
+    Serving,
+    /// The sessions that may still lack records, with the stream offset at which they have all.
+    Flushing(BTreeMap<SessionId, Option<u64>>),
+}
+
+impl Drain {
+    /// Called periodically, from the end of the grace period.
+    pub fn advance(&mut self, node: &Node, data: &Forwarder) {
+        if data.get_supply().local_tracks.has_only_copies(&node.context) {
+            *self = Self::Serving;
+        } else if let Self::Serving = self {
+            *self = Self::Flushing(node.sessions.iter().map(|(_, session)| (session.id, None)).collect());
+        }
+        let Self::Flushing(offsets) = self else { return };
+        offsets.retain(|id, offset| {
+            let Some(slot) = node.find_slot(*id) else { return false };
+            let session = &node.sessions[slot.index()];
+            if data.get_fan_out()[slot].is_caught_up() {
+                offset.get_or_insert(session.detector.count_sent_bytes());
+            }
+            session.is_usable
+                && offset.is_none_or(|offset| session.detector.count_acknowledged_bytes() < offset)
+        });
+    }
+
+    /// Returns whether every peer has caught up, and no neighbour routes through this relay.
+    pub fn is_complete(&self, node: &Node, data: &Forwarder) -> bool {
+        let supply = data.get_supply();
+        let has_transit = node.sessions.iter().any(|(_, session)| {
+            let interest = data.get_fan_out()[session.id.into()].get_state().get_interest();
+            interest.iter().any(|(origin, _)| !origin.matches(supply.local_origin))
+        });
+        let is_flushed = matches!(self, Self::Flushing(offsets) if offsets.is_empty()) && !has_transit;
+        !supply.local_tracks.has_only_copies(&node.context) && (node.sessions.is_empty() || is_flushed)
+    }
+}

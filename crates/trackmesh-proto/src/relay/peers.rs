@@ -1,0 +1,123 @@
+//! Establishing a relay's sessions: their policies, duplicates, and token renewals.
+
+use super::admission::check_relay;
+use super::lifecycle::Phase;
+use super::role::Relay;
+use crate::node::Node;
+use crate::requester::RequesterPolicy;
+use crate::responder::ResponderPolicy;
+use crate::session::Session;
+use crate::slot::Slot;
+use crate::wire::{Hello, PlaneKind, SessionMessage};
+use crate::{CloseCode, CloseReason, PeerKind, SessionId};
+
+/// Holds the resume cursors of about 20,000 tracks.
+const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
+
+impl Relay {
+    pub fn admit_peer(&mut self, node: &mut Node, id: SessionId, hello: &Hello) -> Result<(), CloseReason> {
+        let (session, max_sessions) =
+            (&node.sessions[Slot::from(id).index()], self.config.limits.max_sessions);
+        // Clients cannot use up the sessions that links need.
+        let client_count = if hello.kind == PeerKind::Relay { 0 } else { self.admission.count_clients() };
+        if self.neighbours.len() + client_count >= max_sessions {
+            return Err(CloseReason::new(
+                CloseCode::TooManySessions,
+                format!("`max_sessions` is {max_sessions}"),
+            ));
+        }
+        if hello.kind == PeerKind::Relay {
+            return check_relay(session, hello, self.origin);
+        }
+        if hello.has_fallback && matches!(self.phase, Phase::Draining { .. }) {
+            return Err(self.describe_drain());
+        }
+        self.admission.authorize_client(&mut node.context, session, &hello.token.0)
+    }
+
+    /// Derives an established session's policies from its grant and the configured limits.
+    pub fn apply_policy(&mut self, node: &Node, id: SessionId) {
+        let (slot, limits) = (Slot::from(id), &self.config.limits);
+        let peer = node.sessions[slot.index()].get_peer();
+        let mut inbound = RequesterPolicy::for_relay(limits);
+        let mut outbound = ResponderPolicy::for_relay(&node.context, peer.max_lag);
+        outbound.names_origins = peer.kind == PeerKind::Relay;
+        outbound.measures_joins = peer.kind == PeerKind::Subscriber;
+        if let Some(grant) = self.admission.get_grant(id) {
+            inbound = RequesterPolicy {
+                publish: grant.publish.clone(),
+                max_routes: limits.max_client_routes,
+                omits_resume_cursors: true,
+            };
+            (outbound.subscribe, outbound.max_resume_bytes) =
+                (grant.subscribe.clone(), MAX_CLIENT_RESUME_BYTES);
+            (outbound.max_prefixes, outbound.max_fetches) =
+                (limits.max_client_prefixes, limits.max_client_routes);
+            outbound.max_edit_rate = Some(limits.max_client_edit_rate);
+            if peer.kind == PeerKind::Publisher {
+                self.planes[PlaneKind::Data].set_publisher(slot, &grant.publish, &peer.name);
+            }
+        }
+        for plane in &mut self.planes {
+            plane.get_requester_mut(slot).set_policy(inbound.clone());
+            plane.get_responder_mut(slot).set_policy(outbound.clone());
+        }
+    }
+
+    /// Hands an established session to the router, unless a better one links the same two processes.
+    pub fn add_neighbour(&mut self, node: &mut Node, id: SessionId) -> Result<(), CloseReason> {
+        let (now, session) = (node.now(), &node.sessions[Slot::from(id).index()]);
+        let peer = session.get_peer();
+        let origin = peer.origin.expect("`check_relay` found an origin");
+        if let Some(old_id) = self.neighbours.get(&origin).copied() {
+            let old_session = &node.sessions[Slot::from(old_id).index()];
+            let detail = format!("relays {} and {} already have a session", self.config.id, peer.name);
+            let reason = CloseReason::new(CloseCode::DuplicateSession, detail);
+            if old_session.is_usable && self.rank_session(old_session) > self.rank_session(session) {
+                return Err(reason);
+            }
+            self.router.remove_neighbour(now, old_id);
+            node.pending_closes.push((old_id, reason));
+        }
+        self.neighbours.insert(origin, id);
+        let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
+        self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
+        self.apply_routing_events(node);
+        Ok(())
+    }
+
+    /// Both ends rank alike: first a session that the lower incarnation dialled, then the newer dial.
+    fn rank_session(&self, session: &Session) -> (bool, u64) {
+        let (peer, is_dialler) = (session.get_peer(), session.options.is_dialler);
+        (
+            is_dialler == (Some(self.origin) < peer.origin),
+            if is_dialler { session.id.0 } else { peer.session_number },
+        )
+    }
+
+    /// Replaces a client's grant, and cuts its interest to it. `GRANT` is the marker of that cut.
+    pub fn renew_token(&mut self, node: &mut Node, id: SessionId, token: &str) -> Result<(), CloseReason> {
+        let slot = Slot::from(id);
+        self.planes[PlaneKind::Data].get_responder_mut(slot).check_edit_rate(node.now())?;
+        self.admission.authorize_client(&mut node.context, &node.sessions[slot.index()], token)?;
+        self.apply_policy(node, id);
+        let grant = self.admission.get_grant(id).expect("the client has been authorized");
+        let supply = self.planes[PlaneKind::Data].get_supply();
+        let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
+        if let Some(path) = tracks
+            .filter(|track| !track.is_ended && !grant.publish.covers(&track.path))
+            .map(|track| &track.path)
+            .min()
+        {
+            return Err(CloseReason::new(
+                CloseCode::Unauthorized,
+                format!("track {path} is outside the renewed publish grant"),
+            ));
+        }
+        for plane in &mut self.planes {
+            plane.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
+        }
+        self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! The one table of an endpoint's deadlines.
+
+use std::collections::BTreeMap;
+
+use crate::context::Channel;
+use crate::slot::Slot;
+use crate::store::TrackId;
+use crate::wire::PlaneKind;
+use crate::{OriginId, SessionId, Timestamp};
+
+/// Unfinished work is a timer that is due at once, so it continues after the other due timers.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Timer {
+    Heartbeat,
+    /// A session may become unusable or time out (L1).
+    Liveness,
+    Flush,
+    /// The session has input that is not yet decoded.
+    Input(Slot),
+    Sweep(PlaneKind),
+    /// At a relay, the track's local state times out. At a subscriber, its path is examined.
+    Track(TrackId),
+
+    /// A relay has started, or checks its drain.
+    Phase,
+    Routing,
+    Token(SessionId),
+    /// The probes that block a subscriber's route changes time out (E9).
+    RouteWindow(Slot),
+    Handover(PlaneKind, OriginId),
+    PreviousUpstream(Channel, OriginId),
+    /// The requester has uncovered routes to park.
+    Park(Channel),
+    Scan(PlaneKind),
+
+    /// A client without a session stops waiting for one.
+    Reconnect,
+    /// A publisher withdraws its ended tracks.
+    Release,
+    /// A subscriber starts the tracks that have just been announced.
+    NewTracks,
+}
+
+/// Each lane gets its own work budget, because hundreds of thousands of tracks can time out together.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Lane {
+    Sessions,
+    Tracks,
+}
+
+impl Lane {
+    pub const ALL: [Self; 2] = [Self::Sessions, Self::Tracks];
+
+    fn from_timer(timer: Timer) -> Self {
+        if matches!(timer, Timer::Track(_)) { Self::Tracks } else { Self::Sessions }
+    }
+}
+
+/// A deadline, and a number that orders equal deadlines by when they were set.
+type Position = (Timestamp, u64);
+
+#[derive(Debug, Default)]
+pub(crate) struct TimerTable {
+    positions: BTreeMap<Timer, Position>,
+    lanes: [BTreeMap<Position, Timer>; 2],
+    set_count: u64,
+}
+
+impl TimerTable {
+    pub fn get(&self, timer: Timer) -> Option<Timestamp> {
+        self.positions.get(&timer).map(|position| position.0)
+    }
+
+    /// Sets or replaces the deadline of `timer`.
+    pub fn set(&mut self, timer: Timer, deadline: Timestamp) {
+        if self.get(timer) != Some(deadline) {
+            self.set_count += 1;
+            let (position, lane) =
+                ((deadline, self.set_count), &mut self.lanes[Lane::from_timer(timer) as usize]);
+            if let Some(old_position) = self.positions.insert(timer, position) {
+                lane.remove(&old_position);
+            }
+            lane.insert(position, timer);
+        }
+    }
+
+    /// Sets `timer`, unless it already expires by `deadline`.
+    pub fn set_if_earlier(&mut self, timer: Timer, deadline: Timestamp) {
+        if self.get(timer).is_none_or(|old_deadline| deadline < old_deadline) {
+            self.set(timer, deadline);
+        }
+    }
+
+    pub fn stop(&mut self, timer: Timer) {
+        if let Some(position) = self.positions.remove(&timer) {
+            self.lanes[Lane::from_timer(timer) as usize].remove(&position);
+        }
+    }
+
+    #[inline]
+    pub fn get_next_deadline(&self, lane: Lane) -> Timestamp {
+        self.lanes[lane as usize].first_key_value().map_or(Timestamp::MAX, |(position, _)| position.0)
+    }
+
+    /// Stops and returns the timer of `lane` that has been due the longest.
+    pub fn pop_expired(&mut self, lane: Lane, now: Timestamp) -> Option<Timer> {
+        let timer = self.lanes[lane as usize].first_entry().filter(|entry| entry.key().0 <= now)?.remove();
+        self.positions.remove(&timer);
+        Some(timer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn continued_work_follows_the_other_due_timers() {
+        let (mut table, now) = (TimerTable::default(), Timestamp::from_micros(5));
+        table.set(Timer::Heartbeat, now);
+        table.set(Timer::Routing, Timestamp::MAX);
+        table.set_if_earlier(Timer::Routing, now);
+        table.set_if_earlier(Timer::Heartbeat, Timestamp::MAX);
+        table.set(Timer::Flush, Timestamp::ZERO);
+        table.stop(Timer::Flush);
+        assert_eq!(table.pop_expired(Lane::Sessions, now), Some(Timer::Heartbeat));
+        table.set(Timer::Heartbeat, now);
+
+        let expired = Vec::from_iter(std::iter::from_fn(|| table.pop_expired(Lane::Sessions, now)));
+        assert_eq!(expired, [Timer::Routing, Timer::Heartbeat]);
+        assert_eq!(table.get_next_deadline(Lane::Sessions), Timestamp::MAX);
+    }
+}
