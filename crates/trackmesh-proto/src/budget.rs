@@ -34,6 +34,8 @@ impl Default for WorkBudget {
 }
 
 impl WorkBudget {
+    pub const UNLIMITED: Self = Self { remaining: usize::MAX };
+
     /// Returns the budget for work that has been due for `delay`.
     pub fn with_delay(delay: Duration) -> Self {
         Self { remaining: (BASE_BUDGET as u128 + delay.as_nanos()).min(MAX_BUDGET as u128) as usize }

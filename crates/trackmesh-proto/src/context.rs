@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::budget::WorkBudget;
+use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
 use crate::timer::{Timer, TimerTable};
@@ -17,6 +17,8 @@ pub(crate) struct Context {
     pub statistics: Statistics,
     pub timer_table: TimerTable,
     pub budget: WorkBudget,
+    /// Large collections that are being dropped.
+    garbage: Vec<Box<dyn Iterator<Item = ()> + Send + Sync>>,
     /// The sessions with output that is due now.
     pub urgent: SlotQueue,
     /// The sessions with output that waits for the flush timer.
@@ -32,13 +34,34 @@ pub(crate) struct Channel {
 
 impl Context {
     pub fn new(now: Timestamp, timers: Timers, limits: Limits) -> Self {
-        let (statistics, timer_table, budget, urgent, deferred) = Default::default();
-        Self { now, timers, limits, statistics, timer_table, budget, urgent, deferred }
+        let (statistics, timer_table, budget, garbage, urgent, deferred) = Default::default();
+        Self { now, timers, limits, statistics, timer_table, budget, garbage, urgent, deferred }
     }
 
     /// Sets `timer` to expire after `timeout`.
     pub fn start_timer(&mut self, timer: Timer, timeout: Duration) {
         self.timer_table.set(timer, self.now + timeout);
+    }
+
+    /// Drops `items`. Beyond the first slice, that continues within later work budgets.
+    pub fn free_in_slices(&mut self, mut items: impl Iterator + Send + Sync + 'static) {
+        if items.nth(SLICE_LENGTH).is_some() {
+            self.garbage.push(Box::new(items.map(drop)));
+            self.schedule_work(Timer::Free);
+        }
+    }
+
+    /// Handles [`Timer::Free`].
+    pub fn free_garbage(&mut self) {
+        while let Some(items) = self.garbage.last_mut() {
+            if !self.budget.has_capacity() {
+                return self.schedule_work(Timer::Free);
+            }
+            self.budget.spend(Work::Visit, SLICE_LENGTH);
+            if items.nth(SLICE_LENGTH).is_none() {
+                self.garbage.pop();
+            }
+        }
     }
 
     /// Makes `timer` due, so that its work continues with the next budget.

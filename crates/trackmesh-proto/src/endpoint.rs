@@ -24,10 +24,17 @@ pub trait Endpoint {
     fn open_session(&mut self, now: Timestamp, options: SessionOptions) -> SessionId;
 
     /// Decodes `input`, which may end inside a message. Invalid input closes the session.
-    /// Of input that takes long to process, up to 256 KiB are kept for `handle_timeout`, which is then due.
+    /// Input beyond one work budget is kept. `handle_timeout` is then due, and decodes more, as does
+    /// another call, even with empty `input`.
     fn handle_input(&mut self, now: Timestamp, session: SessionId, input: &[u8]);
 
+    /// Returns false while 256 KiB of input are kept. The driver then reads no more from `session`.
+    fn has_input_capacity(&self, _session: SessionId) -> bool {
+        true
+    }
+
     /// Closes `session`. Use [`crate::CloseCode::ConnectionLost`] when the transport has failed.
+    /// That takes effect after the input that is kept.
     fn close_session(&mut self, now: Timestamp, session: SessionId, reason: CloseReason);
 
     /// Processes every timer whose deadline is at or before `now`.

@@ -2,16 +2,14 @@
 
 use std::collections::VecDeque;
 
-use slab::Slab;
-
 use crate::context::Context;
-use crate::session::Session;
+use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::{CloseReason, SessionEvent, SessionId, Timers, Timestamp};
 
 pub(crate) struct Node {
     pub context: Context,
-    pub sessions: Slab<Session>,
+    pub sessions: SessionTable,
     pub events: VecDeque<SessionEvent>,
     /// Sessions that the role has asked to close.
     pub pending_closes: Vec<(SessionId, CloseReason)>,
@@ -36,7 +34,6 @@ impl Node {
     /// Returns the slot of a session that is still open.
     #[inline]
     pub fn find_slot(&self, id: SessionId) -> Option<Slot> {
-        Some(Slot::from(id))
-            .filter(|slot| self.sessions.get(slot.index()).is_some_and(|session| session.id == id))
+        Some(Slot::from(id)).filter(|slot| self.sessions.get(*slot).is_some_and(|session| session.id == id))
     }
 }

@@ -49,7 +49,7 @@ pub enum PathError {
 impl Path {
     /// Returns `/`, which contains every path.
     pub fn root() -> Self {
-        Self("/".into())
+        Self(arcstr::literal!("/"))
     }
 
     pub fn is_root(&self) -> bool {
@@ -89,12 +89,29 @@ impl Path {
     /// Returns the least key above this path and its descendants. It is valid only as a range bound.
     pub(crate) fn to_upper_bound(&self) -> Self {
         // `0` is the byte after `/`.
-        Self(format!("{}0", &self.0[..self.0.len() - 1]).into())
+        Self([&self.0[..self.0.len() - 1], "0"].concat().into())
     }
 
     /// Returns the range of the paths that this prefix covers.
     pub(crate) fn to_range(&self) -> Range<Self> {
         self.clone()..self.to_upper_bound()
+    }
+
+    /// Returns the range that has only this path.
+    pub(crate) fn to_exact_range(&self) -> Range<Self> {
+        self.clone()..Self([&self.0, "\0"].concat().into())
+    }
+
+    /// Returns the ranges, in order, of the paths within this prefix that none of `nested` covers.
+    /// Those are within it, sorted, and do not overlap.
+    pub(crate) fn subtract_prefixes<'a>(&self, nested: impl Iterator<Item = &'a Self>) -> Vec<Range<Self>> {
+        let mut start = self.clone();
+        let mut ranges = Vec::from_iter(
+            nested.map(|prefix| std::mem::replace(&mut start, prefix.to_upper_bound())..prefix.clone()),
+        );
+        ranges.push(start..self.to_upper_bound());
+        ranges.retain(|range| !range.is_empty());
+        ranges
     }
 
     /// Returns [`Self::to_range`] under `origin`.

@@ -42,6 +42,10 @@ impl<T> Default for SlotTable<T> {
 }
 
 impl<T> SlotTable<T> {
+    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
+        (0..self.0.len() as u32).map(Slot)
+    }
+
     /// Sets the value for a new session, whose slot is either reused or the next.
     pub fn insert(&mut self, slot: Slot, value: T) {
         if slot.index() == self.0.len() {

@@ -15,8 +15,10 @@ pub(crate) enum Timer {
     /// A session may become unusable or time out (L1).
     Liveness,
     Flush,
-    /// The session has input that is not yet decoded.
+    /// The session has input that is not yet decoded, or an edit that is partly applied.
     Input(Slot),
+    /// Large collections are being dropped.
+    Free,
     Sweep(PlaneKind),
     /// At a relay, the track's local state times out. At a subscriber, its path is examined.
     Track(TrackId),
@@ -32,6 +34,16 @@ pub(crate) enum Timer {
     /// The requester has uncovered routes to park.
     Park(Channel),
     Scan(PlaneKind),
+    /// The client has changes that are not yet in the demand.
+    ClientDemand(Channel),
+    /// The clients' prefixes are being compared with the origin's new claims.
+    Claims(PlaneKind, OriginId),
+    /// Listings may no longer have to wait for an upstream.
+    Listings(PlaneKind),
+    /// An origin's tracks are being copied to, or removed from, the watch plane.
+    Mirror,
+    /// The state of the closed session is being removed.
+    Close(Slot),
 
     /// A client without a session stops waiting for one.
     Reconnect,

@@ -49,7 +49,7 @@ impl<R: Role> Engine<R> {
         let mut quota = self.flush_timer.get_session_quota(node.timers(), node.sessions.len());
         let small_write_gap = self.flush_timer.get_small_write_gap(node.timers(), node.sessions.len());
         node.context.deferred.retain(|slot| {
-            let Some(session) = node.sessions.get(slot.index()) else { return false };
+            let Some(session) = node.sessions.get(slot) else { return false };
             let responder = self.role.get_responder(Channel { slot, plane: PlaneKind::Data });
             let is_due = quota > 0
                 && (now >= session.last_output_at + small_write_gap

@@ -12,9 +12,6 @@ use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 /// A partial message is extended in steps that start at this size and double.
 const MIN_EXTENSION_BYTES: usize = 512;
 
-/// Bounds the input of one session that waits for its next slice.
-pub(super) const MAX_BACKLOG_BYTES: usize = 256 * 1024;
-
 /// Why input processing stopped.
 enum Close {
     Local(CloseReason),
@@ -30,60 +27,73 @@ impl<E: Into<CloseReason>> From<E> for Close {
 impl<R: Role> Engine<R> {
     pub fn handle_input(&mut self, now: Timestamp, id: SessionId, input: &[u8]) {
         self.advance_clock(now);
-        let Some(slot) = self.node.find_slot(id).filter(|_| !input.is_empty()) else { return };
+        let Some(slot) = self.node.find_slot(id) else { return };
         self.node.context.budget = WorkBudget::default();
-        self.process_input(slot, input, MAX_BACKLOG_BYTES);
+        self.process_input(slot, input);
     }
 
-    pub(super) fn process_backlog(&mut self, slot: Slot, max_backlog_bytes: usize) {
-        if self.node.sessions.get(slot.index()).is_some_and(|session| !session.input_backlog.is_empty()) {
-            self.process_input(slot, &[], max_backlog_bytes);
+    pub fn has_input_capacity(&self, id: SessionId) -> bool {
+        self.node.find_slot(id).is_none_or(|slot| self.node.sessions[slot].backlog.has_capacity())
+    }
+
+    /// Decodes the backlog and then `input`, until the work budget is spent.
+    pub(super) fn process_input(&mut self, slot: Slot, input: &[u8]) {
+        let Some(session) = self.node.sessions.get_mut(slot) else { return };
+        // A driver may read no more until the backlog is decoded, which is not silence of the peer.
+        if !(input.is_empty() && session.backlog.is_empty()) {
+            session.detector.handle_input(self.node.context.now);
         }
-    }
-
-    /// Decodes one slice of the backlog and `input`, and more if over `max_backlog_bytes` would remain.
-    fn process_input(&mut self, slot: Slot, input: &[u8], max_backlog_bytes: usize) {
-        let session = &mut self.node.sessions[slot.index()];
-        // A client reads no more until its backlog is decoded, which is not silence of the peer.
-        session.detector.handle_input(self.node.context.now);
-        let (id, mut backlog) = (session.id, std::mem::take(&mut session.input_backlog));
-        let input = if backlog.is_empty() {
-            input
-        } else {
-            backlog.extend_from_slice(input);
-            &backlog
-        };
-        match self.decode_input(id, input, max_backlog_bytes) {
-            Ok(remainder) => {
-                if let Some(session) = self.node.sessions.get_mut(slot.index()) {
-                    session.bytes_read += (input.len() - remainder.len()) as u64;
-                    if !remainder.is_empty() {
-                        session.input_backlog = remainder.to_vec();
-                        self.node.context.schedule_work(Timer::Input(slot));
-                    }
-                }
-            }
+        let id = session.id;
+        match self.decode_with_backlog(id, input) {
+            Ok(()) => {}
             Err(Close::Local(reason)) => self.node.pending_closes.push((id, reason)),
             Err(Close::Remote(reason)) => self.release_session(id, reason, true),
         }
         self.role.finish_input(&mut self.node.context, slot);
         self.dispatch_events();
-        if self.node.sessions.get(slot.index()).is_some_and(|session| !session.is_usable) {
+        if self.node.sessions.get(slot).is_some_and(|session| !session.is_usable) {
             let context = &mut self.node.context;
             context.timer_table.set_if_earlier(Timer::Liveness, context.now + context.timers.flush_interval);
         }
     }
 
-    /// Decodes in place, and copies only a message that spans two inputs. Returns the backlog.
-    fn decode_input<'a>(
-        &mut self,
-        id: SessionId,
-        mut input: &'a [u8],
-        max_backlog_bytes: usize,
-    ) -> Result<&'a [u8], Close> {
+    fn decode_with_backlog(&mut self, id: SessionId, input: &[u8]) -> Result<(), Close> {
         let slot = Slot::from(id);
-        self.role.prepare_input(&mut self.node.context);
-        let mut partial = std::mem::take(&mut self.node.sessions[slot.index()].partial_input);
+        self.role.prepare_input(&mut self.node.context, slot)?;
+        self.role.process_events(&mut self.node);
+        let remainder =
+            if self.node.sessions[slot].backlog.is_empty() { self.decode_input(id, input)? } else { input };
+        if let Some(session) = self.node.sessions.get_mut(slot) {
+            session.backlog.push_back(remainder);
+        }
+        while let Some(session) = self.node.sessions.get_mut(slot) {
+            let Some(chunk) = session.backlog.pop_front() else {
+                return session.deferred_close.take().map_or(Ok(()), |reason| Err(Close::Local(reason)));
+            };
+            let remainder = self.decode_input(id, &chunk)?;
+            if !remainder.is_empty() {
+                self.node.sessions[slot].backlog.push_front(chunk.slice_ref(remainder));
+                self.node.context.schedule_work(Timer::Input(slot));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the input for which the work budget had no capacity.
+    fn decode_input<'a>(&mut self, id: SessionId, input: &'a [u8]) -> Result<&'a [u8], Close> {
+        let remainder =
+            if self.node.context.budget.has_capacity() { self.decode_messages(id, input)? } else { input };
+        if let Some(session) = self.node.sessions.get_mut(id.into()) {
+            session.bytes_read += (input.len() - remainder.len()) as u64;
+        }
+        Ok(remainder)
+    }
+
+    /// Decodes in place, and copies only a message that spans two inputs.
+    fn decode_messages<'a>(&mut self, id: SessionId, mut input: &'a [u8]) -> Result<&'a [u8], Close> {
+        let slot = Slot::from(id);
+        let mut partial = std::mem::take(&mut self.node.sessions[slot].partial_input);
         while !partial.is_empty() && !input.is_empty() {
             let old_length = partial.len();
             let extension_bytes = old_length.max(MIN_EXTENSION_BYTES).min(input.len());
@@ -98,17 +108,14 @@ impl<R: Role> Engine<R> {
         let mut prefetched = 0..0;
         while self.node.find_slot(id).is_some() {
             if !self.node.context.budget.has_capacity() {
-                if input.len() <= max_backlog_bytes {
-                    return Ok(input);
-                }
-                self.role.prepare_input(&mut self.node.context);
+                return Ok(input);
             }
             if prefetched.next().is_none() {
                 prefetched = 1..self.role.prefetch_records(slot, input);
             }
             let Some((message, length)) = Message::decode(input)? else {
                 partial.extend_from_slice(input);
-                self.node.sessions[slot.index()].partial_input = partial;
+                self.node.sessions[slot].partial_input = partial;
                 break;
             };
             self.handle_message(id, message, length)?;
@@ -126,7 +133,7 @@ impl<R: Role> Engine<R> {
             }
             message => {
                 self.node.context.statistics.add(Counter::ControlBytesReceived, length as u64);
-                self.node.sessions[Slot::from(id).index()].control_bytes_read += length as u64;
+                self.node.sessions[Slot::from(id)].control_bytes_read += length as u64;
                 self.node.context.budget.spend(Work::Change, 1);
                 self.handle_control(id, message)?;
             }
@@ -137,7 +144,7 @@ impl<R: Role> Engine<R> {
 
     fn handle_control(&mut self, id: SessionId, message: Message<'_>) -> Result<(), Close> {
         let (slot, now) = (Slot::from(id), self.node.now());
-        let session = &mut self.node.sessions[slot.index()];
+        let session = &mut self.node.sessions[slot];
         match (message, session.peer.is_some()) {
             (Message::Session(SessionMessage::Close(reason)), _) => return Err(Close::Remote(reason)),
             (Message::Session(SessionMessage::Hello(hello)), false) => self.handle_hello(id, hello)?,
@@ -164,7 +171,7 @@ impl<R: Role> Engine<R> {
     }
 
     fn handle_hello(&mut self, id: SessionId, mut hello: Box<Hello>) -> Result<(), CloseReason> {
-        if hello.kind != PeerKind::Relay && self.node.sessions[Slot::from(id).index()].options.is_dialler {
+        if hello.kind != PeerKind::Relay && self.node.sessions[Slot::from(id)].options.is_dialler {
             return Err(CloseReason::violation(format!(
                 "the dialled peer is a {}, expected a relay",
                 hello.kind
@@ -180,7 +187,7 @@ impl<R: Role> Engine<R> {
             peer: hello.name.clone(),
             kind: hello.kind,
         });
-        let session = &mut self.node.sessions[Slot::from(id).index()];
+        let session = &mut self.node.sessions[Slot::from(id)];
         (session.peer, session.is_ack_due) = (Some(hello), true);
         self.node.context.urgent.push(id.into());
         self.role.handle_established(&mut self.node, id)
@@ -232,6 +239,7 @@ mod tests {
     fn backlog_is_decoded_before_a_lost_connection_closes_the_session() {
         let (mut relay, ids) = create_backlogged_relay(1);
         relay.close_session(NOW, ids[0], CloseReason::new(CloseCode::ConnectionLost, ""));
+        relay.handle_timeout(NOW);
         assert_eq!(count_remote_closes(&mut relay), 1);
     }
 }

@@ -40,7 +40,7 @@ impl<R: Role> Engine<R> {
             CloseReason::new(CloseCode::LocalStall, format!("this process did not run for {pause:?}"));
         self.node
             .pending_closes
-            .extend(self.node.sessions.iter().map(|(_, session)| (session.id, reason.clone())));
+            .extend(self.node.sessions.iter().map(|session| (session.id, reason.clone())));
         self.dispatch_events();
     }
 
@@ -49,7 +49,7 @@ impl<R: Role> Engine<R> {
         self.node
             .sessions
             .iter_mut()
-            .for_each(|(_, session)| session.detector.discount_local_stall(now, duration));
+            .for_each(|session| session.detector.discount_local_stall(now, duration));
     }
 
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
@@ -67,7 +67,7 @@ impl<R: Role> Engine<R> {
             let interval = context.timers.heartbeat_interval.saturating_sub(flush_delay);
             context.start_timer(Timer::Heartbeat, interval.max(MIN_CHECK_INTERVAL));
         }
-        for (_, session) in sessions.iter_mut().filter(|(_, session)| session.peer.is_some()) {
+        for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
             session.is_ack_due = true;
             context.deferred.push(session.id.into());
             for plane in PlaneKind::ALL {
@@ -87,7 +87,7 @@ impl<R: Role> Engine<R> {
             self.discount_local_stall(Duration::MAX);
         }
         let (mut next_check_at, mut changes) = (Timestamp::MAX, Vec::new());
-        for (_, session) in &mut self.node.sessions {
+        for session in self.node.sessions.iter_mut() {
             let (since, code) = match session.peer {
                 Some(_) => session.detector.get_last_progress(now, timers.heartbeat_interval),
                 None => (session.opened_at, CloseCode::HandshakeTimeout),

@@ -14,10 +14,9 @@ use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
 use crate::node::Node;
 use crate::session::Session;
-use crate::slot::Slot;
 use crate::timer::{Lane, Timer};
 use crate::wire::SessionMessage;
-use crate::{CloseReason, SessionEvent, SessionId, SessionOptions, Timestamp};
+use crate::{CloseCode, CloseReason, SessionEvent, SessionId, SessionOptions, Timestamp};
 
 pub(crate) struct Engine<R> {
     pub node: Node,
@@ -45,7 +44,7 @@ impl<R: Role> Engine<R> {
     pub fn open_session(&mut self, now: Timestamp, mut options: SessionOptions) -> SessionId {
         self.update(now, |role, node| role.prepare_session(node, &mut options));
         self.session_count += 1;
-        let slot = Slot(self.node.sessions.vacant_key() as u32);
+        let slot = self.node.sessions.get_vacant_slot();
         let id = slot.to_session_id(self.session_count);
         if options.is_dialler {
             self.node.context.urgent.push(slot);
@@ -59,8 +58,12 @@ impl<R: Role> Engine<R> {
 
     pub fn close_session(&mut self, now: Timestamp, session: SessionId, reason: CloseReason) {
         self.advance_clock(now);
-        if let Some(slot) = self.node.find_slot(session) {
-            self.process_backlog(slot, 0);
+        if let Some(slot) = self.node.find_slot(session)
+            && reason.code == CloseCode::ConnectionLost
+            && !self.node.sessions[slot].backlog.is_empty()
+        {
+            self.node.sessions[slot].deferred_close.get_or_insert(reason);
+            return;
         }
         self.update(now, |_, node| node.pending_closes.push((session, reason)));
     }
@@ -80,7 +83,8 @@ impl<R: Role> Engine<R> {
                     Timer::Liveness => self.check_liveness(),
                     // `poll_writable` flushes, so that the records of further input can share the write.
                     Timer::Flush => {}
-                    Timer::Input(slot) => self.process_backlog(slot, input::MAX_BACKLOG_BYTES),
+                    Timer::Input(slot) => self.process_input(slot, &[]),
+                    Timer::Free => self.node.context.free_garbage(),
                     timer => self.role.handle_timer(&mut self.node, timer),
                 }
                 self.node.context.budget.spend(Work::Visit, 1);
@@ -114,8 +118,11 @@ impl<R: Role> Engine<R> {
             self.write_replies(slot, &mut Batch::new(&mut final_output, 2 * crate::limits::MAX_BATCH_BYTES));
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
-        let session = self.node.sessions.remove(slot.index());
+        let session = self.node.sessions.remove(slot);
         self.role.handle_closed(&mut self.node, &session, &reason);
+        if !self.role.reserves_slot(slot) {
+            self.node.sessions.release_slot(slot);
+        }
         self.node.context.statistics.count_close(reason.code);
         let peer = session.peer.map(|peer| peer.name).unwrap_or_default();
         self.node.events.push_back(SessionEvent::Closed {
@@ -141,6 +148,10 @@ macro_rules! implement_endpoint {
 
                 fn handle_input(&mut self, now: Timestamp, session: SessionId, input: &[u8]) {
                     self.0.handle_input(now, session, input);
+                }
+
+                fn has_input_capacity(&self, session: SessionId) -> bool {
+                    self.0.has_input_capacity(session)
                 }
 
                 fn close_session(&mut self, now: Timestamp, session: SessionId, reason: CloseReason) {

@@ -17,8 +17,7 @@ impl<R: Role> Engine<R> {
         let node = &mut self.node;
         loop {
             let slot = node.context.urgent.pop()?;
-            if let Some(session) = node.sessions.get_mut(slot.index()).filter(|session| !session.is_writable)
-            {
+            if let Some(session) = node.sessions.get_mut(slot).filter(|session| !session.is_writable) {
                 session.is_writable = true;
                 return Some(session.id);
             }
@@ -40,8 +39,7 @@ impl<R: Role> Engine<R> {
         self.write_replies(slot, batch);
         let has_more = self.role.write_output(&mut self.node, id, batch);
 
-        let (session, control_bytes) =
-            (&mut self.node.sessions[slot.index()], batch.count_control_bytes() as u64);
+        let (session, control_bytes) = (&mut self.node.sessions[slot], batch.count_control_bytes() as u64);
         self.node.context.statistics.add(Counter::ControlBytesSent, control_bytes);
         session.control_bytes_sent += control_bytes;
         session.detector.handle_output(now, batch.len());
@@ -58,7 +56,7 @@ impl<R: Role> Engine<R> {
         if let Some(responder) = self.role.get_responder_mut(Channel { slot, plane: PlaneKind::Data }) {
             responder.write_buffered_records(&mut self.node.context, batch);
         }
-        let session = &mut self.node.sessions[slot.index()];
+        let session = &mut self.node.sessions[slot];
         if !session.has_sent_hello {
             if session.peer.is_none() && !session.options.is_dialler {
                 return;

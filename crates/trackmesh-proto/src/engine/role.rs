@@ -43,8 +43,13 @@ pub(crate) trait Role {
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
 
-    /// Called before each slice of input.
-    fn prepare_input(&mut self, _context: &mut Context) {}
+    /// Returns whether it still refers to the closed session in `slot`, and so releases the slot itself.
+    fn reserves_slot(&self, _slot: Slot) -> bool {
+        false
+    }
+
+    /// Continues the work that must precede further input. It leaves some only if the work budget is spent.
+    fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason>;
 
     /// Loads the state for the records at the start of `input` into the CPU cache, and returns how many.
     fn prefetch_records(&self, _slot: Slot, _input: &[u8]) -> usize {

@@ -14,7 +14,7 @@ use crate::{PeerKind, Timestamp};
 impl<R: Role> Engine<R> {
     /// Lists the established sessions.
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
-        self.node.sessions.iter().filter_map(|(_, session)| self.get_session_status(now, session)).collect()
+        self.node.sessions.iter().filter_map(|session| self.get_session_status(now, session)).collect()
     }
 
     fn get_session_status(&self, now: Timestamp, session: &Session) -> Option<SessionStatus> {
@@ -44,7 +44,7 @@ impl<R: Role> Engine<R> {
 
     pub fn get_metrics(&self) -> Metrics {
         let mut metrics = self.node.context.statistics.to_metrics();
-        let kinds = self.node.sessions.iter().filter_map(|(_, session)| Some(session.peer.as_ref()?.kind));
+        let kinds = self.node.sessions.iter().filter_map(|session| Some(session.peer.as_ref()?.kind));
         let relay_count = kinds.clone().filter(|kind| *kind == PeerKind::Relay).count();
         let gauges = self.count_entries(PlaneKind::Data).into_iter().chain([
             ("relay_sessions", relay_count),
@@ -58,7 +58,7 @@ impl<R: Role> Engine<R> {
     /// Returns the sizes of a plane's tables, by gauge name.
     fn count_entries(&self, plane: PlaneKind) -> [(&'static str, usize); 9] {
         let iter_channels =
-            || self.node.sessions.iter().map(|(_, session)| Channel { slot: session.id.into(), plane });
+            || self.node.sessions.iter().map(|session| Channel { slot: session.id.into(), plane });
         let sum_inbound = |count: fn(&Requester) -> usize| -> usize {
             iter_channels().filter_map(|channel| self.role.get_requester(channel)).map(count).sum()
         };

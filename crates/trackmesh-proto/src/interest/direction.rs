@@ -1,8 +1,7 @@
 //! The state of one session direction that both ends keep equal (P3), and the cut (E2, E3).
 
-use super::{InterestSet, RouteKey, RouteState, Routes};
+use super::{Cut, CutStep, InterestSet, RouteKey, RouteState, Routes};
 use crate::status::{DirectionStatus, InterestStatus};
-use crate::wire::Edit;
 use crate::{EditError, EditId, OriginFilter, Prefix};
 
 #[derive(Debug, Default)]
@@ -56,25 +55,22 @@ impl DirectionState {
         self.synced.update(origin, |synced| synced.insert(prefix));
     }
 
-    /// Applies `edit` to the interest and synced sets. The responder calls it where it writes the marker,
-    /// and the requester where it reads the marker. Both then park the routes that lost coverage.
-    pub fn apply_cut(&mut self, edit: &Edit) -> Result<(), EditError> {
-        self.interest.update(edit.origin, |interest| interest.apply_edit(&edit.remove, &edit.add))?;
-        let interest = self.interest.get(edit.origin);
-        self.synced.update(edit.origin, |synced| {
-            let affected: Vec<_> =
-                edit.remove.iter().flat_map(|prefix| synced.remove_within(prefix)).collect();
-            for prefix in affected {
-                if interest.covers(&prefix) {
-                    synced.insert(prefix);
-                } else {
-                    for remainder in interest.iter_within(&prefix) {
-                        synced.insert(remainder.clone());
-                    }
-                }
-            }
-        });
-        Ok(())
+    /// Takes one step of `cut`. The responder applies a cut where it writes the marker, and the requester
+    /// where it reads the marker.
+    pub fn advance_cut(&mut self, cut: &mut Cut) -> Result<Option<CutStep>, EditError> {
+        cut.advance(&mut self.interest, &mut self.synced)
+    }
+
+    /// Removes a prefix from the interest set of a closed session.
+    pub fn pop_prefix(&mut self) -> Option<(OriginFilter, Prefix)> {
+        let (origin, prefixes) = self.interest.iter().next()?;
+        let prefix = prefixes.iter().next()?.clone();
+        self.interest.update(origin, |prefixes| prefixes.remove(&prefix));
+        Some((origin, prefix))
+    }
+
+    pub fn into_prefixes(self) -> impl Iterator<Item = Prefix> {
+        self.interest.into_prefixes().chain(self.synced.into_prefixes())
     }
 
     /// Sets or removes a route, and keeps the counts and the digest current.

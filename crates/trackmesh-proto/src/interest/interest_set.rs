@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{OriginFilter, PrefixSet};
+use crate::{OriginFilter, Prefix, PrefixSet};
 
 #[derive(Debug, Default)]
 pub(crate) struct InterestSet {
@@ -27,6 +27,10 @@ impl InterestSet {
     /// Iterates over the origins that have a prefix.
     pub fn iter(&self) -> impl Iterator<Item = (OriginFilter, &PrefixSet)> {
         self.by_origin.iter().map(|(origin, prefixes)| (*origin, prefixes))
+    }
+
+    pub fn into_prefixes(self) -> impl Iterator<Item = Prefix> {
+        self.by_origin.into_values().flat_map(PrefixSet::into_members)
     }
 
     pub fn update<T>(

@@ -90,29 +90,43 @@ impl PrefixSet {
 
     /// Removes and returns the members that `prefix` equals or contains.
     pub fn remove_within(&mut self, prefix: &Prefix) -> Vec<Prefix> {
-        let members: Vec<Prefix> = self.iter_within(prefix).cloned().collect();
-        for member in &members {
-            self.0.remove(member);
+        if self.iter_within(prefix).next().is_none() {
+            return Vec::new();
         }
-        members
+        self.0.extract_if(prefix.to_range(), |_| true).collect()
+    }
+
+    /// Applies one prefix of an edit's `remove` list.
+    pub(crate) fn remove_member(&mut self, prefix: &Prefix) -> Result<(), EditError> {
+        if self.remove(prefix) { Ok(()) } else { Err(EditError::UnknownPrefix { prefix: prefix.clone() }) }
+    }
+
+    /// Applies one prefix of an edit's `add` list.
+    pub(crate) fn add_member(&mut self, prefix: &Prefix) -> Result<(), EditError> {
+        if let Some(other_prefix) = self.find_overlapping(prefix).cloned() {
+            return Err(EditError::NestedPrefix { prefix: prefix.clone(), other_prefix });
+        }
+        self.0.insert(prefix.clone());
+        Ok(())
+    }
+
+    pub(crate) fn into_members(self) -> impl Iterator<Item = Prefix> {
+        self.0.into_iter()
+    }
+
+    pub(crate) fn iter_range(&self, paths: &Range<Path>) -> impl Iterator<Item = &Prefix> + use<'_> {
+        self.0.range::<Path, _>(&paths.start..&paths.end)
     }
 
     /// Removes the members in `remove`, then adds those in `add`, atomically (E1, E4).
     pub fn apply_edit(&mut self, remove: &[Prefix], add: &[Prefix]) -> Result<(), EditError> {
-        let removed_count = remove.iter().take_while(|prefix| self.0.remove(*prefix)).count();
-        let mut result = match remove.get(removed_count) {
-            Some(prefix) => Err(EditError::UnknownPrefix { prefix: prefix.clone() }),
-            None => Ok(()),
-        };
-        let mut added_count = 0;
-        while let (Ok(()), Some(prefix)) = (&result, add.get(added_count)) {
-            if let Some(other_prefix) = self.find_overlapping(prefix).cloned() {
-                result = Err(EditError::NestedPrefix { prefix: prefix.clone(), other_prefix });
-            } else {
-                self.0.insert(prefix.clone());
-                added_count += 1;
-            }
-        }
+        let (mut removed_count, mut added_count) = (0, 0);
+        let result = remove
+            .iter()
+            .try_for_each(|prefix| self.remove_member(prefix).map(|()| removed_count += 1))
+            .and_then(|()| {
+                add.iter().try_for_each(|prefix| self.add_member(prefix).map(|()| added_count += 1))
+            });
         if result.is_err() {
             for prefix in &add[..added_count] {
                 self.0.remove(prefix);
@@ -129,16 +143,7 @@ impl PrefixSet {
 
     /// Returns the key ranges, in order, of the paths within `prefix` that this set does not cover.
     pub(crate) fn list_uncovered_ranges(&self, prefix: &Prefix) -> Vec<Range<Path>> {
-        let mut ranges = Vec::new();
-        if !self.covers(prefix) {
-            let mut start = prefix.clone();
-            for member in self.iter_within(prefix) {
-                ranges.push(start..member.clone());
-                start = member.to_upper_bound();
-            }
-            ranges.push(start..prefix.to_upper_bound());
-        }
-        ranges
+        if self.covers(prefix) { Vec::new() } else { prefix.subtract_prefixes(self.iter_within(prefix)) }
     }
 
     /// Returns the ranges within `prefixes` that this set does not cover, and that `visited` lacks.

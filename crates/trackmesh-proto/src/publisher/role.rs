@@ -40,7 +40,7 @@ pub(super) struct Publisher {
 }
 
 fn get_session(node: &Node) -> Option<&Session> {
-    node.sessions.get(CHANNEL.slot.index())
+    node.sessions.get(CHANNEL.slot)
 }
 
 impl Publisher {
@@ -246,6 +246,10 @@ impl Role for Publisher {
         self.client.handle_grant(&mut node.context, message).map(drop)
     }
 
+    fn prepare_input(&mut self, context: &mut Context, _slot: Slot) -> Result<(), CloseReason> {
+        self.responder.advance_cut(context, self.tracks.get_store())
+    }
+
     fn finish_input(&mut self, context: &mut Context, _slot: Slot) {
         self.tracks.enforce_cache_limit(context, &self.responder);
     }
@@ -255,14 +259,15 @@ impl Role for Publisher {
         while let Some(event) = self.responder.poll_event() {
             match event {
                 // A publisher has no upstream to wait for.
-                ResponderEvent::InterestChanged(edit) => edit.add.into_iter().for_each(|prefix| {
-                    self.responder.allow_synced(&mut node.context, edit.origin, prefix, &[])
-                }),
+                ResponderEvent::PrefixAdded { origin, prefix } => {
+                    self.responder.allow_synced(&mut node.context, origin, prefix, &[])
+                }
                 ResponderEvent::RecordsSkipped(reason) => {
                     self.has_lost_records |=
                         reason == GapReason::Overload || self.tracks.get_store().has_evicted_unread_records()
                 }
-                ResponderEvent::CursorChanged { .. }
+                ResponderEvent::PrefixRemoved { .. }
+                | ResponderEvent::CursorChanged { .. }
                 | ResponderEvent::RecordsMissing(_)
                 | ResponderEvent::ListingUnsynced { .. } => {}
             }

@@ -21,12 +21,12 @@ impl Drain {
         if data.get_supply().local_tracks.has_only_copies(&node.context) {
             *self = Self::Serving;
         } else if let Self::Serving = self {
-            *self = Self::Flushing(node.sessions.iter().map(|(_, session)| (session.id, None)).collect());
+            *self = Self::Flushing(node.sessions.iter().map(|session| (session.id, None)).collect());
         }
         let Self::Flushing(offsets) = self else { return };
         offsets.retain(|id, offset| {
             let Some(slot) = node.find_slot(*id) else { return false };
-            let session = &node.sessions[slot.index()];
+            let session = &node.sessions[slot];
             if data.get_fan_out()[slot].is_caught_up() {
                 offset.get_or_insert(session.detector.count_sent_bytes());
             }
@@ -38,7 +38,7 @@ impl Drain {
     /// Returns whether every peer has caught up, and no neighbour routes through this relay.
     pub fn is_complete(&self, node: &Node, data: &Forwarder) -> bool {
         let supply = data.get_supply();
-        let has_transit = node.sessions.iter().any(|(_, session)| {
+        let has_transit = node.sessions.iter().any(|session| {
             let interest = data.get_fan_out()[session.id.into()].get_state().get_interest();
             interest.iter().any(|(origin, _)| !origin.matches(supply.local_origin))
         });

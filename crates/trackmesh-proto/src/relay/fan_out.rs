@@ -11,7 +11,6 @@ use crate::interest::Availability;
 use crate::responder::{Cursor, NewRecord, Responder};
 use crate::slot::{Slot, SlotTable};
 use crate::store::{EntryId, Readers, Track, TrackColumn, TrackId};
-use crate::wire::Edit;
 use crate::{OriginFilter, Path, Prefix, Seq};
 
 #[derive(Debug, Default)]
@@ -37,38 +36,36 @@ impl FanOut {
         self.responders.insert(channel.slot, Responder::new(channel));
     }
 
-    /// Removes a session's cursors. Returns the edits that remove its interest.
-    pub fn close_session(&mut self, channel: Channel) -> Vec<Edit> {
-        let responder = std::mem::replace(&mut self.responders[channel.slot], Responder::new(channel));
-        for id in responder.iter_tracks() {
-            self.readers[id].retain(|reader| reader.slot != channel.slot);
-        }
-        let interest = responder.get_state().get_interest().iter();
-        interest
-            .map(|(origin, prefixes)| Edit {
-                remove: prefixes.iter().cloned().collect(),
-                ..Edit::new(origin)
-            })
-            .collect()
+    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
+        self.responders.iter_slots()
     }
 
-    /// Follows [`crate::responder::ResponderEvent::InterestChanged`].
-    pub fn index_edit(&mut self, slot: Slot, edit: &Edit) {
-        let by_prefix = self.interest.entry(edit.origin).or_default();
-        for prefix in &edit.remove {
-            let slots = by_prefix.get_mut(prefix).expect("an applied edit removes an indexed prefix");
-            slots.remove(slots.partition_point(|other| *other < slot));
-            if slots.is_empty() {
-                by_prefix.remove(prefix);
-            }
-        }
-        for prefix in &edit.add {
-            let slots = by_prefix.entry(prefix.clone()).or_default();
-            slots.insert(slots.partition_point(|other| *other < slot), slot);
+    /// Removes a cursor of a closed session. Returns whether it had one.
+    pub fn pop_cursor(&mut self, slot: Slot) -> bool {
+        self.responders[slot]
+            .pop_cursor()
+            .inspect(|id| self.readers[*id].retain(|reader| reader.slot != slot))
+            .is_some()
+    }
+
+    pub fn index_prefix(&mut self, slot: Slot, origin: OriginFilter, prefix: Prefix) {
+        let slots = self.interest.entry(origin).or_default().entry(prefix).or_default();
+        slots.insert(slots.partition_point(|other| *other < slot), slot);
+    }
+
+    /// Returns whether the session had `prefix`.
+    pub fn unindex_prefix(&mut self, slot: Slot, origin: OriginFilter, prefix: &Prefix) -> bool {
+        let Some(by_prefix) = self.interest.get_mut(&origin) else { return false };
+        let Some(slots) = by_prefix.get_mut(prefix) else { return false };
+        let Ok(index) = slots.binary_search(&slot) else { return false };
+        slots.remove(index);
+        if slots.is_empty() {
+            by_prefix.remove(prefix);
         }
         if by_prefix.is_empty() {
-            self.interest.remove(&edit.origin);
+            self.interest.remove(&origin);
         }
+        true
     }
 
     /// Follows [`crate::responder::ResponderEvent::CursorChanged`].

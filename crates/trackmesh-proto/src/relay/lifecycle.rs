@@ -37,7 +37,7 @@ impl Relay {
     pub fn apply_config(&mut self, node: &mut Node) {
         (node.context.timers, node.context.limits) = (self.config.timers.clone(), self.config.limits.clone());
         self.planes[PlaneKind::Data].enforce_cache_limit(&mut node.context);
-        for (_, session) in node.sessions.iter().filter(|(_, session)| session.peer.is_some()) {
+        for session in node.sessions.iter().filter(|session| session.peer.is_some()) {
             self.apply_policy(node, session.id);
         }
         let transit_cost =
@@ -55,7 +55,7 @@ impl Relay {
         self.phase = Phase::Draining(Drain::Serving);
         node.context.start_timer(Timer::Phase, self.config.timers.grace_period);
         self.apply_config(node);
-        for (_, session) in node.sessions.iter() {
+        for session in node.sessions.iter() {
             if self.admission.is_client(session.id) && session.get_peer().has_fallback {
                 node.pending_closes.push((session.id, self.describe_drain()));
             }

@@ -1,6 +1,7 @@
 //! The listings that may not yet end with `SYNCED`, because an upstream is not synced (E5).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use crate::slot::Slot;
 use crate::{OriginFilter, OriginId, Prefix};
@@ -13,13 +14,17 @@ pub(super) struct ListingKey {
     pub origin: OriginFilter,
 }
 
+type Wait = (OriginId, ListingKey);
+
 /// Each unfinished listing waits for one origin at a time. While the relay is starting, a client's
 /// waits for the local origin (L3).
 #[derive(Debug, Default)]
 pub(super) struct ListingWaits {
     has_started: bool,
     awaited_origins: BTreeMap<ListingKey, OriginId>,
-    by_awaited_origin: BTreeSet<(OriginId, ListingKey)>,
+    by_awaited_origin: BTreeSet<Wait>,
+    /// The ranges of `by_awaited_origin` that are to be examined again.
+    released: Vec<(Bound<Wait>, Bound<Wait>)>,
 }
 
 impl ListingWaits {
@@ -32,22 +37,40 @@ impl ListingWaits {
     }
 
     pub fn insert(&mut self, key: ListingKey, awaited_origin: OriginId) {
+        self.remove(&key);
         self.awaited_origins.insert(key.clone(), awaited_origin);
         self.by_awaited_origin.insert((awaited_origin, key));
     }
 
-    pub fn remove(&mut self, key: ListingKey) {
-        if let Some(awaited_origin) = self.awaited_origins.remove(&key) {
+    pub fn remove(&mut self, key: &ListingKey) {
+        if let Some((key, awaited_origin)) = self.awaited_origins.remove_entry(key) {
             self.by_awaited_origin.remove(&(awaited_origin, key));
         }
     }
 
-    /// Removes and returns the listings within `prefix` that wait for `origin`.
-    pub fn take_within(&mut self, origin: OriginId, prefix: &Prefix) -> Vec<ListingKey> {
+    /// Releases the listings within `prefix` that wait for `origin`. Returns whether there are any.
+    pub fn release(&mut self, origin: OriginId, prefix: &Prefix) -> bool {
         let to_bound = |prefix| (origin, ListingKey { prefix, slot: Slot(0), origin: OriginFilter::ANY });
-        let entries = self
-            .by_awaited_origin
-            .extract_if(to_bound(prefix.clone())..to_bound(prefix.to_upper_bound()), |_| true);
-        entries.map(|(_, key)| key).inspect(|key| _ = self.awaited_origins.remove(key)).collect()
+        let start = to_bound(prefix.clone());
+        let first = self.by_awaited_origin.range(&start..).next();
+        let has_listings = first.is_some_and(|first| first.0 == origin && prefix.contains(&first.1.prefix));
+        if has_listings {
+            self.released.push((Bound::Included(start), Bound::Excluded(to_bound(prefix.to_upper_bound()))));
+        }
+        has_listings
+    }
+
+    /// Removes a listing of the latest release. One that is inserted again is not returned again.
+    pub fn pop_released(&mut self) -> Option<ListingKey> {
+        loop {
+            let (start, end) = self.released.last_mut()?;
+            if let Some(entry) = self.by_awaited_origin.range((start.as_ref(), end.as_ref())).next().cloned()
+            {
+                *start = Bound::Excluded(entry.clone());
+                self.remove(&entry.1);
+                return Some(entry.1);
+            }
+            self.released.pop();
+        }
     }
 }

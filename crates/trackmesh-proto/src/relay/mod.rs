@@ -1,9 +1,9 @@
 //! The relay: it connects the router to the planes, and admits peers.
 
 mod admission;
+mod client_demand;
 mod demand;
 mod drain;
-mod edit_batch;
 mod fan_in;
 mod fan_out;
 mod forwarder;

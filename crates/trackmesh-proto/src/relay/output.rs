@@ -20,7 +20,7 @@ impl Relay {
         {
             batch.write_session_message(message);
         }
-        if node.sessions[slot.index()].has_relay_peer() {
+        if node.sessions[slot].has_relay_peer() {
             let mut body = Vec::new();
             while batch.has_capacity() && self.router.encode_message(context.now, session, &mut body) {
                 batch.write_session_message(SessionMessage::Routing(&body));
@@ -50,7 +50,7 @@ impl Relay {
         has_more |= !batch.has_capacity();
 
         let responder = &data.get_fan_out()[slot];
-        let stream_bytes = node.sessions[slot.index()].detector.count_sent_bytes() + batch.len() as u64;
+        let stream_bytes = node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64;
         if let Some(window) = window
             // A full batch may end inside a buffered record.
             && !responder.has_buffered_records()

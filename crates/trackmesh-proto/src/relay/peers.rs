@@ -16,8 +16,7 @@ const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
 
 impl Relay {
     pub fn admit_peer(&mut self, node: &mut Node, id: SessionId, hello: &Hello) -> Result<(), CloseReason> {
-        let (session, max_sessions) =
-            (&node.sessions[Slot::from(id).index()], self.config.limits.max_sessions);
+        let (session, max_sessions) = (&node.sessions[Slot::from(id)], self.config.limits.max_sessions);
         // Clients cannot use up the sessions that links need.
         let client_count = if hello.kind == PeerKind::Relay { 0 } else { self.admission.count_clients() };
         if self.neighbours.len() + client_count >= max_sessions {
@@ -38,7 +37,7 @@ impl Relay {
     /// Derives an established session's policies from its grant and the configured limits.
     pub fn apply_policy(&mut self, node: &Node, id: SessionId) {
         let (slot, limits) = (Slot::from(id), &self.config.limits);
-        let peer = node.sessions[slot.index()].get_peer();
+        let peer = node.sessions[slot].get_peer();
         let mut inbound = RequesterPolicy::for_relay(limits);
         let mut outbound = ResponderPolicy::for_relay(&node.context, peer.max_lag);
         outbound.names_origins = peer.kind == PeerKind::Relay;
@@ -66,11 +65,11 @@ impl Relay {
 
     /// Hands an established session to the router, unless a better one links the same two processes.
     pub fn add_neighbour(&mut self, node: &mut Node, id: SessionId) -> Result<(), CloseReason> {
-        let (now, session) = (node.now(), &node.sessions[Slot::from(id).index()]);
+        let (now, session) = (node.now(), &node.sessions[Slot::from(id)]);
         let peer = session.get_peer();
         let origin = peer.origin.expect("`check_relay` found an origin");
         if let Some(old_id) = self.neighbours.get(&origin).copied() {
-            let old_session = &node.sessions[Slot::from(old_id).index()];
+            let old_session = &node.sessions[Slot::from(old_id)];
             let detail = format!("relays {} and {} already have a session", self.config.id, peer.name);
             let reason = CloseReason::new(CloseCode::DuplicateSession, detail);
             if old_session.is_usable && self.rank_session(old_session) > self.rank_session(session) {
@@ -99,7 +98,7 @@ impl Relay {
     pub fn renew_token(&mut self, node: &mut Node, id: SessionId, token: &str) -> Result<(), CloseReason> {
         let slot = Slot::from(id);
         self.planes[PlaneKind::Data].get_responder_mut(slot).check_edit_rate(node.now())?;
-        self.admission.authorize_client(&mut node.context, &node.sessions[slot.index()], token)?;
+        self.admission.authorize_client(&mut node.context, &node.sessions[slot], token)?;
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
         let supply = self.planes[PlaneKind::Data].get_supply();

@@ -6,10 +6,10 @@ use std::time::Duration;
 use super::admission::Admission;
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
+use super::listing_waits::ListingKey;
 use super::origin_tracks::OriginTracks;
 use super::route_window::RouteWindow;
 use crate::batch::Batch;
-use crate::budget::Work;
 use crate::context::{Channel, Context};
 use crate::engine::Role;
 use crate::node::Node;
@@ -66,7 +66,7 @@ impl Relay {
     }
 
     pub fn iter_neighbours<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Session> {
-        self.neighbours.values().map(|session| &node.sessions[Slot::from(*session).index()])
+        self.neighbours.values().map(|session| &node.sessions[Slot::from(*session)])
     }
 
     /// Returns the peer's incarnation, if `session` is the link with a neighbouring relay.
@@ -80,7 +80,7 @@ impl Relay {
 
     pub fn set_link_cost(&mut self, node: &mut Node, id: SessionId, cost: Option<u32>) {
         let Some(slot) = node.find_slot(id).filter(|_| !self.admission.is_client(id)) else { return };
-        let session = &mut node.sessions[slot.index()];
+        let session = &mut node.sessions[slot];
         session.options.link_cost = cost;
         if session.has_sent_hello {
             self.unsent_messages.insert(id, SessionMessage::LinkCost(cost));
@@ -134,25 +134,43 @@ impl Relay {
 
     fn handle_forwarder_event(&mut self, node: &mut Node, plane: PlaneKind, event: ForwarderEvent) {
         let context = &mut node.context;
+        let has_listing = |key: &ListingKey| {
+            self.planes[plane].get_fan_out()[key.slot].has_listing(key.origin, &key.prefix)
+        };
+        let is_local_watch = |key: &ListingKey| plane == PlaneKind::Watch && key.origin.matches(self.origin);
         match event {
-            ForwarderEvent::InterestChanged { slot, edit } => {
-                self.planes[plane].update_demand(context, &self.router, &edit);
-                if plane == PlaneKind::Watch {
-                    OriginTracks::apply_watch_edit(context, &mut self.planes, &edit);
-                }
-                self.planes[plane].update_listings(context, slot, edit);
+            // A prefix that needs no listing was covered before, and one that keeps its listing was added again.
+            ForwarderEvent::PrefixAdded(key) if has_listing(&key) => match is_local_watch(&key) {
+                true => self.origin_tracks.start_mirror(context, key),
+                false => self.planes[plane].examine_listing(context, key),
+            },
+            ForwarderEvent::PrefixRemoved(key) if is_local_watch(&key) && !has_listing(&key) => {
+                self.origin_tracks.stop_mirror(context, &key, self.origin)
             }
-            ForwarderEvent::Synced { origin, prefix } => {
-                self.planes[plane].release_listings(context, origin, &prefix)
+            ForwarderEvent::ClientRefused(slot) => {
+                let detail = format!(
+                    "the prefixes of this relay's peers, counted once for each origin, exceed `max_relay_entries` of {}",
+                    context.limits.max_relay_entries
+                );
+                let reason = CloseReason::new(CloseCode::TooManyPrefixes, detail);
+                node.pending_closes.extend(node.sessions.get(slot).map(|session| (session.id, reason)));
             }
-            ForwarderEvent::ListingUnsynced(key) => self.planes[plane].examine_listing(context, key),
             ForwarderEvent::TrackChanged(id) if plane == PlaneKind::Data => {
-                context.budget.spend(Work::Change, 1);
                 if self.origin_tracks.update_track(node, &mut self.planes, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }
             }
-            ForwarderEvent::TrackChanged(_) => {}
+            ForwarderEvent::PrefixAdded(_)
+            | ForwarderEvent::PrefixRemoved(_)
+            | ForwarderEvent::TrackChanged(_) => {}
+        }
+    }
+
+    /// Continues the work for a session that outlasts its input: expanding its changes, and its close.
+    fn advance_session(&mut self, context: &mut Context, slot: Slot) {
+        for plane in &mut self.planes {
+            plane.expand_changes(context, &self.router, slot);
+            plane.advance_close(context, &self.router, slot);
         }
     }
 }
@@ -186,7 +204,7 @@ impl Role for Relay {
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
         self.apply_policy(node, session);
-        match node.sessions[Slot::from(session).index()].get_peer().kind {
+        match node.sessions[Slot::from(session)].get_peer().kind {
             PeerKind::Relay => return self.add_neighbour(node, session),
             PeerKind::Publisher => {
                 let requester = self.planes[PlaneKind::Data].get_requester_mut(session.into());
@@ -203,7 +221,7 @@ impl Role for Relay {
         id: SessionId,
         message: SessionMessage<'_>,
     ) -> Result<(), CloseReason> {
-        let (now, session) = (node.now(), &mut node.sessions[Slot::from(id).index()]);
+        let (now, session) = (node.now(), &mut node.sessions[Slot::from(id)]);
         match (message, self.is_neighbour(session)) {
             (SessionMessage::Token(token), false) => return self.renew_token(node, id, &token.0),
             (SessionMessage::Routing(body), true) => {
@@ -253,8 +271,16 @@ impl Role for Relay {
         self.wake_route_changes(context, slot);
     }
 
+    fn reserves_slot(&self, slot: Slot) -> bool {
+        self.planes.iter().any(|plane| plane.is_closing(slot))
+    }
+
+    fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
+        self.planes.iter_mut().try_for_each(|plane| plane.advance_cuts(context, slot))
+    }
+
     fn finish_input(&mut self, context: &mut Context, slot: Slot) {
-        self.planes.iter_mut().for_each(|plane| plane.report_edits(slot));
+        self.planes.iter_mut().for_each(|plane| plane.expand_changes(context, &self.router, slot));
         self.planes[PlaneKind::Data].enforce_cache_limit(context);
     }
 
@@ -268,7 +294,7 @@ impl Role for Relay {
     }
 
     fn handle_usability_change(&mut self, node: &mut Node, session: SessionId, is_usable: bool) {
-        if self.is_neighbour(&node.sessions[Slot::from(session).index()]) {
+        if self.is_neighbour(&node.sessions[Slot::from(session)]) {
             self.router.set_neighbour_usable(node.now(), session, is_usable);
             self.apply_routing_events(node);
         }
@@ -277,17 +303,21 @@ impl Role for Relay {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.admission.remove_session(&mut node.context, session.id);
-        if let Some(origin) = self.get_neighbour(session) {
+        let neighbour = self.get_neighbour(session);
+        if let Some(origin) = neighbour {
             self.neighbours.remove(&origin);
             if reason.code.is_timeout() {
                 self.hold_down_deadlines.retain(|_, deadline| node.now() < *deadline);
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
             }
-            self.planes[PlaneKind::Data].inherit_ended_tracks(&mut node.context, session.id.into(), origin);
+
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
-        self.planes.iter_mut().for_each(|plane| plane.close_session(&mut node.context, session.id.into()));
+        self.planes
+            .iter_mut()
+            .for_each(|plane| plane.start_close(&mut node.context, session.id.into(), neighbour));
+        self.advance_session(&mut node.context, session.id.into());
     }
 
     /// An intermittent link keeps its session for longer: a new session and its repairs may need
@@ -309,6 +339,16 @@ impl Role for Relay {
             }
             Timer::Park(channel) => self.planes[channel.plane].park_routes(context, channel),
             Timer::Scan(plane) => self.planes[plane].advance_scans(context),
+            Timer::Claims(plane, origin) => self.planes[plane].expand_claims(context, origin),
+            Timer::Listings(plane) => self.planes[plane].examine_released_listings(context),
+            Timer::Mirror => self.origin_tracks.advance_mirrors(context, &mut self.planes),
+            Timer::ClientDemand(Channel { slot, .. }) | Timer::Close(slot) => {
+                let was_closing = self.reserves_slot(slot);
+                self.advance_session(context, slot);
+                if was_closing && !self.reserves_slot(slot) {
+                    node.sessions.release_slot(slot);
+                }
+            }
             Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
             Timer::Phase => self.advance_phase(node),
             Timer::Token(session) => node.pending_closes.push((
@@ -324,6 +364,12 @@ impl Role for Relay {
     }
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
+        // `GRANT` is the marker of a cut in each plane.
+        if self.planes.iter().any(|plane| plane.get_fan_out()[session.into()].is_cutting())
+            && matches!(self.unsent_messages.get(&session), Some(SessionMessage::Grant(_)))
+        {
+            return !batch.has_capacity();
+        }
         self.write_requests(node, session, batch);
         self.write_tracks(node, session.into(), batch)
     }

@@ -46,7 +46,7 @@ impl RelayCore {
             (plane.get_supply().fan_in.iter_suppliers(id), plane.get_fan_out().iter_readers(id));
         let elapsed_ms = |since: Timestamp| now.duration_since(since).as_millis() as u64;
         let list_routes = |slot: Slot, routes: &Routes, cursor: Seq| -> Vec<RouteStatus> {
-            let session = &self.0.node.sessions[slot.index()];
+            let session = &self.0.node.sessions[slot];
             let to_status = |(origin, _): (OriginFilter, _)| RouteStatus {
                 session: session.id.0,
                 peer: session.get_peer().name.clone(),

@@ -1,10 +1,13 @@
 //! What a relay can offer: whether each route is live, held, detached or gone, and who can supply a
 //! missing record (E5, E7, D2).
 
+use super::demand::{Change, Demand};
 use super::fan_in::FanIn;
 use super::local_tracks::{LocalState, LocalTracks};
 use super::scans::{Scan, Scans};
 use super::upstream::UpstreamSelector;
+use crate::budget::Work;
+use crate::context::Context;
 use crate::interest::{Availability, RouteState};
 use crate::requester::InboundTrack;
 use crate::responder::{MissingRecords, TrackProvider};
@@ -15,13 +18,14 @@ use crate::store::{TrackId, TrackStore};
 use crate::wire::GapRange;
 use crate::{GapReason, OriginFilter, OriginId, Prefix, Seq};
 
-/// The components of one plane that its responders read. No method here changes them.
+/// The components of one plane that its responders read.
 #[derive(Debug)]
 pub(super) struct Supply {
     /// The origin of local tracks and of publishers' routes.
     pub local_origin: OriginId,
     pub store: TrackStore,
     pub fan_in: FanIn,
+    pub demand: Demand,
     pub upstreams: UpstreamSelector,
     pub local_tracks: LocalTracks,
     pub scans: Scans,
@@ -39,6 +43,26 @@ pub(super) struct SelectedRoute {
 }
 
 impl Supply {
+    pub fn change_demand(
+        &mut self,
+        context: &mut Context,
+        origin: OriginId,
+        prefix: &Prefix,
+        change: Change,
+    ) {
+        context.budget.spend(Work::Visit, 2);
+        if self.demand.apply_change(origin, prefix, change) {
+            self.upstreams.mark_changed(context, &self.demand, origin, prefix);
+        }
+    }
+
+    pub fn is_upstream_congested(&self, origin: OriginId) -> bool {
+        let slot = self.upstreams.get_slot(origin);
+        slot.is_some_and(|slot| {
+            self.upstreams.get_interest(slot).is_congested(self.fan_in[slot].count_unanswered_prefixes())
+        })
+    }
+
     /// The previous upstreams of an unreachable origin count as its upstream.
     pub fn iter_selected_routes(&self, id: TrackId) -> impl Iterator<Item = SelectedRoute> {
         self.fan_in.iter_suppliers(id).flat_map(move |(slot, inbound)| {
@@ -89,7 +113,7 @@ impl Supply {
         let is_previous = |(slot, inbound): (Slot, &InboundTrack)| {
             inbound.routes.is_active(origin) && self.upstreams.is_previous(origin, slot)
         };
-        self.upstreams.get_interest(origin).covers(path)
+        self.demand.get(origin).find_outermost(path).is_some()
             && (!self.has_upstream_listing(origin, path) || self.fan_in.iter_suppliers(id).any(is_previous))
             && self.iter_selected_routes(id).all(|route| route.origin != origin)
     }

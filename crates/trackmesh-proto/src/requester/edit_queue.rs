@@ -1,28 +1,25 @@
 //! Edits from their request to their marker (E1, D4).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 
-use super::PrefixChange;
 use crate::batch::Batch;
-use crate::budget::Work;
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::{Channel, Context};
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
 use crate::path::PathRanges;
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore};
 use crate::wire::{Edit, PlaneMessage};
-use crate::{EditId, OriginFilter, Prefix, PrefixSet, Timestamp};
+use crate::{EditId, OriginFilter, Path, Timestamp};
 
-/// Bounds the edits that await markers. Further changes merge until a marker arrives.
+/// Bounds the edits that await markers.
 const MAX_SENT_EDITS: usize = 65_536;
 /// A part of an edit is closed at this size, which leaves capacity for one more prefix and the fields.
 const EDIT_PART_BYTES: usize = MAX_MESSAGE_BYTES - 2 * MAX_PATH_BYTES;
 
 #[derive(Debug, Default)]
 pub(super) struct EditQueue {
-    /// Opposite changes cancel out.
-    unsent_changes: BTreeMap<(OriginFilter, Prefix), PrefixChange>,
-    /// Each gets its own marker.
     unsent_edits: VecDeque<Edit>,
     outgoing: Option<OutgoingEdit>,
     /// The paths whose resume cursors an earlier edit in `unsent_edits` has carried.
@@ -30,12 +27,16 @@ pub(super) struct EditQueue {
     /// Edits that await their markers, with the time at which each was sent.
     sent_edits: VecDeque<(Edit, Timestamp)>,
     last_sent_id: EditId,
+    /// The prefixes of all these edits.
+    prefix_count: usize,
 }
 
 /// An edit whose resume cursors and parts are being written.
 #[derive(Debug)]
 struct OutgoingEdit {
     edit: Edit,
+    /// The number of added prefixes whose paths have entered `unvisited_paths`.
+    searched_count: usize,
     /// The newly covered paths that are still to be searched for `resumed_tracks`.
     unvisited_paths: PathRanges,
     resumed_tracks: Vec<TrackId>,
@@ -44,6 +45,21 @@ struct OutgoingEdit {
 }
 
 impl OutgoingEdit {
+    /// Returns paths that include those which the next added prefix newly covers. Their cache may be ahead
+    /// of the peer's cursor.
+    fn take_new_paths(&mut self) -> Option<Vec<Range<Path>>> {
+        let prefix = self.edit.add.get(self.searched_count)?;
+        self.searched_count += 1;
+        let (before, after) =
+            self.edit.remove.split_at(self.edit.remove.partition_point(|removed| removed <= prefix));
+        if before.last().is_some_and(|removed| removed.contains(prefix)) {
+            return Some(Vec::new());
+        }
+        Some(prefix.subtract_prefixes(
+            after.iter().take(SLICE_LENGTH).take_while(|removed| prefix.contains(removed)),
+        ))
+    }
+
     /// Returns the next part, and whether it is the last.
     fn take_part(&mut self) -> (Edit, bool) {
         let Edit { origin, remove, add } = &self.edit;
@@ -62,14 +78,14 @@ impl OutgoingEdit {
 }
 
 impl EditQueue {
-    pub fn push_edit(&mut self, edit: Edit) {
+    pub fn push_edit(&mut self, mut edit: Edit) {
+        self.prefix_count += edit.count_prefixes();
+        edit.remove.sort_unstable();
         self.unsent_edits.push_back(edit);
     }
 
-    /// Returns false if `change` cancels an unsent one.
-    pub fn push_change(&mut self, origin: OriginFilter, prefix: Prefix, change: PrefixChange) -> bool {
-        let key = (origin, prefix);
-        self.unsent_changes.remove(&key).is_none() && self.unsent_changes.insert(key, change).is_none()
+    pub fn count_prefixes(&self) -> usize {
+        self.prefix_count
     }
 
     pub fn count_in_flight(&self) -> usize {
@@ -77,17 +93,18 @@ impl EditQueue {
     }
 
     pub fn awaits_marker(&self, origin: OriginFilter) -> bool {
-        self.unsent_changes.range((origin, Prefix::root())..).next().is_some_and(|(key, _)| key.0 == origin)
+        self.unsent_edits.iter().any(|edit| edit.origin == origin)
             || self.outgoing.as_ref().is_some_and(|outgoing| outgoing.edit.origin == origin)
             || self.sent_edits.iter().any(|(edit, _)| edit.origin == origin)
     }
 
     /// Removes the oldest edit that awaits its marker. Returns it with the time at which it was sent.
     pub fn pop_sent(&mut self) -> Option<(Edit, Timestamp)> {
-        self.sent_edits.pop_front()
+        self.sent_edits.pop_front().inspect(|(edit, _)| self.prefix_count -= edit.count_prefixes())
     }
 
-    /// `is_resumed` selects the newly covered tracks that get a resume cursor.
+    /// `is_resumed` selects the newly covered tracks that get a resume cursor. Returns whether every
+    /// edit is written, and both `batch` and the work budget have capacity for another.
     pub fn write(
         &mut self,
         context: &mut Context,
@@ -95,15 +112,16 @@ impl EditQueue {
         store: &TrackStore,
         is_resumed: Option<impl Fn(TrackId) -> bool>,
         batch: &mut Batch<'_>,
-    ) {
+    ) -> bool {
         while batch.has_capacity() {
             if self.outgoing.is_none() {
                 self.outgoing = self.prepare_edit();
             }
-            let Some(outgoing) = &mut self.outgoing else { return };
             if !context.budget.has_capacity() {
-                return context.urgent.push(channel.slot);
+                context.urgent.push(channel.slot);
+                break;
             }
+            let Some(outgoing) = &mut self.outgoing else { return self.unsent_edits.is_empty() };
             if let Some(id) = outgoing.resumed_tracks.pop() {
                 if let Some(track) = store.get(id) {
                     let (path, epoch, seq) = (track.path.clone(), track.epoch, track.head_seq);
@@ -117,7 +135,18 @@ impl EditQueue {
                 store.prefetch_tracks(&ids);
                 ids.retain(|id| is_resumed(*id));
                 outgoing.resumed_tracks = ids;
+            } else if let Some(ranges) = outgoing.take_new_paths() {
+                context.budget.spend(Work::Visit, 1 + ranges.len());
+                let origin = outgoing.edit.origin;
+                for paths in ranges.into_iter().filter(|paths| store.get_index().has_tracks(origin, paths)) {
+                    let paths = (origin, paths.start)..(origin, paths.end);
+                    outgoing.unvisited_paths.extend(self.resumed_paths.gaps(&paths));
+                    self.resumed_paths.extend((!self.unsent_edits.is_empty()).then_some(paths));
+                }
             } else {
+                if self.unsent_edits.is_empty() {
+                    self.resumed_paths.clear();
+                }
                 let ((edit, is_last), edit_id) = (outgoing.take_part(), self.last_sent_id + 1);
                 batch.write_message(channel.plane, PlaneMessage::Edit { edit_id, is_last, edit });
                 if let Some(outgoing) = self.outgoing.take_if(|_| is_last) {
@@ -127,37 +156,12 @@ impl EditQueue {
                 }
             }
         }
+        false
     }
 
-    /// Takes the next edit, and selects the newly covered paths, whose cache may be ahead of the peer's cursor.
     fn prepare_edit(&mut self) -> Option<OutgoingEdit> {
-        let edit = self.take_unsent_edit()?;
-        let removed: PrefixSet = edit.remove.iter().cloned().collect();
-        let unvisited_paths =
-            PathRanges::from_iter(removed.list_unvisited_ranges(edit.origin, &edit.add, &self.resumed_paths));
-        if self.unsent_edits.is_empty() {
-            self.resumed_paths.clear();
-        } else {
-            self.resumed_paths.extend(unvisited_paths.iter().cloned());
-        }
-        Some(OutgoingEdit { edit, unvisited_paths, resumed_tracks: Vec::new(), written_count: 0 })
-    }
-
-    fn take_unsent_edit(&mut self) -> Option<Edit> {
-        if self.sent_edits.len() >= MAX_SENT_EDITS {
-            return None;
-        }
-        self.unsent_edits.pop_front().or_else(|| {
-            let mut edit = Edit::new(self.unsent_changes.first_key_value()?.0.0);
-            while let Some(entry) =
-                self.unsent_changes.first_entry().filter(|entry| entry.key().0 == edit.origin)
-            {
-                match entry.remove_entry() {
-                    ((_, prefix), PrefixChange::Add) => edit.add.push(prefix),
-                    ((_, prefix), PrefixChange::Remove) => edit.remove.push(prefix),
-                }
-            }
-            Some(edit)
-        })
+        let edit = self.unsent_edits.pop_front_if(|_| self.sent_edits.len() < MAX_SENT_EDITS)?;
+        let (searched_count, unvisited_paths, resumed_tracks, written_count) = Default::default();
+        Some(OutgoingEdit { edit, searched_count, unvisited_paths, resumed_tracks, written_count })
     }
 }

@@ -1,11 +1,23 @@
 //! `MARKER` and `SYNCED`, and the requester's side of the cut (E2, E3, E5).
 
+use std::ops::Range;
+
 use super::{Requester, RequesterEvent};
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
-use crate::interest::RouteState;
-use crate::store::{TrackId, TrackStore};
+use crate::interest::{Cut, CutStep, RouteState};
+use crate::store::TrackStore;
+use crate::timer::Timer;
 use crate::wire::Edit;
-use crate::{CloseCode, CloseReason, EditId, OriginFilter, Prefix};
+use crate::{CloseCode, CloseReason, EditId, OriginFilter, Path, Prefix};
+
+/// An edit whose marker has arrived, and that is partly applied.
+#[derive(Debug)]
+pub(super) struct InboundCut {
+    cut: Cut,
+    /// Whether it covers routes that are not yet parked. The responder is about to activate them again.
+    awaits_parking: bool,
+}
 
 impl Requester {
     pub(super) fn handle_marker(
@@ -23,60 +35,81 @@ impl Requester {
         };
         self.state.last_edit_id = edit_id;
         context.statistics.marker_time.record(context.now.duration_since(sent_at));
-        self.apply_cut(store, &edit)?;
-        self.events.push_back(RequesterEvent::EditApplied(edit));
+        self.start_cut(context, store, edit)
+    }
+
+    /// Starts to apply `edit` to the interest set, as a marker does.
+    pub fn start_cut(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        edit: Edit,
+    ) -> Result<(), CloseReason> {
+        self.cut = Some(InboundCut { cut: Cut::new(edit), awaits_parking: false }.into());
+        self.advance_cut(context, store)
+    }
+
+    /// Returns the origin of a partly applied edit. [`Self::advance_cut`] must then precede further input.
+    pub fn get_cut_origin(&self) -> Option<OriginFilter> {
+        self.cut.as_ref().map(|inbound| inbound.cut.get_origin())
+    }
+
+    /// Applies the current edit, until it is finished or the work budget is spent.
+    pub fn advance_cut(&mut self, context: &mut Context, store: &TrackStore) -> Result<(), CloseReason> {
+        while let Some(InboundCut { cut, awaits_parking }) = self.cut.as_deref_mut() {
+            if !context.budget.has_capacity() {
+                context.schedule_work(Timer::Input(self.channel.slot));
+                break;
+            }
+            let origin = cut.get_origin();
+            context.budget.spend(Work::Visit, 1);
+            match self.state.advance_cut(cut)? {
+                None | Some(CutStep::Removed(_)) => {}
+                Some(CutStep::Uncovered(paths)) => self.uncover_paths(store, origin, paths),
+                Some(CutStep::Added(prefix)) => {
+                    *awaits_parking |= !self.uncovered_paths.is_empty()
+                        && self.uncovered_paths.overlaps(&prefix.to_origin_range(origin))
+                }
+                Some(CutStep::Finished) => {
+                    if !*awaits_parking || self.park_uncovered_routes(context, store) {
+                        self.cut = None;
+                        self.events.push_back(RequesterEvent::EditApplied { origin });
+                    }
+                }
+            }
+        }
         Ok(())
     }
 
-    /// Applies `edit` to the interest set, as a marker does. [`Self::start_parking`] must follow.
-    pub fn apply_cut(&mut self, store: &TrackStore, edit: &Edit) -> Result<(), CloseReason> {
-        // The responder has parked the routes that it is about to activate again.
-        if self.is_parking()
-            && edit.add.iter().any(|prefix| self.pending_cut.overlaps(&prefix.to_origin_range(edit.origin)))
-        {
-            self.finish_parking(store);
+    fn uncover_paths(&mut self, store: &TrackStore, origin: OriginFilter, paths: Range<Path>) {
+        let track_count = store.get_index().iter_range(origin, paths.clone()).take(SLICE_LENGTH).count();
+        let paths = (origin, paths.start)..(origin, paths.end);
+        if track_count > 0 {
+            self.uncovered_paths.extend(self.parked_paths.gaps(&paths));
         }
-        Ok(self.state.apply_cut(edit)?)
+        // A burst of wide edits then costs as much as one.
+        if track_count == SLICE_LENGTH {
+            self.parked_paths.insert(paths);
+        }
     }
 
-    /// Parks the first of the routes that the applied `edit` has uncovered. It precedes further input.
-    pub fn start_parking(&mut self, store: &TrackStore, edit: &Edit) {
-        let (origin, interest) = (edit.origin, self.state.get_interest().get(edit.origin));
-        for gap in interest.list_unvisited_ranges(origin, &edit.remove, &self.parked_paths) {
-            let (ids, slice_end) =
-                store.get_index().list_slice(origin, gap.start.1.clone()..gap.end.1.clone());
-            self.park_routes(store, origin, &ids);
-            if slice_end < gap.end.1 {
-                self.pending_cut.insert((origin, slice_end)..gap.end.clone());
-                self.parked_paths.insert(gap);
+    /// Parks uncovered routes until the work budget is spent. Returns whether all are parked.
+    pub fn park_uncovered_routes(&mut self, context: &mut Context, store: &TrackStore) -> bool {
+        while let Some((origin, ids)) = store.get_index().take_slice(&mut self.uncovered_paths) {
+            store.prefetch_tracks(&ids);
+            for id in &ids {
+                if let Some(entry) =
+                    self.tracks.find(*id).filter(|entry| self.tracks[*entry].routes.is_active(origin))
+                {
+                    self.set_route(store, entry, origin, Some(RouteState::Parked));
+                }
+            }
+            context.budget.spend(Work::Visit, 1 + ids.len());
+            if !context.budget.has_capacity() {
+                break;
             }
         }
-    }
-
-    pub fn is_parking(&self) -> bool {
-        !self.pending_cut.is_empty()
-    }
-
-    /// Parks the next slice of uncovered routes, if there is one. Returns the number of tracks visited.
-    pub fn park_slice(&mut self, store: &TrackStore) -> Option<usize> {
-        let (origin, ids) = store.get_index().take_slice(&mut self.pending_cut)?;
-        self.park_routes(store, origin, &ids);
-        Some(ids.len())
-    }
-
-    pub fn finish_parking(&mut self, store: &TrackStore) {
-        while self.park_slice(store).is_some() {}
-    }
-
-    fn park_routes(&mut self, store: &TrackStore, origin: OriginFilter, ids: &[TrackId]) {
-        store.prefetch_tracks(ids);
-        for id in ids {
-            if let Some(entry) =
-                self.tracks.find(*id).filter(|entry| self.tracks[*entry].routes.is_active(origin))
-            {
-                self.set_route(store, entry, origin, Some(RouteState::Parked));
-            }
-        }
+        self.uncovered_paths.is_empty()
     }
 
     pub(super) fn handle_synced(&mut self, origin: OriginFilter, prefix: Prefix) -> Result<(), CloseReason> {
@@ -85,7 +118,8 @@ impl Requester {
                 "SYNCED names prefix {prefix}, which is not in the interest set"
             )));
         }
-        let listed_paths = self.state.get_synced().get(origin).list_uncovered_ranges(&prefix);
+        let synced = self.state.get_synced().get(origin);
+        let listed_paths = prefix.subtract_prefixes(synced.iter_within(&prefix).take(SLICE_LENGTH));
         self.state.mark_synced(origin, prefix.clone());
         self.events.push_back(RequesterEvent::Synced { origin, prefix, listed_paths });
         Ok(())

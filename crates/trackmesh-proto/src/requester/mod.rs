@@ -12,6 +12,7 @@ use std::ops::{Index, Range};
 
 use self::edit_queue::EditQueue;
 use self::fetches::Fetches;
+use self::markers::InboundCut;
 pub(crate) use self::records::ReceivedRecord;
 pub(crate) use self::routes::InboundTrack;
 use crate::batch::Batch;
@@ -29,8 +30,9 @@ pub(crate) struct Requester {
     policy: RequesterPolicy,
     state: DirectionState,
     edits: EditQueue,
+    cut: Option<Box<InboundCut>>,
     /// Paths that have lost coverage. Until they are parked, their routes are as if the marker were in flight.
-    pending_cut: PathRanges,
+    uncovered_paths: PathRanges,
     /// The paths that have been cut since a route was last activated.
     parked_paths: PathRanges,
     tracks: TrackMap<InboundTrack>,
@@ -59,9 +61,9 @@ impl RequesterPolicy {
 
 #[derive(Debug)]
 pub(crate) enum RequesterEvent {
-    /// The marker of the oldest outstanding edit arrived. [`Requester::start_parking`] must follow.
-    EditApplied(Edit),
-    /// The listing of `prefix` is complete. `listed_paths` are those that were not yet synced.
+    /// An edit is in force. [`Requester::park_uncovered_routes`] must follow.
+    EditApplied { origin: OriginFilter },
+    /// The listing of `prefix` is complete. `listed_paths` include those that were not yet synced.
     Synced { origin: OriginFilter, prefix: Prefix, listed_paths: Vec<Range<Path>> },
     /// A route became active, or changed between live and detached.
     RouteActivated { track: TrackId, entry: EntryId, origin: OriginFilter },
@@ -73,9 +75,21 @@ pub(crate) enum RequesterEvent {
 
 impl Requester {
     pub fn new(channel: Channel) -> Self {
-        let (policy, state, edits, pending_cut, parked_paths, tracks, aliases, fetches, events) =
+        let (policy, state, edits, cut, uncovered_paths, parked_paths, tracks, aliases, fetches, events) =
             Default::default();
-        Self { channel, policy, state, edits, pending_cut, parked_paths, tracks, aliases, fetches, events }
+        Self {
+            channel,
+            policy,
+            state,
+            edits,
+            cut,
+            uncovered_paths,
+            parked_paths,
+            tracks,
+            aliases,
+            fetches,
+            events,
+        }
     }
 
     pub fn set_policy(&mut self, policy: RequesterPolicy) {
@@ -96,34 +110,34 @@ impl Requester {
         self.tracks.iter()
     }
 
+    /// Removes a track of a closed session.
+    pub fn pop_track(&mut self) -> Option<InboundTrack> {
+        self.tracks.pop().inspect(|inbound| _ = self.fetches.remove_track(inbound.id))
+    }
+
+    /// Drops the requester of a closed session.
+    pub fn free(self, context: &mut Context) {
+        context.free_in_slices(self.state.into_prefixes());
+    }
+
     /// Returns the oldest unread event.
     #[inline]
     pub fn poll_event(&mut self) -> Option<RequesterEvent> {
         self.events.pop_front()
     }
 
-    /// Queues an edit that gets a marker of its own. It is not validated.
+    /// Queues an edit without validating it.
     pub fn request_edit(&mut self, context: &mut Context, edit: Edit) {
         self.edits.push_edit(edit);
         context.urgent.push(self.channel.slot);
     }
 
-    /// Queues changes that merge with the other unsent changes for `origin`.
-    pub fn request_changes<'a>(
-        &mut self,
-        context: &mut Context,
-        origin: OriginFilter,
-        prefixes: impl IntoIterator<Item = &'a Prefix>,
-        change: PrefixChange,
-    ) {
-        for prefix in prefixes {
-            if self.edits.push_change(origin, prefix.clone(), change) {
-                context.urgent.push(self.channel.slot);
-            }
-        }
+    /// Returns the number of prefixes in the edits that no marker has answered.
+    pub fn count_unanswered_prefixes(&self) -> usize {
+        self.edits.count_prefixes()
     }
 
-    /// Returns whether a change for `origin` has been requested, and no marker has answered it yet.
+    /// Returns whether an edit for `origin` has been requested, and no marker has answered it yet.
     pub fn awaits_marker(&self, origin: OriginFilter) -> bool {
         self.edits.awaits_marker(origin)
     }
@@ -192,8 +206,15 @@ impl Requester {
         }
     }
 
-    /// Writes unsent edits, each after its resume cursors (D4).
-    pub fn write_edits(&mut self, context: &mut Context, store: &TrackStore, batch: &mut Batch<'_>) {
+    /// Writes unsent edits, each after its resume cursors (D4). Once none is queued, it calls `build_edit`
+    /// with the number of unanswered prefixes for more, and skips those that are empty.
+    pub fn write_edits(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        batch: &mut Batch<'_>,
+        mut build_edit: impl FnMut(&mut Context, usize) -> Option<Edit>,
+    ) {
         // An ended track starts at its end record, which is smaller than a resume cursor.
         let is_resumed = |id: TrackId| {
             let track = &store[id];
@@ -202,18 +223,18 @@ impl Requester {
                 && self.tracks.get(id).is_none_or(|inbound| track.head_seq > inbound.next_seq)
         };
         let is_resumed = (!self.policy.omits_resume_cursors).then_some(is_resumed);
-        self.edits.write(context, self.channel, store, is_resumed, batch);
+        while self.edits.write(context, self.channel, store, is_resumed, batch)
+            && let Some(edit) = build_edit(context, self.edits.count_prefixes())
+        {
+            if edit.count_prefixes() > 0 {
+                self.edits.push_edit(edit);
+            }
+        }
     }
 
     pub fn write_fetches(&mut self, context: &mut Context, store: &TrackStore, batch: &mut Batch<'_>) {
         self.fetches.write(context, store, batch);
     }
-}
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum PrefixChange {
-    Add,
-    Remove,
 }
 
 impl Index<EntryId> for Requester {

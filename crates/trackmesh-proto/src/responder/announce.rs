@@ -93,8 +93,8 @@ impl Responder {
         provider: &impl TrackProvider,
         batch: &mut Batch<'_>,
     ) {
-        self.listings.fill_slice(provider.get_store());
-        let (old_change_count, mut visit_count) = (self.state.count_route_changes(), 0);
+        let mut visit_count = self.listings.fill_slice(provider.get_store(), self.state.get_synced());
+        let old_change_count = self.state.count_route_changes();
         let mut output = RouteOutput { batch, unparked: Vec::new() };
         while output.batch.has_capacity()
             && let Some((id, is_sorted)) = self.listings.pop_track()
@@ -104,8 +104,10 @@ impl Responder {
         }
         output.finish(self.channel.plane);
         self.write_synced(provider, batch);
-        context.budget.spend(Work::Visit, visit_count.max(1));
-        context.budget.spend(Work::Change, (self.state.count_route_changes() - old_change_count) as usize);
+        context.budget.spend(Work::Visit, visit_count);
+        context
+            .budget
+            .spend(Work::Change, 1 + (self.state.count_route_changes() - old_change_count) as usize);
     }
 
     fn write_synced(&mut self, provider: &impl TrackProvider, batch: &mut Batch<'_>) {

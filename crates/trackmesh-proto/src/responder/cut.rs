@@ -6,9 +6,10 @@ use super::{Responder, ResponderEvent};
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
-use crate::interest::RouteState;
+use crate::interest::{Cut, CutStep, RouteState};
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore};
+use crate::timer::Timer;
 use crate::wire::{Edit, PlaneMessage};
 use crate::{CloseReason, EditId, OriginFilter, Path, Timestamp};
 
@@ -31,57 +32,86 @@ impl Responder {
         is_last: bool,
         part: Edit,
     ) -> Result<(), CloseReason> {
+        context.budget.spend(Work::Visit, part.count_prefixes());
         if let Some(edit) =
             self.edit_validator.push_part(&self.policy, &self.state, edit_id, is_last, part)?
         {
             self.check_edit_rate(context.now)?;
-            self.apply_cut(context, store, edit)?;
-            (self.state.last_edit_id, self.last_edit_at) = (edit_id, context.now);
+            (self.cut, self.last_edit_at) = (Some((Cut::new(edit), edit_id).into()), context.now);
             context.statistics.increment(Counter::EditsReceived);
+        }
+        self.advance_cut(context, store)
+    }
+
+    /// Starts to apply an edit that gets no `MARKER`. [`Self::advance_cut`] must follow.
+    pub fn start_cut(&mut self, edit: Edit) {
+        self.cut = Some((Cut::new(edit), self.state.last_edit_id).into());
+    }
+
+    /// Returns whether an edit is partly applied. [`Self::advance_cut`] must then precede further input.
+    pub fn is_cutting(&self) -> bool {
+        self.cut.is_some()
+    }
+
+    /// Applies the current edit, until it is finished or the work budget is spent.
+    pub fn advance_cut(&mut self, context: &mut Context, store: &TrackStore) -> Result<(), CloseReason> {
+        while let Some((cut, edit_id)) = self.cut.as_deref_mut() {
+            if !context.budget.has_capacity() {
+                context.schedule_work(Timer::Input(self.channel.slot));
+                break;
+            }
+            let origin = cut.get_origin();
+            context.budget.spend(Work::Visit, 1);
+            match self.state.advance_cut(cut)? {
+                None => {}
+                Some(CutStep::Uncovered(paths)) => self.uncover_paths(context, store, origin, paths),
+                Some(CutStep::Added(prefix)) => {
+                    self.listings.insert((origin, prefix.clone()), self.state.get_synced().get(origin));
+                    self.events.push_back(ResponderEvent::PrefixAdded { origin, prefix });
+                    context.budget.spend(Work::Change, 1);
+                }
+                Some(CutStep::Removed(prefix)) => {
+                    if !self.state.get_interest().get(origin).contains(&prefix) {
+                        self.listings.remove(&(origin, prefix.clone()));
+                    }
+                    self.events.push_back(ResponderEvent::PrefixRemoved { origin, prefix });
+                    context.budget.spend(Work::Change, 1);
+                }
+                Some(CutStep::Finished) => {
+                    self.state.last_edit_id = *edit_id;
+                    self.cut = None;
+                    context.urgent.push(self.channel.slot);
+                }
+            }
         }
         Ok(())
     }
 
-    /// Applies `edit` to the interest set. Its marker must precede all later output of this plane.
-    pub fn apply_cut(
+    /// Parks a few routes at once. The marker does not wait for more.
+    fn uncover_paths(
         &mut self,
         context: &mut Context,
         store: &TrackStore,
-        edit: Edit,
-    ) -> Result<(), CloseReason> {
-        let origin = edit.origin;
-        self.state.apply_cut(&edit)?;
-        self.listings.apply_edit(&edit, self.state.get_synced().get(origin));
-        let interest = self.state.get_interest().get(origin);
-        let ranges =
-            Vec::from_iter(edit.remove.iter().flat_map(|prefix| interest.list_uncovered_ranges(prefix)));
-        self.events.push_back(ResponderEvent::InterestChanged(edit));
-        context.urgent.push(self.channel.slot);
-        let iter_tracks = |range: &Range<Path>| store.get_index().iter_range(origin, range.clone());
-        let ids = Vec::from_iter(ranges.iter().flat_map(iter_tracks).take(SLICE_LENGTH));
+        origin: OriginFilter,
+        paths: Range<Path>,
+    ) {
+        let ids = Vec::from_iter(store.get_index().iter_range(origin, paths.clone()).take(SLICE_LENGTH));
         if ids.len() < SLICE_LENGTH {
-            self.park_routes(context, store, origin, &ids);
-            return Ok(());
+            return self.park_routes(context, store, origin, &ids);
         }
         self.send_buffer.set_open(false);
-        let ranges = ranges.into_iter().filter(|range| store.get_index().has_tracks(origin, range));
-        self.pending_cut.extend(ranges.map(|range| (origin, range.start)..(origin, range.end)));
-        Ok(())
+        self.uncovered_paths.insert((origin, paths.start)..(origin, paths.end));
     }
 
-    /// Returns whether a cut is unfinished. Until then, the session gets no route change or record.
-    pub(super) fn is_cutting(&self) -> bool {
-        !self.pending_cut.is_empty()
-    }
-
-    /// Parks some routes of a large cut, whose marker has not waited for them.
-    pub(super) fn advance_cut(&mut self, context: &mut Context, store: &TrackStore) {
+    /// Parks uncovered routes. Returns whether all are parked, before which the session gets no record.
+    #[inline]
+    pub(super) fn park_uncovered_routes(&mut self, context: &mut Context, store: &TrackStore) -> bool {
         while context.budget.has_capacity()
-            && let Some((origin, ids)) = store.get_index().take_slice(&mut self.pending_cut)
+            && let Some((origin, ids)) = store.get_index().take_slice(&mut self.uncovered_paths)
         {
             self.park_routes(context, store, origin, &ids);
-            context.budget.spend(Work::Visit, ids.len());
         }
+        self.uncovered_paths.is_empty()
     }
 
     fn park_routes(
@@ -91,6 +121,7 @@ impl Responder {
         origin: OriginFilter,
         ids: &[TrackId],
     ) {
+        context.budget.spend(Work::Visit, ids.len());
         store.prefetch_tracks(ids);
         for id in ids {
             let Some(entry) = self.cursors.find(*id) else { continue };

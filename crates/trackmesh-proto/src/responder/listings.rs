@@ -6,8 +6,8 @@ use std::ops::{Bound, Range};
 use smallvec::SmallVec;
 
 use crate::budget::SLICE_LENGTH;
+use crate::interest::InterestSet;
 use crate::store::{TrackId, TrackKey, TrackStore, to_key_range};
-use crate::wire::Edit;
 use crate::{OriginFilter, OriginId, Prefix, PrefixSet};
 
 pub(super) type Scope = (OriginFilter, Prefix);
@@ -30,8 +30,8 @@ pub(super) struct Listings {
 
 #[derive(Debug)]
 struct Listing {
-    /// The parts of the track index still to examine, the next one last.
-    ranges: Vec<Range<TrackKey>>,
+    /// The part of the track index still to examine, apart from the synced prefixes in it.
+    keys: Option<Range<TrackKey>>,
     /// Tracks that became live after the listing began.
     new_tracks: BTreeSet<TrackId>,
     /// Whether part of the prefix was already synced, and so uses `Listings::changed_tracks`.
@@ -54,21 +54,18 @@ impl Listings {
         self.runnable.remove(scope);
     }
 
-    /// `synced` is the synced set after the cut.
-    pub fn apply_edit(&mut self, edit: &Edit, synced: &PrefixSet) {
-        for prefix in &edit.remove {
-            self.remove(&(edit.origin, prefix.clone()));
-        }
-        for prefix in &edit.add {
-            let ranges: Vec<_> =
-                synced.list_uncovered_ranges(prefix).into_iter().rev().map(to_key_range).collect();
-            if !ranges.is_empty() {
-                let is_partly_synced = ranges.len() > 1;
-                let listing =
-                    Listing { ranges, new_tracks: BTreeSet::new(), is_partly_synced, synced_origins: None };
-                self.by_scope.insert((edit.origin, prefix.clone()), listing);
-                self.runnable.insert((edit.origin, prefix.clone()));
-            }
+    /// Starts the listing of an added prefix, unless it has one or `synced` covers it.
+    pub fn insert(&mut self, scope: Scope, synced: &PrefixSet) {
+        if !synced.covers(&scope.1) {
+            let (keys, is_partly_synced) =
+                (Some(to_key_range(scope.1.to_range())), synced.iter_within(&scope.1).next().is_some());
+            self.runnable.insert(scope.clone());
+            self.by_scope.entry(scope).or_insert(Listing {
+                keys,
+                new_tracks: BTreeSet::new(),
+                is_partly_synced,
+                synced_origins: None,
+            });
         }
     }
 
@@ -91,15 +88,18 @@ impl Listings {
 
     /// Adds a newly live track to the listing of the unsynced `scope`.
     pub fn insert_listed_track(&mut self, scope: Scope, id: TrackId) {
-        self.by_scope.get_mut(&scope).expect("an unsynced prefix has a listing").new_tracks.insert(id);
+        // A prefix that a partly applied edit removes may be unsynced without a listing.
+        let Some(listing) = self.by_scope.get_mut(&scope) else { return self.insert_changed_track(id) };
+        listing.new_tracks.insert(id);
         self.runnable.insert(scope);
     }
 
     /// Starts a slice unless one is in progress: some changed tracks, and some of the next listing.
-    pub fn fill_slice(&mut self, store: &TrackStore) {
-        let slice = &mut self.slice;
+    /// Returns the number of synced prefixes that it has skipped.
+    pub fn fill_slice(&mut self, store: &TrackStore, synced: &InterestSet) -> usize {
+        let (slice, mut skipped_count) = (&mut self.slice, 0);
         if !slice.is_empty() {
-            return;
+            return 0;
         }
         let start = self.last_served.take().map_or(Bound::Unbounded, Bound::Excluded);
         self.last_served =
@@ -107,19 +107,27 @@ impl Listings {
         if let Some(scope) = &self.last_served {
             let listing = self.by_scope.get_mut(scope).expect("a runnable listing exists");
             // New tracks are known to be live, whereas the index may hold thousands that are not.
-            let new_count = SLICE_LENGTH / if listing.ranges.is_empty() { 1 } else { 2 };
+            let new_count = SLICE_LENGTH / if listing.keys.is_none() { 1 } else { 2 };
             slice.extend(std::iter::from_fn(|| listing.new_tracks.pop_first()).take(new_count));
-            while let Some(range) = listing.ranges.pop() {
-                let mut keys = store.get_index().iter_keys(scope.0, range.clone());
+            while skipped_count < SLICE_LENGTH
+                && let Some(Range { start, end }) = listing.keys.take()
+            {
+                let next_synced = synced.get(scope.0).iter_range(&(start.0.clone()..end.0.clone())).next();
+                let synced_keys = next_synced.map(|prefix| to_key_range(prefix.to_range()));
+                let unsynced_end = synced_keys.as_ref().map_or(&end, |keys| &keys.start).clone();
+                let mut keys = store.get_index().iter_keys(scope.0, start..unsynced_end);
                 slice.extend(keys.by_ref().take(SLICE_LENGTH - slice.len()).map(|key| key.1));
                 if let Some(next_key) = keys.next() {
-                    listing.ranges.push(next_key.clone()..range.end);
+                    listing.keys = Some(next_key.clone()..end);
                     break;
                 }
+                listing.keys = synced_keys.map(|keys| keys.end..end);
+                skipped_count += 1;
             }
         }
         slice.extend(std::iter::from_fn(|| self.changed_tracks.pop_first()).take(SLICE_LENGTH));
         store.prefetch_tracks(slice.make_contiguous());
+        skipped_count
     }
 
     /// Returns the next track, and whether it comes from [`Self::prepend_epochs`].
@@ -140,7 +148,7 @@ impl Listings {
         let scope = self.last_served.as_ref().filter(|_| self.slice.is_empty())?;
         let listing = self.by_scope.get_mut(scope)?;
         let awaits_changes = listing.is_partly_synced && !self.changed_tracks.is_empty();
-        if awaits_changes || !listing.ranges.is_empty() || !listing.new_tracks.is_empty() {
+        if awaits_changes || listing.keys.is_some() || !listing.new_tracks.is_empty() {
             return None;
         }
         self.runnable.remove(scope);

@@ -31,11 +31,11 @@ pub(crate) use self::send_buffer::NewRecord;
 use self::send_buffer::SendBuffer;
 pub(crate) use self::transmit::RouteChanges;
 use crate::context::{Channel, Context};
-use crate::interest::{Availability, DirectionState};
+use crate::interest::{Availability, Cut, DirectionState};
 use crate::path::PathRanges;
 use crate::statistics::Statistics;
 use crate::store::{EntryId, Track, TrackId, TrackMap, TrackStore};
-use crate::wire::{Edit, GapRange, PlaneMessage};
+use crate::wire::{GapRange, PlaneMessage};
 use crate::{CloseReason, EditId, GapReason, OriginFilter, OriginId, Prefix, PrefixSet, Seq, Timestamp};
 
 /// Holds the resume cursors of about 600,000 tracks.
@@ -47,8 +47,10 @@ pub(crate) struct Responder {
     policy: ResponderPolicy,
     state: DirectionState,
     edit_validator: EditValidator,
+    /// The edit that is partly applied, with the `edit_id` that is in force after it.
+    cut: Option<Box<(Cut, EditId)>>,
     /// Paths that have lost coverage, and whose routes are still to be parked.
-    pending_cut: PathRanges,
+    uncovered_paths: PathRanges,
     /// Markers are due for the edits after this one.
     last_marker_id: EditId,
     last_edit_at: Timestamp,
@@ -136,8 +138,10 @@ impl MissingRecords {
 
 #[derive(Debug)]
 pub(crate) enum ResponderEvent {
-    /// An added prefix gets `SYNCED` only after [`Responder::allow_synced`].
-    InterestChanged(Edit),
+    /// The prefix gets `SYNCED` only after [`Responder::allow_synced`].
+    PrefixAdded { origin: OriginFilter, prefix: Prefix },
+    /// It follows the additions of its edit.
+    PrefixRemoved { origin: OriginFilter, prefix: Prefix },
     /// The routes or fetches of a track's cursor changed. `reader` is set if it needs the track's records.
     CursorChanged { track: TrackId, reader: Option<EntryId> },
     /// The cursor waits for [`Responder::handle_record`] or [`Responder::wake_cursor`].
@@ -150,14 +154,16 @@ pub(crate) enum ResponderEvent {
 
 impl Responder {
     pub fn new(channel: Channel) -> Self {
-        let (policy, state, edit_validator, pending_cut, last_marker_id, last_edit_at) = Default::default();
+        let (policy, state, edit_validator, cut, uncovered_paths, last_marker_id, last_edit_at) =
+            Default::default();
         let (resume_cursors, listings, cursors, send_buffer, scheduler, fetches, events) = Default::default();
         Self {
             channel,
             policy,
             state,
             edit_validator,
-            pending_cut,
+            cut,
+            uncovered_paths,
             last_marker_id,
             last_edit_at,
             resume_cursors,
@@ -183,8 +189,21 @@ impl Responder {
         self.cursors.find(id)
     }
 
-    pub fn iter_tracks(&self) -> impl Iterator<Item = TrackId> {
-        self.cursors.iter().map(|cursor| cursor.track)
+    /// Removes a prefix of a closed session. These include every one that was reported as added and not as removed.
+    pub fn pop_prefix(&mut self) -> Option<(OriginFilter, Prefix)> {
+        let scope = self
+            .cut
+            .as_mut()
+            .and_then(|cut| cut.0.pop_removed_prefix())
+            .or_else(|| self.state.pop_prefix())?;
+        self.listings.remove(&scope);
+        Some(scope)
+    }
+
+    /// Removes a cursor of a closed session, and returns its track.
+    pub fn pop_cursor(&mut self) -> Option<TrackId> {
+        self.send_buffer.set_open(false);
+        self.cursors.pop().map(|cursor| cursor.track)
     }
 
     pub fn count_cursors(&self) -> usize {
@@ -228,7 +247,7 @@ impl Responder {
             PlaneMessage::Fetch(fetch) => self.handle_fetch(context, store, fetch),
             PlaneMessage::Resume { path, epoch, seq } => {
                 if self.policy.subscribe.covers(&path) {
-                    self.resume_cursors.insert(context.now, (epoch, path), seq, self.policy.max_resume_bytes);
+                    self.resume_cursors.insert(context, (epoch, path), seq, self.policy.max_resume_bytes);
                 }
                 Ok(())
             }
@@ -236,8 +255,14 @@ impl Responder {
         }
     }
 
+    /// Drops the responder of a closed session.
+    pub fn free(mut self, context: &mut Context) {
+        self.resume_cursors.clear(context);
+        context.free_in_slices(self.state.into_prefixes());
+    }
+
     /// Frees spare buffer capacity, and the resume cursors if the peer has sent none for one retention.
-    pub fn trim_memory(&mut self, context: &Context) {
+    pub fn trim_memory(&mut self, context: &mut Context) {
         self.send_buffer.shrink();
         self.events.shrink_to_fit();
         self.resume_cursors.expire(context);

@@ -17,15 +17,15 @@ pub(super) struct ResumeCursors {
 
 impl ResumeCursors {
     /// A table that holds `max_bytes` is emptied first.
-    pub fn insert(&mut self, now: Timestamp, key: (Epoch, Path), seq: Seq, max_bytes: usize) {
+    pub fn insert(&mut self, context: &mut Context, key: (Epoch, Path), seq: Seq, max_bytes: usize) {
         if self.byte_count >= max_bytes {
-            *self = Self::default();
+            self.clear(context);
         }
         let entry_bytes = ENTRY_OVERHEAD_BYTES + key.1.as_str().len();
         if self.cursors.insert(key, seq).is_none() {
             self.byte_count += entry_bytes;
         }
-        self.last_insert_at = now;
+        self.last_insert_at = context.now;
     }
 
     pub fn remove(&mut self, track: &Track) -> Option<Seq> {
@@ -37,9 +37,13 @@ impl ResumeCursors {
         Some(seq)
     }
 
-    pub fn expire(&mut self, context: &Context) {
+    pub fn clear(&mut self, context: &mut Context) {
+        context.free_in_slices(std::mem::take(self).cursors.into_iter());
+    }
+
+    pub fn expire(&mut self, context: &mut Context) {
         if context.now >= self.last_insert_at + context.timers.retention {
-            *self = Self::default();
+            self.clear(context);
         }
     }
 }

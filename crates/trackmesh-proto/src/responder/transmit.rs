@@ -33,14 +33,11 @@ impl Responder {
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
-        if self.is_cutting() {
-            self.advance_cut(context, provider.get_store());
-            if self.is_cutting() {
-                return true;
-            }
+        if !self.park_uncovered_routes(context, provider.get_store()) {
+            return true;
         }
-        let has_routes =
-            |responder: &Self| route_changes == RouteChanges::Allowed && responder.has_route_changes();
+        let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting();
+        let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
         while batch.has_capacity()
             && let Some(class) =
                 self.scheduler.select_class(has_routes(self) && context.budget.has_capacity())

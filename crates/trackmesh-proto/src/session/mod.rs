@@ -1,10 +1,14 @@
 //! One session's handshake state and byte counts.
 
+mod backlog;
 mod failure_detector;
+mod table;
 
+use self::backlog::Backlog;
 pub(crate) use self::failure_detector::FailureDetector;
+pub(crate) use self::table::SessionTable;
 use crate::wire::Hello;
-use crate::{PeerKind, SessionId, SessionOptions, Timestamp};
+use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp};
 
 /// The cost of a link that neither end has configured.
 const DEFAULT_LINK_COST: u32 = 10;
@@ -19,8 +23,10 @@ pub(crate) struct Session {
     pub opened_at: Timestamp,
     /// The start of a message whose end has not arrived.
     pub partial_input: Vec<u8>,
-    /// Input that waits for a work budget. It is not yet in `bytes_read`.
-    pub input_backlog: Vec<u8>,
+    /// It is not yet in `bytes_read`.
+    pub backlog: Backlog,
+    /// The failure of the transport, which takes effect once `backlog` is decoded.
+    pub deferred_close: Option<CloseReason>,
     pub bytes_read: u64,
     pub control_bytes_read: u64,
     pub control_bytes_sent: u64,
@@ -41,7 +47,8 @@ impl Session {
             has_sent_hello: false,
             opened_at: now,
             partial_input: Vec::new(),
-            input_backlog: Vec::new(),
+            backlog: Backlog::default(),
+            deferred_close: None,
             bytes_read: 0,
             control_bytes_read: 0,
             control_bytes_sent: 0,

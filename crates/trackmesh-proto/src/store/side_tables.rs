@@ -64,12 +64,14 @@ pub(crate) struct TrackMap<T> {
     entries: Slab<T>,
     ids: HashTable<EntryId>,
     hasher: foldhash::fast::RandomState,
+    /// Where [`TrackMap::pop`] continues.
+    pop_index: usize,
 }
 
 impl<T> Default for TrackMap<T> {
     fn default() -> Self {
-        let (entries, ids, hasher) = Default::default();
-        Self { entries, ids, hasher }
+        let (entries, ids, hasher, pop_index) = Default::default();
+        Self { entries, ids, hasher, pop_index }
     }
 }
 
@@ -101,6 +103,13 @@ impl<T: TrackEntry> TrackMap<T> {
         let compute_hash = |id: &EntryId| self.hasher.hash_one(self.entries[id.index()].get_track());
         self.ids.insert_unique(compute_hash(&id), id, compute_hash);
         id
+    }
+
+    /// Removes some entry. Once this is called, nothing is inserted.
+    pub fn pop(&mut self) -> Option<T> {
+        self.pop_index =
+            (self.pop_index..self.entries.capacity()).find(|index| self.entries.contains(*index))?;
+        Some(self.remove(EntryId::from_index(self.pop_index)))
     }
 
     pub fn remove(&mut self, id: EntryId) -> T {

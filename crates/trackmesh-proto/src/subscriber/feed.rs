@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::batch::Batch;
+use crate::budget::WorkBudget;
 use crate::client::Client;
 use crate::context::{Channel, Context};
 use crate::interest::{Availability, RouteState};
@@ -134,15 +135,26 @@ impl Feed {
     }
 
     /// Cuts the interest set in force to `grant`, as the relay has done.
-    pub fn apply_grant(&mut self, grant: &PrefixSet) -> Result<(), CloseReason> {
-        let in_force = self.requester.get_state().get_interest().get(OriginFilter::ANY);
-        self.requester.apply_cut(&self.store, &Edit::between(in_force, &in_force.intersect(grant)))
+    pub fn apply_grant(&mut self, context: &mut Context, grant: &PrefixSet) -> Result<(), CloseReason> {
+        let edit = Edit::restrict(self.requester.get_state().get_interest().get(OriginFilter::ANY), grant);
+        // The application must not request an edit while the cut is partly applied.
+        let budget = std::mem::replace(&mut context.budget, WorkBudget::UNLIMITED);
+        let result = self.requester.start_cut(context, &self.store, edit);
+        context.budget = budget;
+        // The cut answers no request.
+        self.requester.poll_event();
+        result
     }
 
-    /// Parks the routes that the applied `edit` has uncovered.
-    pub fn park_routes(&mut self, edit: &Edit) {
-        self.requester.start_parking(&self.store, edit);
-        self.requester.finish_parking(&self.store);
+    pub fn advance_cut(&mut self, context: &mut Context) -> Result<(), CloseReason> {
+        self.requester.advance_cut(context, &self.store)?;
+        self.handle_requester_events();
+        Ok(())
+    }
+
+    /// Parks the routes that applied edits have uncovered.
+    pub fn park_routes(&mut self, context: &mut Context) {
+        while !self.requester.park_uncovered_routes(context, &self.store) {}
     }
 
     #[inline]
@@ -191,7 +203,7 @@ impl Feed {
     fn handle_requester_events(&mut self) {
         while let Some(event) = self.requester.poll_event() {
             match event {
-                RequesterEvent::EditApplied(_) => self.events.push_back(FeedEvent::EditApplied),
+                RequesterEvent::EditApplied { .. } => self.events.push_back(FeedEvent::EditApplied),
                 RequesterEvent::Synced { prefix, listed_paths, .. } => {
                     listed_paths.into_iter().for_each(|paths| self.report_tracks(paths));
                     self.events.push_back(FeedEvent::Synced(prefix));
@@ -211,7 +223,7 @@ impl Feed {
     }
 
     pub fn write_requests(&mut self, context: &mut Context, batch: &mut Batch<'_>) {
-        self.requester.write_edits(context, &self.store, batch);
+        self.requester.write_edits(context, &self.store, batch, |_, _| None);
         self.requester.write_fetches(context, &self.store, batch);
     }
 

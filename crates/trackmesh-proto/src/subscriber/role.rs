@@ -125,7 +125,7 @@ impl<C: Consumer> Receiver<C> {
     /// Parks and ends the uncovered tracks. It precedes further input, timers and a close.
     fn finish_cut(&mut self, context: &mut Context) {
         let Some(Request { edit, .. }) = self.unfinished_cut.take() else { return };
-        self.feed.park_routes(&edit);
+        self.feed.park_routes(context);
         self.consumer.handle_removed(context, &mut self.feed, &edit.remove, &self.interest.applied);
         for prefix in &edit.remove {
             self.unsynced.remove(prefix);
@@ -179,8 +179,9 @@ impl<C: Consumer> Role for Receiver<C> {
         }
     }
 
-    fn prepare_input(&mut self, context: &mut Context) {
+    fn prepare_input(&mut self, context: &mut Context, _slot: Slot) -> Result<(), CloseReason> {
         self.finish_cut(context);
+        self.feed.advance_cut(context)
     }
 
     #[inline]
@@ -219,7 +220,7 @@ impl<C: Consumer> Role for Receiver<C> {
     ) -> Result<(), CloseReason> {
         let context = &mut node.context;
         let grant = self.client.handle_grant(context, message)?;
-        self.feed.apply_grant(&grant)?;
+        self.feed.apply_grant(context, &grant)?;
         if let Some(request) = self.interest.restrict(context.now, &grant) {
             self.start_cut(context, request);
             self.finish_cut(context);

@@ -217,6 +217,18 @@ impl Edit {
         Self { origin, remove: Vec::new(), add: Vec::new() }
     }
 
+    pub(crate) fn count_prefixes(&self) -> usize {
+        self.remove.len() + self.add.len()
+    }
+
+    /// Returns the edit for any origin that cuts `current` to `grant`. It visits no member that stays.
+    pub(crate) fn restrict(current: &PrefixSet, grant: &PrefixSet) -> Self {
+        let denied_paths = grant.list_uncovered_ranges(&Prefix::root());
+        let remove = Vec::from_iter(denied_paths.iter().flat_map(|paths| current.iter_range(paths)).cloned());
+        let add = remove.iter().flat_map(|prefix| grant.iter_within(prefix)).cloned().collect();
+        Self { origin: OriginFilter::ANY, remove, add }
+    }
+
     /// Returns the edit for any origin that turns `current` into `target`.
     pub fn between(current: &PrefixSet, target: &PrefixSet) -> Self {
         let (remove, add) = current.compute_edit(target);

@@ -190,7 +190,9 @@ impl Scheduler {
     /// Passes the input of `transfer` to the protocol.
     pub fn finish_transfer(&mut self, now: Timestamp, transfer: Transfer, result: io::Result<ReadStatus>) {
         let Transfer { id, connection, mut plaintext, .. } = transfer;
-        if !plaintext.is_empty() {
+        // A session with a full backlog decodes that instead of reading.
+        let is_backlog_full = !self.core.has_input_capacity(id);
+        if is_backlog_full || !plaintext.is_empty() {
             self.core.handle_input(now, id, &plaintext);
             plaintext.clear();
         }
@@ -198,7 +200,7 @@ impl Scheduler {
             self.close_failed_session(now, id, error);
         }
         self.update_session(id, |session| {
-            if matches!(result, Ok(ReadStatus::Full)) {
+            if is_backlog_full || matches!(result, Ok(ReadStatus::Full)) {
                 session.backlog = Some(Backlog::Input);
             }
             session.connection = Some(connection);
@@ -229,7 +231,7 @@ impl Scheduler {
             connection,
             plaintext,
             should_write,
-            should_read: take(&mut session.is_readable),
+            should_read: self.core.has_input_capacity(id) && take(&mut session.is_readable),
         })
     }
 

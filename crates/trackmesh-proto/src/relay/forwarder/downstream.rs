@@ -3,12 +3,12 @@
 use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
 use crate::context::Context;
+use crate::relay::demand::Change;
 use crate::relay::listing_waits::ListingKey;
-use crate::responder::{ResponderEvent, RouteChanges, TrackProvider};
-use crate::routing::Router;
+use crate::responder::{ResponderEvent, RouteChanges};
 use crate::slot::Slot;
 use crate::wire::{Edit, PlaneMessage};
-use crate::{CloseReason, OriginFilter, OriginId, Prefix, PrefixSet};
+use crate::{CloseReason, OriginFilter, PrefixSet};
 
 impl Forwarder {
     pub(super) fn handle_request(
@@ -38,9 +38,18 @@ impl Forwarder {
         slot: Slot,
         grant: &PrefixSet,
     ) -> Result<(), CloseReason> {
-        let interest = self.fan_out[slot].get_state().get_interest().get(OriginFilter::ANY);
-        let edit = Edit::between(interest, &interest.intersect(grant));
-        self.fan_out[slot].apply_cut(context, &self.supply.store, edit)?;
+        let edit =
+            Edit::restrict(self.fan_out[slot].get_state().get_interest().get(OriginFilter::ANY), grant);
+        self.fan_out[slot].start_cut(edit);
+        self.advance_outbound_cut(context, slot)
+    }
+
+    pub(super) fn advance_outbound_cut(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+    ) -> Result<(), CloseReason> {
+        self.fan_out[slot].advance_cut(context, &self.supply.store)?;
         self.handle_responder_events(context, slot);
         Ok(())
     }
@@ -63,74 +72,50 @@ impl Forwarder {
         let mut missing_records = Vec::new();
         while let Some(event) = self.fan_out[slot].poll_event() {
             match event {
-                ResponderEvent::InterestChanged(edit) => {
-                    self.fan_out.index_edit(slot, &edit);
-                    self.edit_batch.push_edit(slot, edit);
+                ResponderEvent::PrefixAdded { origin, prefix } => {
+                    self.fan_out.index_prefix(slot, origin, prefix.clone());
+                    self.change_interest(context, ListingKey { prefix, slot, origin }, Change::Add);
+                }
+                ResponderEvent::PrefixRemoved { origin, prefix } => {
+                    self.remove_interest(context, ListingKey { prefix, slot, origin })
                 }
                 ResponderEvent::CursorChanged { track, reader } => {
                     self.fan_out.index_cursor(slot, track, reader)
                 }
                 ResponderEvent::RecordsMissing(missing) => missing_records.push(missing),
                 ResponderEvent::RecordsSkipped(_) => {}
-                ResponderEvent::ListingUnsynced { origin, prefix } => self
-                    .events
-                    .push_back(ForwarderEvent::ListingUnsynced(ListingKey { prefix, slot, origin })),
+                ResponderEvent::ListingUnsynced { origin, prefix } => {
+                    self.examine_listing(context, ListingKey { prefix, slot, origin })
+                }
             }
         }
         // A request may refresh its track, which needs the fan-out's index to be current.
         missing_records.into_iter().for_each(|missing| self.request_records(context, missing));
     }
 
-    /// Reports the net effect of a session's edits since the last call. It follows each input.
-    pub fn report_edits(&mut self, slot: Slot) {
-        self.events.extend(
-            self.edit_batch.take_edits(slot).map(|edit| ForwarderEvent::InterestChanged { slot, edit }),
-        );
-    }
-
-    pub fn update_demand(&mut self, context: &mut Context, router: &Router, edit: &Edit) {
-        self.demand.apply_edit(context, &mut self.supply, router, edit);
-    }
-
-    /// Makes the listings of the prefixes that `edit` adds wait for their upstreams.
-    pub fn update_listings(&mut self, context: &mut Context, slot: Slot, edit: Edit) {
-        let to_key = |prefix| ListingKey { prefix, slot, origin: edit.origin };
-        edit.remove.into_iter().for_each(|prefix| self.listing_waits.remove(to_key(prefix)));
-        for prefix in edit.add {
-            if self.fan_out[slot].has_listing(edit.origin, &prefix) {
-                self.examine_listing(context, to_key(prefix));
-            }
+    pub(super) fn remove_interest(&mut self, context: &mut Context, key: ListingKey) {
+        // A session that closes during an edit also names prefixes that it has not reported as added.
+        if !self.fan_out.unindex_prefix(key.slot, key.origin, &key.prefix) {
+            return;
         }
-    }
-
-    /// Lets clients' listings finish, because the relay has started (L3).
-    pub fn enable_client_listings(&mut self, context: &mut Context) {
-        self.listing_waits.finish_start();
-        self.release_listings(context, self.supply.local_origin, &Prefix::root());
-    }
-
-    /// Examines the listings within `prefix` that wait for `origin`.
-    pub fn release_listings(&mut self, context: &mut Context, origin: OriginId, prefix: &Prefix) {
-        for key in self.listing_waits.take_within(origin, prefix) {
-            self.examine_listing(context, key);
+        // An edit that has the prefix in both of its lists leaves the listing as it is.
+        if !self.fan_out[key.slot].has_listing(key.origin, &key.prefix) {
+            self.listing_waits.remove(&key);
         }
+        self.events.push_back(ForwarderEvent::PrefixRemoved(key.clone()));
+        self.change_interest(context, key, Change::Remove);
     }
 
-    /// Lets a listing finish, or makes it wait for an origin whose upstream is not synced (E5).
-    pub fn examine_listing(&mut self, context: &mut Context, key: ListingKey) {
-        let named_origin = key.origin.get_origin();
-        let origins = if named_origin.is_some() {
-            named_origin.as_slice()
-        } else {
-            self.demand.get_origins(&key.prefix)
+    /// A neighbour's change enters the demand at once, and a client's waits for its expansion.
+    fn change_interest(&mut self, context: &mut Context, key: ListingKey, change: Change) {
+        let Some(origin) = key.origin.get_origin() else {
+            return self.client_demand.push_change(key.slot, key.prefix, change);
         };
-        // Edits leave in ascending order of origin, so the last origin tends to answer last.
-        let unsynced_origin =
-            origins.iter().copied().rfind(|origin| !self.supply.is_synced(*origin, &key.prefix));
-        let awaits_start = self.listing_waits.is_starting() && named_origin.is_none();
-        match unsynced_origin.or(awaits_start.then_some(self.supply.local_origin)) {
-            Some(origin) => self.listing_waits.insert(key, origin),
-            None => self.fan_out[key.slot].allow_synced(context, key.origin, key.prefix, origins),
+        if origin != self.supply.local_origin {
+            self.supply.change_demand(context, origin, &key.prefix, change);
+        }
+        if change == Change::Add {
+            self.events.push_back(ForwarderEvent::PrefixAdded(key));
         }
     }
 }

@@ -1,61 +1,55 @@
 //! One plane of a relay. It passes the events of each component to the others that they concern.
 //!
 //! ```text
-//! edits   Responder -> FanOut -> Demand -> UpstreamSelector -> Requester
+//! edits   Responder -> FanOut -> ClientDemand -> Demand -> UpstreamSelector -> Requester
 //! routes  Requester -> TrackStore, FanIn -> Supply -> FanOut -> Responder
 //! ```
 
+mod close;
 mod downstream;
+mod listings;
 mod timeouts;
 mod upstream;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use super::demand::Demand;
-use super::edit_batch::EditBatch;
+use super::client_demand::ClientDemand;
 use super::fan_out::FanOut;
 use super::listing_waits::{ListingKey, ListingWaits};
 use super::local_tracks::LocalState;
 use super::quotas::Quotas;
-use super::scans::Scan;
 use super::supply::Supply;
 use super::upstream::UpstreamSelector;
+use crate::budget::Work;
 use crate::cache::MAX_SEGMENT_BYTES;
 use crate::context::{Channel, Context};
 use crate::interest::Availability;
 use crate::requester::Requester;
 use crate::responder::{Responder, TrackProvider};
 use crate::slot::Slot;
-use crate::statistics::Counter;
 use crate::store::{Track, TrackId, TrackStore};
-use crate::wire::{Edit, PlaneKind, PlaneMessage};
-use crate::{CloseReason, OriginFilter, OriginId, Prefix, PrefixSet};
+use crate::wire::{PlaneKind, PlaneMessage};
+use crate::{CloseReason, OriginFilter, OriginId, PrefixSet};
 
 pub(super) struct Forwarder {
     plane: PlaneKind,
     supply: Supply,
     fan_out: FanOut,
-    demand: Demand,
+    client_demand: ClientDemand,
     listing_waits: ListingWaits,
     quotas: Quotas,
-    /// The applied edits of the input that is being decoded.
-    edit_batch: EditBatch,
+    /// The closed sessions whose state is being removed, each with its peer if that is a relay.
+    closing_sessions: BTreeMap<Slot, Option<OriginId>>,
     events: VecDeque<ForwarderEvent>,
 }
 
 #[derive(Debug)]
 pub(super) enum ForwarderEvent {
-    /// A peer's interest set changed, by the edits of one input or because its session closed.
-    InterestChanged {
-        slot: Slot,
-        edit: Edit,
-    },
-    /// The listings within `prefix` may no longer have to wait for `origin`.
-    Synced {
-        origin: OriginId,
-        prefix: Prefix,
-    },
-    ListingUnsynced(ListingKey),
+    /// A peer's new prefix is in the demand. Its listing, if it has one, needs [`Forwarder::examine_listing`].
+    PrefixAdded(ListingKey),
+    PrefixRemoved(ListingKey),
+    /// The demand has no capacity for the client's prefixes.
+    ClientRefused(Slot),
     /// The track's availability may have changed, or it has ended.
     TrackChanged(TrackId),
 }
@@ -63,11 +57,11 @@ pub(super) enum ForwarderEvent {
 impl Forwarder {
     pub fn new(context: &Context, plane: PlaneKind, local_origin: OriginId) -> Self {
         let store = TrackStore::new(context, plane, MAX_SEGMENT_BYTES);
-        let (fan_in, local_tracks, scans, fan_out, demand, listing_waits, quotas, edit_batch, events) =
-            Default::default();
+        let (fan_in, demand, local_tracks, scans) = Default::default();
+        let (fan_out, client_demand, listing_waits, quotas, closing_sessions, events) = Default::default();
         let upstreams = UpstreamSelector::new(plane, local_origin);
-        let supply = Supply { local_origin, store, fan_in, upstreams, local_tracks, scans };
-        Self { plane, supply, fan_out, demand, listing_waits, quotas, edit_batch, events }
+        let supply = Supply { local_origin, store, fan_in, demand, upstreams, local_tracks, scans };
+        Self { plane, supply, fan_out, client_demand, listing_waits, quotas, closing_sessions, events }
     }
 
     pub fn get_supply(&self) -> &Supply {
@@ -96,6 +90,8 @@ impl Forwarder {
         let channel = Channel { slot, plane: self.plane };
         self.supply.fan_in.open_session(channel);
         self.fan_out.open_session(channel);
+        self.supply.upstreams.open_session(slot);
+        self.client_demand.open_session(slot);
     }
 
     /// Marks a session as a publisher's, whose routes belong to the local origin.
@@ -103,31 +99,15 @@ impl Forwarder {
         self.quotas.set_publisher(slot, publish_grant, name);
     }
 
-    /// Removes all that refers to a closed session. It must no longer be any origin's upstream.
-    pub fn close_session(&mut self, context: &mut Context, slot: Slot) {
-        let channel = Channel { slot, plane: self.plane };
-        self.report_edits(slot);
-        self.supply.upstreams.remove_session(slot);
-        for edit in self.fan_out.close_session(channel) {
-            self.fan_out.index_edit(slot, &edit);
-            self.events.push_back(ForwarderEvent::InterestChanged { slot, edit });
+    /// Continues a session's partly applied edits.
+    #[inline]
+    pub fn advance_cuts(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
+        if self.fan_out[slot].is_cutting() {
+            self.advance_outbound_cut(context, slot)?;
         }
-        let requester = std::mem::replace(&mut self.supply.fan_in[slot], Requester::new(channel));
-        let is_publisher = self.quotas.remove_session(slot);
-        let mut ids = Vec::from_iter(requester.iter_tracks().map(|inbound| inbound.id));
-        ids.sort_unstable();
-        for id in ids {
-            self.supply.fan_in.remove_supplier(&mut self.supply.store, id, slot);
-            if is_publisher {
-                self.retain_track(context, id);
-            }
-        }
-        for (origin, prefixes) in requester.get_state().get_interest().iter() {
-            let Some(origin) = origin.get_origin() else { continue };
-            prefixes
-                .iter()
-                .for_each(|prefix| self.start_scan(context, Scan::Refresh, origin, prefix.to_range()));
-        }
+        self.supply.fan_in[slot]
+            .get_cut_origin()
+            .map_or(Ok(()), |origin| self.advance_inbound_cut(context, slot, origin))
     }
 
     pub fn handle_message(
@@ -157,25 +137,11 @@ impl Forwarder {
     }
 
     pub fn release_track(&mut self, context: &mut Context, track: &Track) {
-        if let Some(id) = self.supply.store.find(&track.path, track.epoch) {
+        if let Some(id) = self.supply.store.find(&track.path, track.epoch)
+            && self.supply.local_tracks.get_state(id) == LocalState::Offered
+        {
             self.set_local_state(context, id, LocalState::Released);
         }
-    }
-
-    /// Takes over a track whose publisher's session has closed.
-    fn retain_track(&mut self, context: &mut Context, id: TrackId) {
-        context.statistics.increment(Counter::TracksRetained);
-        // A subscriber that changes its path can request the track only while this origin runs. The
-        // grace period remains for the rest of a drain (`journal/owed-records.md`).
-        self.supply
-            .local_tracks
-            .serve_until(context.now + context.timers.retention.saturating_sub(context.timers.grace_period));
-        let is_complete = self.supply.store[id].has_end_record();
-        self.set_local_state(
-            context,
-            id,
-            if is_complete { LocalState::AwaitingPublisher } else { LocalState::Interrupted },
-        );
     }
 
     fn set_local_state(&mut self, context: &mut Context, id: TrackId, state: LocalState) {
@@ -186,6 +152,7 @@ impl Forwarder {
 
     /// Schedules the announcements, withdrawals and fetches that a change of availability requires.
     fn refresh_track(&mut self, context: &mut Context, id: TrackId) {
+        context.budget.spend(Work::Change, 1);
         let (track, mut best) = (&self.supply.store[id], Availability::Gone);
         for origin in track.origins.iter().copied().map(OriginFilter::from) {
             let availability = self.supply.get_availability(id, origin);

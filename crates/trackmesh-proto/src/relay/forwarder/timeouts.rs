@@ -1,12 +1,11 @@
 //! The timed and the sliced work of a plane.
 
-use super::{Forwarder, ForwarderEvent};
-use crate::budget::Work;
+use super::Forwarder;
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::{Channel, Context};
 use crate::interest::Availability;
 use crate::relay::local_tracks::LocalState;
 use crate::relay::scans::Scan;
-use crate::relay::supply::Supply;
 use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::store::{TrackId, Usage};
@@ -22,16 +21,15 @@ impl Forwarder {
     }
 
     pub fn finish_handover(&mut self, context: &mut Context, origin: OriginId) {
-        self.supply.upstreams.finish_handover(context, &mut self.supply.fan_in, origin);
+        self.supply.upstreams.finish_handover(context, &self.supply.demand, origin);
         self.handle_upstream_events(context);
+        // The new upstream may be a previous one that is still synced.
+        self.release_listings(context, origin, &Prefix::root());
     }
 
     pub fn park_routes(&mut self, context: &mut Context, channel: Channel) {
-        while let Some(visit_count) = self.supply.fan_in[channel.slot].park_slice(&self.supply.store) {
-            context.budget.spend(Work::Visit, visit_count);
-            if !context.budget.has_capacity() {
-                return context.schedule_work(Timer::Park(channel));
-            }
+        if !self.supply.fan_in[channel.slot].park_uncovered_routes(context, &self.supply.store) {
+            context.schedule_work(Timer::Park(channel));
         }
     }
 
@@ -41,11 +39,9 @@ impl Forwarder {
     }
 
     pub fn check_previous_upstream(&mut self, context: &mut Context, origin: OriginId, slot: Slot) {
-        let Supply { fan_in, upstreams, .. } = &mut self.supply;
-        let Some(mut previous) = upstreams.start_check(origin, slot) else { return };
-        let old_prefixes = previous.restrict(context, fan_in, upstreams.get_interest(origin));
+        let Some(mut previous) = self.supply.upstreams.start_check(origin, slot) else { return };
         let verdict = previous.check(context, &self.supply, &self.fan_out);
-        self.supply.upstreams.finish_check(context, &mut self.supply.fan_in, previous, old_prefixes, verdict);
+        self.supply.upstreams.finish_check(context, &self.supply.demand, previous, verdict);
         self.handle_upstream_events(context);
     }
 
@@ -57,15 +53,26 @@ impl Forwarder {
                     && self.needs_refresh(id)
                 {
                     self.refresh_track(context, id);
+                    self.prioritise_track(context, origin, id);
                 }
             }
             if scan == Scan::Refresh && !self.supply.scans.is_pending(scan, origin, &Prefix::root()) {
                 // Listings have waited for the announcements that the scan may cause (E5).
-                self.events.push_back(ForwarderEvent::Synced { origin, prefix: Prefix::root() });
+                self.release_listings(context, origin, &Prefix::root());
             }
             if !context.budget.has_capacity() {
                 return context.schedule_work(Timer::Scan(self.plane));
             }
+        }
+    }
+
+    /// In a failover of many prefixes, requests that of a running track ahead of the others.
+    fn prioritise_track(&mut self, context: &mut Context, origin: OriginId, id: TrackId) {
+        let demand = self.supply.demand.get(origin);
+        if demand.len() > SLICE_LENGTH
+            && let Some(prefix) = demand.find_outermost(&self.supply.store[id].path)
+        {
+            self.supply.upstreams.mark_changed(context, &self.supply.demand, origin, prefix);
         }
     }
 

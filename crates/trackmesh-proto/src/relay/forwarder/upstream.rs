@@ -13,9 +13,7 @@ use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecord};
 use crate::routing::{Router, Upstream};
 use crate::slot::Slot;
-use crate::statistics::Counter;
 use crate::store::TrackId;
-use crate::timer::Timer;
 use crate::wire::{PlaneKind, PlaneMessage, Record, RecordKind};
 use crate::{CloseReason, OriginFilter, OriginId, Path, Prefix};
 
@@ -70,20 +68,32 @@ impl Forwarder {
         result
     }
 
+    pub(super) fn advance_inbound_cut(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        origin: OriginFilter,
+    ) -> Result<(), CloseReason> {
+        self.supply.fan_in[slot].advance_cut(context, &self.supply.store)?;
+        self.handle_requester_events(context, slot);
+        if let (Some(origin), None) = (origin.get_origin(), self.supply.fan_in[slot].get_cut_origin()) {
+            // Between two slices, a listing may have found coverage unsynced that the edit keeps.
+            self.release_listings(context, origin, &Prefix::root());
+        }
+        Ok(())
+    }
+
     fn handle_requester_events(&mut self, context: &mut Context, slot: Slot) {
         while let Some(event) = self.supply.fan_in[slot].poll_event() {
-            let Supply { local_origin, store, fan_in, upstreams, .. } = &mut self.supply;
+            let Supply { local_origin, store, fan_in, .. } = &mut self.supply;
             match event {
-                RequesterEvent::EditApplied(edit) => {
+                RequesterEvent::EditApplied { origin } => {
                     // The uncovered routes are held downstream (E7).
-                    fan_in[slot].start_parking(store, &edit);
-                    if fan_in[slot].is_parking() {
-                        context.schedule_work(Timer::Park(Channel { slot, plane: self.plane }));
+                    self.park_routes(context, Channel { slot, plane: self.plane });
+                    if self.supply.upstreams.get_interest(slot).has_large_changes() {
+                        context.urgent.push(slot);
                     }
-                    if let Some(origin) = edit.origin.get_origin() {
-                        upstreams.advance_handover(context, fan_in, origin);
-                        self.handle_upstream_events(context);
-                    }
+                    origin.get_origin().into_iter().for_each(|origin| self.advance_handover(context, origin));
                 }
                 RequesterEvent::Synced { origin, prefix, listed_paths } => {
                     // No route is held for a publisher's listing, and no listing waits for it.
@@ -91,7 +101,7 @@ impl Forwarder {
                     listed_paths
                         .into_iter()
                         .for_each(|paths| self.start_scan(context, Scan::RefreshUnlisted, origin, paths));
-                    self.events.push_back(ForwarderEvent::Synced { origin, prefix });
+                    self.release_listings(context, origin, &prefix);
                 }
                 RequesterEvent::RouteActivated { track, entry, origin } => {
                     store.add_origin(track, origin.get_origin().unwrap_or(*local_origin));
@@ -122,19 +132,6 @@ impl Forwarder {
             && self.supply.store[id].has_end_record()
         {
             self.set_local_state(context, id, LocalState::Released);
-        }
-    }
-
-    /// Takes over the ended tracks of the neighbour `origin`, whose session in `slot` is closing.
-    pub fn inherit_ended_tracks(&mut self, context: &mut Context, slot: Slot, origin: OriginId) {
-        let Supply { store, fan_in, local_tracks, .. } = &self.supply;
-        let active_tracks = fan_in[slot].iter_tracks().filter(|inbound| inbound.routes.is_active(origin));
-        let mut ids = Vec::from_iter(active_tracks.map(|inbound| inbound.id));
-        ids.retain(|id| local_tracks.get_state(*id) == LocalState::Absent && store[*id].has_end_record());
-        ids.sort_unstable();
-        for id in ids {
-            context.statistics.increment(Counter::TracksInherited);
-            self.set_local_state(context, id, LocalState::Inherited);
         }
     }
 
@@ -177,7 +174,10 @@ impl Forwarder {
     }
 
     pub fn write_edits(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
-        self.supply.fan_in[slot].write_edits(context, &self.supply.store, batch);
+        let Supply { store, fan_in, demand, upstreams, .. } = &mut self.supply;
+        fan_in[slot].write_edits(context, store, batch, |context, unanswered_count| {
+            upstreams.build_edit(context, demand, slot, unanswered_count)
+        });
     }
 
     /// Writes unsent fetches and cancellations.
@@ -194,39 +194,47 @@ impl Forwarder {
         origin: OriginId,
         has_new_claims: bool,
     ) {
-        let Supply { fan_in, upstreams, .. } = &mut self.supply;
+        let Supply { demand, upstreams, .. } = &mut self.supply;
         match (self.plane, upstreams.get_upstream(origin), router.get_upstream(origin)) {
             (PlaneKind::Data, Upstream::Session(old), target @ Upstream::Session(new))
                 if old != new && router.has_path_through(origin, old) =>
             {
-                upstreams.start_handover(context, fan_in, origin, old.into(), target)
+                upstreams.start_handover(context, demand, origin, old.into(), target)
             }
             (_, _, Upstream::Unreachable) => {
-                upstreams.set_upstream(context, fan_in, origin, Upstream::Unreachable);
+                upstreams.set_upstream(context, demand, origin, Upstream::Unreachable);
                 upstreams.set_loop_free(origin, router.are_upstreams_loop_free(context.now, origin));
             }
-            (_, _, target) => upstreams.set_upstream(context, fan_in, origin, target),
+            (_, _, target) => upstreams.set_upstream(context, demand, origin, target),
         }
         self.handle_upstream_events(context);
-        if has_new_claims {
-            self.demand.apply_claims(context, &mut self.supply, router, origin);
+        self.advance_handover(context, origin);
+        if has_new_claims
+            && self.client_demand.set_claims(context, origin, router.get_claims(origin).unwrap_or_default())
+        {
+            self.expand_claims(context, origin);
         }
         self.release_listings(context, origin, &Prefix::root());
     }
 
     pub(super) fn handle_upstream_events(&mut self, context: &mut Context) {
-        for event in self.supply.upstreams.take_events() {
+        while let Some(event) = self.supply.upstreams.poll_event() {
             match event {
                 UpstreamEvent::Changed(origin) => {
                     self.start_scan(context, Scan::Refresh, origin, Prefix::root().to_range())
                 }
-                UpstreamEvent::Promoted(origin) => {
-                    self.events.push_back(ForwarderEvent::Synced { origin, prefix: Prefix::root() })
+                UpstreamEvent::Released(origin) => {
+                    self.start_scan(context, Scan::RefreshUnlisted, origin, Prefix::root().to_range())
                 }
-                UpstreamEvent::Released { origin, prefixes } => prefixes.iter().for_each(|prefix| {
-                    self.start_scan(context, Scan::RefreshUnlisted, origin, prefix.to_range())
-                }),
             }
+        }
+    }
+
+    /// Finishes the handover of `origin` if the marker that stops its old upstream has arrived.
+    fn advance_handover(&mut self, context: &mut Context, origin: OriginId) {
+        let stopped_slot = self.supply.upstreams.get_stopped_slot(origin);
+        if stopped_slot.is_some_and(|slot| !self.supply.fan_in[slot].awaits_marker(origin.into())) {
+            self.finish_handover(context, origin);
         }
     }
 

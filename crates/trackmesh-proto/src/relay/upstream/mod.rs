@@ -1,22 +1,23 @@
 //! Which session gets the interest in each origin (R6, R8, D4).
 
 mod previous;
+mod session_interest;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub(super) use self::previous::{PreviousUpstream, Verdict};
-use super::fan_in::FanIn;
+use self::session_interest::{Mode, SessionInterest};
+use super::demand::Demand;
 use crate::collections::HashMap;
 use crate::context::{Channel, Context};
-use crate::interest::InterestSet;
-use crate::requester::PrefixChange;
 use crate::routing::Upstream;
-use crate::slot::Slot;
+use crate::slot::{Slot, SlotTable};
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use crate::wire::PlaneKind;
-use crate::{OriginId, Prefix, PrefixSet};
+use crate::wire::{Edit, PlaneKind};
+use crate::{OriginId, Prefix};
 
 /// Exceeds the longest expected round trip. An upstream that is slower may be failing silently.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(300);
@@ -26,14 +27,13 @@ pub(super) struct UpstreamSelector {
     plane: PlaneKind,
     /// An origin without an entry is unreachable.
     upstreams: HashMap<OriginId, Upstream>,
-    /// The union of the demand, which follows each origin's upstream.
-    interest: InterestSet,
+    interests: SlotTable<SessionInterest>,
     handovers: BTreeMap<OriginId, Handover>,
     previous: BTreeMap<(OriginId, Slot), PreviousUpstream>,
-    events: Vec<UpstreamEvent>,
+    events: VecDeque<UpstreamEvent>,
 }
 
-/// Interest in one origin that has left `old_slot`, and goes to `target` after the marker. No
+/// Interest in one origin that is leaving `old_slot`, and goes to `target` after the marker. No
 /// record is then in flight, so the resume cursors are exact, and none arrives twice (P6).
 #[derive(Debug)]
 struct Handover {
@@ -45,23 +45,19 @@ struct Handover {
 pub(super) enum UpstreamEvent {
     /// The availability of every track of the origin may have changed.
     Changed(OriginId),
-    /// A previous upstream, which may be synced, is the origin's upstream again.
-    Promoted(OriginId),
-    /// A previous upstream no longer holds the origin's routes within `prefixes`.
-    Released { origin: OriginId, prefixes: PrefixSet },
+    /// A previous upstream no longer holds the origin's routes.
+    Released(OriginId),
+}
+
+fn to_previous_keys(origin: OriginId) -> RangeInclusive<(OriginId, Slot)> {
+    (origin, Slot(0))..=(origin, Slot(u32::MAX))
 }
 
 impl UpstreamSelector {
     pub fn new(plane: PlaneKind, local_origin: OriginId) -> Self {
-        let (interest, handovers, previous, events) = Default::default();
-        Self {
-            plane,
-            upstreams: HashMap::from_iter([(local_origin, Upstream::Local)]),
-            interest,
-            handovers,
-            previous,
-            events,
-        }
+        let (interests, handovers, previous, events) = Default::default();
+        let upstreams = HashMap::from_iter([(local_origin, Upstream::Local)]);
+        Self { plane, upstreams, interests, handovers, previous, events }
     }
 
     #[inline]
@@ -69,8 +65,12 @@ impl UpstreamSelector {
         self.upstreams.get(&origin).copied().unwrap_or(Upstream::Unreachable)
     }
 
-    pub fn get_interest(&self, origin: OriginId) -> &PrefixSet {
-        self.interest.get(origin)
+    pub fn get_slot(&self, origin: OriginId) -> Option<Slot> {
+        if let Upstream::Session(session) = self.get_upstream(origin) { Some(session.into()) } else { None }
+    }
+
+    pub fn get_interest(&self, slot: Slot) -> &SessionInterest {
+        &self.interests[slot]
     }
 
     pub fn is_previous(&self, origin: OriginId, slot: Slot) -> bool {
@@ -87,57 +87,74 @@ impl UpstreamSelector {
         }
     }
 
-    pub fn take_events(&mut self) -> Vec<UpstreamEvent> {
-        std::mem::take(&mut self.events)
+    pub fn poll_event(&mut self) -> Option<UpstreamEvent> {
+        self.events.pop_front()
     }
 
-    /// Adds the coverage of `prefix` to the interest in `origin`.
-    pub fn add_interest(
-        &mut self,
-        context: &mut Context,
-        fan_in: &mut FanIn,
-        origin: OriginId,
-        prefix: &Prefix,
-    ) {
-        if !self.get_interest(origin).covers(prefix) {
-            let nested = self.interest.update(origin, |interest| interest.remove_within(prefix));
-            self.request_changes(context, fan_in, origin, &nested, PrefixChange::Remove);
-            self.interest.update(origin, |interest| interest.insert(prefix.clone()));
-            self.request_changes(context, fan_in, origin, [prefix], PrefixChange::Add);
+    pub fn open_session(&mut self, slot: Slot) {
+        self.interests.insert(slot, SessionInterest::default());
+    }
+
+    /// Forgets a session that is no longer any origin's upstream.
+    pub fn close_session(&mut self, context: &mut Context, demand: &Demand, slot: Slot) {
+        self.previous.retain(|key, _| key.1 != slot);
+        std::mem::take(&mut self.interests[slot]).free(context);
+        for (origin, handover) in
+            Vec::from_iter(self.handovers.extract_if(.., |_, handover| handover.old_slot == slot))
+        {
+            self.set_upstream(context, demand, origin, handover.target);
         }
     }
 
-    /// Removes `prefix` from the interest in `origin`. Returns whether it was a member.
-    pub fn remove_interest(
+    /// Schedules the edits that follow from a change of the demand for `origin` within `prefix`.
+    pub fn mark_changed(
         &mut self,
         context: &mut Context,
-        fan_in: &mut FanIn,
+        demand: &Demand,
         origin: OriginId,
         prefix: &Prefix,
-    ) -> bool {
-        let was_member = self.interest.update(origin, |interest| interest.remove(prefix));
-        self.request_changes(context, fan_in, origin, was_member.then_some(prefix), PrefixChange::Remove);
-        was_member
-    }
-
-    fn request_changes<'a>(
-        &self,
-        context: &mut Context,
-        fan_in: &mut FanIn,
-        origin: OriginId,
-        prefixes: impl IntoIterator<Item = &'a Prefix>,
-        change: PrefixChange,
     ) {
-        if let Upstream::Session(session) = self.get_upstream(origin) {
-            fan_in[session.into()].request_changes(context, origin.into(), prefixes, change);
+        let previous_slots = self.previous.range(to_previous_keys(origin)).map(|(key, _)| key.1);
+        for slot in self.get_slot(origin).into_iter().chain(previous_slots) {
+            if self.interests[slot].mark_changed(demand.get(origin), origin, prefix) {
+                context.urgent.push(slot);
+            }
         }
     }
 
-    /// Moves the interest in `origin` to `upstream`. Failover is this ordinary pair of edits (D4).
+    /// Builds a session's next edit, which may be empty. A large change waits while the session is congested.
+    pub fn build_edit(
+        &mut self,
+        context: &mut Context,
+        demand: &Demand,
+        slot: Slot,
+        unanswered_count: usize,
+    ) -> Option<Edit> {
+        let interest = &mut self.interests[slot];
+        interest.build_small_edit(context, demand).or_else(|| {
+            (!interest.is_congested(unanswered_count)).then(|| interest.build_large_edit(context, demand))?
+        })
+    }
+
+    fn set_mode(
+        &mut self,
+        context: &mut Context,
+        demand: &Demand,
+        origin: OriginId,
+        slot: Slot,
+        mode: Option<Mode>,
+    ) {
+        self.interests[slot].set_mode(origin, mode);
+        if self.interests[slot].mark_changed(demand.get(origin), origin, &Prefix::root()) {
+            context.urgent.push(slot);
+        }
+    }
+
+    /// Moves the interest in `origin` to `upstream`. Failover is ordinary edits (D4).
     pub fn set_upstream(
         &mut self,
         context: &mut Context,
-        fan_in: &mut FanIn,
+        demand: &Demand,
         origin: OriginId,
         upstream: Upstream,
     ) {
@@ -145,82 +162,66 @@ impl UpstreamSelector {
             return;
         }
         self.handovers.remove(&origin);
-        let prefixes = self.interest.get(origin);
-        match self.get_upstream(origin) {
-            old if old == upstream => return,
-            // `Pending` follows a session that has closed, or that a handover stops.
-            Upstream::Session(old) if upstream != Upstream::Pending && !prefixes.is_empty() => {
-                let previous = PreviousUpstream::new(
-                    context,
-                    origin,
-                    Channel { slot: old.into(), plane: self.plane },
-                    prefixes.clone(),
-                );
-
-                self.previous.insert((origin, old.into()), previous);
-            }
-            _ => self.request_changes(context, fan_in, origin, prefixes.iter(), PrefixChange::Remove),
+        if self.get_upstream(origin) == upstream {
+            return;
         }
-        if let Upstream::Session(session) = upstream
-            && let Some(mut previous) = self.previous.remove(&(origin, session.into()))
-        {
-            // The removal cancels out against the interest that is added next.
-            previous.restrict(context, fan_in, &PrefixSet::new());
-            self.events.push(UpstreamEvent::Promoted(origin));
-            context.statistics.increment(Counter::PreviousUpstreamsPromoted);
+        if let Some(slot) = self.get_slot(origin) {
+            // `Pending` follows a session that has closed, or that a handover stops.
+            let is_kept = upstream != Upstream::Pending && self.interests[slot].has_origin(origin);
+            if is_kept {
+                self.previous.insert(
+                    (origin, slot),
+                    PreviousUpstream::new(context, origin, Channel { slot, plane: self.plane }),
+                );
+            }
+            self.set_mode(context, demand, origin, slot, is_kept.then_some(Mode::Previous));
         }
         match upstream {
             Upstream::Unreachable => self.upstreams.remove(&origin),
             _ => self.upstreams.insert(origin, upstream),
         };
-        self.request_changes(context, fan_in, origin, prefixes.iter(), PrefixChange::Add);
-        self.iter_previous_mut(origin).for_each(PreviousUpstream::restart_check);
-        self.events.push(UpstreamEvent::Changed(origin));
+        if let Some(slot) = self.get_slot(origin) {
+            context.statistics.add(
+                Counter::PreviousUpstreamsPromoted,
+                self.previous.remove(&(origin, slot)).is_some().into(),
+            );
+            self.set_mode(context, demand, origin, slot, Some(Mode::Current));
+        }
+        self.previous.range_mut(to_previous_keys(origin)).for_each(|(_, previous)| previous.restart_check());
+        self.events.push_back(UpstreamEvent::Changed(origin));
     }
 
-    /// Moves the interest in `origin` to `target` once the working upstream in `old_slot` has stopped sending.
+    /// Stops the working upstream in `old_slot`. [`Self::finish_handover`] then moves the interest to `target`.
     pub fn start_handover(
         &mut self,
         context: &mut Context,
-        fan_in: &mut FanIn,
+        demand: &Demand,
         origin: OriginId,
         old_slot: Slot,
         target: Upstream,
     ) {
-        self.set_upstream(context, fan_in, origin, Upstream::Pending);
+        self.set_upstream(context, demand, origin, Upstream::Pending);
         self.handovers.insert(origin, Handover { old_slot, target });
         context.start_timer(Timer::Handover(self.plane, origin), HANDOVER_TIMEOUT);
-        self.advance_handover(context, fan_in, origin);
     }
 
-    /// Finishes the handover of `origin` if its marker has arrived.
-    pub fn advance_handover(&mut self, context: &mut Context, fan_in: &mut FanIn, origin: OriginId) {
-        if self
-            .handovers
-            .get(&origin)
-            .is_some_and(|handover| !fan_in[handover.old_slot].awaits_marker(origin.into()))
-        {
-            self.finish_handover(context, fan_in, origin);
-        }
+    /// Returns the session that a handover of `origin` stops, once the last edit for that has been built.
+    pub fn get_stopped_slot(&self, origin: OriginId) -> Option<Slot> {
+        Some(self.handovers.get(&origin)?.old_slot).filter(|slot| !self.interests[*slot].has_origin(origin))
     }
 
-    pub fn finish_handover(&mut self, context: &mut Context, fan_in: &mut FanIn, origin: OriginId) {
+    pub fn finish_handover(&mut self, context: &mut Context, demand: &Demand, origin: OriginId) {
+        context.timer_table.stop(Timer::Handover(self.plane, origin));
         if let Some(handover) = self.handovers.remove(&origin) {
-            self.set_upstream(context, fan_in, origin, handover.target);
+            self.set_upstream(context, demand, origin, handover.target);
         }
-    }
-
-    pub fn remove_session(&mut self, slot: Slot) {
-        self.previous.retain(|key, _| key.1 != slot);
     }
 
     /// Selects the timeout of the previous upstreams of `origin`, which has become unreachable.
     pub fn set_loop_free(&mut self, origin: OriginId, is_loop_free: bool) {
-        self.iter_previous_mut(origin).for_each(|previous| previous.set_loop_free(is_loop_free));
-    }
-
-    fn iter_previous_mut(&mut self, origin: OriginId) -> impl Iterator<Item = &mut PreviousUpstream> {
-        self.previous.range_mut((origin, Slot(0))..=(origin, Slot(u32::MAX))).map(|(_, previous)| previous)
+        self.previous
+            .range_mut(to_previous_keys(origin))
+            .for_each(|(_, previous)| previous.set_loop_free(is_loop_free));
     }
 
     /// Removes a previous upstream for [`PreviousUpstream::check`], which reads this selector.
@@ -228,19 +229,17 @@ impl UpstreamSelector {
         self.previous.remove(&(origin, slot))
     }
 
-    /// Acts on the `verdict` of a check. `old_prefixes` are those from before it.
     pub fn finish_check(
         &mut self,
         context: &mut Context,
-        fan_in: &mut FanIn,
-        mut previous: PreviousUpstream,
-        old_prefixes: PrefixSet,
+        demand: &Demand,
+        previous: PreviousUpstream,
         verdict: Verdict,
     ) {
         let (origin, slot) = previous.get_key();
         if verdict == Verdict::Release {
-            previous.restrict(context, fan_in, &PrefixSet::new());
-            self.events.push(UpstreamEvent::Released { origin, prefixes: old_prefixes });
+            self.set_mode(context, demand, origin, slot, None);
+            self.events.push_back(UpstreamEvent::Released(origin));
         } else {
             self.previous.insert((origin, slot), previous);
         }

@@ -1,38 +1,36 @@
 //! Interest that stays on a previous upstream until nothing more is needed from it (R8).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::budget::Work;
 use crate::context::{Channel, Context};
 use crate::interest::RouteState;
-use crate::path::PathRanges;
-use crate::relay::fan_in::FanIn;
 use crate::relay::fan_out::FanOut;
 use crate::relay::supply::Supply;
-use crate::requester::PrefixChange;
 use crate::responder::{Cursor, TrackProvider};
 use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::{OriginId, PrefixSet, Timestamp};
+use crate::{OriginId, Path, Prefix, Timestamp};
 
 /// A check may visit every track of the origin, so the interval grows with the time since the change.
-pub(super) const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(in crate::relay) struct PreviousUpstream {
     origin: OriginId,
     slot: Slot,
-    /// The interest on the session. It shrinks with the demand, and never grows.
-    prefixes: PrefixSet,
     started_at: Timestamp,
     /// The start of the current timeout.
     renewed_at: Timestamp,
     timer: Timer,
-    /// What an unfinished check has yet to visit.
-    unchecked_paths: PathRanges,
+    /// The upstream is synced for the session's prefixes before these paths.
+    unsynced_paths: Range<Path>,
+    /// The tracks that an unfinished check has yet to visit.
+    unchecked_paths: Range<Path>,
     /// Whether routing excludes a cycle of previous upstreams, for as long as the origin stays unreachable.
     is_loop_free: bool,
 }
@@ -41,27 +39,20 @@ pub(in crate::relay) struct PreviousUpstream {
 pub(in crate::relay) enum Verdict {
     Keep,
     Release,
-    /// The work budget was spent first.
-    Undecided,
 }
 
 impl PreviousUpstream {
-    pub(super) fn new(
-        context: &mut Context,
-        origin: OriginId,
-        channel: Channel,
-        prefixes: PrefixSet,
-    ) -> Self {
-        let (now, slot, timer, unchecked_paths) =
-            (context.now, channel.slot, Timer::PreviousUpstream(channel, origin), PathRanges::new());
+    pub(super) fn new(context: &mut Context, origin: OriginId, channel: Channel) -> Self {
+        let (now, slot, timer) = (context.now, channel.slot, Timer::PreviousUpstream(channel, origin));
         context.start_timer(timer, MIN_CHECK_INTERVAL);
+        let [unsynced_paths, unchecked_paths] = [(); 2].map(|()| Prefix::root().to_range());
         Self {
             origin,
             slot,
-            prefixes,
             started_at: now,
             renewed_at: now,
             timer,
+            unsynced_paths,
             unchecked_paths,
             is_loop_free: false,
         }
@@ -77,16 +68,7 @@ impl PreviousUpstream {
 
     /// Discards what an unfinished check has found, because the origin's upstream has changed.
     pub(super) fn restart_check(&mut self) {
-        self.unchecked_paths.clear();
-    }
-
-    /// Cuts the session's interest to its intersection with `demand`. Returns the old prefixes.
-    pub fn restrict(&mut self, context: &mut Context, fan_in: &mut FanIn, demand: &PrefixSet) -> PrefixSet {
-        let target = self.prefixes.intersect(demand);
-        let (remove, add) = self.prefixes.compute_edit(&target);
-        fan_in[self.slot].request_changes(context, self.origin.into(), &remove, PrefixChange::Remove);
-        fan_in[self.slot].request_changes(context, self.origin.into(), &add, PrefixChange::Add);
-        std::mem::replace(&mut self.prefixes, target)
+        (self.unsynced_paths.start, self.unchecked_paths.start) = (Prefix::root(), Prefix::root());
     }
 
     /// Decides whether some track still needs the session.
@@ -101,17 +83,34 @@ impl PreviousUpstream {
             context.timers.close_timeout
         };
         let has_timed_out = context.now >= self.renewed_at + timeout;
-        if !has_timed_out && !self.prefixes.iter().all(|prefix| supply.is_synced(self.origin, prefix)) {
-            return self.schedule_check(context);
+        let prefixes = supply.upstreams.get_interest(self.slot).get_requested(self.origin);
+        for prefix in prefixes.iter_range(&self.unsynced_paths).take_while(|_| !has_timed_out) {
+            self.unsynced_paths.start = prefix.clone();
+            if !supply.is_synced(self.origin, prefix) {
+                return self.schedule_check(context);
+            }
+            if !context.budget.has_capacity() {
+                break;
+            }
+            context.budget.spend(Work::Visit, 1);
         }
-        if self.unchecked_paths.is_empty() {
-            self.unchecked_paths
-                .extend(self.prefixes.iter().map(|prefix| prefix.to_origin_range(self.origin.into())));
-        }
-        while context.budget.has_capacity()
-            && let Some((_, ids)) = supply.store.get_index().take_slice(&mut self.unchecked_paths)
-        {
-            context.budget.spend(Work::Visit, ids.len());
+        while !self.unchecked_paths.is_empty() && !prefixes.is_empty() {
+            if !context.budget.has_capacity() {
+                context.schedule_work(self.timer);
+                return Verdict::Keep;
+            }
+            let start = &self.unchecked_paths.start;
+            let Some(prefix) =
+                prefixes.find_covering(start).or_else(|| prefixes.iter_range(&self.unchecked_paths).next())
+            else {
+                break;
+            };
+            let (ids, end) = supply
+                .store
+                .get_index()
+                .list_slice(self.origin.into(), start.max(prefix).clone()..prefix.to_upper_bound());
+            self.unchecked_paths.start = end;
+            context.budget.spend(Work::Visit, 2 + ids.len());
             let is_needed = |id: TrackId| match has_timed_out {
                 true => {
                     self.is_exclusive(supply, id)
@@ -126,12 +125,7 @@ impl PreviousUpstream {
                 return self.schedule_check(context);
             }
         }
-        if self.unchecked_paths.is_empty() {
-            Verdict::Release
-        } else {
-            context.schedule_work(self.timer);
-            Verdict::Undecided
-        }
+        Verdict::Release
     }
 
     fn schedule_check(&mut self, context: &mut Context) -> Verdict {
@@ -139,7 +133,7 @@ impl PreviousUpstream {
             self.timer,
             (context.now.duration_since(self.started_at) / 8).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL),
         );
-        self.restart_check();
+        self.unchecked_paths.start = Prefix::root();
         Verdict::Keep
     }
 

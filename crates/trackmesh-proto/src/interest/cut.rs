@@ -1,0 +1,122 @@
+//! The cut (E2, E3), as steps of logarithmic cost. An edit is atomic however many prefixes it has, so
+//! its session decodes no further input until the last step.
+
+use std::ops::Range;
+use std::vec;
+
+use super::InterestSet;
+use crate::wire::Edit;
+use crate::{EditError, OriginFilter, Path, Prefix};
+
+#[derive(Debug)]
+pub(crate) struct Cut {
+    origin: OriginFilter,
+    remove: vec::IntoIter<Prefix>,
+    add: vec::IntoIter<Prefix>,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Remove {
+        index: usize,
+    },
+    Add {
+        index: usize,
+    },
+    /// Finds whether `remove[index]` has lost coverage.
+    Compare {
+        index: usize,
+    },
+    /// `paths` are the rest of that prefix. `last_synced` is the latest prefix that has left the synced set.
+    Uncover {
+        index: usize,
+        paths: Range<Path>,
+        last_synced: Option<Prefix>,
+    },
+    Report,
+}
+
+/// What a step has found. Only a valid edit has any, and in this order.
+#[derive(Debug)]
+pub(crate) enum CutStep {
+    /// The routes in these paths must be parked.
+    Uncovered(Range<Path>),
+    Added(Prefix),
+    /// It follows every `Added`, so that coverage common to both sets never lapses.
+    Removed(Prefix),
+    Finished,
+}
+
+impl Cut {
+    pub fn new(Edit { origin, remove, add }: Edit) -> Self {
+        Self { origin, remove: remove.into_iter(), add: add.into_iter(), stage: Stage::Remove { index: 0 } }
+    }
+
+    pub fn get_origin(&self) -> OriginFilter {
+        self.origin
+    }
+
+    /// After an error, the sets are partly edited, and the session must close (E4).
+    pub(super) fn advance(
+        &mut self,
+        interest: &mut InterestSet,
+        synced: &mut InterestSet,
+    ) -> Result<Option<CutStep>, EditError> {
+        let origin = self.origin;
+        match &mut self.stage {
+            Stage::Remove { index } => match self.remove.as_slice().get(*index) {
+                Some(prefix) => {
+                    interest.update(origin, |interest| interest.remove_member(prefix))?;
+                    *index += 1;
+                }
+                None => self.stage = Stage::Add { index: 0 },
+            },
+            Stage::Add { index } => match self.add.as_slice().get(*index) {
+                Some(prefix) => {
+                    interest.update(origin, |interest| interest.add_member(prefix))?;
+                    *index += 1;
+                }
+                None => self.stage = Stage::Compare { index: 0 },
+            },
+            &mut Stage::Compare { index } => {
+                self.stage = match self.remove.as_slice().get(index) {
+                    Some(prefix) if interest.get(origin).covers(prefix) => {
+                        Stage::Compare { index: index + 1 }
+                    }
+                    Some(prefix) => Stage::Uncover { index, paths: prefix.to_range(), last_synced: None },
+                    None => Stage::Report,
+                }
+            }
+            Stage::Uncover { index, paths, last_synced } => {
+                let member = interest.get(origin).iter_range(paths).next();
+                let uncovered = paths.start.clone()..member.unwrap_or(&paths.end).clone();
+                let first_synced = synced.get(origin).iter_range(&uncovered).next().cloned();
+                if let Some(prefix) = first_synced {
+                    synced.update(origin, |synced| synced.remove(last_synced.insert(prefix)));
+                    return Ok(None);
+                }
+                if let Some(member) = member {
+                    if last_synced.as_ref().is_some_and(|prefix| prefix.contains(member)) {
+                        synced.update(origin, |synced| synced.insert(member.clone()));
+                    }
+                    paths.start = member.to_upper_bound();
+                } else {
+                    self.stage = Stage::Compare { index: *index + 1 };
+                }
+                return Ok(Some(CutStep::Uncovered(uncovered)));
+            }
+            Stage::Report => {
+                let step =
+                    self.add.next().map(CutStep::Added).or_else(|| self.remove.next().map(CutStep::Removed));
+                return Ok(Some(step.unwrap_or(CutStep::Finished)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Abandons the cut, and returns a prefix whose removal it has not reported.
+    pub fn pop_removed_prefix(&mut self) -> Option<(OriginFilter, Prefix)> {
+        Some((self.origin, self.remove.next()?))
+    }
+}

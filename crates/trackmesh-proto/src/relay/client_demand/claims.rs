@@ -1,0 +1,98 @@
+//! Expanding the clients' prefixes again after the claims of one origin have changed.
+
+use std::ops::Range;
+
+use super::{ClientDemand, Expansion, has_capacity};
+use crate::budget::{SLICE_LENGTH, Work};
+use crate::context::Context;
+use crate::relay::demand::Change;
+use crate::relay::scans::Scan;
+use crate::relay::supply::Supply;
+use crate::{OriginId, Path, Prefix, PrefixSet};
+
+#[derive(Debug)]
+pub(super) struct ClaimUpdate {
+    claims: PrefixSet,
+    /// The prefixes in these ranges overlap a claim. Those of the newest claim come last, and go first.
+    claimed_paths: Vec<Range<Path>>,
+    /// The part of the origin's demand that is still to be compared with `claims`.
+    unverified_paths: Range<Path>,
+    change_count: usize,
+}
+
+impl ClientDemand {
+    /// Starts an update for the `claims` of `origin`, oldest first. Returns whether it needs [`Self::expand_claims`].
+    pub fn set_claims(&mut self, context: &mut Context, origin: OriginId, claims: &[Prefix]) -> bool {
+        if self.prefixes.is_empty() {
+            self.claim_updates.remove(&origin);
+            return false;
+        }
+        context.budget.spend(Work::Visit, claims.len());
+        let mut claimed_paths = Vec::new();
+        for claim in claims {
+            let ancestors = claim.ancestor_keys().filter_map(|key| self.prefixes.get_key_value(key));
+            claimed_paths.extend(ancestors.map(|(prefix, _)| prefix.to_exact_range()));
+            if self.prefixes.range::<Prefix, _>(claim..).next().is_some_and(|entry| claim.contains(entry.0)) {
+                claimed_paths.push(claim.to_range());
+            }
+        }
+        claimed_paths.dedup();
+        let (claims, unverified_paths) = (claims.iter().cloned().collect(), Prefix::root().to_range());
+        self.claim_updates
+            .insert(origin, ClaimUpdate { claims, claimed_paths, unverified_paths, change_count: 0 });
+        true
+    }
+
+    pub fn expand_claims(
+        &mut self,
+        context: &mut Context,
+        supply: &mut Supply,
+        origin: OriginId,
+    ) -> Expansion {
+        let Some(update) = self.claim_updates.get_mut(&origin) else { return Expansion::Finished };
+        while context.budget.has_capacity() {
+            context.budget.spend(Work::Visit, 1);
+            if update.change_count >= SLICE_LENGTH && supply.is_upstream_congested(origin) {
+                return Expansion::Congested;
+            }
+            let (paths, prefix) = if let Some(paths) = update.claimed_paths.last_mut() {
+                let Some((prefix, _)) = self.prefixes.range::<Path, _>(&paths.start..&paths.end).next()
+                else {
+                    update.claimed_paths.pop();
+                    continue;
+                };
+                (paths, prefix.clone())
+            } else if let Some(prefix) = supply.demand.get(origin).iter_range(&update.unverified_paths).next()
+            {
+                (&mut update.unverified_paths, prefix.clone())
+            } else {
+                self.claim_updates.remove(&origin);
+                return Expansion::Finished;
+            };
+            if let Some(entry) = self.prefixes.get_mut(&prefix) {
+                let change =
+                    match (entry.origins.binary_search(&origin), update.claims.find_overlapping(&prefix)) {
+                        (Err(_), Some(_)) if !has_capacity(context, supply, 1) => return Expansion::Full,
+                        (Err(index), Some(_)) => {
+                            entry.origins.insert(index, origin);
+                            Some(Change::Add)
+                        }
+                        (Ok(index), None) => {
+                            entry.origins.remove(index);
+                            Some(Change::Remove)
+                        }
+                        _ => None,
+                    };
+                if let Some(change) = change {
+                    update.change_count += 1;
+                    supply.change_demand(context, origin, &prefix, change);
+                }
+                if change == Some(Change::Remove) {
+                    supply.scans.start(context, &supply.store, Scan::Refresh, origin, prefix.to_range());
+                }
+            }
+            paths.start = prefix.to_exact_range().end;
+        }
+        Expansion::BudgetSpent
+    }
+}

@@ -1,0 +1,124 @@
+//! Expanding clients' prefixes into demand for each origin whose claims overlap them (R6).
+//!
+//! One edit can need millions of entries. Each client therefore has its own queue, which is served
+//! within the work budget, and no faster than the upstream links answer (`journal/prefix-floods.md`).
+
+mod claims;
+mod queue;
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use self::claims::ClaimUpdate;
+use self::queue::ChangeQueue;
+use super::demand::Change;
+use super::supply::Supply;
+use crate::budget::Work;
+use crate::context::Context;
+use crate::routing::Router;
+use crate::slot::{Slot, SlotTable};
+use crate::{OriginId, Prefix};
+
+#[derive(Debug, Default)]
+pub(super) struct ClientDemand {
+    prefixes: BTreeMap<Prefix, ClientPrefix>,
+    queues: SlotTable<ChangeQueue>,
+    claim_updates: BTreeMap<OriginId, ClaimUpdate>,
+}
+
+#[derive(Debug, Default)]
+struct ClientPrefix {
+    client_count: usize,
+    /// The remote origins whose claims overlap the prefix, sorted.
+    origins: SmallVec<[OriginId; 2]>,
+}
+
+/// Why an expansion has stopped.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Expansion {
+    Finished,
+    BudgetSpent,
+    /// An upstream has too many unanswered changes.
+    Congested,
+    /// The demand would exceed `max_relay_entries`.
+    Full,
+}
+
+impl ClientDemand {
+    pub fn open_session(&mut self, slot: Slot) {
+        self.queues.insert(slot, ChangeQueue::default());
+    }
+
+    /// Returns the remote origins that a client's `prefix` expands to.
+    pub fn get_origins(&self, prefix: &Prefix) -> &[OriginId] {
+        self.prefixes.get(prefix).map_or(&[], |entry| &entry.origins)
+    }
+
+    pub fn push_change(&mut self, slot: Slot, prefix: Prefix, change: Change) {
+        self.queues[slot].push(prefix, change);
+    }
+
+    pub fn has_changes(&self, slot: Slot) -> bool {
+        !self.queues[slot].is_empty()
+    }
+
+    /// Applies queued changes of one client, and calls `handle_added` with each prefix that it adds.
+    pub fn expand_changes(
+        &mut self,
+        context: &mut Context,
+        supply: &mut Supply,
+        router: &Router,
+        slot: Slot,
+        mut handle_added: impl FnMut(Prefix),
+    ) -> Expansion {
+        let queue = &mut self.queues[slot];
+        while let Some((prefix, change)) = queue.peek() {
+            if !context.budget.has_capacity() {
+                return Expansion::BudgetSpent;
+            }
+            let client_count = self.prefixes.get(&prefix).map_or(0, |entry| entry.client_count);
+            let origins = match (change, client_count) {
+                (Change::Add, 0) => router
+                    .find_origins(&prefix)
+                    .into_iter()
+                    .filter(|origin| *origin != supply.local_origin)
+                    .collect(),
+                (Change::Remove, 1) => self.prefixes[&prefix].origins.clone(),
+                _ => SmallVec::new(),
+            };
+            context.budget.spend(Work::Change, 1);
+            if queue.is_paced(context.now)
+                && origins.iter().any(|origin| supply.is_upstream_congested(*origin))
+            {
+                return Expansion::Congested;
+            }
+            if change == Change::Add && !has_capacity(context, supply, origins.len()) {
+                return Expansion::Full;
+            }
+            queue.remove(context.now, &prefix, change, origins.len());
+            origins.iter().for_each(|origin| supply.change_demand(context, *origin, &prefix, change));
+            match (change, client_count) {
+                (Change::Add, 0) => {
+                    _ = self.prefixes.insert(prefix.clone(), ClientPrefix { client_count: 1, origins })
+                }
+                (Change::Remove, 1) => _ = self.prefixes.remove(&prefix),
+                _ => {
+                    let entry = self.prefixes.get_mut(&prefix).expect("a removed prefix was added");
+                    entry.client_count =
+                        if change == Change::Add { client_count + 1 } else { client_count - 1 };
+                }
+            }
+            if change == Change::Add {
+                handle_added(prefix);
+            }
+        }
+        Expansion::Finished
+    }
+}
+
+/// Returns whether the demand may grow by `entry_count`. The margin is for removals that are still unsent.
+fn has_capacity(context: &Context, supply: &Supply, entry_count: usize) -> bool {
+    let max_entries = context.limits.max_relay_entries;
+    entry_count == 0 || supply.demand.len() + entry_count <= max_entries - max_entries / 128
+}

@@ -1,0 +1,224 @@
+//! The interest that one session has been asked for, and the edits that bring it into line with the demand.
+//!
+//! Edits are built when the socket has capacity, so changes that cancel out cost nothing. They are as
+//! small as the cut allows: only a prefix and those that replace it must change together (P2).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::budget::{SLICE_LENGTH, Work};
+use crate::context::Context;
+use crate::interest::InterestSet;
+use crate::relay::demand::{Demand, OriginDemand};
+use crate::wire::Edit;
+use crate::{OriginId, Path, Prefix, PrefixSet};
+
+/// Bounds the changes that a small edit waits behind on one link, to about 10 ms of work.
+const WINDOW_PREFIX_COUNT: usize = 4096;
+
+/// How the interest in an origin follows its demand. Without a mode, the interest is removed.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Mode {
+    Current,
+    /// It shrinks with the demand, and never grows (R8).
+    Previous,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::relay) struct SessionInterest {
+    modes: BTreeMap<OriginId, Mode>,
+    /// The set after every edit that has been built, or is being built.
+    requested: InterestSet,
+    /// The prefixes within which `requested` may be outdated.
+    changed_scopes: BTreeSet<(OriginId, Prefix)>,
+    /// Those with too many prefixes for one slice. They wait for the others.
+    large_scopes: BTreeSet<(OriginId, Prefix)>,
+    large_diff: Option<Box<Diff>>,
+}
+
+impl SessionInterest {
+    pub fn get_requested(&self, origin: OriginId) -> &PrefixSet {
+        self.requested.get(origin)
+    }
+
+    /// Returns whether the edits that have been built leave the session any interest in `origin`.
+    pub fn has_origin(&self, origin: OriginId) -> bool {
+        !self.requested.get(origin).is_empty()
+            || self.large_diff.as_ref().is_some_and(|diff| diff.origin == origin)
+    }
+
+    /// Returns whether bulk changes must wait, if sent edits have `unanswered_count` prefixes.
+    pub fn is_congested(&self, unanswered_count: usize) -> bool {
+        self.changed_scopes.len() + unanswered_count >= WINDOW_PREFIX_COUNT
+    }
+
+    pub fn has_large_changes(&self) -> bool {
+        self.large_diff.is_some() || !self.large_scopes.is_empty()
+    }
+
+    pub(super) fn set_mode(&mut self, origin: OriginId, mode: Option<Mode>) {
+        match mode {
+            Some(mode) => self.modes.insert(origin, mode),
+            None => self.modes.remove(&origin),
+        };
+    }
+
+    /// Records a change of the `demand` for `origin` within `prefix`. Returns whether it may need an edit.
+    pub(super) fn mark_changed(&mut self, demand: &OriginDemand, origin: OriginId, prefix: &Prefix) -> bool {
+        let scope = (origin, prefix.clone());
+        if demand.has_within(prefix)
+            || self.requested.get(origin).iter_within(prefix).next().is_some()
+            || self.is_locked(&scope)
+        {
+            return self.changed_scopes.insert(scope);
+        }
+        self.changed_scopes.remove(&scope);
+        false
+    }
+
+    /// Returns whether an unfinished edit affects `scope`, so that no other edit may.
+    fn is_locked(&self, (origin, prefix): &(OriginId, Prefix)) -> bool {
+        let diff =
+            self.large_diff.as_ref().filter(|diff| diff.origin == *origin && diff.replacement.is_some());
+        diff.is_some_and(|diff| *prefix < diff.paths.start && diff.edit_start < prefix.to_upper_bound())
+    }
+
+    /// Builds an edit from the small changes of one origin, until the work budget is spent. It may be empty.
+    pub(super) fn build_small_edit(&mut self, context: &mut Context, demand: &Demand) -> Option<Edit> {
+        let origin = self.changed_scopes.first()?.0;
+        let mut edit = Edit::new(origin.into());
+        while context.budget.has_capacity()
+            && self.changed_scopes.first().is_some_and(|scope| scope.0 == origin)
+        {
+            let scope = self.changed_scopes.pop_first().expect("the set has a first scope");
+            let paths = scope.1.to_range();
+            let mut prefixes =
+                demand.get(origin).iter_range(&paths).chain(self.requested.get(origin).iter_range(&paths));
+            let is_large = prefixes.nth(SLICE_LENGTH).is_some();
+            drop(prefixes);
+            context.budget.spend(Work::Visit, 1);
+            if is_large || self.is_locked(&scope) {
+                self.large_scopes.insert(scope);
+                continue;
+            }
+            let mut diff = Diff::new(origin, paths, edit);
+            while self.advance_diff(context, demand, &mut diff) {}
+            edit = diff.edit;
+        }
+        Some(edit)
+    }
+
+    /// Builds the next edit of a large change, until the work budget is spent. It may be empty.
+    pub(super) fn build_large_edit(&mut self, context: &mut Context, demand: &Demand) -> Option<Edit> {
+        let mut diff = self.large_diff.take().or_else(|| {
+            let (origin, prefix) = self.large_scopes.pop_first()?;
+            Some(Diff::new(origin, prefix.to_range(), Edit::new(origin.into())).into())
+        })?;
+        while context.budget.has_capacity() {
+            if !self.advance_diff(context, demand, &mut diff) {
+                return Some(diff.edit);
+            }
+        }
+        let mut edit = Edit::new(diff.edit.origin);
+        if diff.replacement.is_none() {
+            std::mem::swap(&mut edit, &mut diff.edit);
+            diff.edit_start = diff.paths.start.clone();
+        }
+        self.large_diff = Some(diff);
+        Some(edit)
+    }
+
+    /// Returns false if `diff` is finished.
+    fn advance_diff(&mut self, context: &mut Context, demand: &Demand, diff: &mut Diff) -> bool {
+        context.budget.spend(Work::Visit, 2);
+        let mode = self.modes.get(&diff.origin).copied();
+        let demand = mode.map_or(OriginDemand::EMPTY, |_| demand.get(diff.origin));
+        self.requested
+            .update(diff.origin, |requested| diff.advance(requested, demand, mode == Some(Mode::Current)))
+    }
+
+    pub(super) fn free(self, context: &mut Context) {
+        context.free_in_slices(self.requested.into_prefixes());
+        context.free_in_slices(self.changed_scopes.into_iter().chain(self.large_scopes));
+    }
+}
+
+/// A comparison of the requested set with the outermost prefixes of the demand, in path order.
+#[derive(Debug)]
+struct Diff {
+    origin: OriginId,
+    /// What is still to be compared, after `replacement`.
+    paths: Range<Path>,
+    /// While there is one, `edit` would lose coverage or be invalid.
+    replacement: Option<Replacement>,
+    edit: Edit,
+    /// No prefix of `edit` precedes this path.
+    edit_start: Path,
+}
+
+#[derive(Debug)]
+enum Replacement {
+    /// This prefix is added once those within it are removed.
+    Widen(Prefix),
+    /// These paths are the rest of a removed prefix, and the demand in them is still to be added.
+    Narrow(Range<Path>),
+}
+
+impl Diff {
+    fn new(origin: OriginId, paths: Range<Path>, edit: Edit) -> Self {
+        Self { origin, edit_start: paths.start.clone(), paths, replacement: None, edit }
+    }
+
+    /// Examines one prefix. Returns false if none is left.
+    fn advance(&mut self, requested: &mut PrefixSet, demand: &OriginDemand, may_grow: bool) -> bool {
+        match self.replacement.take() {
+            Some(Replacement::Widen(prefix)) => {
+                let nested = requested.iter_within(&prefix).next().cloned();
+                if let Some(nested) = nested {
+                    self.remove_prefix(requested, nested);
+                    self.replacement = Some(Replacement::Widen(prefix));
+                } else {
+                    self.add_prefix(requested, prefix);
+                }
+            }
+            Some(Replacement::Narrow(paths)) => {
+                if let Some(nested) = demand.iter_range(&paths).next() {
+                    self.replacement = Some(Replacement::Narrow(nested.to_upper_bound()..paths.end));
+                    self.add_prefix(requested, nested.clone());
+                }
+            }
+            None => {
+                let first_demanded = demand.iter_range(&self.paths).next().filter(|_| may_grow);
+                let Some(prefix) =
+                    requested.iter_range(&self.paths).take(1).chain(first_demanded).min().cloned()
+                else {
+                    return false;
+                };
+                self.paths.start = prefix.to_upper_bound();
+                match (requested.find_covering(&prefix), demand.find_outermost(&prefix)) {
+                    (None, Some(outermost)) if *outermost == prefix => {
+                        self.replacement = Some(Replacement::Widen(prefix))
+                    }
+                    (Some(member), None) if *member == prefix => {
+                        self.replacement =
+                            Some(Replacement::Narrow(prefix.clone()..self.paths.start.clone()));
+                        self.remove_prefix(requested, prefix);
+                    }
+                    // Both have the prefix, or one has an ancestor, which is compared in its own scope.
+                    _ => {}
+                }
+            }
+        }
+        true
+    }
+
+    fn add_prefix(&mut self, requested: &mut PrefixSet, prefix: Prefix) {
+        requested.add_member(&prefix).expect("a replacement has removed the overlapping prefixes");
+        self.edit.add.push(prefix);
+    }
+
+    fn remove_prefix(&mut self, requested: &mut PrefixSet, prefix: Prefix) {
+        requested.remove(&prefix);
+        self.edit.remove.push(prefix);
+    }
+}
