@@ -7,7 +7,7 @@ use anyhow::Result;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 use tempfile::TempDir;
-use trackmesh_auth::{CertificateAuthority, Permissions, TokenSigner};
+use trackmesh_auth::{CertificateAuthority, Permissions, RelayTls, TokenSigner};
 
 pub const MAX_RELAYS: usize = 4;
 const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -54,6 +54,11 @@ impl Environment {
 
     pub fn get_key_path(&self, relay_index: usize) -> PathBuf {
         self.get_path(&format!("r{relay_index}.key"))
+    }
+
+    pub fn load_relay_tls(&self, relay_index: usize) -> Result<RelayTls> {
+        let certificate_path = self.get_certificate_path(relay_index);
+        Ok(RelayTls::load_files(&self.get_ca_path(), &certificate_path, &self.get_key_path(relay_index))?)
     }
 
     pub fn write_file(&self, file_name: &str, content: impl ToString) -> Result<PathBuf> {

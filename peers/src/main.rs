@@ -82,11 +82,11 @@ fn main() -> Result<()> {
         results.samples = read_samples().with_context(|| format!("cannot read {path:?}"))?;
     } else {
         let writer = args.output.as_ref().map(csv::Writer::from_path).transpose()?;
-        // Every client offers the same cipher suites, AES-128-GCM first.
-        let provider = std::sync::Arc::unwrap_or_clone(trackmesh::transport::create_crypto_provider());
-        provider.install_default().map_err(|_| anyhow!("a TLS provider is already installed"))?;
         // The runtime's threads inherit the core affinity that this sets.
         let environment = Environment::create()?;
+        // Every client offers the same cipher suites, AES-128-GCM first.
+        let provider = environment.load_relay_tls(0)?.client_config.crypto_provider().as_ref().clone();
+        provider.install_default().map_err(|_| anyhow!("a TLS provider is already installed"))?;
         tokio::runtime::Runtime::new()?.block_on(run_rounds(&args, &environment, &mut results));
         if let Some(mut writer) = writer {
             results.samples.iter().try_for_each(|sample| writer.serialize(sample))?;

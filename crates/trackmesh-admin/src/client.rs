@@ -13,9 +13,9 @@ use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use trackmesh::TlsConfig;
-use trackmesh::transport::{AddressError, dial_plaintext, dial_tls, validate_address};
 use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
 use trackmesh_proto::{Path, Prefix};
+use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, validate_address};
 
 use crate::api::RelayStatus;
 use crate::http::is_loopback_authority;

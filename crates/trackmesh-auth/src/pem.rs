@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::pem::PemObject;
-use trackmesh::transport::normalize_pem;
+use trackmesh_transport::normalize_pem;
 
 use crate::AuthError;
 

@@ -11,9 +11,8 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, ServerConfig};
-use trackmesh::RELAY_SERVER_NAME;
-use trackmesh::transport::{build_client_config, create_crypto_provider, parse_ca_roots};
 use trackmesh_proto::RelayId;
+use trackmesh_transport::{RELAY_SERVER_NAME, build_client_config, create_crypto_provider, parse_ca_roots};
 
 use crate::certificate::parse_expiry;
 use crate::{AuthError, Pem, parse_relay_id};

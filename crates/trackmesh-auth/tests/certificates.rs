@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::{ClientConfig, ClientConnection, Connection, HandshakeKind, ProtocolVersion, ServerConnection};
-use trackmesh::transport::{build_client_config, parse_ca_roots};
 use trackmesh_auth::{CertificateAuthority, CertificatePair, Pem, RelayTls, parse_relay_id};
+use trackmesh_transport::{build_client_config, parse_ca_roots};
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -30,7 +30,7 @@ fn build_bundle(authorities: [&CertificateAuthority; 2]) -> Pem {
 
 /// Runs a handshake in memory, and returns the server's end.
 fn run_handshake(client_config: &Arc<ClientConfig>, server: &RelayTls) -> Result<Connection, rustls::Error> {
-    let server_name = trackmesh::RELAY_SERVER_NAME.try_into().unwrap();
+    let server_name = trackmesh_transport::RELAY_SERVER_NAME.try_into().unwrap();
     let mut sender = Connection::from(ClientConnection::new(client_config.clone(), server_name)?);
     let mut receiver = Connection::from(ServerConnection::new(server.server_config.clone())?);
     for _ in 0..5 {

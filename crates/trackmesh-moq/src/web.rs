@@ -44,7 +44,7 @@ type HttpResponse = Response<Full<Bytes>>;
 
 impl WebServer {
     pub(crate) async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<(), HandshakeError> {
-        trackmesh::transport::configure_socket(&stream)?;
+        trackmesh_transport::configure_socket(&stream)?;
         let upgrade = match &self.tls {
             Some(tls) => {
                 let stream =

@@ -10,8 +10,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use trackmesh::transport::{configure_socket, create_socket};
 use trackmesh_proto::{CloseCode, Credential, SessionOptions};
+use trackmesh_transport::{configure_socket, create_socket};
 
 use crate::io::Connection;
 use crate::rate_limit::log_limited;

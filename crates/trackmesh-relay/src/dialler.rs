@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use trackmesh::transport::{dial_plaintext, dial_tls};
 use trackmesh_proto::{Backoff, CloseCode, CloseReason, SessionId, SessionOptions};
+use trackmesh_transport::{dial_plaintext, dial_tls};
 
 use crate::config::{PeerConfig, RemoteAddress};
 use crate::rate_limit::log_limited;

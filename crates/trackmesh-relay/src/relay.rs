@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
-use trackmesh::transport::read_clock;
 use trackmesh_auth::{RelayTls, TokenVerifier, parse_relay_id};
 use trackmesh_proto::{
     Authorizer, CloseCode, CloseReason, Credential, Grant, RelayConfig, RelayCore, RelayId, SessionId,
     Timestamp,
 };
+use trackmesh_transport::read_clock;
 
 use crate::Config;
 use crate::io::{Connection, IoDriver};

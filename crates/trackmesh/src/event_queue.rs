@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use trackmesh_proto::{CloseReason, Endpoint, Timestamp};
+use trackmesh_transport::read_clock;
 
 use crate::Error;
 use crate::driver::{Driver, Role, Shared};
-use crate::transport::read_clock;
 
 /// The driver stops reading at this size, so further backlog stays in the relay's cache.
 const MAX_QUEUED_BYTES: usize = 1024 * 1024;

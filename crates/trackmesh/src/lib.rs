@@ -39,16 +39,12 @@
 
 #![warn(missing_docs)]
 
-#[cfg_attr(not(target_os = "linux"), path = "congestion/unsupported.rs")]
-mod congestion;
 mod driver;
 mod error;
 mod event_queue;
 mod options;
 mod publisher;
 mod subscriber;
-mod tls;
-pub mod transport;
 mod watcher;
 
 pub use error::{DialFailure, Error};
@@ -56,10 +52,24 @@ pub use event_queue::Notification;
 pub use options::ClientOptions;
 pub use publisher::{BatchWriter, Publisher};
 pub use subscriber::{Subscriber, SubscriberHandle};
-pub use tls::{RELAY_SERVER_NAME, TlsConfig, TlsError};
 pub use trackmesh_proto::status::{Metrics, SessionStatus};
 pub use trackmesh_proto::{
     CloseCode, CloseReason, EndReason, Epoch, Event, Frame, Gap, GapReason, Limits, ListingEvent, Path,
     PathError, Prefix, PrefixSet, PublishError, Timers, TrackHandle, limits,
 };
+pub use trackmesh_transport::{TlsConfig, TlsError};
 pub use watcher::{Watcher, WatcherHandle};
+
+/// Validation of a relay address before `connect`.
+///
+/// ```
+/// use trackmesh::transport::validate_address;
+///
+/// assert!(validate_address("relay.example.net:4443").is_ok());
+/// assert!(validate_address("[::1]:4443").is_ok());
+/// assert!(validate_address("relay.example.net").is_err());
+/// assert!(validate_address("tcp://relay.example.net:4443").is_err());
+/// ```
+pub mod transport {
+    pub use trackmesh_transport::{AddressError, validate_address};
+}

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use trackmesh_proto::{Endpoint, PublisherCore, Timestamp};
+use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Role, generate_seed};
-use crate::transport::read_clock;
 use crate::{ClientOptions, CloseReason, Error, Metrics, Path, SessionStatus, TrackHandle};
 
 /// `wait_for_capacity` waits above this backlog: a few batches, which stay in the CPU cache.

@@ -4,10 +4,10 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use trackmesh_proto::{SubscriberCore, Timestamp};
+use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Shared};
 use crate::event_queue::{EventQueue, EventReceiver, EventSource};
-use crate::transport::read_clock;
 use crate::{ClientOptions, Error, Event, Metrics, Notification, Prefix, PrefixSet, SessionStatus};
 
 /// Receives the tracks below a set of prefixes, as one ordered stream of [`Event`]s.

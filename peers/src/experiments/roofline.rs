@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use rustls::{ServerConnection, StreamOwned};
 use tokio::io;
 use tokio_rustls::TlsConnector;
-use trackmesh_auth::{RelayTls, get_server_name};
+use trackmesh_auth::get_server_name;
 
 use super::{Metrics, Timing};
 use crate::driver::Workload;
@@ -30,8 +30,7 @@ pub async fn measure_roofline(
     workload: Workload,
     timing: Timing,
 ) -> Result<Metrics> {
-    let (certificate_path, key_path) = (environment.get_certificate_path(0), environment.get_key_path(0));
-    let tls = RelayTls::load_files(&environment.get_ca_path(), &certificate_path, &key_path)?;
+    let tls = environment.load_relay_tls(0)?;
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let (mut senders, mut receivers) = (Vec::new(), Vec::new());
     for _ in 0..workload.subscriber_count {

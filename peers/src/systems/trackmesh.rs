@@ -83,12 +83,12 @@ impl System for Trackmesh {
     }
 }
 
+/// Assigns fields, so that this driver also builds against release 0.3.0 for a comparison.
 fn build_options(environment: &Environment) -> Result<ClientOptions> {
-    Ok(ClientOptions {
-        token: Some(environment.token.clone()),
-        tls: Some(TlsConfig::from_ca_file(environment.get_ca_path())?),
-        ..ClientOptions::default()
-    })
+    let mut options = ClientOptions::default();
+    options.token = Some(environment.token.clone());
+    options.tls = Some(TlsConfig::from_ca_file(environment.get_ca_path())?);
+    Ok(options)
 }
 
 #[async_trait]

@@ -33,7 +33,7 @@ impl FromStr for RemoteAddress {
 
     fn from_str(address: &str) -> Result<Self, String> {
         let address = address.trim();
-        trackmesh::transport::validate_address(address).map_err(|error| error.to_string())?;
+        trackmesh_transport::validate_address(address).map_err(|error| error.to_string())?;
         Ok(Self(address.into()))
     }
 }

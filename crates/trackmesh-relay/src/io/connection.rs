@@ -7,8 +7,8 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
 
 use tokio::io::AsyncWriteExt;
-use trackmesh::transport::BbrSupervisor;
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
+use trackmesh_transport::BbrSupervisor;
 
 /// The batch size of a slow link. A marker waits 33 ms behind it at 1 Mbit/s.
 const MIN_BATCH_BYTES: usize = 4 * 1024;

@@ -11,8 +11,8 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use trackmesh::transport::read_clock;
 use trackmesh_proto::{CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
+use trackmesh_transport::read_clock;
 
 use super::pool::TransferPool;
 use super::scheduler::{Job, Scheduler};

@@ -6,8 +6,8 @@ use std::pin::Pin;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
+use trackmesh_transport::{dial_plaintext, dial_tls, validate_address};
 
-use crate::transport::{dial_plaintext, dial_tls, validate_address};
 use crate::{Error, TlsConfig};
 
 pub(super) trait Transport: AsyncRead + AsyncWrite + Send {

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use dialler::Dialler;
 pub(crate) use shared::Shared;
 use trackmesh_proto::{ClientConfig, CloseReason, Endpoint, Timestamp};
+use trackmesh_transport::read_clock;
 
-use crate::transport::read_clock;
 use crate::{ClientOptions, Error};
 
 /// A client state machine, with the part of driving it that depends on the kind of client.

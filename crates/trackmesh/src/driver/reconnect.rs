@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use trackmesh_proto::{Backoff, CloseCode, Timers, select_fallback_delay};
+use trackmesh_transport::{has_closed_port, race_attempts, read_clock};
 
 use super::dialler::{Dialler, Stream};
 use super::session::Session;
 use super::{Role, Shared};
-use crate::transport::{has_closed_port, race_attempts, read_clock};
 use crate::{DialFailure, Error};
 
 pub(super) struct Reconnector<R: Role> {

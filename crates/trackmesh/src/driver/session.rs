@@ -12,11 +12,11 @@ use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::{
     CloseCode, CloseReason, Endpoint, OutputStatus, SessionEvent, SessionId, SessionOptions, Timestamp,
 };
+use trackmesh_transport::{BbrSupervisor, read_clock};
 
 use super::dialler::Stream;
 use super::shared::State;
 use super::{Role, Shared};
-use crate::transport::{BbrSupervisor, read_clock};
 
 /// Bounds the delivery of `CLOSE` to a relay that does not read.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);

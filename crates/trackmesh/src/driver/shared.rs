@@ -8,10 +8,10 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Sleep;
 use trackmesh_proto::{Endpoint, Timestamp};
+use trackmesh_transport::{read_clock, to_instant};
 
 use super::Role;
 use crate::Error;
-use crate::transport::{read_clock, to_instant};
 
 /// Keeps `Timestamp::MAX`, the deadline of an idle state machine, within the range of `Instant`.
 const MAX_SLEEP_DURATION: Duration = Duration::from_secs(3600);

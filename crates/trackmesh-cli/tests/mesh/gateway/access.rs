@@ -35,7 +35,7 @@ impl SecuredGateway {
     fn connect_client(&self, scheme: &str, path: &str, token: &str) -> MoqClient {
         let mut config = moq_tokio::connect::Config::default();
         config.tls.root.push(self.directory.get_path("current/ca.pem").into());
-        config.tls.host_name = Some(trackmesh::RELAY_SERVER_NAME.into());
+        config.tls.host_name = Some(trackmesh_transport::RELAY_SERVER_NAME.into());
         self.gateway.connect_with_config(scheme, &format!("{path}?jwt={token}"), config)
     }
 }

@@ -4,11 +4,11 @@ use std::os::unix::fs::PermissionsExt;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use trackmesh::TlsConfig;
-use trackmesh::transport::dial_tls;
 use trackmesh_auth::RelayTls;
 use trackmesh_proto::{
     CloseCode, Credential, Endpoint, RelayConfig, RelayCore, SessionEvent, SessionOptions, Timestamp,
 };
+use trackmesh_transport::dial_tls;
 
 use super::credentials::Credentials;
 use crate::harness::{Relay, ReservedAddress, TIMEOUT, run_command};

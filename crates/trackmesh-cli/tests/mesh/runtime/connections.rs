@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use rustls::ClientConnection;
 use socket2::SockRef;
-use trackmesh::transport::{build_client_config, parse_ca_roots};
 use trackmesh_auth::get_server_name;
 use trackmesh_proto::limits::MAX_MESSAGE_BYTES;
 use trackmesh_proto::wire::Writer;
+use trackmesh_transport::{build_client_config, parse_ca_roots};
 
 use super::count_closes;
 use crate::harness::{

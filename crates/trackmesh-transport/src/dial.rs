@@ -1,99 +1,23 @@
-//! Dialling, socket options and the monotonic clock, shared by clients and relays.
+//! Opens a TCP or TLS stream to one name.
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::LazyLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use trackmesh_proto::Timestamp;
 
-pub use crate::congestion::BbrSupervisor;
-pub use crate::tls::{build_client_config, create_crypto_provider, normalize_pem, parse_ca_roots};
-use crate::{RELAY_SERVER_NAME, TlsConfig};
+use crate::{RELAY_SERVER_NAME, TlsConfig, configure_socket, create_socket};
 
 /// Bounds name resolution, the TCP handshake and the TLS handshake together.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one address of a name is tried before the next is tried beside it (RFC 8305).
 const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
-/// Bounds the kernel's unsent backlog, which delays a marker: 131 ms at 1 Mbit/s.
-#[cfg(any(target_os = "android", target_os = "linux"))]
-const MAX_UNSENT_BYTES: u32 = 16 * 1024;
-
-static CLOCK_ZERO: LazyLock<Instant> = LazyLock::new(Instant::now);
-
-/// Returns the time on the process's monotonic clock.
-pub fn read_clock() -> Timestamp {
-    Timestamp::ZERO + CLOCK_ZERO.elapsed()
-}
-
-/// Returns the instant at which [`read_clock`] reaches `timestamp`.
-pub fn to_instant(timestamp: Timestamp) -> Instant {
-    *CLOCK_ZERO + timestamp.duration_since(Timestamp::ZERO)
-}
-
-/// Returns a socket that can bind or dial `address`.
-pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // A kernel that refuses an option only grows the window later.
-    #[cfg(target_os = "linux")]
-    let _ = enlarge_receive_window(&socket);
-    Ok(socket)
-}
-
-/// Raises the initial receive window from 64 KiB to 1 MiB, so that a join needs no round trips to
-/// grow it. Linux enlarges the buffer to fit `SO_RCVLOWAT`, and never shrinks it again. `SO_RCVBUF`
-/// would disable autotuning, and is capped at `net.core.rmem_max`.
-#[cfg(target_os = "linux")]
-fn enlarge_receive_window(socket: &TcpSocket) -> nix::Result<()> {
-    use nix::sys::socket::setsockopt;
-    use nix::{libc, setsockopt_impl, sockopt_impl};
-
-    sockopt_impl!(ReceiveLowWatermark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
-    sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, usize);
-    setsockopt(socket, ReceiveLowWatermark, &(1 << 20))?;
-    setsockopt(socket, ReceiveLowWatermark, &1)?;
-    // Older kernels also set the window clamp, which would limit the window to 2 MiB for good.
-    setsockopt(socket, WindowClamp, &0)
-}
-
-/// Sets `TCP_NODELAY` and, on Linux, `TCP_NOTSENT_LOWAT`. `socket` is a reference to any TCP stream.
-pub fn configure_socket<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
-    let socket = socket.into();
-    #[cfg(any(target_os = "android", target_os = "linux"))]
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    socket.set_tcp_nodelay(true)
-}
-
-/// Text that is not `HOST:PORT`.
-#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
-#[error("address {0:?} is not HOST:PORT, such as `relay.example.net:4443` or `[::1]:4443`")]
-pub struct AddressError(String);
-
-/// Checks the syntax of `address` without resolving it.
-///
-/// ```
-/// use trackmesh::transport::validate_address;
-///
-/// assert!(validate_address("relay.example.net:4443").is_ok());
-/// assert!(validate_address("[::1]:4443").is_ok());
-/// assert!(validate_address("relay.example.net").is_err());
-/// assert!(validate_address("tcp://relay.example.net:4443").is_err());
-/// ```
-pub fn validate_address(address: &str) -> Result<(), AddressError> {
-    let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    let is_valid = address.parse::<SocketAddr>().is_ok()
-        || address.split_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && host.bytes().all(is_host_byte) && port.parse::<u16>().is_ok()
-        });
-    if is_valid { Ok(()) } else { Err(AddressError(address.into())) }
-}
 
 /// Resolves `address` and connects without TLS to the first of its loopback addresses that answers.
 pub async fn dial_plaintext(address: &str) -> io::Result<TcpStream> {
@@ -169,13 +93,13 @@ where
 }
 
 /// Returns whether any attempt of [`race_attempts`] reached a host with no listener.
-pub(crate) fn has_closed_port<T>(errors: &[(T, io::Error)]) -> bool {
+pub fn has_closed_port<T>(errors: &[(T, io::Error)]) -> bool {
     errors.iter().any(|(_, error)| error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// Starts `connect` for each target in order, when an attempt fails or `attempt_delay` has passed.
 /// Returns the first success and cancels the other attempts. Appends each failure to `errors`.
-pub(crate) async fn race_attempts<T, S, F>(
+pub async fn race_attempts<T, S, F>(
     targets: Vec<T>,
     attempt_delay: Duration,
     connect: impl Fn(T) -> F,

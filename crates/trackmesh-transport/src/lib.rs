@@ -1,0 +1,23 @@
+//! Dialling, TLS settings, socket options and the clock that trackmesh clients and relays share.
+//!
+//! This crate has no stable interface. Applications use the `trackmesh` crate.
+
+#![warn(missing_docs)]
+
+mod address;
+mod clock;
+#[cfg_attr(not(target_os = "linux"), path = "congestion/unsupported.rs")]
+mod congestion;
+mod dial;
+mod socket;
+mod tls;
+
+pub use address::{AddressError, validate_address};
+pub use clock::{read_clock, to_instant};
+pub use congestion::BbrSupervisor;
+pub use dial::{dial_plaintext, dial_tls, has_closed_port, race_attempts};
+pub use socket::{configure_socket, create_socket};
+pub use tls::{
+    RELAY_SERVER_NAME, TlsConfig, TlsError, build_client_config, create_crypto_provider, normalize_pem,
+    parse_ca_roots,
+};
