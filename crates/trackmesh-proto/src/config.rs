@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::RelayId;
-use crate::backoff::MAX_REDIAL_DELAY;
+use crate::dial::MAX_REDIAL_DELAY;
 
 /// Time that routing may take to converge after a failure, for the L4 check.
 const CONVERGENCE_ALLOWANCE: Duration = Duration::from_millis(500);

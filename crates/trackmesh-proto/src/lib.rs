@@ -5,7 +5,6 @@
 //!
 //! Invalid peer input closes that session with a [`CloseReason`]. A panic is a violated invariant.
 
-mod backoff;
 mod batch;
 mod budget;
 mod cache;
@@ -14,6 +13,7 @@ mod close;
 mod collections;
 mod config;
 mod context;
+pub mod dial;
 mod endpoint;
 mod engine;
 mod ids;
@@ -36,7 +36,6 @@ mod time;
 mod timer;
 pub mod wire;
 
-pub use backoff::{Backoff, select_fallback_delay};
 pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
 pub use endpoint::{Credential, Endpoint, OutputStatus, PeerKind, SessionEvent, SessionOptions};

@@ -4,15 +4,17 @@ use std::io;
 use std::num::NonZeroU32;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
-use trackmesh_proto::{Backoff, CloseCode, CloseReason, SessionId, SessionOptions};
-use trackmesh_transport::{dial_plaintext, dial_tls};
+use tokio::time::timeout;
+use trackmesh_proto::dial::DialPolicy;
+use trackmesh_proto::{CloseCode, CloseReason, Credential, SessionId, SessionOptions};
+use trackmesh_transport::{Connector, DialEvent, dial_plaintext, dial_tls};
 
 use crate::config::{PeerConfig, RemoteAddress};
+use crate::io::Connection;
 use crate::rate_limit::log_limited;
 use crate::relay::Relay;
 use crate::session::{Session, close_session};
@@ -48,55 +50,50 @@ struct Dialler {
 impl Dialler {
     async fn run(mut self) {
         let address = self.peer.borrow().address.0.clone();
-        let mut backoff = Backoff::new(fastrand::u64(..), true);
-        let mut logged_error = None;
-        while self.peer.has_changed().is_ok() {
-            let result = Box::pin(self.dial_peer()).await;
-            let start = Instant::now();
-            let (mut error, mut linked_peer) = (None, None);
-            match result {
-                Ok(session) => match self.supervise_session(session).await {
-                    (_, reason) if reason.code == CloseCode::SelfDial => {
-                        return tracing::info!(
-                            address,
-                            "the peer is this relay itself; not dialling it again"
-                        );
+        let mut connector = Connector::new(DialPolicy::for_peer(fastrand::u64(..)));
+        let (mut peer_id, mut logged_error) = (String::new(), None);
+        loop {
+            let event = tokio::select! {
+                biased;
+                // The wait fails once the peer is removed from the configuration.
+                _ = self.peer.wait_for(|_| false) => return,
+                event = connector.receive_event(|_| dial_peer(self.relay.clone(), address.clone())) => event,
+            };
+            match event {
+                DialEvent::Connected { target, stream: (connection, credential), .. } => {
+                    let session = self.open_session(connection, credential);
+                    let reason;
+                    (peer_id, reason) = self.supervise_session(session).await;
+                    connector.handle_session_closed(target, &reason, !peer_id.is_empty());
+                    if !peer_id.is_empty() {
+                        logged_error = None;
                     }
-                    (peer, reason) if reason.code == CloseCode::DuplicateSession => linked_peer = Some(peer),
-                    (peer, reason) => error = peer.is_empty().then(|| reason.to_string()),
-                },
-                Err(dial_error) => {
-                    if dial_error.kind() == io::ErrorKind::ConnectionRefused {
-                        backoff.handle_closed_port();
-                    }
-                    error = Some(dial_error.to_string());
                 }
-            }
-            if error.is_some() && error != logged_error {
-                log_limited!(warn, 20, address, error, "cannot connect to peer; redialling");
-            }
-            logged_error = error;
-            sleep(backoff.next_delay(start.elapsed())).await;
-            if let Some(peer) = linked_peer {
-                self.wait_for_unlink(&peer).await;
+                DialEvent::RoundFailed => {
+                    let error = connector.take_failures().pop().map(|(_, error)| error.to_string());
+                    if error != logged_error {
+                        log_limited!(warn, 20, address, error, "cannot connect to peer; redialling");
+                    }
+                    logged_error = error;
+                }
+                DialEvent::Await(_) => {
+                    self.wait_for_unlink(&peer_id).await;
+                    connector.handle_precondition_met();
+                }
+                DialEvent::Stopped(_) => {
+                    return tracing::info!(address, "the peer is this relay itself; not dialling it again");
+                }
             }
         }
     }
 
-    async fn dial_peer(&mut self) -> io::Result<Session> {
+    fn open_session(&mut self, connection: Connection, credential: Credential) -> Session {
         let PeerConfig { address: RemoteAddress(address), cost, max_lag } =
             self.peer.borrow_and_update().clone();
-        let (connection, credential) = match &self.relay.get_config().tls {
-            Some(tls) => {
-                let (stream, tls) = dial_tls(&address, &tls.client_config.clone().into()).await?.into_inner();
-                self.relay.prepare_connection(stream, Some(tls.into()))?
-            }
-            None => self.relay.prepare_connection(dial_plaintext(&address).await?, None)?,
-        };
         let link_cost = cost.map(NonZeroU32::get);
         let options =
             SessionOptions { is_dialler: true, credential, link_cost, max_lag, ..Default::default() };
-        Ok(Session::open(&self.relay, connection, options, address))
+        Session::open(&self.relay, connection, options, address)
     }
 
     /// Waits until `session` closes, and closes it if the peer is removed.
@@ -137,5 +134,15 @@ impl Dialler {
 
     fn set_link_cost(&self, id: SessionId, cost: Option<NonZeroU32>) {
         self.relay.driver.update_core(|core, now| core.set_link_cost(now, id, cost.map(NonZeroU32::get)));
+    }
+}
+
+async fn dial_peer(relay: Arc<Relay>, address: String) -> io::Result<(Connection, Credential)> {
+    match &relay.get_config().tls {
+        Some(tls) => {
+            let (stream, tls) = dial_tls(&address, &tls.client_config.clone().into()).await?.into_inner();
+            relay.prepare_connection(stream, Some(tls.into()))
+        }
+        None => relay.prepare_connection(dial_plaintext(&address).await?, None),
     }
 }

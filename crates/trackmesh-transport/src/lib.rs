@@ -8,6 +8,7 @@ mod address;
 mod clock;
 #[cfg_attr(not(target_os = "linux"), path = "congestion/unsupported.rs")]
 mod congestion;
+mod connector;
 mod dial;
 mod socket;
 mod tls;
@@ -15,7 +16,8 @@ mod tls;
 pub use address::{AddressError, validate_address};
 pub use clock::{read_clock, to_instant};
 pub use congestion::BbrSupervisor;
-pub use dial::{dial_plaintext, dial_tls, has_closed_port, race_attempts};
+pub use connector::{Connector, DialEvent};
+pub use dial::{dial_plaintext, dial_tls};
 pub use socket::{configure_socket, create_socket};
 pub use tls::{
     RELAY_SERVER_NAME, TlsConfig, TlsError, build_client_config, create_crypto_provider, normalize_pem,

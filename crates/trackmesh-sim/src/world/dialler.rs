@@ -1,30 +1,28 @@
-//! Dialling and redialling, by the rules that the real drivers follow.
+//! Executes the actions of each process's [`DialPolicy`] on the virtual network, in the world's time.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
-use trackmesh_proto::{Backoff, CloseCode, Timers, select_fallback_delay};
+use trackmesh_proto::dial::{DialAction, DialPolicy, Precondition, StopReason};
+use trackmesh_proto::{CloseReason, Timestamp};
 
-use super::{Connection, Core, NodeId, SocketId, Task, World};
+use super::attempt::Attempt;
+use super::{Connection, Core, NodeConfig, NodeId, SocketId, Task, World};
 
-/// How long a dial waits for a host that does not answer.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often a dialler checks whether the session that made its own a duplicate still exists.
-const DUPLICATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a simulated application waits before it repeats a `connect` that has failed.
+const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Keeps one connection open, on one of `links` at a time.
 pub(super) struct Dialler {
-    /// The first is the current link.
+    policy: DialPolicy,
+    /// The link of each of the policy's targets.
     links: Vec<usize>,
-    /// How many of `links` have failed since the last backoff. A client tries each once before the next.
-    failure_count: usize,
-    /// Why the last established session closed.
-    last_close: Option<CloseCode>,
-    /// The links that have closed a session as `draining` since one was last established.
-    draining_links: BTreeSet<usize>,
-    backoff: Backoff,
-    /// The relay that the last session duplicated a session with.
-    duplicate_peer: Option<String>,
+    attempts: BTreeMap<usize, Attempt>,
+    precondition: Option<Precondition>,
+    /// The peer of the last session that closed.
+    last_peer: String,
+    /// The dialler does nothing before this time.
+    start_time: Timestamp,
 }
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -41,121 +39,166 @@ impl DiallerId {
 }
 
 impl World {
-    /// Adds `link` to the links that its dialler's process dials, if there is such a process.
-    pub(super) fn start_dialling(&mut self, link: usize) {
-        let node_id = self.links[link].nodes[0];
-        let node = &mut self.nodes[node_id.0];
-        let Some(process) = &mut node.process else { return };
-        let (diallers, is_relay) = (&mut process.driver.diallers, matches!(process.core, Core::Relay(_)));
-        if let Some(dialler) = diallers.first_mut().filter(|_| !is_relay) {
-            dialler.links.push(link);
-            return;
+    /// Makes the process of `node`, if there is one, dial `links`. A client keeps its first list of relays.
+    pub(super) fn start_dialling(&mut self, node: NodeId, links: &[usize]) {
+        let Some(process) = &self.nodes[node.0].process else { return };
+        if self.is_relay(node) {
+            links.iter().for_each(|link| self.add_dialler(node, vec![*link]));
+        } else if process.driver.diallers.is_empty() && !links.is_empty() {
+            self.add_dialler(node, links.to_vec());
         }
-        let id =
-            DiallerId { node: node_id.0 as u32, generation: node.generation, index: diallers.len() as u32 };
-        let backoff = Backoff::new(self.rng.u64(..), is_relay);
-        diallers.push(Dialler {
-            links: vec![link],
-            failure_count: 0,
-            last_close: None,
-            draining_links: BTreeSet::new(),
-            backoff,
-            duplicate_peer: None,
-        });
-        self.schedule_dial(id, Duration::ZERO);
     }
 
-    /// Decides the result of a dial, at the time at which it would succeed.
-    pub(super) fn complete_dial(&mut self, id: DiallerId) {
-        let node = &self.nodes[id.get_node().0];
-        let Some(process) = node.process.as_ref().filter(|_| node.generation == id.generation) else {
+    /// Queues `id` for the next iteration of its process, unless that process has ended.
+    pub(super) fn wake_dialler(&mut self, id: DiallerId) {
+        let node = &mut self.nodes[id.get_node().0];
+        if let Some(process) = node.process.as_mut().filter(|_| node.generation == id.generation) {
+            process.driver.due_diallers.insert(id);
+            self.wake_node(id.get_node());
+        }
+    }
+
+    /// Wakes the diallers of `node` that await a precondition, which may now hold.
+    pub(super) fn wake_blocked_diallers(&mut self, node: NodeId) {
+        let Some(process) = &mut self.nodes[node.0].process else { return };
+        for id in mem::take(&mut process.driver.blocked_diallers) {
+            self.schedule_task(self.now, Task::Dial(id));
+        }
+    }
+
+    pub(super) fn run_dialler(&mut self, id: DiallerId) {
+        let now = self.now;
+        if now < self.get_dialler_mut(id).start_time {
             return;
+        }
+        self.poll_attempts(id);
+        self.get_dialler_mut(id).policy.handle_timeout(now);
+        self.check_precondition(id);
+        while let Some(action) = self.get_dialler_mut(id).policy.poll_action() {
+            self.execute_action(id, action);
+        }
+        self.schedule_dialler(id);
+    }
+
+    /// Tells the policy that the session on the dialler's `socket` has closed. A raw peer never redials.
+    pub(super) fn handle_dialled_close(&mut self, socket: SocketId, peer: &str, reason: &CloseReason) {
+        let &Connection { dialler: id, target, is_established, .. } = self.get_connection(socket);
+        if !matches!(self.get_config(id.get_node()), NodeConfig::Raw(_)) {
+            let (now, dialler) = (self.now, self.get_dialler_mut(id));
+            dialler.last_peer = peer.into();
+            dialler.policy.handle_session_closed(now, target, reason, is_established);
+            self.schedule_task(now, Task::Dial(id));
+        }
+    }
+
+    fn add_dialler(&mut self, node: NodeId, links: Vec<usize>) {
+        let dialler = Dialler {
+            policy: self.create_policy(node, links.len()),
+            links,
+            attempts: BTreeMap::new(),
+            precondition: None,
+            last_peer: String::new(),
+            start_time: self.now,
         };
-        let dialler = &process.driver.diallers[id.index as usize];
-        if let (Some(peer), Core::Relay(relay)) = (&dialler.duplicate_peer, &process.core)
-            && relay.has_neighbour(peer)
-        {
-            return self.schedule_dial(id, DUPLICATE_POLL_INTERVAL);
+        let generation = self.nodes[node.0].generation;
+        let diallers = &mut self.get_process_mut(node).driver.diallers;
+        let id = DiallerId { node: node.0 as u32, generation, index: diallers.len() as u32 };
+        diallers.push(dialler);
+        self.wake_dialler(id);
+    }
+
+    fn create_policy(&mut self, node: NodeId, link_count: usize) -> DialPolicy {
+        let seed = self.rng.u64(..);
+        match self.get_config(node) {
+            NodeConfig::Relay(_) | NodeConfig::Raw(_) => DialPolicy::for_peer(seed),
+            NodeConfig::Publisher(config) | NodeConfig::Subscriber(config) | NodeConfig::Watcher(config) => {
+                DialPolicy::for_client(link_count, &config.timers, seed)
+            }
         }
-        let link = &mut self.links[dialler.links[0]];
-        let listener = &self.nodes[link.nodes[1].0];
-        let is_paused = listener.process.as_ref().is_some_and(|process| process.driver.is_paused);
-        if link.cut_counts != [0; 2] || listener.is_powered_off || (is_paused && link.config.has_tls) {
-            return self.handle_failed_dial(id, true);
+    }
+
+    fn poll_attempts(&mut self, id: DiallerId) {
+        let now = self.now;
+        for (target, mut attempt) in mem::take(&mut self.get_dialler_mut(id).attempts) {
+            let link = self.get_dialler_mut(id).links[target];
+            let link = &self.links[link];
+            let result = attempt.poll_result(now, link, &self.nodes[link.nodes[1].0]);
+            let dialler = self.get_dialler_mut(id);
+            match result {
+                Some(Ok(())) => dialler.policy.handle_connected(now, target),
+                Some(Err(failure)) => dialler.policy.handle_connect_failure(now, target, failure),
+                None => _ = dialler.attempts.insert(target, attempt),
+            }
         }
-        if listener.process.is_none() {
-            self.get_dialler_mut(id).backoff.handle_closed_port();
-            return self.handle_failed_dial(id, false);
+    }
+
+    fn execute_action(&mut self, id: DiallerId, action: DialAction) {
+        self.log_line(format_args!("{} dialler {}: {action:?}", self.get_name(id.get_node()), id.index));
+        let dialler = self.get_dialler_mut(id);
+        match action {
+            DialAction::Connect { target } => {
+                let link = dialler.links[target];
+                let attempt = Attempt::new(self.now, &self.links[link]);
+                self.get_dialler_mut(id).attempts.insert(target, attempt);
+            }
+            DialAction::Cancel { target } | DialAction::TimeOut { target, .. } => {
+                dialler.attempts.remove(&target);
+            }
+            DialAction::OpenSession { target, is_last_resort } => {
+                self.open_connection(id, target, is_last_resort)
+            }
+            DialAction::Await(precondition) => {
+                dialler.precondition = Some(precondition);
+                self.check_precondition(id);
+            }
+            DialAction::Stop(StopReason::Unreachable) => {
+                let link_count = dialler.links.len();
+                let policy = self.create_policy(id.get_node(), link_count);
+                let (now, dialler) = (self.now, self.get_dialler_mut(id));
+                (dialler.policy, dialler.start_time) = (policy, now + CONNECT_RETRY_DELAY);
+            }
+            DialAction::ReportFailedRound | DialAction::Stop(StopReason::Refused(_)) => {}
         }
-        let sockets = Default::default();
-        let connection = Connection { link: dialler.links[0], dialler: id, opened_at: self.now, sockets };
+    }
+
+    fn check_precondition(&mut self, id: DiallerId) {
+        let (now, process) = (self.now, self.get_process_mut(id.get_node()));
+        let dialler = &mut process.driver.diallers[id.index as usize];
+        let Some(precondition) = dialler.precondition else { return };
+        let is_blocked = match (precondition, &process.core) {
+            (Precondition::PeerUnlinked, Core::Relay(relay)) => relay.has_neighbour(&dialler.last_peer),
+            (Precondition::InputResumed, Core::Subscriber(_) | Core::Watcher(_)) => {
+                process.driver.read_rate == Some(0)
+            }
+            _ => false,
+        };
+        if is_blocked {
+            process.driver.blocked_diallers.insert(id);
+        } else {
+            dialler.precondition = None;
+            dialler.policy.handle_precondition_met(now);
+        }
+    }
+
+    fn open_connection(&mut self, id: DiallerId, target: usize, is_last_resort: bool) {
+        let (link, sockets) = (self.get_dialler_mut(id).links[target], Default::default());
+        let connection =
+            Connection { link, dialler: id, target, is_last_resort, is_established: false, sockets };
         let connection = self.connections.insert(connection) as u32;
-        link.connections.push(connection);
-        for (node, is_listener) in link.nodes.into_iter().zip([false, true]) {
+        self.links[link].connections.push(connection);
+        for (node, is_listener) in self.links[link].nodes.into_iter().zip([false, true]) {
             self.get_process_mut(node).driver.backlog.push(SocketId { connection, is_listener });
             self.wake_node(node);
         }
     }
 
-    /// Returns `SessionOptions::is_last_resort` for `socket`.
-    pub(super) fn is_last_resort(&mut self, socket: SocketId) -> bool {
-        let &Connection { dialler: id, link, .. } = self.get_connection(socket);
-        !socket.is_listener && self.get_dialler_mut(id).draining_links.contains(&link)
-    }
-
-    /// Redials, unless `code` forbids it, after the session on the dialler's `socket` has closed.
-    pub(super) fn handle_dialled_close(&mut self, socket: SocketId, peer: &str, code: CloseCode) {
-        let &Connection { dialler: id, opened_at, link, .. } = self.get_connection(socket);
-        let draining_links = &mut self.get_dialler_mut(id).draining_links;
-        if !peer.is_empty() {
-            draining_links.clear();
+    fn schedule_dialler(&mut self, id: DiallerId) {
+        let Dialler { policy, attempts, start_time, .. } = self.get_dialler_mut(id);
+        let deadline = attempts.values().map(Attempt::get_deadline).fold(policy.poll_timeout(), Ord::min);
+        if deadline < Timestamp::MAX {
+            let deadline = deadline.max(*start_time);
+            self.schedule_task(deadline, Task::Dial(id));
         }
-        draining_links.extend((code == CloseCode::Draining).then_some(link));
-        let is_final = match self.get_process_mut(id.get_node()).core {
-            Core::Relay(_) => code == CloseCode::SelfDial,
-            Core::Raw(_) => true,
-            _ => code.is_refusal(),
-        };
-        if !is_final {
-            self.get_dialler_mut(id).duplicate_peer =
-                (code == CloseCode::DuplicateSession).then(|| peer.into());
-            if peer.is_empty() && !self.is_relay(id.get_node()) {
-                self.handle_failed_dial(id, false);
-            } else {
-                self.get_dialler_mut(id).last_close = Some(code);
-                self.schedule_redial(id, Duration::ZERO, self.now.duration_since(opened_at));
-            }
-        }
-    }
-
-    fn handle_failed_dial(&mut self, id: DiallerId, is_silent: bool) {
-        let dialler = self.get_dialler_mut(id);
-        dialler.failure_count += 1;
-        if dialler.failure_count >= dialler.links.len() {
-            return self.schedule_redial(id, CONNECT_TIMEOUT * is_silent.into(), Duration::ZERO);
-        }
-        let (links, last_close) = ([dialler.links[0], dialler.links[1]], dialler.last_close);
-        dialler.links.rotate_left(1);
-        let [elapsed, mut remaining] = links.map(|link| self.links[link].config.compute_dial_time());
-        if is_silent {
-            // The next dial began beside the silent one.
-            remaining =
-                (select_fallback_delay(last_close, &Timers::default()) + remaining).saturating_sub(elapsed);
-        }
-        self.schedule_task(self.now + remaining, Task::Connect(id));
-    }
-
-    fn schedule_redial(&mut self, id: DiallerId, delay: Duration, session_duration: Duration) {
-        let dialler = self.get_dialler_mut(id);
-        dialler.links.rotate_left(1);
-        dialler.failure_count = 0;
-        let backoff_delay = dialler.backoff.next_delay(session_duration);
-        self.schedule_dial(id, delay + backoff_delay);
-    }
-
-    fn schedule_dial(&mut self, id: DiallerId, delay: Duration) {
-        let link = self.get_dialler_mut(id).links[0];
-        self.schedule_task(self.now + delay + self.links[link].config.compute_dial_time(), Task::Connect(id));
     }
 
     fn get_dialler_mut(&mut self, id: DiallerId) -> &mut Dialler {

@@ -20,6 +20,9 @@ impl World {
         if !self.is_running(node) {
             return;
         }
+        for dialler in mem::take(&mut self.get_process_mut(node).driver.due_diallers) {
+            self.run_dialler(dialler);
+        }
         for socket in mem::take(&mut self.get_process_mut(node).driver.backlog) {
             self.open_session(node, socket);
         }
@@ -64,7 +67,7 @@ impl World {
             credential: Credential::Trusted,
             link_cost: config.cost,
             max_lag: config.max_lag,
-            is_last_resort: self.is_last_resort(socket),
+            is_last_resort: !socket.is_listener && self.get_connection(socket).is_last_resort,
         };
         let clock = self.read_clock(node);
         let process = self.get_process_mut(node);
@@ -149,9 +152,13 @@ impl World {
                 let socket = socket.expect("a session has exactly one `Closed` event");
                 self.write_bytes(socket, &mem::take(final_output));
                 if !socket.is_listener {
-                    self.handle_dialled_close(socket, peer, reason.code);
+                    self.handle_dialled_close(socket, peer, reason);
                 }
                 self.close_socket(socket);
+                self.wake_blocked_diallers(node);
+            } else if let SessionEvent::Established { session, .. } = &event {
+                let socket = self.get_process_mut(node).driver.sockets[session];
+                self.connections[socket.connection as usize].is_established |= !socket.is_listener;
             }
             self.record_observation(node, Observation::Session(event));
         }

@@ -77,6 +77,7 @@ impl World {
             process.driver.read_rate = bytes_per_second;
             process.driver.readable.extend(process.driver.sockets.values());
         });
+        self.wake_blocked_diallers(node);
     }
 
     /// Silently holds all bytes between two nodes, and makes dials time out. Cuts nest.

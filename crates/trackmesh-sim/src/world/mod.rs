@@ -4,6 +4,7 @@
 //! is due or a script changes it. Computation takes no virtual time.
 
 mod access;
+mod attempt;
 mod dialler;
 mod driver;
 mod faults;
@@ -36,7 +37,7 @@ pub use tap::take_message;
 enum Task {
     Transmit(SocketId),
     Read(SocketId),
-    Connect(DiallerId),
+    Dial(DiallerId),
     Timer(NodeId),
 }
 
@@ -142,7 +143,8 @@ impl World {
         client
     }
 
-    /// Makes `dialler` dial `listener`. A relay dials all its links, and a client one at a time.
+    /// Makes `dialler` dial `listener`. A relay keeps a session on each link, and a client on one.
+    /// A running client that already has a link uses the new one after its next restart.
     pub fn add_link(&mut self, dialler: NodeId, listener: NodeId, config: LinkConfig) {
         let link = self.links.len();
         self.links.push(Link::new([dialler, listener], config));
@@ -150,7 +152,7 @@ impl World {
         if listener != dialler {
             self.nodes[listener.0].links.push(link);
         }
-        self.start_dialling(link);
+        self.start_dialling(dialler, &[link]);
     }
 
     /// Runs the nodes of the next instant at which anything happens. If that is after `deadline`,
@@ -173,7 +175,7 @@ impl World {
             match task {
                 Task::Transmit(socket) => self.transmit_segments(socket),
                 Task::Read(socket) => self.mark_readable(socket),
-                Task::Connect(dialler) => self.complete_dial(dialler),
+                Task::Dial(dialler) => self.wake_dialler(dialler),
                 Task::Timer(node) => self.expire_timer(node),
             }
         }
@@ -238,9 +240,7 @@ impl World {
         });
         node.generation += 1;
         node.is_powered_off = false;
-        for link in dialled_links {
-            self.start_dialling(link);
-        }
+        self.start_dialling(id, &dialled_links);
         self.wake_node(id);
     }
 

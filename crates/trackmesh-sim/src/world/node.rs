@@ -1,5 +1,6 @@
 //! Nodes, the processes that run on them, and what they report.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -9,7 +10,7 @@ use trackmesh_proto::{
     SessionId, SubscriberCore, Timestamp, WatcherCore,
 };
 
-use super::dialler::Dialler;
+use super::dialler::{Dialler, DiallerId};
 use super::{RawPeer, SocketId};
 
 /// A relay, client or raw peer. It stays valid when the node's process restarts.
@@ -141,6 +142,9 @@ pub(super) struct DriverState {
     /// The process's clock at `started_at`. No two processes share a clock (L4).
     pub initial_clock: Timestamp,
     pub diallers: Vec<Dialler>,
+    pub due_diallers: BTreeSet<DiallerId>,
+    /// Diallers that await a precondition.
+    pub blocked_diallers: BTreeSet<DiallerId>,
     pub sockets: FxHashMap<SessionId, SocketId>,
     /// Connections that have no session yet.
     pub backlog: Vec<SocketId>,

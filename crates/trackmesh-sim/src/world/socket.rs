@@ -27,7 +27,11 @@ impl Link {
 pub(super) struct Connection {
     pub link: usize,
     pub dialler: DiallerId,
-    pub opened_at: Timestamp,
+    /// The index of `link` in the dialler's policy.
+    pub target: usize,
+    pub is_last_resort: bool,
+    /// Whether the dialler's session has been established.
+    pub is_established: bool,
     pub sockets: [Socket; 2],
 }
 

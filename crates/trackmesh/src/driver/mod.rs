@@ -1,7 +1,7 @@
 //! The task that connects one client state machine to its relays.
 //!
-//! `reconnect` chooses the relay, `session` moves the bytes of one connection, and `shared` holds the
-//! state machine behind the lock through which the application reaches it.
+//! `reconnect` executes the dial policy, `session` moves the bytes of one connection, and `shared` holds
+//! the state machine behind the lock through which the application reaches it.
 
 mod dialler;
 mod reconnect;
@@ -51,9 +51,7 @@ impl<R: Role> Driver<R> {
         }
         let config = options.build_config(relays.len() > 1)?;
         let driver = Self { shared: Arc::new(Shared::new(create_role(read_clock(), config))) };
-        tokio::spawn(
-            reconnect::Reconnector::new(driver.shared.clone(), relays, options.timers.clone()).run(),
-        );
+        tokio::spawn(reconnect::Reconnector::new(driver.shared.clone(), relays, &options.timers).run());
         driver.shared.wait_until(|state| state.has_connected.then_some(())).await?;
         Ok(driver)
     }

@@ -1,15 +1,15 @@
-//! The life of a driver task: dial the relays in order, run a session, back off, and repeat.
+//! The life of a driver task: it executes the dial policy, and runs each session that results.
 
-use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::future::poll_fn;
-use std::io;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use trackmesh_proto::{Backoff, CloseCode, Timers, select_fallback_delay};
-use trackmesh_transport::{has_closed_port, race_attempts, read_clock};
+use trackmesh_proto::dial::{DialPolicy, StopReason};
+use trackmesh_proto::{CloseReason, Timers};
+use trackmesh_transport::{Connector, DialEvent, read_clock};
 
 use super::dialler::{Dialler, Stream};
 use super::session::Session;
@@ -18,26 +18,15 @@ use crate::{DialFailure, Error};
 
 pub(super) struct Reconnector<R: Role> {
     shared: Arc<Shared<R>>,
-    /// In the order of the next dial.
+    /// Indexed by the policy's targets.
     relays: Vec<Dialler>,
-    timers: Timers,
-    backoff: Backoff,
-    /// Why the last established session closed.
-    last_close: Option<CloseCode>,
-    /// The relays that have closed a session as `draining` since one was last established.
-    draining_addresses: BTreeSet<String>,
+    connector: Connector<Stream>,
 }
 
 impl<R: Role> Reconnector<R> {
-    pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, timers: Timers) -> Self {
-        Self {
-            shared,
-            relays,
-            timers,
-            backoff: Backoff::new(super::generate_seed(), false),
-            last_close: None,
-            draining_addresses: BTreeSet::new(),
-        }
+    pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, timers: &Timers) -> Self {
+        let policy = DialPolicy::for_client(relays.len(), timers, super::generate_seed());
+        Self { shared, relays, connector: Connector::new(policy) }
     }
 
     pub async fn run(mut self) {
@@ -45,96 +34,89 @@ impl<R: Role> Reconnector<R> {
         self.shared.lock().terminal_error = Some(error);
     }
 
-    async fn run_sessions(&mut self) -> Result<std::convert::Infallible, Error> {
+    async fn run_sessions(&mut self) -> Result<Infallible, Error> {
         loop {
-            let session_duration = match self.run_next_session().await {
-                Err(error @ Error::Unreachable(_)) if self.shared.lock().has_connected => {
-                    tracing::debug!(%error, "reconnect failed");
-                    Duration::ZERO
+            let event = self.connector.receive_event(|target| self.relays[target].clone().open_stream());
+            // Boxing frees the dial's state for the duration of the session.
+            let event = Box::pin(run_timers_during(&self.shared, event)).await?;
+            match event {
+                DialEvent::Connected { target, stream, is_last_resort } => {
+                    self.run_session(target, stream, is_last_resort).await?;
                 }
-                result => result?,
-            };
-            let delay = self.backoff.next_delay(session_duration);
-            self.run_timers_during(sleep(delay)).await?;
-            // A handshake cannot complete while input is paused. Taking a batch wakes this task.
-            let resumed_input = poll_fn(|_| {
-                if self.shared.lock().role.is_input_paused() { Poll::Pending } else { Poll::Ready(()) }
-            });
-            self.run_timers_during(resumed_input).await?;
+                DialEvent::RoundFailed => {
+                    let error = self.take_dial_error();
+                    tracing::debug!(%error, "reconnect failed");
+                }
+                DialEvent::Await(_) => {
+                    // Taking a batch of events wakes this task.
+                    let resumed_input = poll_fn(|_| {
+                        if self.shared.lock().role.is_input_paused() {
+                            Poll::Pending
+                        } else {
+                            Poll::Ready(())
+                        }
+                    });
+                    run_timers_during(&self.shared, resumed_input).await?;
+                    self.connector.handle_precondition_met();
+                }
+                DialEvent::Stopped(StopReason::Unreachable) => return Err(self.take_dial_error()),
+                DialEvent::Stopped(StopReason::Refused(reason)) => return Err(Error::Refused(reason)),
+            }
         }
     }
 
-    /// Runs a session with the first relay that accepts one. Returns how long it lasted.
-    async fn run_next_session(&mut self) -> Result<Duration, Error> {
-        let mut errors = Vec::new();
-        // Boxing frees the dial's state for the duration of the session.
-        while let Some((index, stream)) =
-            Box::pin(self.run_timers_during(self.dial_relays(&mut errors))).await?
-        {
-            let start = read_clock();
-            let address = &self.relays[index].address;
-            let mut session = Session::open(&self.shared, stream, self.draining_addresses.contains(address));
-            let reason = poll_fn(|context| session.poll_closed(context, &self.shared)).await;
-            let is_established = session.is_established;
-            tracing::debug!(relay = address, code = %reason.code, detail = reason.detail, "session closed");
-            if self.shared.lock().is_close_requested {
-                session.shut_down().await;
-                return Err(Error::Closed);
-            }
-            tokio::spawn(session.shut_down());
-            if reason.code.is_refusal() {
-                return Err(Error::Refused(reason));
-            }
-            if is_established {
-                self.draining_addresses.clear();
-            }
-            if reason.code == CloseCode::Draining {
-                self.draining_addresses.insert(address.clone());
-            }
-            if is_established {
-                self.last_close = Some(reason.code);
-                self.shared.lock().role.record_close(reason);
-                self.relays.rotate_left(index + 1);
-                return Ok(read_clock().duration_since(start));
-            }
-            errors.push((index, io::Error::other(reason)));
+    async fn run_session(
+        &mut self,
+        target: usize,
+        stream: Stream,
+        is_last_resort: bool,
+    ) -> Result<(), Error> {
+        let mut session = Session::open(&self.shared, stream, is_last_resort);
+        let reason = poll_fn(|context| session.poll_closed(context, &self.shared)).await;
+        let (relay, CloseReason { code, detail, .. }) = (&self.relays[target].address, &reason);
+        tracing::debug!(relay, %code, detail, "session closed");
+        if self.shared.lock().is_close_requested {
+            session.shut_down().await;
+            return Err(Error::Closed);
         }
-        if has_closed_port(&errors) {
-            self.backoff.handle_closed_port();
+        self.connector.handle_session_closed(target, &reason, session.is_established);
+        // The application receives a refusal as the terminal error instead.
+        if session.is_established && !self.connector.is_stopped() {
+            self.shared.lock().role.record_close(reason);
         }
-        let failures = errors.iter().map(|(index, error)| DialFailure {
-            address: self.relays[*index].address.clone(),
+        tokio::spawn(session.shut_down());
+        Ok(())
+    }
+
+    fn take_dial_error(&mut self) -> Error {
+        let failures = self.connector.take_failures().into_iter().map(|(target, error)| DialFailure {
+            address: self.relays[target].address.clone(),
             cause: error.to_string(),
         });
-        Err(Error::Unreachable(failures.collect()))
+        Error::Unreachable(failures.collect())
     }
+}
 
-    /// Connects to a relay that has no entry in `errors`. Returns its index and the stream.
-    async fn dial_relays(&self, errors: &mut Vec<(usize, io::Error)>) -> Option<(usize, Stream)> {
-        let is_untried = |index: &usize| errors.iter().all(|(failed_index, _)| failed_index != index);
-        let indexes = (0..self.relays.len()).filter(is_untried).collect();
-        let fallback_delay = select_fallback_delay(self.last_close, &self.timers);
-        race_attempts(indexes, fallback_delay, |index| self.relays[index].clone().open_stream(), errors).await
-    }
-
-    /// Awaits `future` while there is no session. Timers still interrupt tracks and evict records.
-    async fn run_timers_during<T>(&self, future: impl Future<Output = T>) -> Result<T, Error> {
-        let mut future = std::pin::pin!(future);
-        let mut timer = std::pin::pin!(sleep(Duration::ZERO));
-        poll_fn(|context| {
-            {
-                let mut state = self.shared.lock();
-                if state.is_close_requested {
-                    return Poll::Ready(Err(Error::Closed));
-                }
-                let now = read_clock();
-                state.run_timers(now);
-                self.shared.finish_step(state, now, context, timer.as_mut());
+/// Awaits `future` while there is no session. Timers still interrupt tracks and evict records.
+async fn run_timers_during<T>(
+    shared: &Shared<impl Role>,
+    future: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let mut future = std::pin::pin!(future);
+    let mut timer = std::pin::pin!(sleep(Duration::ZERO));
+    poll_fn(|context| {
+        {
+            let mut state = shared.lock();
+            if state.is_close_requested {
+                return Poll::Ready(Err(Error::Closed));
             }
-            future.as_mut().poll(context).map(Ok)
-        })
-        .await
-    }
+            let now = read_clock();
+            state.run_timers(now);
+            shared.finish_step(state, now, context, timer.as_mut());
+        }
+        future.as_mut().poll(context).map(Ok)
+    })
+    .await
 }
 
 /// Releases waiting callers however the task ends, the shutdown of its runtime included.

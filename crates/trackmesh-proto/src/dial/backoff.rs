@@ -2,33 +2,18 @@
 
 use std::time::Duration;
 
-use crate::{CloseCode, Timers};
-
 const INITIAL_CEILING: Duration = Duration::from_millis(20);
 /// Keeps close timeout + redial + convergence below half of the default retention (L4).
-pub(crate) const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+pub const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// A session that lasts this long resets the backoff. Its duration already limits the dial rate, and
 /// a further delay would waste the time for which an intermittent path works.
 const STABLE_SESSION_DURATION: Duration = Duration::from_millis(500);
 /// A dial to a closed port costs its host one reset, and the relay there is probably restarting.
-const CLIENT_CLOSED_PORT_CEILING: Duration = Duration::from_millis(200);
+pub const CLIENT_CLOSED_PORT_CEILING: Duration = Duration::from_millis(200);
 /// Lets a restarted relay get its links before its clients' backlog fills its queues (`journal/catch-up.md`).
-const RELAY_CLOSED_PORT_CEILING: Duration = Duration::from_millis(50);
+pub const RELAY_CLOSED_PORT_CEILING: Duration = Duration::from_millis(50);
 /// How long those ceilings apply in one outage: the longest break that loses nothing.
 const MAX_CLOSED_PORT_WAIT: Duration = Duration::from_secs(5);
-
-/// Returns how long a client dials one relay before it dials the next beside it (L1). `last_close` is why
-/// its last established session closed.
-///
-/// The long delay respects the order of the relays. After a timeout, any relay that answers is better
-/// than waiting: it may work only until the silent one recovers.
-pub fn select_fallback_delay(last_close: Option<CloseCode>, timers: &Timers) -> Duration {
-    if last_close.is_some_and(CloseCode::is_timeout) {
-        timers.heartbeat_interval
-    } else {
-        timers.unusable_timeout
-    }
-}
 
 /// Capped exponential backoff, with jitter from the first retry.
 #[derive(Debug)]
@@ -41,10 +26,7 @@ pub struct Backoff {
 }
 
 impl Backoff {
-    /// `is_relay` is whether the dialler is a relay.
-    pub fn new(seed: u64, is_relay: bool) -> Self {
-        let closed_port_ceiling =
-            if is_relay { RELAY_CLOSED_PORT_CEILING } else { CLIENT_CLOSED_PORT_CEILING };
+    pub fn new(seed: u64, closed_port_ceiling: Duration) -> Self {
         Self {
             ceiling: INITIAL_CEILING,
             closed_port_ceiling,
@@ -78,8 +60,8 @@ mod tests {
 
     #[test]
     fn dials_a_closed_port_quickly_for_a_bounded_time_in_each_outage() {
-        for (is_relay, ceiling) in [(false, CLIENT_CLOSED_PORT_CEILING), (true, RELAY_CLOSED_PORT_CEILING)] {
-            let mut backoff = Backoff::new(1, is_relay);
+        for ceiling in [CLIENT_CLOSED_PORT_CEILING, RELAY_CLOSED_PORT_CEILING] {
+            let mut backoff = Backoff::new(1, ceiling);
             for _ in 0..2 {
                 let mut elapsed = backoff.next_delay(STABLE_SESSION_DURATION);
                 while elapsed < 2 * MAX_CLOSED_PORT_WAIT {

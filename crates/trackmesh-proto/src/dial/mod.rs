@@ -1,0 +1,12 @@
+//! Which target to dial, and when: the decisions that the relay, the library and the simulator share.
+//!
+//! A *target* is an index into the driver's list: a client's relays, a relay's one peer, or the
+//! addresses of one name.
+
+mod action;
+mod backoff;
+mod policy;
+
+pub use action::{ConnectFailure, DialAction, Precondition, StopReason};
+pub(crate) use backoff::MAX_REDIAL_DELAY;
+pub use policy::DialPolicy;

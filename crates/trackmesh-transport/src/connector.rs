@@ -1,0 +1,148 @@
+//! Executes the actions of a [`DialPolicy`] on tokio.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::time::{Instant, timeout};
+use trackmesh_proto::dial::{ConnectFailure, DialAction, DialPolicy, Precondition, StopReason};
+use trackmesh_proto::{CloseReason, Timestamp};
+
+/// Runs the attempts and the timers of one [`DialPolicy`]. `S` is a connected stream.
+pub struct Connector<S> {
+    policy: DialPolicy,
+    clock_zero: Instant,
+    /// The latest attempt on each target.
+    attempts: BTreeMap<usize, Attempt<S>>,
+}
+
+/// A [`DialAction`] that the owner of a [`Connector`] executes.
+pub enum DialEvent<S> {
+    /// Open a session, and call [`Connector::handle_session_closed`] when it closes.
+    Connected {
+        /// The argument of `connect`.
+        target: usize,
+        /// The result of `connect`.
+        stream: S,
+        /// The value for `SessionOptions::is_last_resort`.
+        is_last_resort: bool,
+    },
+    /// A round has ended without a session. [`Connector::take_failures`] has the causes.
+    RoundFailed,
+    /// Call [`Connector::handle_precondition_met`] once the condition holds.
+    Await(Precondition),
+    /// Dialling has ended.
+    Stopped(StopReason),
+}
+
+enum Attempt<S> {
+    Pending(Pin<Box<dyn Future<Output = io::Result<S>> + Send>>),
+    Connected(Box<S>),
+    Failed(io::Error),
+}
+
+impl<S> Connector<S> {
+    /// Starts no attempt before [`Self::receive_event`].
+    pub fn new(policy: DialPolicy) -> Self {
+        Self { policy, clock_zero: Instant::now(), attempts: BTreeMap::new() }
+    }
+
+    /// Dials with `connect`, which takes a target, until the caller has to act. Cancel-safe.
+    pub async fn receive_event<F>(&mut self, connect: impl Fn(usize) -> F) -> DialEvent<S>
+    where
+        F: Future<Output = io::Result<S>> + Send + 'static,
+    {
+        loop {
+            match self.policy.poll_action() {
+                None => self.wait_for_progress().await,
+                Some(DialAction::Connect { target }) => {
+                    self.attempts.insert(target, Attempt::Pending(Box::pin(connect(target))));
+                }
+                Some(DialAction::Cancel { target }) => _ = self.attempts.remove(&target),
+                Some(DialAction::TimeOut { target, timeout }) => {
+                    let error =
+                        io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {timeout:?}"));
+                    self.attempts.insert(target, Attempt::Failed(error));
+                }
+                Some(DialAction::OpenSession { target, is_last_resort }) => {
+                    let Some(Attempt::Connected(stream)) = self.attempts.remove(&target) else {
+                        unreachable!("`OpenSession` follows `handle_connected` for target {target}")
+                    };
+                    return DialEvent::Connected { target, stream: *stream, is_last_resort };
+                }
+                Some(DialAction::ReportFailedRound) => return DialEvent::RoundFailed,
+                Some(DialAction::Await(precondition)) => return DialEvent::Await(precondition),
+                Some(DialAction::Stop(reason)) => return DialEvent::Stopped(reason),
+            }
+        }
+    }
+
+    /// See [`DialPolicy::handle_session_closed`].
+    pub fn handle_session_closed(&mut self, target: usize, reason: &CloseReason, was_established: bool) {
+        if !was_established {
+            self.attempts.insert(target, Attempt::Failed(io::Error::other(reason.clone())));
+        }
+        self.policy.handle_session_closed(self.read_clock(), target, reason, was_established);
+    }
+
+    /// See [`DialPolicy::handle_precondition_met`].
+    pub fn handle_precondition_met(&mut self) {
+        self.policy.handle_precondition_met(self.read_clock());
+    }
+
+    /// See [`DialPolicy::is_stopped`].
+    pub fn is_stopped(&self) -> bool {
+        self.policy.is_stopped()
+    }
+
+    /// Removes and returns the target and the error of each failed attempt, ordered by target.
+    pub fn take_failures(&mut self) -> Vec<(usize, io::Error)> {
+        let mut failures = Vec::new();
+        for (target, attempt) in std::mem::take(&mut self.attempts) {
+            match attempt {
+                Attempt::Failed(error) => failures.push((target, error)),
+                attempt => _ = self.attempts.insert(target, attempt),
+            }
+        }
+        failures
+    }
+
+    /// Waits until an attempt has a result or the policy's deadline has passed, and tells the policy.
+    async fn wait_for_progress(&mut self) {
+        let delay = self.policy.poll_timeout().duration_since(self.read_clock());
+        // A timer of zero would wait for its next tick, up to 1 ms.
+        if delay.is_zero() || timeout(delay, poll_fn(|context| self.poll_attempts(context))).await.is_err() {
+            self.policy.handle_timeout(self.read_clock());
+        }
+    }
+
+    fn poll_attempts(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let now = self.read_clock();
+        for (target, attempt) in &mut self.attempts {
+            let Attempt::Pending(future) = attempt else { continue };
+            let Poll::Ready(result) = future.as_mut().poll(context) else { continue };
+            *attempt = match result {
+                Ok(stream) => {
+                    self.policy.handle_connected(now, *target);
+                    Attempt::Connected(Box::new(stream))
+                }
+                Err(error) => {
+                    let failure = match error.kind() {
+                        io::ErrorKind::ConnectionRefused => ConnectFailure::ClosedPort,
+                        _ => ConnectFailure::Other,
+                    };
+                    self.policy.handle_connect_failure(now, *target, failure);
+                    Attempt::Failed(error)
+                }
+            };
+            return Poll::Ready(());
+        }
+        Poll::Pending
+    }
+
+    fn read_clock(&self) -> Timestamp {
+        Timestamp::ZERO + self.clock_zero.elapsed()
+    }
+}
