@@ -6,6 +6,8 @@
 mod action;
 mod backoff;
 mod policy;
+#[cfg(test)]
+mod tests;
 
 pub use action::{ConnectFailure, DialAction, Precondition, StopReason};
 pub(crate) use backoff::MAX_REDIAL_DELAY;

@@ -17,7 +17,8 @@ const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// A *round* tries each target once, in order. The next attempt starts when one fails, or beside it
 /// after the attempt delay. The first to connect gets the session, and the others are cancelled. A
 /// session that closes before it is established is a failed attempt. Rounds are separated by a
-/// backoff, and the round after an established session starts with the next target.
+/// backoff, and the round after an established session starts with the next target. An attempt may
+/// outlast its round, so that a silent target does not delay the retry of one that has failed.
 ///
 /// After construction and after each `handle_*` call, the driver executes every
 /// [`poll_action`](Self::poll_action) in order. It calls [`handle_timeout`](Self::handle_timeout) once
@@ -74,6 +75,9 @@ enum TargetState {
     },
     /// Not dialled again in this round.
     Failed(ConnectFailure),
+    /// It connected, and closed the session before establishing it. It is not dialled again until the
+    /// other attempts have failed or one has timed out, because each connection would cancel them.
+    Rejected,
 }
 
 impl DialPolicy {
@@ -116,9 +120,15 @@ impl DialPolicy {
 
     /// Records that the attempt on `target` has failed. A dropped attempt is ignored.
     pub fn handle_connect_failure(&mut self, now: Timestamp, target: usize, failure: ConnectFailure) {
-        if self.targets[target].is_connecting() {
+        if !self.targets[target].is_connecting() {
+            return;
+        }
+        if matches!(self.phase, Phase::Dialling { .. }) {
             self.targets[target].state = TargetState::Failed(failure);
             self.advance_round(now);
+        } else {
+            // The attempt's round has ended, and the next has not started.
+            self.targets[target].state = TargetState::Idle;
         }
     }
 
@@ -153,7 +163,7 @@ impl DialPolicy {
                     self.targets.iter_mut().for_each(|other| other.is_draining = false);
                     self.finish_session(now, target, code, duration);
                 } else {
-                    self.targets[target].state = TargetState::Failed(ConnectFailure::Other);
+                    self.targets[target].state = TargetState::Rejected;
                     self.advance_round(now);
                 }
                 self.targets[target].is_draining |= code == CloseCode::Draining;
@@ -173,6 +183,9 @@ impl DialPolicy {
         for target in 0..self.targets.len() {
             if self.targets[target].get_deadline().is_some_and(|deadline| deadline <= now) {
                 self.actions.push_back(DialAction::TimeOut { target, timeout: CONNECT_TIMEOUT });
+                for other in self.targets.iter_mut().filter(|other| other.state == TargetState::Rejected) {
+                    other.state = TargetState::Failed(ConnectFailure::Other);
+                }
                 self.handle_connect_failure(now, target, ConnectFailure::Other);
             }
         }
@@ -223,10 +236,11 @@ impl DialPolicy {
             return self.actions.push_back(DialAction::Connect { target });
         }
         let can_retry = matches!(self.role, Role::Relay) || self.last_close.is_some();
-        if self.targets.iter().any(Target::is_connecting) {
-            self.phase = Phase::Dialling { next_attempt_at: Timestamp::MAX };
-        } else if can_retry {
+        let has_attempt = self.targets.iter().any(Target::is_connecting);
+        if can_retry && (!has_attempt || self.targets.iter().any(Target::has_failed)) {
             self.fail_round(now);
+        } else if has_attempt {
+            self.phase = Phase::Dialling { next_attempt_at: Timestamp::MAX };
         } else {
             self.stop_dialling(StopReason::Unreachable);
         }
@@ -257,8 +271,11 @@ impl DialPolicy {
     }
 
     fn start_backoff(&mut self, now: Timestamp, session_duration: Duration) {
-        for target in self.targets.iter_mut().filter(|target| target.has_failed()) {
-            target.state = TargetState::Idle;
+        let has_attempt = self.targets.iter().any(Target::is_connecting);
+        for target in &mut self.targets {
+            if target.has_failed() || (target.state == TargetState::Rejected && !has_attempt) {
+                target.state = TargetState::Idle;
+            }
         }
         self.phase = Phase::BackingOff { deadline: now + self.backoff.next_delay(session_duration) };
     }

@@ -5,6 +5,7 @@ mod alternation;
 mod backpressure;
 mod common;
 mod control_bytes;
+mod dialling;
 mod edits;
 mod failover;
 mod flushing;
