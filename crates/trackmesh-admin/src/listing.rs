@@ -70,11 +70,12 @@ async fn connect_watcher(relay: &dyn Relay) -> Result<Watcher, trackmesh::Error>
         IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
         ip => ip,
     });
-    let tls = relay.get_tls().map(|tls| tls.client_config.into());
-    let options = ClientOptions { name: "admin-listing".into(), tls, ..ClientOptions::default() };
+    let mut options = ClientOptions::default().with_name("admin-listing");
+    options.tls = relay.get_tls().map(|tls| tls.client_config.into());
     Watcher::connect([address.to_string()], options).await
 }
 
+#[deny(clippy::wildcard_enum_match_arm)]
 async fn collect_listing(
     watcher: &mut Watcher,
     prefix: &Prefix,
@@ -85,9 +86,10 @@ async fn collect_listing(
     let mut children: BTreeMap<Path, Child> = BTreeMap::new();
     loop {
         let (track, is_live) = match watcher.receive_event().await? {
-            ListingEvent::Added { track } => (track, true),
-            ListingEvent::Removed { track } => (track, false),
+            ListingEvent::Added { track, .. } => (track, true),
+            ListingEvent::Removed { track, .. } => (track, false),
             ListingEvent::Synced { .. } => break,
+            event => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         let child = children.entry(track.truncate(child_depth)).or_insert_with_key(|path| Child {
             path: path.to_string(),

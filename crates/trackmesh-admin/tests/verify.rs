@@ -34,8 +34,8 @@ fn spawn_mock_relay(
     (peer, admin_address): (&str, String),
     edit_sessions: SessionEditor,
 ) {
-    let session =
-        SessionStatus { peer: peer.into(), kind: "relay".into(), admin_address, ..Default::default() };
+    let mut session = SessionStatus::default();
+    (session.peer, session.kind, session.admin_address) = (peer.into(), "relay".into(), admin_address);
     let request_count = Arc::new(AtomicU64::new(0));
     let list_sessions = move || async move {
         let mut sessions = vec![session];
@@ -53,10 +53,9 @@ async fn reports_each_kind_of_disagreement_at_rest() {
     let cases: [(SessionEditor, &str); 4] = [
         (
             |sessions, _| {
-                sessions[0]
-                    .outbound
-                    .interest
-                    .push(InterestStatus { origin: "7f".into(), prefix: "/cup".into() })
+                let mut interest = InterestStatus::default();
+                (interest.origin, interest.prefix) = ("7f".into(), "/cup".into());
+                sessions[0].outbound.interest.push(interest);
             },
             "interest of a: only b has prefix /cup for origin 7f",
         ),

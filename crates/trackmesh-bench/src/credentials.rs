@@ -49,11 +49,9 @@ impl Credentials {
 
     /// Returns default client options with TLS and a token for every track.
     pub(crate) fn build_client_options(&self) -> Result<ClientOptions> {
-        Ok(ClientOptions {
-            token: Some(self.token_signer.issue_token(&Permissions::all_tracks(), LIFETIME)?),
-            tls: Some(TlsConfig::from_ca_pem(self.authority.pem.certificate.as_str().as_bytes())?),
-            ..ClientOptions::default()
-        })
+        Ok(ClientOptions::default()
+            .with_token(self.token_signer.issue_token(&Permissions::all_tracks(), LIFETIME)?)
+            .with_tls(TlsConfig::from_ca_pem(self.authority.pem.certificate.as_str().as_bytes())?))
     }
 }
 

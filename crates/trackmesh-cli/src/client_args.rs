@@ -45,12 +45,11 @@ pub struct CredentialArgs {
 impl ClientArgs {
     /// Reads the CA and token files. `command_name` begins the default client name.
     pub fn build_options(&self, command_name: &str) -> Result<ClientOptions, CliError> {
-        Ok(ClientOptions {
-            name: self.name.clone().unwrap_or_else(|| format!("{command_name}-{}", std::process::id())),
-            token: self.credentials.read_token().map_err(CliError::Usage)?,
-            tls: self.credentials.load_tls()?,
-            ..ClientOptions::default()
-        })
+        let name = self.name.clone().unwrap_or_else(|| format!("{command_name}-{}", std::process::id()));
+        let mut options = ClientOptions::default().with_name(name);
+        options.token = self.credentials.read_token().map_err(CliError::Usage)?;
+        options.tls = self.credentials.load_tls()?;
+        Ok(options)
     }
 }
 

@@ -91,6 +91,7 @@ impl CloseCode {
 /// A close code with a description of the values involved.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 #[error("{code}: {detail}")]
+#[non_exhaustive]
 pub struct CloseReason {
     pub code: CloseCode,
     pub detail: String,

@@ -9,7 +9,9 @@ use crate::dial::MAX_REDIAL_DELAY;
 const CONVERGENCE_ALLOWANCE: Duration = Duration::from_millis(500);
 
 /// Durations that relays and clients share.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, getset::WithSetters)]
+#[getset(set_with = "pub")]
+#[non_exhaustive]
 pub struct Timers {
     /// How long a cache keeps records (D1).
     pub retention: Duration,
@@ -43,7 +45,9 @@ impl Default for Timers {
 }
 
 /// Resource limits. A peer that exceeds one is closed with the matching [`crate::CloseCode`].
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq, getset::WithSetters)]
+#[getset(set_with = "pub")]
+#[non_exhaustive]
 pub struct Limits {
     /// Established sessions of one relay.
     pub max_sessions: usize,

@@ -151,6 +151,7 @@ impl FromStr for RelayId {
     strum::VariantArray,
 )]
 #[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
 #[repr(u8)]
 pub enum GapReason {
     /// The publisher no longer retains the records.

@@ -13,6 +13,7 @@ macro_rules! define_snapshots {
 
 define_snapshots! {
     /// One established session, in the shape of `GET /v1/sessions`.
+    #[non_exhaustive]
     pub struct SessionStatus {
         pub id: u64,
         /// A relay's id or a client's name.
@@ -36,6 +37,7 @@ define_snapshots! {
     }
 
     /// One direction of a session.
+    #[non_exhaustive]
     pub struct DirectionStatus {
         /// The interest set in force, sorted by origin and prefix.
         pub interest: Vec<InterestStatus>,
@@ -58,6 +60,7 @@ define_snapshots! {
         pub route_change_count: u64,
     }
 
+    #[non_exhaustive]
     pub struct InterestStatus {
         /// An origin's incarnation in hexadecimal, or `*` for any origin.
         pub origin: String,
@@ -112,6 +115,7 @@ pub const HISTOGRAM_BOUNDS_MICROS: [u64; 12] =
 
 /// A distribution of durations.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
+#[non_exhaustive]
 pub struct Histogram {
     /// Samples in each bucket, not cumulative. The last bucket has no upper bound.
     pub bucket_counts: [u64; HISTOGRAM_BOUNDS_MICROS.len() + 1],
@@ -128,6 +132,7 @@ impl Histogram {
 
 /// A relay's totals and table sizes. Every key comes from a fixed set, and is always present.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
+#[non_exhaustive]
 pub struct Metrics {
     /// Totals since the process started, closed sessions included. Among the keys are
     /// `frames_received`, `frames_sent`, `payload_bytes_received`, `payload_bytes_sent`,

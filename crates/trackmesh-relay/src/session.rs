@@ -77,7 +77,7 @@ impl Session {
 
     fn log_close(&self, closed: &ClosedSession) {
         use CloseCode::{ConnectionLost, Draining, DuplicateSession, SelfDial, Shutdown};
-        let ClosedSession { peer, is_remote, reason: CloseReason { code, detail }, .. } = closed;
+        let ClosedSession { peer, is_remote, reason: CloseReason { code, detail, .. }, .. } = closed;
         let (session, address, reason) = (self.open.id.0, &self.address, <&str>::from(code));
         macro_rules! log_close {
             ($level:ident, $max_count:expr, $message:literal) => {

@@ -32,6 +32,7 @@ pub enum Error {
 
 /// Why one relay did not accept a session.
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub struct DialFailure {
     /// The relay's address, as passed to `connect`.
     pub address: String,

@@ -15,6 +15,7 @@ const MAX_EVENT_BATCH_BYTES: usize = 32 * 1024;
 
 /// An event, or the close of the session that carried the events before it.
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum Notification<E> {
     /// An [`crate::Event`] or a [`crate::ListingEvent`].
     Event(E),

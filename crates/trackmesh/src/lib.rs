@@ -52,13 +52,23 @@ pub use event_queue::Notification;
 pub use options::ClientOptions;
 pub use publisher::{BatchWriter, Publisher};
 pub use subscriber::{Subscriber, SubscriberHandle};
-pub use trackmesh_proto::status::{Metrics, SessionStatus};
+pub use trackmesh_proto::status::{
+    DirectionStatus, HISTOGRAM_BOUNDS_MICROS, Histogram, InterestStatus, Metrics, SessionStatus,
+};
 pub use trackmesh_proto::{
     CloseCode, CloseReason, EndReason, Epoch, Event, Frame, Gap, GapReason, Limits, ListingEvent, Path,
-    PathError, Prefix, PrefixSet, PublishError, Timers, TrackHandle, limits,
+    PathError, Prefix, PrefixSet, PublishError, Timers, TrackHandle,
 };
 pub use trackmesh_transport::{TlsConfig, TlsError};
 pub use watcher::{Watcher, WatcherHandle};
+
+/// The protocol's fixed limits on what an application passes in. Configurable limits are in [`Limits`].
+pub mod limits {
+    pub use trackmesh_proto::limits::{
+        MAX_EPOCHS_PER_PATH, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_DEPTH,
+        MAX_TOKEN_BYTES, MIN_CACHE_BYTES,
+    };
+}
 
 /// Validation of a relay address before `connect`.
 ///

@@ -11,14 +11,11 @@ use crate::{Error, TlsConfig};
 /// Settings of a client. The defaults suit a loopback relay without credentials.
 ///
 /// ```
-/// let options = trackmesh::ClientOptions {
-///     name: "scoreboard".into(),
-///     token: Some("secret".into()),
-///     ..Default::default()
-/// };
+/// let options = trackmesh::ClientOptions::default().with_name("scoreboard").with_token("secret");
 /// assert!(!format!("{options:?}").contains("secret"));
 /// ```
 #[derive(Clone, Default)]
+#[non_exhaustive]
 pub struct ClientOptions {
     /// The name in the relay's logs and admin API.
     pub name: String,
@@ -35,6 +32,42 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// Sets [`Self::name`].
+    #[must_use]
+    pub fn with_name(self, name: impl Into<String>) -> Self {
+        Self { name: name.into(), ..self }
+    }
+
+    /// Sets [`Self::token`].
+    #[must_use]
+    pub fn with_token(self, token: impl Into<String>) -> Self {
+        Self { token: Some(token.into()), ..self }
+    }
+
+    /// Sets [`Self::tls`].
+    #[must_use]
+    pub fn with_tls(self, tls: TlsConfig) -> Self {
+        Self { tls: Some(tls), ..self }
+    }
+
+    /// Sets [`Self::max_lag`].
+    #[must_use]
+    pub fn with_max_lag(self, max_lag: Duration) -> Self {
+        Self { max_lag: Some(max_lag), ..self }
+    }
+
+    /// Sets [`Self::timers`].
+    #[must_use]
+    pub fn with_timers(self, timers: Timers) -> Self {
+        Self { timers, ..self }
+    }
+
+    /// Sets [`Self::limits`].
+    #[must_use]
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
+    }
+
     /// Validates the options and returns the part that a state machine uses.
     pub(crate) fn build_config(&self, has_fallback: bool) -> Result<ClientConfig, Error> {
         let Self { name, token, max_lag, timers, limits, tls: _ } = self.clone();

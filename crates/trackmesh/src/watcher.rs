@@ -19,9 +19,10 @@ use crate::{ClientOptions, Error, ListingEvent, Notification, PrefixSet};
 /// watcher.set_interest(PrefixSet::all());
 /// loop {
 ///     match watcher.receive_event().await? {
-///         ListingEvent::Added { track } => println!("+ {track}"),
-///         ListingEvent::Removed { track } => println!("- {track}"),
+///         ListingEvent::Added { track, .. } => println!("+ {track}"),
+///         ListingEvent::Removed { track, .. } => println!("- {track}"),
 ///         ListingEvent::Synced { .. } => return Ok(()),
+///         _ => {}
 ///     }
 /// }
 /// # }
@@ -109,9 +110,11 @@ impl EventSource for WatcherCore {
     }
 
     fn count_heap_bytes(event: &ListingEvent) -> usize {
-        let (ListingEvent::Added { track: path }
-        | ListingEvent::Removed { track: path }
-        | ListingEvent::Synced { prefix: path }) = event;
-        path.as_str().len()
+        match event {
+            ListingEvent::Added { track: path, .. }
+            | ListingEvent::Removed { track: path, .. }
+            | ListingEvent::Synced { prefix: path, .. } => path.as_str().len(),
+            _ => 0,
+        }
     }
 }

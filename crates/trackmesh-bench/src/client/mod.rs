@@ -108,7 +108,7 @@ where
     let connections = stream::iter(indexes.into_iter().zip(runtimes)).map(|(index, runtime)| async move {
         let Client { id, relays } = &clients[index];
         let addresses = relays.iter().map(|relay| shard.locations[*relay].address.to_string()).collect();
-        let client = runtime.spawn(connect(addresses, ClientOptions { name: id.clone(), ..options.clone() }));
+        let client = runtime.spawn(connect(addresses, options.clone().with_name(id)));
         let client = client.await?.with_context(|| format!("{role} {id:?} cannot connect"))?;
         anyhow::Ok(Connection { index, client, runtime })
     });
@@ -123,8 +123,7 @@ impl RunningClients {
 
     pub fn start_invalid_edit(&mut self, shard: &Shard, at: Micros, edit: InvalidEdit) -> Result<()> {
         let address = shard.locations[edit.relay].address.to_string();
-        let options =
-            ClientOptions { name: "invalid-edit".into(), ..shard.credentials.build_client_options()? };
+        let options = shard.credentials.build_client_options()?.with_name("invalid-edit");
         let checker = shard.checker.clone();
         self.tasks.spawn(async move {
             // A relay that is down cannot be probed. The report counts the probes that were made.

@@ -105,6 +105,7 @@ impl SubscriberTask {
         Ok(())
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn record_event(&mut self, now: Micros, event: &Event) {
         let applied_prefixes: Vec<&str>;
         let event = match event {
@@ -123,7 +124,7 @@ impl SubscriberTask {
                 checker::Event::EditApplied { prefixes: &applied_prefixes }
             }
             Event::Synced { .. } | Event::TrackSkipped { .. } => return,
-            Event::TrackStarted { track, epoch, group } => {
+            Event::TrackStarted { track, epoch, group, .. } => {
                 checker::Event::TrackStarted { track: track.as_str(), epoch: epoch.0, group: *group }
             }
             Event::Gap(gap) => {
@@ -136,18 +137,20 @@ impl SubscriberTask {
                     reason: gap.reason.into(),
                 }
             }
-            Event::TrackInterrupted { track, epoch } => {
+            Event::TrackInterrupted { track, epoch, .. } => {
                 checker::Event::TrackInterrupted { track: track.as_str(), epoch: epoch.0 }
             }
-            Event::TrackEnded { track, epoch, reason } => {
+            Event::TrackEnded { track, epoch, reason, .. } => {
                 let reason = match reason {
                     EndReason::Finished => checker::EndReason::Finished,
                     EndReason::Uncovered => checker::EndReason::Uncovered,
                     EndReason::Superseded => checker::EndReason::Superseded,
                     EndReason::Lost => checker::EndReason::Lost,
+                    _ => unreachable!("`reason` is {reason:?}, which has no match arm"),
                 };
                 checker::Event::TrackEnded { track: track.as_str(), epoch: epoch.0, reason }
             }
+            _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         self.checker.record_event(now, event);
     }

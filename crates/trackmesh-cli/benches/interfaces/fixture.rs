@@ -32,11 +32,9 @@ impl SecureRelay {
 
     fn start_with_settings(id: &str, issuer: &Issuer, settings: &str) -> Result<Self> {
         let directory = ConfigDirectory::create_with_tls(id, issuer, settings);
-        let options = ClientOptions {
-            token: Some(std::fs::read_to_string(directory.get_path("current/client.token"))?),
-            tls: Some(TlsConfig::from_ca_file(directory.get_path("current/ca.pem"))?),
-            ..ClientOptions::default()
-        };
+        let options = ClientOptions::default()
+            .with_token(std::fs::read_to_string(directory.get_path("current/client.token"))?)
+            .with_tls(TlsConfig::from_ca_file(directory.get_path("current/ca.pem"))?);
         Ok(Self { relay: directory.start_relay(id), directory, options })
     }
 

@@ -1,5 +1,7 @@
 //! `trackmesh ls`
 
+#![deny(clippy::wildcard_enum_match_arm)]
+
 use std::collections::BTreeSet;
 use std::io::Write;
 
@@ -49,9 +51,10 @@ async fn print_listing(watcher: &mut Watcher) -> Result<(), CliError> {
     let mut tracks = BTreeSet::new();
     loop {
         match receive_event(watcher).await? {
-            ListingEvent::Added { track } => tracks.insert(track),
-            ListingEvent::Removed { track } => tracks.remove(&track),
+            ListingEvent::Added { track, .. } => tracks.insert(track),
+            ListingEvent::Removed { track, .. } => tracks.remove(&track),
             ListingEvent::Synced { .. } => break,
+            event => unreachable!("`event` is {event:?}, which has no match arm"),
         };
     }
     let mut paths: Vec<_> = tracks.iter().map(Path::as_str).collect();
@@ -69,9 +72,10 @@ async fn print_changes(watcher: &mut Watcher) -> Result<(), CliError> {
         let mut next = Some(receive_event(watcher).await?);
         while let Some(event) = next {
             match event {
-                ListingEvent::Added { track } => writeln!(stdout.bytes, "+ {track}")?,
-                ListingEvent::Removed { track } => writeln!(stdout.bytes, "- {track}")?,
+                ListingEvent::Added { track, .. } => writeln!(stdout.bytes, "+ {track}")?,
+                ListingEvent::Removed { track, .. } => writeln!(stdout.bytes, "- {track}")?,
                 ListingEvent::Synced { .. } => {}
+                _ => unreachable!("`event` is {event:?}, which has no match arm"),
             }
             // An error is terminal, so `receive_event` returns it again after the flush.
             next = if stdout.is_full() { None } else { watcher.try_receive_event().unwrap_or(None) };
@@ -85,6 +89,7 @@ async fn receive_event(watcher: &mut Watcher) -> Result<ListingEvent, trackmesh:
         match watcher.receive_notification().await? {
             Notification::Event(event) => return Ok(event),
             Notification::SessionClosed(reason) => log_reconnect(&reason),
+            notification => unreachable!("`notification` is {notification:?}, which has no match arm"),
         }
     }
 }

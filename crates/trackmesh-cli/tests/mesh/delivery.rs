@@ -2,7 +2,7 @@
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use trackmesh::limits::{MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES};
+use trackmesh_proto::limits::{MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES};
 
 use crate::harness::{JsonPublisher, JsonSubscriber, Relay, spawn_synthetic_publisher, start_chain};
 

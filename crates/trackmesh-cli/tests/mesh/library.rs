@@ -17,7 +17,7 @@ fn run_test(test: impl AsyncFnOnce(&mut Relay, Publisher, Subscriber) -> Result<
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let connect_and_test = async {
         let publisher = Publisher::connect([&relay.address], ClientOptions::default()).await?;
-        let options = ClientOptions { name: "viewer".into(), ..ClientOptions::default() };
+        let options = ClientOptions::default().with_name("viewer");
         let mut subscriber = Subscriber::connect([&relay.address], options).await?;
         subscriber.set_interest(PrefixSet::all());
         while !matches!(subscriber.receive_event().await?, Event::Synced { .. }) {}
@@ -112,7 +112,7 @@ fn applies_edits_of_a_handle_in_order_and_ends_at_a_refusal() -> Result<()> {
 
         let mut applied_edits = Vec::new();
         while let Ok(event) = subscriber.receive_event().await {
-            if let Event::EditApplied { edit_id: Some(edit_id), prefixes } = event {
+            if let Event::EditApplied { edit_id: Some(edit_id), prefixes, .. } = event {
                 applied_edits.push((edit_id, prefixes));
             }
         }

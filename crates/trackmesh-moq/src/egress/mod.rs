@@ -104,6 +104,7 @@ impl Egress {
         }
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Frame(frame) => {
@@ -118,21 +119,24 @@ impl Egress {
             | Event::Synced { .. }
             | Event::TrackSkipped { .. }
             | Event::TrackInterrupted { .. } => {}
+            _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn handle_listing_event(&mut self, event: ListingEvent) {
         match event {
-            ListingEvent::Added { track } => {
+            ListingEvent::Added { track, .. } => {
                 self.ending_tracks.remove(&track);
                 self.directory.add_track(track.clone());
                 self.update_interest(&track);
             }
-            ListingEvent::Removed { track } => {
+            ListingEvent::Removed { track, .. } => {
                 self.ending_tracks.insert(track.clone());
                 self.update_interest(&track);
             }
             ListingEvent::Synced { .. } => {}
+            _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }
     }
 

@@ -216,13 +216,7 @@ mod tests {
     use super::*;
 
     fn build_frame(group: u64, index: u64, payload: Vec<u8>) -> Frame {
-        Frame {
-            track: "/cam/hd".parse().unwrap(),
-            epoch: trackmesh::Epoch(1),
-            group,
-            index,
-            payload: payload.into(),
-        }
+        Frame::new("/cam/hd".parse().unwrap(), trackmesh::Epoch(1), group, index, payload.into())
     }
 
     /// Writes `payloads` as mesh group 0, and returns the viewer's end of the open MoQ group.

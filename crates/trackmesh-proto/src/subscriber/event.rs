@@ -6,20 +6,24 @@ use crate::{Epoch, GapReason, Path, Prefix, PrefixSet};
 
 /// One event of a subscriber. Exactly-once delivery holds from `TrackStarted` to `TrackEnded`.
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum Event {
     /// An edit is in force. Earlier events obey the old set, and later events obey `prefixes`.
     ///
     /// There is one for each edit, in order, with `edit_id` counting from 1. `edit_id` is `None`
     /// when a renewed token with a narrower grant has cut the interest set.
+    #[non_exhaustive]
     EditApplied {
         edit_id: Option<u64>,
         prefixes: PrefixSet,
     },
     /// Every track that was live within `prefix` when it was added has been announced.
+    #[non_exhaustive]
     Synced {
         prefix: Prefix,
     },
     /// Delivery begins with frame 0 of `group`, or with a `Gap` whose `first_group` is `group`.
+    #[non_exhaustive]
     TrackStarted {
         track: Path,
         epoch: Epoch,
@@ -28,10 +32,12 @@ pub enum Event {
     Frame(Frame),
     Gap(Gap),
     /// There is no path to the publisher. Delivery continues without loss if one returns in time.
+    #[non_exhaustive]
     TrackInterrupted {
         track: Path,
         epoch: Epoch,
     },
+    #[non_exhaustive]
     TrackEnded {
         track: Path,
         epoch: Epoch,
@@ -40,6 +46,7 @@ pub enum Event {
     /// An epoch that began while its path was covered is not delivered: another epoch outranks it, or
     /// it lost its route before its turn (D10). It does not affect the epoch that is being delivered.
     /// If `epoch` gets a turn later, `TrackStarted` names its first delivered group.
+    #[non_exhaustive]
     TrackSkipped {
         track: Path,
         epoch: Epoch,
@@ -48,6 +55,7 @@ pub enum Event {
 
 /// One whole frame.
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub struct Frame {
     pub track: Path,
     pub epoch: Epoch,
@@ -58,8 +66,16 @@ pub struct Frame {
     pub payload: Bytes,
 }
 
+impl Frame {
+    /// Builds a frame, such as for a test of the code that consumes it.
+    pub fn new(track: Path, epoch: Epoch, group: u64, index: u64, payload: Bytes) -> Self {
+        Self { track, epoch, group, index, payload }
+    }
+}
+
 /// Groups that were lost in whole or in part. The next frame is frame 0 of `last_group + 1`.
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub struct Gap {
     pub track: Path,
     pub epoch: Epoch,
@@ -72,6 +88,7 @@ pub struct Gap {
 /// Why delivery of a track ended. Only `Finished` implies that every group was delivered or in a gap.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, strum::Display, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
 pub enum EndReason {
     /// The publisher ended the track.
     Finished,
@@ -85,11 +102,15 @@ pub enum EndReason {
 
 /// One event of a watcher, which lists live paths and pulls no frames (E8).
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum ListingEvent {
     /// `track` has at least one live epoch.
+    #[non_exhaustive]
     Added { track: Path },
     /// `track` no longer has a live epoch, or is no longer covered.
+    #[non_exhaustive]
     Removed { track: Path },
     /// The initial listing of `prefix` is complete.
+    #[non_exhaustive]
     Synced { prefix: Prefix },
 }

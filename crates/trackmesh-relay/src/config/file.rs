@@ -40,9 +40,9 @@ pub(super) struct Settings {
     pub peers: Vec<PeerConfig>,
     pub tls: TlsSettings,
     pub auth: AuthSettings,
-    #[serde(with = "TimerSettings")]
+    #[serde(deserialize_with = "parse_timers")]
     pub timers: Timers,
-    #[serde(with = "LimitSettings")]
+    #[serde(deserialize_with = "parse_limits")]
     pub limits: Limits,
 }
 
@@ -71,9 +71,31 @@ pub(super) struct AuthSettings {
     pub token_keys: Vec<PathBuf>,
 }
 
-#[derive(Deserialize)]
-#[serde(remote = "Timers", default = "Timers::default", deny_unknown_fields)]
-struct TimerSettings {
+/// Defines `$function`, which parses a table into `$target`. An absent key has the default of `$target`.
+/// serde's `remote` attribute cannot construct a `#[non_exhaustive]` struct.
+macro_rules! define_table_parser {
+    (fn $function:ident -> $target:ty as $table:ident { $(#[$parser:meta] $field:ident: $type:ty,)* }) => {
+        fn $function<'de, D: Deserializer<'de>>(deserializer: D) -> Result<$target, D::Error> {
+            #[derive(Deserialize)]
+            #[serde(default, deny_unknown_fields)]
+            struct $table {
+                $(#[$parser] $field: $type,)*
+            }
+
+            impl Default for $table {
+                fn default() -> Self {
+                    Self { $($field: <$target>::default().$field,)* }
+                }
+            }
+
+            let (table, mut target) = ($table::deserialize(deserializer)?, <$target>::default());
+            $(target.$field = table.$field;)*
+            Ok(target)
+        }
+    };
+}
+
+define_table_parser!(fn parse_timers -> Timers as TimerSettings {
     #[serde(with = "humantime_serde")]
     retention: Duration,
     #[serde(with = "humantime_serde")]
@@ -88,11 +110,9 @@ struct TimerSettings {
     grace_period: Duration,
     #[serde(with = "humantime_serde")]
     park_duration: Duration,
-}
+});
 
-#[derive(Deserialize)]
-#[serde(remote = "Limits", default = "Limits::default", deny_unknown_fields)]
-struct LimitSettings {
+define_table_parser!(fn parse_limits -> Limits as LimitSettings {
     #[serde(deserialize_with = "convert_from::<_, NonZeroUsize, _>")]
     max_sessions: usize,
     #[serde(deserialize_with = "convert_from::<_, NonZeroUsize, _>")]
@@ -107,7 +127,7 @@ struct LimitSettings {
     cache_bytes: usize,
     #[serde(deserialize_with = "parse_byte_size")]
     max_group_bytes: usize,
-}
+});
 
 pub(super) struct ConfigFile<'a> {
     path: &'a Path,

@@ -150,6 +150,7 @@ impl Track<'_> {
         Ok(())
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn check_end(&self, delivery: &mut Delivery, reason: EndReason) -> CheckResult {
         delivery.end_reason = Some(reason);
         match reason {
@@ -176,6 +177,7 @@ impl Track<'_> {
                 );
             }
             EndReason::Uncovered => {}
+            _ => unreachable!("`reason` is {reason:?}, which has no match arm"),
         }
         Ok(())
     }

@@ -25,15 +25,19 @@ pub(super) struct SubscriberModel {
 
 impl SubscriberModel {
     pub fn check_event(&mut self, context: &Context, event: &Event) -> CheckResult {
+        #[deny(clippy::wildcard_enum_match_arm)]
         let (path, epoch) = match event {
-            Event::EditApplied { edit_id, prefixes } => return self.check_edit(context, *edit_id, prefixes),
-            Event::Synced { prefix } => return self.check_synced(context, prefix.as_str()),
+            Event::EditApplied { edit_id, prefixes, .. } => {
+                return self.check_edit(context, *edit_id, prefixes);
+            }
+            Event::Synced { prefix, .. } => return self.check_synced(context, prefix.as_str()),
             Event::TrackStarted { track, epoch, .. }
             | Event::Frame(Frame { track, epoch, .. })
             | Event::Gap(Gap { track, epoch, .. })
-            | Event::TrackInterrupted { track, epoch }
-            | Event::TrackSkipped { track, epoch }
+            | Event::TrackInterrupted { track, epoch, .. }
+            | Event::TrackSkipped { track, epoch, .. }
             | Event::TrackEnded { track, epoch, .. } => (track.as_str(), *epoch),
+            _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         let publication = context.history.find_publication(path, epoch);
         ensure!(publication.is_some(), "unpublished track", "{path} {epoch}");

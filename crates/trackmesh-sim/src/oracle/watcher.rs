@@ -26,28 +26,30 @@ impl WatcherModel {
         self.edited_at = now;
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn check_event(&mut self, context: &Context, event: &ListingEvent) -> CheckResult {
         let horizon = context.get_horizon();
         let is_due =
             |model: &Self, path: &str| horizon.is_some_and(|horizon| model.is_due(context, horizon, path));
         match event {
-            ListingEvent::Added { track } => {
+            ListingEvent::Added { track, .. } => {
                 let is_published = context.history.iter_epochs(track.as_str()).next().is_some();
                 ensure!(is_published, "unpublished path is listed", "{track}");
                 ensure!(self.listing.insert(track.to_string()), "path is listed twice", "{track}");
             }
-            ListingEvent::Removed { track } => {
+            ListingEvent::Removed { track, .. } => {
                 ensure!(self.listing.remove(track.as_str()), "unlisted path is removed", "{track}");
                 let is_kept = self.coverage.get_start(track.as_str()) <= horizon;
                 ensure!(!(is_kept && is_due(self, track.as_str())), "live path is removed", "{track}");
             }
-            ListingEvent::Synced { prefix } => {
+            ListingEvent::Synced { prefix, .. } => {
                 self.unsynced_prefixes.remove(prefix.as_str());
                 for path in context.history.iter_paths().filter(|path| is_within(path, prefix.as_str())) {
                     let is_missing = is_due(self, path) && !self.listing.contains(path);
                     ensure!(!is_missing, "listing is synced too early", "{prefix} lacks {path}");
                 }
             }
+            _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }
         Ok(())
     }

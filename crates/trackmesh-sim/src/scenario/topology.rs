@@ -157,9 +157,6 @@ impl Topology {
 /// Varies the timers on which nodes need not agree.
 fn draw_timers(rng: &mut Rng) -> Timers {
     let flush_interval = millis(choose_item(rng, &[0, 4, 4, 20]));
-    Timers {
-        flush_interval,
-        park_duration: millis(choose_item(rng, &[200, 3_000, 3_000])),
-        ..Timers::default()
-    }
+    let park_duration = millis(choose_item(rng, &[200, 3_000, 3_000]));
+    Timers::default().with_flush_interval(flush_interval).with_park_duration(park_duration)
 }

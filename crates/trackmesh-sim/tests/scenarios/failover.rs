@@ -179,7 +179,7 @@ fn s8_origin_reports_what_left_with_the_publisher() -> CheckResult {
     let origin = add_limited_relay(
         &mut simulation.world,
         "origin",
-        Limits { cache_bytes: MIN_CACHE_BYTES, ..Limits::default() },
+        Limits::default().with_cache_bytes(MIN_CACHE_BYTES),
     );
     let publisher = simulation.world.add_publisher("publisher", &[origin]);
     let subscriber = simulation.world.add_subscriber("subscriber", &[origin]);

@@ -62,7 +62,7 @@ fn s17_declared_lengths_allocate_nothing() {
 fn s17_endless_group_stays_within_the_budget_and_spares_other_tracks() -> CheckResult {
     const CACHE_BYTES: usize = 4 << 20;
     let mut simulation = Simulation::new(17);
-    let limits = Limits { cache_bytes: CACHE_BYTES, max_group_bytes: 1 << 20, ..Limits::default() };
+    let limits = Limits::default().with_cache_bytes(CACHE_BYTES).with_max_group_bytes(1 << 20);
     let relay = add_limited_relay(&mut simulation.world, "relay", limits);
     let [early, late] = ["early", "late"].map(|name| simulation.world.add_subscriber(name, &[relay]));
     let publisher = simulation.world.add_publisher("publisher", &[relay]);

@@ -13,7 +13,7 @@ fn oversized_group_that_began_during_an_outage_is_recovered() -> CheckResult {
         for inject_fault in [World::crash_node, World::pause_node] {
             let mut simulation = Simulation::new(1);
             let world = &mut simulation.world;
-            let limits = Limits { max_group_bytes: 64 << 10, ..Limits::default() };
+            let limits = Limits::default().with_max_group_bytes(64 << 10);
             let relays = ["origin", "transit", "edge"].map(|id| add_limited_relay(world, id, limits.clone()));
             relays.windows(2).for_each(|pair| world.add_link(pair[1], pair[0], LinkConfig::default()));
             let publisher = world.add_publisher("publisher", &relays[..1]);
@@ -256,7 +256,7 @@ fn epoch_that_expires_behind_a_running_epoch_is_reported() -> CheckResult {
 fn epoch_that_is_withdrawn_behind_a_running_epoch_is_reported() -> CheckResult {
     let mut simulation = Simulation::new(1);
     let world = &mut simulation.world;
-    let timers = Timers { grace_period: millis(100), ..Timers::default() };
+    let timers = Timers::default().with_grace_period(millis(100));
     let origin = world.add_relay("origin");
     let edge = world
         .add_node(NodeConfig::Relay(RelayConfig { timers, ..RelayConfig::new("edge".parse().unwrap()) }));

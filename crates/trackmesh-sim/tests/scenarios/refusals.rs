@@ -165,7 +165,7 @@ fn malformed_paths_and_paths_past_a_limit_are_refused() {
 
 #[test]
 fn prefix_count_is_limited_for_clients_and_relays() {
-    let limits = Limits { max_client_prefixes: 10, max_relay_entries: 20, ..Limits::default() };
+    let limits = Limits::default().with_max_client_prefixes(10).with_max_relay_entries(20);
     for (kind, origin, limit) in
         [(PeerKind::Subscriber, OriginFilter::ANY, 10), (PeerKind::Relay, OriginFilter(7), 20)]
     {
@@ -188,7 +188,7 @@ fn prefix_count_is_limited_for_clients_and_relays() {
 
 #[test]
 fn edit_burst_is_limited_to_ten_seconds_of_the_rate() {
-    let limits = Limits { max_client_edit_rate: 10, ..Limits::default() };
+    let limits = Limits::default().with_max_client_edit_rate(10);
     assert_limit(limits, PeerKind::Subscriber, 100, EditRateExceeded, |count| {
         (1..=count as u64).flat_map(|edit_id| encode_edit(edit_id, &[], &[])).collect()
     });
@@ -210,7 +210,7 @@ fn withdrawn_tracks_count_toward_the_route_limit_while_they_are_cached() {
     // A publisher withdraws a track 10 s after its end, and the relay caches it for 10 s more.
     for (delay, expected_close_count) in [(seconds(15), 1), (seconds(21), 0)] {
         let world = &mut World::new(1);
-        let relay = add_limited_relay(world, "relay", Limits { max_client_routes: 10, ..Limits::default() });
+        let relay = add_limited_relay(world, "relay", Limits::default().with_max_client_routes(10));
         let publisher = world.add_publisher("publisher", &[relay]);
         create_idle_tracks(world, publisher, "/league", 10);
         world.update_publisher(publisher, PublisherCore::end_all_tracks);
@@ -225,7 +225,7 @@ fn withdrawn_tracks_count_toward_the_route_limit_while_they_are_cached() {
 
 #[test]
 fn tracks_of_closed_publisher_sessions_are_limited() {
-    let mut listener = Listener::new(Limits { max_relay_entries: 2, ..Limits::default() });
+    let mut listener = Listener::new(Limits::default().with_max_relay_entries(2));
     let codes = [0, 1, 2, 1].map(|alias| {
         let id = listener.open_publisher_session();
         listener.process_input(id, &encode_announce(alias));
@@ -246,8 +246,7 @@ impl Authorizer for PrefixAuthorizer {
 
 #[test]
 fn reconnecting_publisher_leaves_entries_for_other_publishers() {
-    let mut listener =
-        Listener::new(Limits { max_client_routes: 2, max_relay_entries: 10, ..Limits::default() });
+    let mut listener = Listener::new(Limits::default().with_max_client_routes(2).with_max_relay_entries(10));
     listener.0.set_authorizer(Arc::new(PrefixAuthorizer));
     let mut is_admitted = |name: &str, grant: &str, alias| {
         let hello = Hello { token: Token(grant.into()), ..Hello::new(PeerKind::Publisher, name) };
@@ -299,7 +298,7 @@ fn unanswered_fetches_are_limited() {
         };
         encode_data(PlaneMessage::Fetch(fetch))
     };
-    let limits = Limits { max_client_routes: 1_000, ..Limits::default() };
+    let limits = Limits::default().with_max_client_routes(1_000);
     assert_limit(limits, PeerKind::Subscriber, 1_000, TooManyFetches, |count| {
         (1..=count as u64).flat_map(encode_fetch).collect()
     });
@@ -341,7 +340,7 @@ fn hello_is_checked_for_its_version_and_field_lengths() {
 
 #[test]
 fn sessions_are_limited_and_clients_leave_room_for_relays() {
-    let mut listener = Listener::new(Limits { max_sessions: 2, ..Limits::default() });
+    let mut listener = Listener::new(Limits::default().with_max_sessions(2));
     let kinds = [PeerKind::Subscriber, PeerKind::Publisher, PeerKind::Subscriber, PeerKind::Relay];
     let codes = kinds.map(|kind| listener.send_input(Credential::Trusted, &encode_hello(kind)));
     assert_eq!(codes, [None, None, Some(TooManySessions), None]);
@@ -383,7 +382,7 @@ fn silence_and_local_stalls_close_at_the_close_timeout() {
 #[test]
 fn publisher_is_limited_in_routes_and_frame_size() {
     let world = &mut World::new(1);
-    let relay = add_limited_relay(world, "relay", Limits { max_client_routes: 10, ..Limits::default() });
+    let relay = add_limited_relay(world, "relay", Limits::default().with_max_client_routes(10));
     let publisher = world.add_publisher("publisher", &[relay]);
     for (track_count, close_count) in [(10, 0), (1, 1)] {
         let track = create_idle_tracks(world, publisher, "/league", track_count)[0];

@@ -7,8 +7,9 @@ use anyhow::{Context, anyhow};
 use base64::Engine;
 use serde::Deserialize;
 use tokio::runtime::Handle;
-use trackmesh::limits::{MAX_BATCH_BYTES, MAX_FRAME_BYTES};
+use trackmesh::limits::MAX_FRAME_BYTES;
 use trackmesh::{Path, PublishError, Publisher, TrackHandle};
+use trackmesh_proto::limits::MAX_BATCH_BYTES;
 
 use crate::base64_engine::create_base64_engine;
 use crate::client_args::convert_error;

@@ -1,5 +1,7 @@
 //! Prints events as JSON Lines.
 
+#![deny(clippy::wildcard_enum_match_arm)]
+
 use std::convert::Infallible;
 use std::io::{self, Write};
 
@@ -45,6 +47,7 @@ pub async fn print_events(
             match &notification {
                 Notification::Event(event) => encode_event(&mut stdout.bytes, event, &base64)?,
                 Notification::SessionClosed(reason) => encode_close(&mut stdout.bytes, reason)?,
+                _ => unreachable!("`notification` is {notification:?}, which has no match arm"),
             }
             next = if stdout.is_full() { Ok(None) } else { subscriber.try_receive_notification() };
         }
@@ -59,13 +62,13 @@ pub async fn print_events(
 fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io::Result<()> {
     let record = match event {
         Event::Frame(frame) => return encode_frame(output, frame, base64),
-        Event::EditApplied { edit_id, prefixes } => {
+        Event::EditApplied { edit_id, prefixes, .. } => {
             let mut prefixes: Vec<_> = prefixes.iter().map(Path::as_str).collect();
             prefixes.sort();
             Record::EditApplied { prefixes, edit_id: *edit_id }
         }
-        Event::Synced { prefix } => Record::Synced { prefix: prefix.as_str() },
-        Event::TrackStarted { track, epoch, group } => {
+        Event::Synced { prefix, .. } => Record::Synced { prefix: prefix.as_str() },
+        Event::TrackStarted { track, epoch, group, .. } => {
             Record::TrackStarted { track: track.as_str(), epoch: epoch.to_string(), group: *group }
         }
         Event::Gap(gap) => Record::Gap {
@@ -75,15 +78,16 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
             last_group: gap.last_group,
             reason: gap.reason.into(),
         },
-        Event::TrackSkipped { track, epoch } => {
+        Event::TrackSkipped { track, epoch, .. } => {
             Record::TrackSkipped { track: track.as_str(), epoch: epoch.to_string() }
         }
-        Event::TrackInterrupted { track, epoch } => {
+        Event::TrackInterrupted { track, epoch, .. } => {
             Record::TrackInterrupted { track: track.as_str(), epoch: epoch.to_string() }
         }
-        Event::TrackEnded { track, epoch, reason } => {
+        Event::TrackEnded { track, epoch, reason, .. } => {
             Record::TrackEnded { track: track.as_str(), epoch: epoch.to_string(), reason: reason.into() }
         }
+        _ => unreachable!("`event` is {event:?}, which has no match arm"),
     };
     encode_record(output, &record)
 }
@@ -99,7 +103,7 @@ fn encode_record(output: &mut Vec<u8>, record: &Record<'_>) -> io::Result<()> {
 
 /// Encodes the payload in place. As a serde field it would be copied, and scanned for escapes.
 fn encode_frame(output: &mut Vec<u8>, frame: &Frame, base64: &impl Engine) -> io::Result<()> {
-    let Frame { track, epoch, group, index, payload } = frame;
+    let Frame { track, epoch, group, index, payload, .. } = frame;
     output.write_all(br#"{"event":"frame","track":"#)?;
     serde_json::to_writer(&mut *output, track.as_str())?;
     write!(output, r#","epoch":"{epoch}","group":{group},"frame":{index},"payload":""#)?;

@@ -6,7 +6,7 @@ mod text;
 
 use std::time::Duration;
 
-use trackmesh::{ClientOptions, Prefix, Subscriber};
+use trackmesh::{Prefix, Subscriber};
 
 use crate::client_args::{ClientArgs, convert_error, run_client};
 use crate::error::CliError;
@@ -34,7 +34,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
-    let options = ClientOptions { max_lag: args.max_lag, ..args.client.build_options("sub")? };
+    let mut options = args.client.build_options("sub")?;
+    options.max_lag = args.max_lag;
     run_client(async {
         let mut subscriber =
             Subscriber::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;

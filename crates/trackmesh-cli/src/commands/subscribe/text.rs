@@ -1,5 +1,7 @@
 //! Prints events for a person: one line for each change, and one line a second for the frames.
 
+#![deny(clippy::wildcard_enum_match_arm)]
+
 use std::convert::Infallible;
 use std::io::Write;
 use std::time::Duration;
@@ -39,6 +41,7 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
         let event = match subscriber.receive_notification().await? {
             Notification::Event(event) => event,
             Notification::SessionClosed(reason) => return Ok(("closed", format!("{reason}; reconnecting"))),
+            notification => unreachable!("`notification` is {notification:?}, which has no match arm"),
         };
         return Ok(match event {
             Event::Frame(frame) => {
@@ -49,8 +52,8 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
             Event::EditApplied { prefixes, .. } => {
                 ("interest", prefixes.iter().map(Path::as_str).collect::<Vec<_>>().join(" "))
             }
-            Event::Synced { prefix } => ("synced", prefix.to_string()),
-            Event::TrackStarted { track, epoch, group } => {
+            Event::Synced { prefix, .. } => ("synced", prefix.to_string()),
+            Event::TrackStarted { track, epoch, group, .. } => {
                 summary.track_count += 1;
                 ("started", format!("{track} at group {group} of epoch {epoch}"))
             }
@@ -58,11 +61,12 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
                 ("gap", format!("{track} groups {first_group} to {last_group}: {reason}"))
             }
             Event::TrackInterrupted { track, .. } => ("interrupted", track.to_string()),
-            Event::TrackSkipped { track, epoch } => ("skipped", format!("epoch {epoch} of {track}")),
+            Event::TrackSkipped { track, epoch, .. } => ("skipped", format!("epoch {epoch} of {track}")),
             Event::TrackEnded { track, reason, .. } => {
                 summary.track_count -= 1;
                 ("ended", format!("{track}: {reason}"))
             }
+            _ => unreachable!("`event` is {event:?}, which has no match arm"),
         });
     }
 }
