@@ -129,5 +129,5 @@ pub enum SessionEvent {
         final_output: Vec<u8>,
     },
     /// Two live relay processes have the id `id`. The driver logs it.
-    RelayIdClash { id: RelayId },
+    RelayIdConflict { id: RelayId },
 }

@@ -20,7 +20,7 @@ use crate::Config;
 use crate::io::{Connection, IoDriver};
 use crate::rate_limit::log_limited;
 
-const MAX_QUEUED_CLASHES: usize = 16;
+const MAX_QUEUED_ID_CONFLICTS: usize = 16;
 
 pub(crate) struct Relay {
     pub driver: Arc<IoDriver>,
@@ -47,9 +47,9 @@ impl Relay {
         let config = Arc::new(CurrentConfig(Mutex::new(Arc::new(config))));
         let mut core = RelayCore::new(read_clock(), protocol_config, getrandom::u64()?);
         core.set_authorizer(config.clone());
-        let (clash_sender, clashes) = mpsc::channel(MAX_QUEUED_CLASHES);
-        tokio::spawn(log_clashes(clashes));
-        let driver = IoDriver::new(core, max_threads, clash_sender)?;
+        let (id_conflict_sender, id_conflicts) = mpsc::channel(MAX_QUEUED_ID_CONFLICTS);
+        tokio::spawn(log_id_conflicts(id_conflicts));
+        let driver = IoDriver::new(core, max_threads, id_conflict_sender)?;
         let (neighbours, open_connections) = Default::default();
         Ok(Arc::new(Self {
             driver,
@@ -129,8 +129,8 @@ fn build_protocol_config(config: &Config, bound_admin_address: SocketAddr) -> Re
     protocol_config
 }
 
-async fn log_clashes(mut clashes: mpsc::Receiver<RelayId>) {
-    while let Some(id) = clashes.recv().await {
+async fn log_id_conflicts(mut id_conflicts: mpsc::Receiver<RelayId>) {
+    while let Some(id) = id_conflicts.recv().await {
         log_limited!(error, 3, id = id.as_str(), "two live relays have the same id; rename one of them");
     }
 }

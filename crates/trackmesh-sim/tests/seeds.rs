@@ -32,7 +32,7 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
             counters.entry((category, name)).or_default();
         }
     }
-    // An id clash is a violation here. A claim request is retried in about one seed of 1,000.
+    // An id conflict is a violation here. A claim request is retried in about one seed of 1,000.
     counters.retain(|(_, name), count| {
         *count == 0 && !["relay_id_clashes", "claim_request_retries"].contains(name)
     });

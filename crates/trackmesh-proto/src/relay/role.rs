@@ -100,8 +100,8 @@ impl Relay {
                 RoutingEvent::ClaimsChanged { origin } | RoutingEvent::OriginForgotten { origin } => {
                     (origin, true)
                 }
-                RoutingEvent::RelayIdClash { id } => {
-                    node.events.push_back(SessionEvent::RelayIdClash { id });
+                RoutingEvent::RelayIdConflict { id } => {
+                    node.events.push_back(SessionEvent::RelayIdConflict { id });
                     continue;
                 }
             };

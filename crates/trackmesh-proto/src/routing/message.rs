@@ -56,7 +56,7 @@ pub enum Entry<'a> {
     },
     /// Follows the last path of the initial table (L3).
     TableEnd,
-    /// Asks for a `Pong` with the same `nonce`, to tell an id clash from a restart.
+    /// Asks for a `Pong` with the same `nonce`, to tell an id conflict from a restart.
     Ping {
         nonce: u64,
     },

@@ -30,7 +30,8 @@ pub enum Counter {
     UpstreamRebalances,
     OriginsLost,
     OriginsForgotten,
-    RelayIdClashes,
+    #[strum(serialize = "relay_id_clashes")]
+    RelayIdConflicts,
 }
 
 #[derive(Default)]

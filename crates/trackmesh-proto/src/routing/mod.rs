@@ -6,9 +6,9 @@
 
 mod advertisement;
 mod claims;
-mod clash;
 mod cover;
 mod hops;
+mod id_conflict;
 mod input;
 mod message;
 mod metrics;
@@ -25,9 +25,9 @@ mod upstream;
 use std::collections::VecDeque;
 
 use self::claims::ClaimIndex;
-use self::clash::ClashDetector;
 use self::cover::Cover;
 use self::hops::{HopTable, HopTag};
+use self::id_conflict::IdConflictDetector;
 use self::metrics::Counters;
 use self::neighbour::Neighbour;
 use self::neighbour_table::{NeighbourIndex, NeighbourTable};
@@ -59,7 +59,7 @@ pub enum RoutingEvent {
     /// An unreachable origin was removed, together with its claims.
     OriginForgotten { origin: OriginId },
     /// Two live relays have the same `id`. Routing is unaffected: it uses incarnations.
-    RelayIdClash { id: RelayId },
+    RelayIdConflict { id: RelayId },
 }
 
 /// One relay's routing state.
@@ -82,7 +82,7 @@ pub struct Router {
     claims_request_count: usize,
     /// When any origin last lost or regained its next hop.
     last_outage_at: Option<Timestamp>,
-    clash_detector: ClashDetector,
+    id_conflict_detector: IdConflictDetector,
     events: VecDeque<RoutingEvent>,
     counters: Counters,
 }
@@ -107,7 +107,7 @@ impl Router {
             claim_pacer: ClaimPacer::default(),
             claims_request_count: 0,
             last_outage_at: None,
-            clash_detector: ClashDetector::new(),
+            id_conflict_detector: IdConflictDetector::new(),
             events: VecDeque::new(),
             counters: Counters::default(),
         }
@@ -214,8 +214,8 @@ impl Router {
             self.change_local_claims(now, change);
         }
         self.neighbours.handle_timeout(now);
-        if self.clash_detector.deadline <= now {
-            self.detect_clashes(now);
+        if self.id_conflict_detector.deadline <= now {
+            self.detect_id_conflicts(now);
         }
     }
 
@@ -225,7 +225,7 @@ impl Router {
             .get_next_deadline()
             .min(self.neighbours.get_batch_deadline())
             .min(self.cover.deadline)
-            .min(self.clash_detector.deadline)
+            .min(self.id_conflict_detector.deadline)
     }
 
     /// Returns the oldest unread event.

@@ -8,7 +8,7 @@ use slab::Slab;
 
 use super::claims::ClaimList;
 use super::neighbour_table::NeighbourIndex;
-use super::selection::Shortlist;
+use super::selection::EcmpSet;
 use super::upstream::{OriginTimer, UpstreamState};
 use crate::{CloseCode, CloseReason, OriginId, RelayId, Timestamp};
 
@@ -37,8 +37,8 @@ pub struct Origin {
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
     pub cheapest: Option<NeighbourIndex>,
     /// Contains `next_hop`.
-    pub shortlist: Shortlist,
-    /// The highest seqno that a neighbour, or a probe for an id clash, has requested.
+    pub ecmp_set: EcmpSet,
+    /// The highest seqno that a neighbour, or a probe for an id conflict, has requested.
     pub inbound_request_seqno: u32,
     /// The highest seqno that this relay has requested from `cheapest`.
     pub outbound_request_seqno: u32,
@@ -61,7 +61,7 @@ impl Origin {
             feasibility_changed_at: None,
             reachable_since: Timestamp::ZERO,
             cheapest: None,
-            shortlist: Shortlist::new(),
+            ecmp_set: EcmpSet::new(),
             inbound_request_seqno: 0,
             outbound_request_seqno: 0,
             upstream: UpstreamState::Unreachable,

@@ -13,9 +13,9 @@ use crate::Timestamp;
 /// them pulls its own copy; with fewer, a popular origin overloads one (`journal/equal-cost-paths.md`).
 const MAX_NEXT_HOPS_PER_ORIGIN: usize = 4;
 
-/// The neighbours among which the next hop toward one origin is selected.
-pub type Shortlist = SmallVec<[NeighbourIndex; MAX_NEXT_HOPS_PER_ORIGIN]>;
-/// Holds a [`Shortlist`], the cheapest neighbour and a changed one without an allocation.
+/// The equal-cost multipath (ECMP) set: the neighbours among which the next hop toward one origin is selected.
+pub type EcmpSet = SmallVec<[NeighbourIndex; MAX_NEXT_HOPS_PER_ORIGIN]>;
+/// Holds an [`EcmpSet`], the cheapest neighbour and a changed one without an allocation.
 type Candidates = SmallVec<[Candidate; MAX_NEXT_HOPS_PER_ORIGIN + 2]>;
 
 /// How one neighbour's path to one origin changed.
@@ -55,14 +55,14 @@ impl Router {
     pub(super) fn select_path(&mut self, now: Timestamp, origin: OriginIndex, change: Option<PathChange>) {
         let (feasible, infeasible) =
             self.list_candidates(origin, change).into_iter().partition(|candidate| candidate.is_feasible);
-        let shortlist = self.build_shortlist(origin, feasible);
-        let selected = self.break_tie(origin, &shortlist);
-        let best_infeasible = self.break_tie(origin, &self.build_shortlist(origin, infeasible));
+        let ecmp_set = self.build_ecmp_set(origin, feasible);
+        let selected = self.break_tie(origin, &ecmp_set);
+        let best_infeasible = self.break_tie(origin, &self.build_ecmp_set(origin, infeasible));
         // At equal distances, the first is the minimum.
         let cheapest = selected.into_iter().chain(best_infeasible).min_by_key(|candidate| candidate.distance);
 
         let state = &mut self.origins[origin];
-        state.shortlist = shortlist.iter().map(|candidate| candidate.neighbour).collect();
+        state.ecmp_set = ecmp_set.iter().map(|candidate| candidate.neighbour).collect();
         let (previous_next_hop, previous_seqno) = (state.next_hop, state.seqno);
         let previous_distance = state.next_hop.map(|_| state.distance);
         state.next_hop = selected.map(|candidate| candidate.neighbour);
@@ -155,12 +155,12 @@ impl Router {
             return self.neighbours.iter().filter_map(|(index, _)| get_candidate(index)).collect();
         }
         let others = [state.cheapest, changed.filter(|_| changed != state.cheapest)];
-        let others = others.into_iter().flatten().filter(|neighbour| !state.shortlist.contains(neighbour));
-        state.shortlist.iter().copied().chain(others).filter_map(get_candidate).collect()
+        let others = others.into_iter().flatten().filter(|neighbour| !state.ecmp_set.contains(neighbour));
+        state.ecmp_set.iter().copied().chain(others).filter_map(get_candidate).collect()
     }
 
     /// Keeps the best of `candidates`. Of too many equal ones, every relay keeps the same.
-    fn build_shortlist(&self, origin: OriginIndex, mut candidates: Candidates) -> Candidates {
+    fn build_ecmp_set(&self, origin: OriginIndex, mut candidates: Candidates) -> Candidates {
         let min_distance = candidates.iter().map(|candidate| candidate.distance).min();
         candidates.retain(|candidate| Some(candidate.distance) == min_distance);
         if candidates.len() > MAX_NEXT_HOPS_PER_ORIGIN {

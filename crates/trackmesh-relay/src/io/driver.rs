@@ -30,12 +30,16 @@ pub(crate) struct IoDriver {
 }
 
 impl IoDriver {
-    /// Ids that two live relays share are sent to `clashes`.
-    pub fn new(core: RelayCore, max_threads: usize, clashes: mpsc::Sender<RelayId>) -> io::Result<Arc<Self>> {
+    /// Ids that two live relays share are sent to `id_conflicts`.
+    pub fn new(
+        core: RelayCore,
+        max_threads: usize,
+        id_conflicts: mpsc::Sender<RelayId>,
+    ) -> io::Result<Arc<Self>> {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         let pool = TransferPool::new(max_threads - 1, waker.clone());
-        let scheduler = Mutex::new(Scheduler::new(core, clashes));
+        let scheduler = Mutex::new(Scheduler::new(core, id_conflicts));
         let driver = Arc::new(Self { scheduler, registry: poll.registry().try_clone()?, waker });
         let thread_driver = driver.clone();
         thread::Builder::new().name("trackmesh-proto".into()).spawn(move || thread_driver.run(poll, pool))?;

@@ -38,7 +38,7 @@ pub(super) struct Scheduler {
     /// Emptied buffers of finished transfers.
     free_buffers: Vec<Vec<u8>>,
     are_timers_queued: bool,
-    clashes: mpsc::Sender<RelayId>,
+    id_conflicts: mpsc::Sender<RelayId>,
 }
 
 enum Task {
@@ -87,7 +87,7 @@ struct Session {
 }
 
 impl Scheduler {
-    pub fn new(core: RelayCore, clashes: mpsc::Sender<RelayId>) -> Self {
+    pub fn new(core: RelayCore, id_conflicts: mpsc::Sender<RelayId>) -> Self {
         Self {
             core,
             sessions: FxHashMap::default(),
@@ -97,7 +97,7 @@ impl Scheduler {
             poll_deadline: Timestamp::MAX,
             free_buffers: Vec::new(),
             are_timers_queued: false,
-            clashes,
+            id_conflicts,
         }
     }
 
@@ -251,7 +251,7 @@ impl Scheduler {
                     let close = ClosedSession { peer, reason, is_remote, final_output };
                     self.update_session(session, |session| session.close = Some(close));
                 }
-                SessionEvent::RelayIdClash { id } => _ = self.clashes.try_send(id),
+                SessionEvent::RelayIdConflict { id } => _ = self.id_conflicts.try_send(id),
             }
         }
     }

@@ -180,7 +180,7 @@ impl Oracle {
     /// No legal race closes a session (E4).
     fn check_session_event(&self, event: &SessionEvent) -> CheckResult {
         use CloseCode::*;
-        ensure!(!matches!(event, SessionEvent::RelayIdClash { .. }), "false id clash", "{event:?}");
+        ensure!(!matches!(event, SessionEvent::RelayIdConflict { .. }), "false id conflict", "{event:?}");
         let SessionEvent::Closed { reason, .. } = event else { return Ok(()) };
         let is_justified = match reason.code {
             Shutdown | DuplicateSession | SelfDial => true,

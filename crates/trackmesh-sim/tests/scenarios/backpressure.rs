@@ -7,7 +7,7 @@ use trackmesh_proto::{CloseCode, Event, GapReason, PeerKind};
 use crate::common::*;
 
 #[test]
-fn s10_slow_subscribers_delay_nobody_else() -> CheckResult {
+fn slow_subscribers_delay_nobody_else() -> CheckResult {
     const BYTES_PER_SECOND: u64 = 25 * 4_000;
     let mut simulation = Simulation::new(10);
     let relay = simulation.world.add_relay("relay");
@@ -48,7 +48,7 @@ fn s10_slow_subscribers_delay_nobody_else() -> CheckResult {
 }
 
 #[test]
-fn s10_slow_subscriber_gets_the_cached_tail_of_a_withdrawn_track() -> CheckResult {
+fn slow_subscriber_gets_the_cached_tail_of_a_withdrawn_track() -> CheckResult {
     let mut simulation = Simulation::new(10);
     let (subscriber, track) = start_overload(&mut simulation, LinkConfig::default())?;
     simulation.run_for(seconds(2))?;
@@ -61,7 +61,7 @@ fn s10_slow_subscriber_gets_the_cached_tail_of_a_withdrawn_track() -> CheckResul
 }
 
 #[test]
-fn s10_delayed_announcement_of_an_old_epoch_skips_no_group_of_the_next() -> CheckResult {
+fn delayed_announcement_of_an_old_epoch_skips_no_group_of_the_next() -> CheckResult {
     let mut simulation = Simulation::new(10);
     let link = LinkConfig { window_bytes: 16 << 10, send_buffer_bytes: 64 << 10, ..LinkConfig::default() };
     let (subscriber, busy_track) = start_overload(&mut simulation, link)?;
@@ -95,7 +95,7 @@ fn start_overload(simulation: &mut Simulation, link: LinkConfig) -> Result<(Node
 }
 
 #[test]
-fn s11_both_directions_progress_through_tiny_socket_buffers() {
+fn both_directions_progress_through_tiny_socket_buffers() {
     const TRACK_COUNT: usize = 20_000;
     const EDIT_COUNT: usize = 10_000;
     let world = &mut World::new(11);
@@ -140,7 +140,7 @@ fn s11_both_directions_progress_through_tiny_socket_buffers() {
 }
 
 #[test]
-fn s11_replies_to_a_blocked_peer_take_no_memory() {
+fn replies_to_a_blocked_peer_take_no_memory() {
     let [few_bytes, many_bytes] = [10, 10_000].map(|edit_count| {
         let world = &mut World::new(11);
         let relay = world.add_relay("relay");
@@ -157,7 +157,7 @@ fn s11_replies_to_a_blocked_peer_take_no_memory() {
 }
 
 #[test]
-fn s12_overloaded_link_stays_up_and_drops_whole_groups() -> CheckResult {
+fn overloaded_link_stays_up_and_drops_whole_groups() -> CheckResult {
     let mut simulation = Simulation::new(12);
     let link = LinkConfig { bytes_per_second: Some(100_000), ..LinkConfig::with_delay(millis(10)) };
     let [origin, edge] = add_chain(&mut simulation.world, link);
@@ -197,7 +197,7 @@ fn s12_overloaded_link_stays_up_and_drops_whole_groups() -> CheckResult {
 }
 
 #[test]
-fn s12_session_survives_batches_that_take_longer_than_the_close_timeout() -> CheckResult {
+fn session_survives_batches_that_take_longer_than_the_close_timeout() -> CheckResult {
     let mut simulation = Simulation::new(12);
     simulation.oracle.conditions.allows_loss = true;
     let (subscriber, _) =
@@ -208,7 +208,7 @@ fn s12_session_survives_batches_that_take_longer_than_the_close_timeout() -> Che
 }
 
 #[test]
-fn s13_peer_that_sends_but_never_reads_is_closed() {
+fn peer_that_sends_but_never_reads_is_closed() {
     let world = &mut World::new(13);
     let relay = world.add_relay("relay");
     let peer = add_raw_peer(world, relay, encode_hello(PeerKind::Subscriber));
@@ -227,7 +227,7 @@ fn s13_peer_that_sends_but_never_reads_is_closed() {
 }
 
 #[test]
-fn s15_rendition_swap_does_not_wait_behind_buffered_video() -> CheckResult {
+fn rendition_swap_does_not_wait_behind_buffered_video() -> CheckResult {
     let mut simulation = Simulation::new(15);
     let relay = simulation.world.add_relay("relay");
     let link = LinkConfig {

@@ -72,7 +72,7 @@ fn measure_wait(world: &mut World, is_match: impl Fn(&Event) -> bool) -> Duratio
 }
 
 #[test]
-fn s5_edit_cost_is_flat_from_1_000_to_300_000_routes() {
+fn edit_cost_is_flat_from_1_000_to_300_000_routes() {
     let [small, large] = [1_000, 300_000].map(measure_edits_beside_routes);
     println!("{small:?}\n{large:?}");
     assert_eq!(large.marker_time, small.marker_time);
@@ -114,7 +114,7 @@ fn measure_alternation(sets: [&[&str]; 2], interval: Duration) -> [(f64, u64); 2
 }
 
 #[test]
-fn t4_flapping_costs_at_most_two_percent_of_a_snapshot_per_edit() {
+fn flapping_costs_at_most_two_percent_of_a_snapshot_per_edit() {
     // The slow flapping outlasts any time for which the client's relay keeps a removed prefix.
     for interval in [millis(20), millis(800)] {
         for (share, _) in measure_alternation([&[], &["/sport/league"]], interval) {
@@ -124,7 +124,7 @@ fn t4_flapping_costs_at_most_two_percent_of_a_snapshot_per_edit() {
 }
 
 #[test]
-fn t4_rekeying_resends_no_route() {
+fn rekeying_resends_no_route() {
     let matches: Vec<String> = (0..100).map(|index| format!("/sport/league/match-{index}")).collect();
     let matches: Vec<&str> = matches.iter().map(String::as_str).collect();
     for other_set in [&["/sport"][..], &["/"], &matches] {

@@ -5,7 +5,7 @@ use trackmesh_proto::Event;
 use crate::common::*;
 
 #[test]
-fn s3_narrowing_crosses_frames_ends_fetches_and_withdrawals() -> CheckResult {
+fn narrowing_crosses_frames_ends_fetches_and_withdrawals() -> CheckResult {
     const ROUND_COUNT: usize = 1_000;
     for is_client_link_slow in [false, true] {
         let (mut simulation, mut rng) = (Simulation::new(3), fastrand::Rng::with_seed(3));
@@ -44,7 +44,7 @@ fn s3_narrowing_crosses_frames_ends_fetches_and_withdrawals() -> CheckResult {
 }
 
 #[test]
-fn s4_one_client_keeps_a_prefix_that_others_toggle_during_reconnects() -> CheckResult {
+fn one_client_keeps_a_prefix_that_others_toggle_during_reconnects() -> CheckResult {
     let (mut simulation, mut rng) = (Simulation::new(4), fastrand::Rng::with_seed(4));
     let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(20)));
     let publisher = simulation.world.add_publisher("publisher", &[origin]);

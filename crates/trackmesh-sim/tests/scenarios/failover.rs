@@ -9,7 +9,7 @@ use crate::common::*;
 const TRACK: &str = "/league/match-17/cam-4/720p";
 
 #[test]
-fn s1_track_goes_once_when_its_only_origin_dies() -> CheckResult {
+fn track_goes_once_when_its_only_origin_dies() -> CheckResult {
     const RELAY_COUNT: usize = 12;
     let mut simulation = Simulation::new(1);
     let (world, mut rng) = (&mut simulation.world, fastrand::Rng::with_seed(1));
@@ -49,7 +49,7 @@ fn s1_track_goes_once_when_its_only_origin_dies() -> CheckResult {
 
 /// Each process has a random clock, so in some of the seeds the new encoder's clock is behind.
 #[test]
-fn s6_restarted_encoder_is_delivered_from_its_first_group() -> CheckResult {
+fn restarted_encoder_is_delivered_from_its_first_group() -> CheckResult {
     for seed in 0..16 {
         let mut simulation = Simulation::new(seed);
         let [origin, other_origin, edge] =
@@ -83,7 +83,7 @@ fn s6_restarted_encoder_is_delivered_from_its_first_group() -> CheckResult {
 
 /// The listener's old session stays open, because the end of its stream is never sent.
 #[test]
-fn s7_new_session_is_served_beside_an_old_silent_one() -> CheckResult {
+fn new_session_is_served_beside_an_old_silent_one() -> CheckResult {
     for case in 0..4 {
         let mut simulation = Simulation::new(case);
         let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
@@ -119,7 +119,7 @@ fn s7_new_session_is_served_beside_an_old_silent_one() -> CheckResult {
 }
 
 #[test]
-fn s8_frames_and_gaps_cover_what_two_hops_drop() -> CheckResult {
+fn frames_and_gaps_cover_what_two_hops_drop() -> CheckResult {
     let mut simulation = Simulation::new(8);
     let link = LinkConfig { max_lag: Some(millis(500)), send_buffer_bytes: 2_000, ..LinkConfig::default() };
     let [origin, transit, edge] = add_chain(&mut simulation.world, link);
@@ -152,7 +152,7 @@ fn s8_frames_and_gaps_cover_what_two_hops_drop() -> CheckResult {
 }
 
 #[test]
-fn s8_partition_longer_than_retention_is_one_gap() -> CheckResult {
+fn partition_longer_than_retention_is_one_gap() -> CheckResult {
     let mut simulation = Simulation::new(8);
     let [origin, _, edge] = add_chain(&mut simulation.world, LinkConfig::default());
     let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
@@ -174,7 +174,7 @@ fn s8_partition_longer_than_retention_is_one_gap() -> CheckResult {
 }
 
 #[test]
-fn s8_origin_reports_what_left_with_the_publisher() -> CheckResult {
+fn origin_reports_what_left_with_the_publisher() -> CheckResult {
     let mut simulation = Simulation::new(8);
     let origin = add_limited_relay(
         &mut simulation.world,
@@ -202,7 +202,7 @@ fn s8_origin_reports_what_left_with_the_publisher() -> CheckResult {
 }
 
 #[test]
-fn t5_failover_does_not_resend_the_open_group() -> CheckResult {
+fn failover_does_not_resend_the_open_group() -> CheckResult {
     let mut simulation = Simulation::new(5);
     simulation.world.enable_duplicate_detection(seconds(60));
     let [origin, primary, _, edge] = add_diamond(&mut simulation.world);
@@ -228,7 +228,7 @@ fn t5_failover_does_not_resend_the_open_group() -> CheckResult {
 
 /// With a cut, `primary` finds a new path through `edge`, whose standby closes a cycle of interest (R8).
 #[test]
-fn t5_standby_duplicates_at_most_the_records_of_the_stall() -> CheckResult {
+fn standby_duplicates_at_most_the_records_of_the_stall() -> CheckResult {
     for is_cut in [false, true] {
         let mut simulation = Simulation::new(5);
         simulation.world.enable_duplicate_detection(seconds(60));
@@ -260,7 +260,7 @@ fn t5_standby_duplicates_at_most_the_records_of_the_stall() -> CheckResult {
 }
 
 #[test]
-fn s14_traffic_leaves_a_link_that_is_silent_in_either_direction() -> CheckResult {
+fn traffic_leaves_a_link_that_is_silent_in_either_direction() -> CheckResult {
     let mut simulation = Simulation::new(14);
     let [origin, primary, backup, edge] = add_diamond(&mut simulation.world);
     let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);

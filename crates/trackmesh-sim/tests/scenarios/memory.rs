@@ -25,7 +25,7 @@ fn measure_transit_bytes(route_count: usize, neighbour_count: usize) -> i64 {
 }
 
 #[test]
-fn t10_route_takes_at_most_400_bytes_and_64_more_per_neighbour() {
+fn route_takes_at_most_400_bytes_and_64_more_per_neighbour() {
     let idle_bytes = measure_transit_bytes(0, 1);
     let [one, five] =
         [1, 5].map(|count| (measure_transit_bytes(ROUTE_COUNT, count) - idle_bytes) / ROUTE_COUNT as i64);
@@ -36,7 +36,7 @@ fn t10_route_takes_at_most_400_bytes_and_64_more_per_neighbour() {
 }
 
 #[test]
-fn s17_declared_lengths_allocate_nothing() {
+fn declared_lengths_allocate_nothing() {
     const SESSION_COUNT: usize = 500;
     let world = &mut World::new(17);
     let relay = world.add_relay("relay");
@@ -59,7 +59,7 @@ fn s17_declared_lengths_allocate_nothing() {
 }
 
 #[test]
-fn s17_endless_group_stays_within_the_budget_and_spares_other_tracks() -> CheckResult {
+fn endless_group_stays_within_the_budget_and_spares_other_tracks() -> CheckResult {
     const CACHE_BYTES: usize = 4 << 20;
     let mut simulation = Simulation::new(17);
     let limits = Limits::default().with_cache_bytes(CACHE_BYTES).with_max_group_bytes(1 << 20);

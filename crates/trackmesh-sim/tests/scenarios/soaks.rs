@@ -1,4 +1,4 @@
-//! S16: memory levels off under repeated churn, and every table returns to its starting size.
+//! Memory levels off under repeated churn, and every table returns to its starting size.
 //!
 //! The full sizes run with `cargo test --profile sim -p trackmesh-sim -- --ignored`.
 
@@ -163,9 +163,9 @@ macro_rules! define_soaks {
 }
 
 define_soaks! {
-    s16_unique_edits, s16_full_unique_edits: soak_unique_edits(10_000, 1_000_000);
-    s16_short_tracks, s16_full_short_tracks: soak_short_tracks(30_000, 1_000_000);
-    s16_sessions, s16_full_sessions: soak_sessions(2_000, 50_000);
-    s16_failovers, s16_full_failovers: soak_failovers(100, 1_000);
-    s16_origin_restarts, s16_full_origin_restarts: soak_origin_restarts(100, 1_000);
+    memory_is_bounded_under_unique_edits, full_soak_of_unique_edits: soak_unique_edits(10_000, 1_000_000);
+    memory_is_bounded_under_short_tracks, full_soak_of_short_tracks: soak_short_tracks(30_000, 1_000_000);
+    memory_is_bounded_under_sessions, full_soak_of_sessions: soak_sessions(2_000, 50_000);
+    memory_is_bounded_under_failovers, full_soak_of_failovers: soak_failovers(100, 1_000);
+    memory_is_bounded_under_origin_restarts, full_soak_of_origin_restarts: soak_origin_restarts(100, 1_000);
 }

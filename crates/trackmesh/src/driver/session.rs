@@ -76,7 +76,7 @@ impl Session {
         // An edit travels to the relay while the input is processed.
         self.encode_output(&mut state, read_clock(), self.output.is_empty());
         drop(state);
-        let has_room = self.flush_output(context);
+        let has_capacity = self.flush_output(context);
         let read_status = if should_read { self.read_input(context, shared) } else { ReadStatus::Empty };
 
         let mut state = shared.lock();
@@ -84,7 +84,7 @@ impl Session {
         if read_status == ReadStatus::Empty {
             state.run_timers(now);
         }
-        let close_reason = self.advance_endpoint(&mut state, now, has_room);
+        let close_reason = self.advance_endpoint(&mut state, now, has_capacity);
         if self.is_established && !std::mem::replace(&mut state.has_connected, true) {
             shared.progress.notify_waiters();
         }
@@ -96,8 +96,8 @@ impl Session {
         if let Some(reason) = close_reason {
             return Poll::Ready(reason);
         }
-        let has_room = has_room && (self.output.is_empty() || self.flush_output(context));
-        if has_more_input || (has_room && has_more_output) {
+        let has_capacity = has_capacity && (self.output.is_empty() || self.flush_output(context));
+        if has_more_input || (has_capacity && has_more_output) {
             context.waker().wake_by_ref();
         }
         Poll::Pending
@@ -145,14 +145,14 @@ impl Session {
         Poll::Ready(Ok(()))
     }
 
-    /// Encodes output if the stream `has_room`. Returns the reason of a close.
+    /// Encodes output if the stream `has_capacity`. Returns the reason of a close.
     fn advance_endpoint<R: Role>(
         &mut self,
         state: &mut State<R>,
         now: Timestamp,
-        has_room: bool,
+        has_capacity: bool,
     ) -> Option<CloseReason> {
-        self.encode_output(state, now, has_room);
+        self.encode_output(state, now, has_capacity);
         let endpoint = state.role.get_endpoint();
         if state.is_close_requested {
             endpoint.close_session(now, self.id, CloseReason::new(CloseCode::Shutdown, "the client closed"));
@@ -170,16 +170,16 @@ impl Session {
         None
     }
 
-    fn encode_output<R: Role>(&mut self, state: &mut State<R>, now: Timestamp, has_room: bool) {
+    fn encode_output<R: Role>(&mut self, state: &mut State<R>, now: Timestamp, has_capacity: bool) {
         let endpoint = state.role.get_endpoint();
         state.is_output_due |= endpoint.poll_writable(now).is_some();
-        if state.is_output_due && has_room {
+        if state.is_output_due && has_capacity {
             let status = endpoint.poll_output(now, self.id, &mut self.output, MAX_BATCH_BYTES);
             state.is_output_due = status == OutputStatus::More || endpoint.poll_writable(now).is_some();
         }
     }
 
-    /// Writes pending output. Returns whether the stream has room for more.
+    /// Writes pending output. Returns whether the stream has capacity for more.
     ///
     /// A write error only discards the output. Reading reports the failure, after the input that
     /// preceded it, which may contain the relay's close reason.

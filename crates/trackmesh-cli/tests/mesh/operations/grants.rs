@@ -42,7 +42,7 @@ fn assert_closed(mut subscriber: JsonSubscriber, expected_reason: &str) {
 }
 
 #[test]
-fn s24_ends_access_at_expiry_and_cuts_interest_to_a_renewed_grant() {
+fn ends_access_at_expiry_and_cuts_interest_to_a_renewed_grant() {
     let mut mesh = SecuredMesh::start();
     let short_grant = ["--publish", "/cup", "--subscribe", "/league", "--lifetime", "8s"];
     let mut renewer = mesh.spawn_subscriber("renewer", &short_grant, &["/league"]);

@@ -48,7 +48,7 @@ fn read_process_statistic(relay: &Relay, index: usize) -> u64 {
 }
 
 #[test]
-fn s17_largest_encodable_length_is_refused() {
+fn largest_encodable_length_is_refused() {
     let relay = Relay::start("r0", &[]);
     let mut clients = Clients::start(&[&relay], &[&relay]);
 
@@ -60,7 +60,7 @@ fn s17_largest_encodable_length_is_refused() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn s17_declared_length_allocates_nothing_and_stalled_sessions_close() {
+fn declared_length_allocates_nothing_and_stalled_sessions_close() {
     const SESSION_COUNT: usize = 500;
     const RESIDENT_PAGES_FIELD: usize = 24;
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
@@ -80,7 +80,7 @@ fn s17_declared_length_allocates_nothing_and_stalled_sessions_close() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn s18_descriptor_exhaustion_causes_no_exit_spin_or_log_flood() {
+fn descriptor_exhaustion_causes_no_exit_spin_or_log_flood() {
     const CPU_TICK_FIELDS: [usize; 2] = [14, 15];
     const CPU_TICK: Duration = Duration::from_millis(10);
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
@@ -104,7 +104,7 @@ fn s18_descriptor_exhaustion_causes_no_exit_spin_or_log_flood() {
 }
 
 #[test]
-fn s19_client_is_admitted_among_stalled_and_aborted_handshakes() {
+fn client_is_admitted_among_stalled_and_aborted_handshakes() {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     let issuer = Issuer::generate();
     let directory = ConfigDirectory::create_with_tls("r0", &issuer, "limits.max_sessions = 2");

@@ -25,7 +25,7 @@ fn wait_for_stable_sessions(relays: &[Relay], session_count: usize, uptime_ms: u
 
 /// 21 relays with one shared peer list are 210 pairs.
 #[test]
-fn s20_relays_that_dial_each_other_keep_one_session() {
+fn relays_that_dial_each_other_keep_one_session() {
     let addresses: Vec<_> = (0..21).map(|_| ReservedAddress::reserve()).collect();
     let peers = addresses.iter().map(|reserved| reserved.address.as_str()).collect::<Vec<_>>().join(",");
     let spawn_relay = |(index, address)| Relay::spawn(&format!("r{index}"), address, &["--peer", &peers]);
@@ -44,7 +44,7 @@ fn s20_relays_that_dial_each_other_keep_one_session() {
 }
 
 #[test]
-fn s20_remaining_session_has_the_higher_configured_cost_whichever_end_dialled() {
+fn remaining_session_has_the_higher_configured_cost_whichever_end_dialled() {
     for costs in [[30, 70], [70, 30]] {
         let [first, second] = [ReservedAddress::reserve(), ReservedAddress::reserve()];
         let directories = [(&second, costs[0]), (&first, costs[1])].map(|(peer, cost)| {
@@ -64,7 +64,7 @@ fn s20_remaining_session_has_the_higher_configured_cost_whichever_end_dialled() 
 }
 
 #[test]
-fn s21_relay_dials_its_own_address_once() {
+fn relay_dials_its_own_address_once() {
     let (hub, own_address) = (Relay::start("hub", &[]), ReservedAddress::reserve());
     let peers = format!("{},{}", own_address.address, hub.address);
     let relay = Relay::spawn("r0", own_address, &["--peer", &peers]);
@@ -76,7 +76,7 @@ fn s21_relay_dials_its_own_address_once() {
 }
 
 #[test]
-fn s21_log_names_an_id_that_two_live_relays_share() {
+fn log_names_an_id_that_two_live_relays_share() {
     for transit_count in 0..3 {
         let mut relays = vec![Relay::start("twin", &[])];
         for index in 0..transit_count {
@@ -88,16 +88,16 @@ fn s21_log_names_an_id_that_two_live_relays_share() {
         let _publisher = spawn_synthetic_publisher(&[&relays[0]], &["/track"]);
         relays.push(second_twin);
 
-        wait_until(&format!("a relay logs the clash across {transit_count} transit relays"), || {
-            let is_clash =
+        wait_until(&format!("a relay logs the id conflict across {transit_count} transit relays"), || {
+            let is_id_conflict =
                 |line: &str| line.contains("two live relays have the same id") && line.contains("twin");
-            relays.iter().any(|relay| relay.process.get_stderr().lines().any(is_clash))
+            relays.iter().any(|relay| relay.process.get_stderr().lines().any(is_id_conflict))
         });
     }
 }
 
 #[test]
-fn s22_peer_that_closes_every_connection_does_not_reset_the_backoff() {
+fn peer_that_closes_every_connection_does_not_reset_the_backoff() {
     let peer = TcpListener::bind("127.0.0.1:0").unwrap();
     peer.set_nonblocking(true).unwrap();
     let start = Instant::now();
@@ -114,7 +114,7 @@ fn s22_peer_that_closes_every_connection_does_not_reset_the_backoff() {
 }
 
 #[test]
-fn s22_two_thousand_clients_return_after_a_restart() {
+fn two_thousand_clients_return_after_a_restart() {
     const CLIENT_COUNT: usize = 2_000;
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     let mut relay = Relay::start("r0", &[]);
@@ -129,7 +129,7 @@ fn s22_two_thousand_clients_return_after_a_restart() {
 }
 
 #[test]
-fn s23_unresolvable_peer_delays_neither_readiness_nor_a_peer_that_starts_later() {
+fn unresolvable_peer_delays_neither_readiness_nor_a_peer_that_starts_later() {
     let late_address = ReservedAddress::reserve();
     // A name with an empty label fails to resolve without a DNS query.
     let peers = format!("empty..label:4443,{}", late_address.address.replace("127.0.0.1", "localhost"));

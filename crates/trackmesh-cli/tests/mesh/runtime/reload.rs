@@ -73,7 +73,7 @@ fn reload_applies_limits_and_keeps_them_after_a_bad_file() {
 }
 
 #[test]
-fn s25_rotation_applies_to_new_handshakes_and_a_mismatched_pair_is_refused() {
+fn rotation_applies_to_new_handshakes_and_a_mismatched_pair_is_refused() {
     let [old_issuer, new_issuer] = [Issuer::generate(), Issuer::generate()];
     let hub_directory = ConfigDirectory::create_with_tls("hub", &old_issuer, "");
     let hub = hub_directory.start_relay("hub");

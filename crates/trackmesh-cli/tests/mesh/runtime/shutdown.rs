@@ -13,7 +13,7 @@ fn start_single_path(settings: &str) -> [Relay; 3] {
 }
 
 #[test]
-fn s26_sigterm_moves_traffic_before_links_close_although_a_client_does_not_read() {
+fn sigterm_moves_traffic_before_links_close_although_a_client_does_not_read() {
     // No timeout removes the stopped client or ends the drain.
     let settings = "drain_timeout = '1h'\ntimers = { close_timeout = '1h', retention = '3h' }";
     let mut transit = ConfigDirectory::create(settings).start_relay("transit");
@@ -35,7 +35,7 @@ fn s26_sigterm_moves_traffic_before_links_close_although_a_client_does_not_read(
 }
 
 #[test]
-fn s26_draining_relay_is_not_ready_and_forwards_until_a_second_signal() {
+fn draining_relay_is_not_ready_and_forwards_until_a_second_signal() {
     let [origin, mut transit, edge] = start_single_path("drain_timeout = '1h'");
     let mut clients = Clients::start(&[&origin], &[&edge]);
 
@@ -51,7 +51,7 @@ fn s26_draining_relay_is_not_ready_and_forwards_until_a_second_signal() {
 }
 
 #[test]
-fn s26_relay_exits_at_the_deadline_when_traffic_cannot_move() {
+fn relay_exits_at_the_deadline_when_traffic_cannot_move() {
     let [origin, mut transit, edge] = start_single_path("drain_timeout = '200ms'");
     let _clients = Clients::start(&[&origin], &[&edge]);
 

@@ -1,7 +1,7 @@
 //! Tests of routers on an in-memory network, in virtual time.
 
 mod claims;
-mod clash;
+mod id_conflict;
 mod invariants;
 mod network;
 mod paths;

@@ -9,7 +9,7 @@ use crate::routing::neighbour_table::BATCH_DELAY;
 use crate::routing::{Router, Upstream};
 
 #[test]
-fn s1_origin_death_in_a_full_mesh_is_reported_once_with_few_messages() {
+fn origin_death_in_a_full_mesh_is_reported_once_with_few_messages() {
     for seed in 0..200 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut network = Network::with_ids((0..12).map(|index| format!("r{index}")), &[]);

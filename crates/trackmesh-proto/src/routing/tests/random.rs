@@ -127,7 +127,7 @@ fn converges_to_shortest_paths_without_loops_after_random_faults() {
         let network = result.unwrap_or_else(|_| panic!("seed {seed} failed"));
         totals.iter_mut().for_each(|(name, total)| *total += network.sum_metric(name));
     }
-    // Restarts are not clashes, and the runs have too few claims for a compaction.
+    // Restarts are not id conflicts, and the runs have too few claims for a compaction.
     totals.retain(|_, total| *total == 0);
     assert_eq!(Vec::from_iter(totals.into_keys()), ["claim_compactions", "relay_id_clashes"]);
 }

@@ -82,7 +82,7 @@ fn hop_tag_matches_its_fixture() {
 }
 
 #[test]
-fn s2_path_through_the_receiver_withdraws_the_previous_path() {
+fn path_through_the_receiver_withdraws_the_previous_path() {
     let mut router = build_router();
     assert_eq!(send_entries(&mut router, &build_path(ORIGIN, &[HopTag(1)])), Ok(()));
     assert_eq!(router.get_origin_status(ORIGIN).unwrap().cost, Some(310));

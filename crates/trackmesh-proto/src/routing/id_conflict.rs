@@ -1,7 +1,7 @@
 //! Reports live relays that share an id.
 //!
 //! A restart also shows two incarnations of one id, for as long as bytes of the first are in flight.
-//! A snapshot therefore probes each incarnation, and a clash is two that answer before the next.
+//! A snapshot therefore probes each incarnation, and an id conflict is two that answer before the next.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +32,7 @@ enum Probe {
     },
 }
 
-pub struct ClashDetector {
+pub struct IdConflictDetector {
     /// When the next snapshot is due.
     pub deadline: Timestamp,
     previous: Snapshot,
@@ -40,7 +40,7 @@ pub struct ClashDetector {
     snapshot_count: u64,
 }
 
-impl ClashDetector {
+impl IdConflictDetector {
     pub fn new() -> Self {
         Self {
             deadline: Timestamp::MAX,
@@ -61,29 +61,29 @@ impl Router {
     pub(super) fn check_neighbour_id(&mut self, now: Timestamp, neighbour: NeighbourIndex) {
         let mut tags = self.neighbours.iter().map(|(_, other)| other.tag).chain([self.tag]);
         if tags.any(|tag| tag.is_other_incarnation(self.neighbours[neighbour].tag)) {
-            self.clash_detector.request_snapshot(now);
+            self.id_conflict_detector.request_snapshot(now);
         }
     }
 
     pub(super) fn check_origin_id(&mut self, now: Timestamp, origin: OriginIndex) {
         if self.origins[origin].relay_id.as_ref() == Some(&self.id) {
-            self.clash_detector.request_snapshot(now);
+            self.id_conflict_detector.request_snapshot(now);
         }
     }
 
     pub(super) fn check_hop_ids(&mut self, now: Timestamp, list: &HopList) {
         if list.tags.iter().any(|tag| tag.is_other_incarnation(self.tag)) {
-            self.clash_detector.request_snapshot(now);
+            self.id_conflict_detector.request_snapshot(now);
         }
     }
 
-    /// Takes a snapshot, reports new clashes, and schedules another while any is unconfirmed.
-    pub(super) fn detect_clashes(&mut self, now: Timestamp) {
-        self.clash_detector.snapshot_count += 1;
+    /// Takes a snapshot, reports new id conflicts, and schedules another while any is unconfirmed.
+    pub(super) fn detect_id_conflicts(&mut self, now: Timestamp) {
+        self.id_conflict_detector.snapshot_count += 1;
         let mut snapshot = self.take_snapshot();
-        let mut answered = std::mem::take(&mut self.clash_detector.previous);
+        let mut answered = std::mem::take(&mut self.id_conflict_detector.previous);
         answered.values_mut().for_each(|probes| probes.retain(|_, probe| self.is_probe_answered(*probe)));
-        let reported = &mut self.clash_detector.reported;
+        let reported = &mut self.id_conflict_detector.reported;
         reported.retain(|id, _| snapshot.contains_key(id));
         snapshot.retain(|id, probes| {
             let has_pair_in = |other: &Snapshot| {
@@ -97,15 +97,15 @@ impl Router {
             let is_confirmed = has_pair_in(&answered);
             if is_confirmed {
                 reported.insert(id.clone(), probes.clone());
-                self.events.push_back(RoutingEvent::RelayIdClash { id: id.clone() });
-                self.counters.increment(Counter::RelayIdClashes);
+                self.events.push_back(RoutingEvent::RelayIdConflict { id: id.clone() });
+                self.counters.increment(Counter::RelayIdConflicts);
             }
             !is_confirmed
         });
         let timeout = now + self.timers.unusable_timeout + self.timers.close_timeout;
-        self.clash_detector.deadline = if snapshot.is_empty() { Timestamp::MAX } else { timeout };
+        self.id_conflict_detector.deadline = if snapshot.is_empty() { Timestamp::MAX } else { timeout };
         snapshot.values().flat_map(BTreeMap::values).for_each(|probe| self.send_probe(now, *probe));
-        self.clash_detector.previous = snapshot;
+        self.id_conflict_detector.previous = snapshot;
     }
 
     /// Compares the usable neighbours with each other, and this relay with them and the selected paths.
@@ -125,7 +125,8 @@ impl Router {
             }
         }
         for (_, neighbour) in self.neighbours.iter().filter(|(_, neighbour)| neighbour.is_usable) {
-            let probe = Probe::Ping { session: neighbour.session, nonce: self.clash_detector.snapshot_count };
+            let probe =
+                Probe::Ping { session: neighbour.session, nonce: self.id_conflict_detector.snapshot_count };
             snapshot.entry(neighbour.id.clone()).or_default().insert(neighbour.tag, probe);
         }
         snapshot.entry(self.id.clone()).or_default().insert(self.tag, Probe::Local);

@@ -5,7 +5,7 @@ use super::network::Network;
 use crate::routing::{RoutingEvent, Upstream};
 use crate::{Timers, Timestamp};
 
-/// Checks that a chain of `ids` routes to `origin_node`, and lists a node for each clash report.
+/// Checks that a chain of `ids` routes to `origin_node`, and lists a node for each id conflict report.
 fn list_reporters(ids: &[&str], origin_node: usize) -> Vec<usize> {
     let links: Vec<_> = (1..ids.len()).map(|node| (node - 1, node, 10)).collect();
     let mut network = Network::with_ids(ids, &links);
@@ -15,34 +15,34 @@ fn list_reporters(ids: &[&str], origin_node: usize) -> Vec<usize> {
     network.run_for(from_millis(30_000));
     network.assert_converged();
     assert!(network.nodes.iter().all(|node| node.router.poll_timeout() == Timestamp::MAX));
-    let expected = RoutingEvent::RelayIdClash { id: "same".parse().unwrap() };
+    let expected = RoutingEvent::RelayIdConflict { id: "same".parse().unwrap() };
     let counts =
         network.nodes.iter().map(|node| node.events.iter().filter(|event| **event == expected).count());
     counts.enumerate().flat_map(|(node, count)| std::iter::repeat_n(node, count)).collect()
 }
 
 #[test]
-fn s21_adjacent_duplicates_both_report_once() {
+fn adjacent_duplicates_both_report_once() {
     assert_eq!(list_reporters(&["same", "same"], 0), [0, 1]);
 }
 
 #[test]
-fn s21_hub_reports_duplicate_neighbours() {
+fn hub_reports_duplicate_neighbours() {
     assert_eq!(list_reporters(&["same", "hub", "same"], 1), [1]);
 }
 
 #[test]
-fn s21_duplicate_origin_three_hops_away_is_reported() {
+fn duplicate_origin_three_hops_away_is_reported() {
     assert_eq!(list_reporters(&["same", "a", "b", "same"], 0), [3]);
 }
 
 #[test]
-fn s21_duplicate_transit_relay_three_hops_away_is_reported() {
+fn duplicate_transit_relay_three_hops_away_is_reported() {
     assert_eq!(list_reporters(&["origin", "same", "a", "b", "same"], 0), [4]);
 }
 
 #[test]
-fn s21_restart_beside_a_silent_session_is_served_at_once_and_is_no_clash() {
+fn restart_beside_a_silent_session_is_served_at_once_and_is_no_id_conflict() {
     let mut network = Network::with_links(&[(0, 1, 10), (1, 2, 10)]);
     network.add_track(0, "/track");
     network.run_for(from_millis(100));
@@ -63,7 +63,7 @@ fn s21_restart_beside_a_silent_session_is_served_at_once_and_is_no_clash() {
 
 /// On a backlogged link, bytes of a dead relay keep its session usable beyond the close timeout.
 #[test]
-fn s21_restart_is_no_clash_however_long_the_old_incarnation_appears_live() {
+fn restart_is_no_id_conflict_however_long_the_old_incarnation_appears_live() {
     for (dead_node, peer) in [(0, 1), (0, 3), (1, 2), (1, 3)] {
         let mut network = Network::with_links(&[(0, 1, 10), (1, 2, 10), (2, 3, 10)]);
         network.add_track(0, "/track");
