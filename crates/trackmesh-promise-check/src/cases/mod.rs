@@ -1,0 +1,128 @@
+//! The table of cases. A case only builds a plan: it has no assertions of its own.
+
+mod breaks;
+mod capacity;
+mod common;
+mod edits;
+mod failover;
+mod isolation;
+mod sources;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+
+use self::Suite::{Ci, Full};
+use self::common::{VIDEO, create_chain, create_cut, create_diamond, enable_security};
+use self::{breaks::*, capacity::*, edits::*, failover::*, isolation::*, sources::*};
+use crate::plan::Direction::{FromDialler, ToDialler};
+use crate::plan::Fault::{Cut, Drain, Kill, Pause, Reset, StopReading};
+use crate::plan::Node::{Publisher, Relay, Subscriber};
+use crate::plan::Plan;
+
+pub struct Case {
+    pub name: &'static str,
+    pub build_plan: PlanBuilder,
+}
+
+type PlanBuilder = fn(&mut Rng) -> Plan;
+
+/// The smallest suite that includes a case. It has no effect on how the case is judged.
+#[derive(PartialEq)]
+enum Suite {
+    Ci,
+    Full,
+}
+
+const CASES: &[(Suite, &str, PlanBuilder)] = &[
+    (Full, "isolation-epochs-without-relay", |_| build_epochs_without_relay()),
+    (Full, "isolation-huge-interest-sets", |_| build_huge_interest_sets()),
+    (Full, "isolation-link-prefix-limit", |_| build_link_prefix_limit()),
+    (Full, "isolation-watchers-at-large-origin", |_| build_watchers_at_large_origin()),
+    (Full, "isolation-idle-epochs", |_| build_idle_epochs()),
+    (Full, "isolation-many-parked-epochs", |_| build_many_parked_epochs()),
+    (Full, "capacity-slow-cheapest-path", |_| build_slow_cheapest_path()),
+    (Full, "capacity-two-partial-paths", |_| build_two_partial_paths()),
+    (Full, "capacity-overloaded-link", |_| build_overloaded_link(None)),
+    (Full, "capacity-max-lag", |_| build_overloaded_link(Some(500))),
+    (Full, "flapping-slow-crashes", |_| build_alternating_crashes(2.0, 0.25)),
+    (Full, "flapping-fast-crashes", |_| build_alternating_crashes(0.8, 0.15)),
+    (Full, "flapping-subscriber-links-tls", |_| build_alternating_cuts()),
+    (Full, "mesh-rolling-restart", build_rolling_restart),
+    (Ci, "mesh-edits", |rng| build_random_faults(rng, 1, 0, Some(10.0))),
+    (Ci, "mesh-single-faults-tls", |rng| enable_security(build_random_faults(rng, 3, 1, None))),
+    (Full, "mesh-overlapping-faults", |rng| build_random_faults(rng, 6, 3, None)),
+    (Full, "mesh-overlapping-faults-and-edits", |rng| build_random_faults(rng, 6, 3, Some(0.5))),
+    (Full, "break-beyond-retention", |rng| build_break(rng, 12.0, VIDEO)),
+    (Full, "break-with-open-group", build_open_group),
+    (Ci, "break-hides-retained-track", |rng| build_track_inside_break(rng, 4.0)),
+    (Full, "break-hides-expired-track", |rng| build_track_inside_break(rng, 17.0)),
+    (Full, "break-with-edit", build_edit_inside_break),
+    (Full, "break-of-reading", |_| build_blocked_reader()),
+    (Ci, "break-with-publisher-crash", |_| build_publisher_crash_inside_break(false)),
+    (Full, "break-with-publisher-crash-and-late-reader", |_| build_publisher_crash_inside_break(true)),
+    (Ci, "edit-widen", |rng| {
+        build_edit_sequence(
+            rng,
+            &[&["/league/match-0/cam-0/low"], &["/league/match-0/cam-0"], &["/league/match-0"], &["/"]],
+        )
+    }),
+    (Ci, "edit-narrow", |rng| {
+        let cameras = ["/league/match-0/cam-0", "/league/match-0/cam-1"];
+        build_edit_sequence(rng, &[&["/"], &["/league/match-0"], &cameras, &["/league/match-0/cam-0/low"]])
+    }),
+    (Ci, "edit-remove-all", |rng| build_edit_sequence(rng, &[&["/league"], &[], &["/league"], &[]])),
+    (Ci, "edit-storm-tls", |rng| enable_security(build_storm(rng, 10.0))),
+    (Full, "edit-storm-with-crash", build_storm_with_crash),
+    (Ci, "edit-invalid", build_invalid_edits),
+    (Ci, "edit-invalid-tls", |rng| enable_security(build_invalid_edits(rng))),
+    (Ci, "chain-restart", |rng| build_outage(rng, create_chain(3), Kill(Relay(1)))),
+    (Ci, "chain-origin-restart", |rng| build_outage(rng, create_chain(3), Kill(Relay(0)))),
+    (Ci, "chain-pause", |rng| build_outage(rng, create_chain(3), Pause(Relay(1)))),
+    (Ci, "chain-reset", |rng| build_outage(rng, create_chain(3), Reset { link: 0 })),
+    (Ci, "chain-publisher-pause", |rng| build_outage(rng, create_chain(3), Pause(Publisher(0)))),
+    (Ci, "chain-subscriber-crash", |rng| build_outage(rng, create_chain(3), Kill(Subscriber(0)))),
+    (Ci, "chain-blocked-reader", |rng| build_outage(rng, create_chain(3), StopReading { subscriber: 0 })),
+    (Ci, "diamond-crash-tls", |rng| enable_security(build_outage(rng, create_diamond(), Kill(Relay(1))))),
+    (Ci, "diamond-pause", |rng| build_outage(rng, create_diamond(), Pause(Relay(1)))),
+    (Ci, "diamond-drain", |rng| build_outage(rng, create_diamond(), Drain { relay: 1 })),
+    (Ci, "diamond-cut", |rng| build_outage(rng, create_diamond(), create_cut(0))),
+    (Ci, "diamond-cut-downstream", |rng| {
+        build_outage(rng, create_diamond(), Cut { link: 1, direction: ToDialler })
+    }),
+    (Ci, "diamond-cut-upstream", |rng| {
+        build_outage(rng, create_diamond(), Cut { link: 1, direction: FromDialler })
+    }),
+    (Ci, "fallback-origin-crash", |rng| build_fallback(rng, Kill(Relay(0)))),
+    (Ci, "fallback-origin-pause-tls", |rng| enable_security(build_fallback(rng, Pause(Relay(0))))),
+    (Ci, "fallback-origin-drain", |rng| build_fallback(rng, Drain { relay: 0 })),
+    (Full, "fallback-origin-isolated", |rng| build_isolated_relay(rng, [0, 2])),
+    (Full, "fallback-origin-crash-after-finish", |_| build_origin_crash_after_finish()),
+    (Ci, "fallback-edge-crash-tls", |rng| enable_security(build_fallback(rng, Kill(Relay(3))))),
+    (Ci, "fallback-edge-pause", |rng| build_fallback(rng, Pause(Relay(3)))),
+    (Ci, "fallback-edge-drain", |rng| build_fallback(rng, Drain { relay: 3 })),
+    (Full, "fallback-edge-isolated", |rng| build_isolated_relay(rng, [1, 3])),
+    (Ci, "epoch-sequence", |_| build_consecutive_epochs()),
+    (Full, "epoch-after-lagging-tail", |_| build_epoch_after_lagging_tail()),
+    (Full, "epoch-from-distant-origin", |_| build_distant_older_epoch()),
+    (Full, "source-brief-second", |_| build_second_source(2.4..3.2, None)),
+    (Full, "source-crash", |_| build_second_source(1.0..12.0, Some(Kill(Publisher(1))))),
+    (Full, "source-pause", |_| build_second_source(1.0..12.0, Some(Pause(Publisher(1))))),
+    (Full, "source-race", |_| build_racing_sources()),
+];
+
+/// Returns the cases that match one of `patterns`, or all if there is no pattern.
+pub fn select_cases(patterns: &[String], is_ci_only: bool) -> Result<Vec<Case>> {
+    let is_match = |name: &str, pattern: &str| {
+        pattern.strip_suffix('*').map_or(name == pattern, |prefix| name.starts_with(prefix))
+    };
+    let suite = CASES.iter().filter(|(suite, ..)| !is_ci_only || *suite == Ci);
+    let mut cases: Vec<_> = suite.map(|&(_, name, build_plan)| Case { name, build_plan }).collect();
+    for pattern in patterns {
+        ensure!(
+            cases.iter().any(|case| is_match(case.name, pattern)),
+            "no case matches `{pattern}`; see --list"
+        );
+    }
+    cases.retain(|case| patterns.is_empty() || patterns.iter().any(|pattern| is_match(case.name, pattern)));
+    Ok(cases)
+}

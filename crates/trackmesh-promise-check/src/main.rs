@@ -1,0 +1,141 @@
+//! Checks the promises of trackmesh from outside.
+//!
+//! A case (`cases`) builds a `Plan`. `run` executes it with the `trackmesh` commands behind fault
+//! proxies, and records a `History`. `judge` compares that with the promises.
+
+mod cases;
+mod history;
+mod judge;
+mod payload;
+mod plan;
+mod report;
+mod run;
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+use std::sync::{Arc, Mutex};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+use crate::cases::Case;
+
+/// Checks the promises of trackmesh on real processes, under load and faults
+#[derive(Parser)]
+struct Arguments {
+    /// Cases to run; a trailing `*` matches any suffix [default: all]
+    names: Vec<String>,
+    /// The `trackmesh` executable [default: build it with Cargo]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Determines topologies, edits and fault times
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Cases to run at once [default: the available cores, up to 12]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+    /// Run only the cases that are flagged for continuous integration
+    #[arg(long)]
+    ci: bool,
+    /// Print the names of the selected cases and exit
+    #[arg(long)]
+    list: bool,
+    /// Keep the logs and histories of passing cases too
+    #[arg(long)]
+    keep_logs: bool,
+}
+
+fn main() -> Result<ExitCode> {
+    let arguments = Arguments::parse();
+    let cases = cases::select_cases(&arguments.names, arguments.ci)?;
+    if arguments.list {
+        cases.iter().for_each(|case| println!("{}", case.name));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let binary = arguments.binary.clone().map_or_else(build_binary, Ok)?;
+    let binary =
+        binary.canonicalize().with_context(|| format!("cannot find the binary {}", binary.display()))?;
+    let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
+
+    let job_count = arguments.jobs.map_or(thread::available_parallelism()?.get().min(12), NonZeroUsize::get);
+    let queue = Mutex::new(cases.iter());
+    let take_case = || queue.lock().expect("`next` does not panic").next();
+    let run_job = || {
+        let failed_cases =
+            std::iter::from_fn(take_case).filter(|case| !check_case(case, &binary, &arguments));
+        failed_cases.map(|case| case.name).collect::<Vec<_>>()
+    };
+    let failed_names: Vec<_> = thread::scope(|scope| {
+        let jobs: Vec<_> = (0..job_count).map(|_| scope.spawn(run_job)).collect();
+        jobs.into_iter().flat_map(|job| job.join().expect("a job does not panic")).collect()
+    });
+
+    println!(
+        "{} of {} cases passed with seed {}",
+        cases.len() - failed_names.len(),
+        cases.len(),
+        arguments.seed
+    );
+    if failed_names.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    println!("failed: {}", failed_names.join(" "));
+    Ok(ExitCode::FAILURE)
+}
+
+/// Builds `trackmesh` in the profile of this executable, and so in the same directory.
+fn build_binary() -> Result<PathBuf> {
+    let status = Command::new(env!("CARGO"))
+        .args(["build", "--package", "trackmesh-cli", "--bin", "trackmesh"])
+        .args((!cfg!(debug_assertions)).then_some("--release"))
+        .status()?;
+    ensure!(status.success(), "`cargo build` failed: {status}");
+    Ok(env::current_exe()?.with_file_name("trackmesh"))
+}
+
+/// Runs `case`, prints its result, and returns whether it passed.
+fn check_case(case: &Case, binary: &Path, arguments: &Arguments) -> bool {
+    let mut lines = Vec::new();
+    let has_passed = run_case(case, binary, arguments, &mut lines).unwrap_or_else(|error| {
+        lines.insert(0, format!("the run did not complete: {error:#}"));
+        false
+    });
+    if !has_passed {
+        lines.push(format!(
+            "repeat: cargo run --release -p trackmesh-promise-check -- --binary {} --seed {} {}",
+            binary.display(),
+            arguments.seed,
+            case.name
+        ));
+    }
+    println!("{} {}: {}", if has_passed { "pass" } else { "FAIL" }, case.name, lines.join("\n    "));
+    has_passed
+}
+
+/// Runs and judges `case`, adds its report to `lines`, and returns whether it passed.
+fn run_case(case: &Case, binary: &Path, arguments: &Arguments, lines: &mut Vec<String>) -> Result<bool> {
+    let plan = Arc::new((case.build_plan)(&mut fastrand::Rng::with_seed(arguments.seed)));
+    let output_directory = tempfile::TempDir::with_prefix(format!("promise-check-{}-", case.name))?.keep();
+    let log_line = format!("logs: {}", output_directory.display());
+    let history =
+        run::run_plan(&plan, binary, &output_directory).inspect_err(|_| lines.push(log_line.clone()))?;
+    let violations = judge::judge_history(&plan, &history);
+    lines.push(report::format_measurements(&history));
+    lines.extend(report::summarize_violations(&violations));
+
+    if violations.is_empty() && !arguments.keep_logs {
+        fs::remove_dir_all(output_directory)?;
+    } else {
+        let violation_lines: String =
+            violations.iter().map(|violation| report::format_violation(violation) + "\n").collect();
+        fs::write(output_directory.join("violations.txt"), violation_lines)?;
+        fs::write(output_directory.join("plan.json"), serde_json::to_vec(&*plan)?)?;
+        fs::write(output_directory.join("history.json"), serde_json::to_vec(&history)?)?;
+        lines.push(log_line);
+    }
+    Ok(violations.is_empty())
+}

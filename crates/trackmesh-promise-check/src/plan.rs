@@ -1,0 +1,266 @@
+//! The input of a run: a topology, a workload and a fault schedule.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::Serialize;
+use serde_json::json;
+
+/// A duration, or a time relative to the start of the workload.
+pub type Seconds = f64;
+
+/// When subscribers request their first interest set. Nothing is scheduled earlier.
+pub const INITIAL_EDIT_TIME: Seconds = -1.0;
+/// The only subtree that a [`LoadClient`] may use.
+pub const LOAD_PREFIX: &str = "/load";
+
+#[derive(Debug, Default, Serialize)]
+pub struct Plan {
+    pub relay_count: usize,
+    pub publisher_count: usize,
+    /// A client's links, in order, are its relay list.
+    pub links: Vec<Link>,
+    pub publications: Vec<Publication>,
+    pub subscribers: Vec<Subscriber>,
+    pub load_clients: Vec<LoadClient>,
+    /// Applied in order of time. A step that waits delays the following ones.
+    pub faults: Vec<(Seconds, Fault)>,
+    /// Enables TLS and tokens.
+    pub is_secured: bool,
+    /// TOML tables to append to every relay's configuration.
+    pub relay_settings: &'static str,
+    /// Delays sampling of the admin API, whose answers are a load of their own for huge interest sets.
+    pub sampling_start: Seconds,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize)]
+pub enum Node {
+    Relay(usize),
+    Publisher(usize),
+    Subscriber(usize),
+}
+
+/// A proxied route from `dialler` to a relay.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Link {
+    pub dialler: Node,
+    pub relay: usize,
+    pub round_trip: Seconds,
+    /// Bits per second in each direction.
+    pub bit_rate: Option<f64>,
+    pub cost: u32,
+}
+
+/// One epoch of a path, with a constant frame rate.
+#[derive(Clone, Debug, Serialize)]
+pub struct Publication {
+    pub publisher: usize,
+    pub path: String,
+    pub period: Range<Seconds>,
+    pub format: Format,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Format {
+    pub frame_rate: f64,
+    pub group_frames: usize,
+    pub frame_bytes: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Subscriber {
+    pub edits: Vec<(Seconds, Edit)>,
+    pub max_lag_ms: Option<u32>,
+}
+
+/// An input line of `sub --json`.
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Edit {
+    Interest {
+        prefixes: Vec<String>,
+    },
+    #[serde(rename = "raw_edit")]
+    Raw {
+        remove: Vec<String>,
+        add: Vec<String>,
+    },
+}
+
+/// A client that only generates load below [`LOAD_PREFIX`]. What it receives is not judged.
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadClient {
+    pub relay: usize,
+    pub start: Seconds,
+    /// The subcommand and its arguments, separated by spaces.
+    pub arguments: String,
+    #[serde(skip)]
+    pub input: Vec<(Seconds, String)>,
+}
+
+/// A fault or its repair. Indices refer to links, relays or subscribers, as named.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Fault {
+    Kill(Node),
+    Pause(Node),
+    Resume(Node),
+    /// Sends SIGTERM and waits for the exit.
+    Drain {
+        relay: usize,
+    },
+    Start {
+        relay: usize,
+    },
+    WaitUntilReady {
+        relay: usize,
+    },
+    StopReading {
+        subscriber: usize,
+    },
+    ResumeReading {
+        subscriber: usize,
+    },
+    /// Withholds bytes and closes, without notice to either end.
+    Cut {
+        link: usize,
+        direction: Direction,
+    },
+    Heal {
+        link: usize,
+    },
+    Reset {
+        link: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Direction {
+    Both,
+    FromDialler,
+    ToDialler,
+}
+
+impl Plan {
+    /// Adds a link with no delay and no rate limit, and returns its index.
+    pub fn add_link(&mut self, dialler: Node, relay: usize) -> usize {
+        self.links.push(Link { dialler, relay, round_trip: 0.0, bit_rate: None, cost: 10 });
+        self.links.len() - 1
+    }
+
+    pub fn add_publisher(&mut self, relays: &[usize]) -> usize {
+        let publisher = self.publisher_count;
+        self.publisher_count += 1;
+        for &relay in relays {
+            self.add_link(Node::Publisher(publisher), relay);
+        }
+        publisher
+    }
+
+    pub fn add_publication(&mut self, publisher: usize, path: &str, period: Range<Seconds>, format: Format) {
+        self.publications.push(Publication { publisher, path: path.into(), period, format });
+    }
+
+    pub fn add_subscriber(&mut self, relays: &[usize], prefixes: &[&str]) -> usize {
+        let subscriber = self.subscribers.len();
+        self.subscribers.push(Subscriber { edits: Vec::new(), max_lag_ms: None });
+        self.add_edit(subscriber, INITIAL_EDIT_TIME, Edit::from_prefixes(prefixes));
+        for &relay in relays {
+            self.add_link(Node::Subscriber(subscriber), relay);
+        }
+        subscriber
+    }
+
+    /// Appends an edit. `time` must not precede the subscriber's previous edit.
+    pub fn add_edit(&mut self, subscriber: usize, time: Seconds, edit: Edit) {
+        self.subscribers[subscriber].edits.push((time, edit));
+    }
+
+    pub fn add_fault(&mut self, time: Seconds, fault: Fault) {
+        let index = self.faults.partition_point(|&(other_time, _)| other_time <= time);
+        self.faults.insert(index, (time, fault));
+    }
+
+    /// Schedules `fault` at the start of `period` and its repair, if it has one, at the end.
+    pub fn add_outage(&mut self, period: Range<Seconds>, fault: Fault) {
+        self.add_fault(period.start, fault);
+        if let Some(repair) = fault.get_repair() {
+            self.add_fault(period.end, repair);
+        }
+    }
+
+    /// Lists the links that `node` dials, with their indices.
+    pub fn list_links(&self, node: Node) -> impl Iterator<Item = (usize, &Link)> {
+        self.links.iter().enumerate().filter(move |(_, link)| link.dialler == node)
+    }
+}
+
+impl Link {
+    /// Returns the ends of the link as `(sender, receiver)`, once for each direction.
+    pub fn list_directions(&self) -> [(Node, Node); 2] {
+        [(self.dialler, Node::Relay(self.relay)), (Node::Relay(self.relay), self.dialler)]
+    }
+}
+
+impl Publication {
+    pub fn list_frame_times(&self) -> impl Iterator<Item = Seconds> {
+        list_ticks(self.period.clone(), self.format.frame_rate)
+    }
+}
+
+impl Edit {
+    pub fn from_prefixes(prefixes: &[&str]) -> Self {
+        Self::Interest { prefixes: to_strings(prefixes) }
+    }
+
+    pub fn from_changes(remove: &[&str], add: &[&str]) -> Self {
+        Self::Raw { remove: to_strings(remove), add: to_strings(add) }
+    }
+
+    pub fn to_line(&self) -> String {
+        format!("{}\n", json!(self))
+    }
+}
+
+impl Fault {
+    /// Returns the step that ends this fault.
+    pub fn get_repair(self) -> Option<Self> {
+        match self {
+            Self::Kill(Node::Relay(relay)) | Self::Drain { relay } => Some(Self::Start { relay }),
+            Self::Pause(node) => Some(Self::Resume(node)),
+            Self::StopReading { subscriber } => Some(Self::ResumeReading { subscriber }),
+            Self::Cut { link, .. } => Some(Self::Heal { link }),
+            _ => None,
+        }
+    }
+}
+
+/// The relay id or client name of the process.
+impl fmt::Display for Node {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Relay(index) => write!(formatter, "relay-{index}"),
+            Self::Publisher(index) => write!(formatter, "publisher-{index}"),
+            Self::Subscriber(index) => write!(formatter, "subscriber-{index}"),
+        }
+    }
+}
+
+/// Returns an input line of `pub --json`. `payload` is base64.
+pub fn format_frame_line(track: &str, is_group_start: bool, payload: &str) -> String {
+    let frame = json!({"type": "frame", "track": track, "group_start": is_group_start, "payload": payload});
+    format!("{frame}\n")
+}
+
+/// Lists the times in `period` at `rate` per second, beginning with its start.
+pub fn list_ticks(period: Range<Seconds>, rate: f64) -> impl Iterator<Item = Seconds> {
+    (0..).map(move |index| period.start + f64::from(index) / rate).take_while(move |&time| time < period.end)
+}
+
+/// Returns whether `path` equals `prefix` or lies below it, by whole segments.
+pub fn is_covered(path: &str, prefix: &str) -> bool {
+    prefix == "/" || path.strip_prefix(prefix).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+fn to_strings(prefixes: &[&str]) -> Vec<String> {
+    prefixes.iter().map(ToString::to_string).collect()
+}
