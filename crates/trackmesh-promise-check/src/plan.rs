@@ -251,6 +251,10 @@ pub fn format_frame_line(track: &str, is_group_start: bool, payload: &str) -> St
     format!("{frame}\n")
 }
 
+pub fn format_end_line(track: &str) -> String {
+    format!("{}\n", json!({"type": "end", "track": track}))
+}
+
 /// Lists the times in `period` at `rate` per second, beginning with its start.
 pub fn list_ticks(period: Range<Seconds>, rate: f64) -> impl Iterator<Item = Seconds> {
     (0..).map(move |index| period.start + f64::from(index) / rate).take_while(move |&time| time < period.end)

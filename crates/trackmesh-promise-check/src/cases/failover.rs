@@ -41,12 +41,12 @@ pub fn build_alternating_crashes(interval: Seconds, round_trip: Seconds) -> Plan
     plan
 }
 
-/// A subscriber's links to its two relays are cut in turn.
-pub fn build_alternating_cuts() -> Plan {
+/// A subscriber lists relays 1 and 2, over links 2 and 3. `faults` silence them in turn.
+pub fn build_alternating_silences(faults: [Fault; 2]) -> Plan {
     let mut plan = enable_security(create_mesh(3, [(1, 0), (2, 0)]));
     plan.add_subscriber(&[1, 2], &["/league"]);
-    plan.links[2..].iter_mut().for_each(|link| link.round_trip = 0.25);
-    add_alternating_outages(&mut plan, 2.0, [2, 3].map(create_cut));
+    plan.links.iter_mut().for_each(|link| link.round_trip = 0.25);
+    add_alternating_outages(&mut plan, 2.0, faults);
     plan
 }
 

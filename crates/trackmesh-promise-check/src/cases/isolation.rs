@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use super::common::*;
-use crate::plan::{Edit, LOAD_PREFIX, LoadClient, Plan, Seconds, format_frame_line, list_ticks};
+use crate::plan::{
+    Edit, LOAD_PREFIX, LoadClient, Plan, Seconds, format_end_line, format_frame_line, list_ticks,
+};
 
 /// A publisher that is cut off starts 1,120 epochs of one path, and one more after it has reconnected.
 pub fn build_epochs_without_relay() -> Plan {
@@ -24,17 +26,17 @@ pub fn build_huge_interest_sets() -> Plan {
     let mut plan = create_mesh(26, (1..26).map(|relay| (relay, 0)));
     for origin in 2..26 {
         let publisher = plan.add_publisher(&[origin]);
-        plan.add_publication(publisher, &format!("{LOAD_PREFIX}/match/cam-{origin}"), 0.0..24.0, VIDEO);
+        plan.add_publication(publisher, &format!("{LOAD_PREFIX}/match/cam-{origin}"), 0.0..34.0, VIDEO);
     }
     plan.add_subscriber(&[1], &[&format!("{LOAD_PREFIX}/match/cam-2")]);
     for client in 0..3 {
         let edits = [
             (2.0, create_numbered_interest(client * 65_536..(client + 1) * 65_536)),
-            (18.0, Edit::from_prefixes(&[])),
+            (26.0, Edit::from_prefixes(&[])),
         ];
         add_load_subscriber(&mut plan, edits);
     }
-    plan.sampling_start = 22.0;
+    plan.sampling_start = 32.0;
     plan
 }
 
@@ -49,7 +51,7 @@ pub fn build_link_prefix_limit() -> Plan {
     plan
 }
 
-/// Ten watchers a second list one track at an origin that has 300,000.
+/// Every 2 s, a watcher lists the 300,000 tracks of an origin.
 pub fn build_watchers_at_large_origin() -> Plan {
     let mut plan = create_bystander_chain(30.0);
     let format_track =
@@ -58,8 +60,8 @@ pub fn build_watchers_at_large_origin() -> Plan {
     let input =
         batches.map(|(time, batch)| (time, (batch * 1000..(batch + 1) * 1000).map(format_track).collect()));
     add_load_client(&mut plan, 0, 0.0, "pub --json", input.collect());
-    for time in list_ticks(13.0..26.0, 10.0) {
-        add_load_client(&mut plan, 0, time, &format!("ls {LOAD_PREFIX}/match-0/0"), Vec::new());
+    for time in list_ticks(13.0..26.0, 0.5) {
+        add_load_client(&mut plan, 0, time, &format!("ls {LOAD_PREFIX}"), Vec::new());
     }
     plan.sampling_start = 28.0;
     plan
@@ -81,9 +83,17 @@ pub fn build_idle_epochs() -> Plan {
 pub fn build_many_parked_epochs() -> Plan {
     let mut plan = create_bystander_chain(20.0);
     let arguments = format!("pub --count 128 --fps 1 --group-frames 1 --frame-bytes 8 {LOAD_PREFIX}/match");
-    for time in list_ticks(0.0..4.0, 20.0).chain(list_ticks(7.45..16.0, 0.5)) {
+    for time in list_ticks(0.0..4.0, 20.0) {
         add_load_client(&mut plan, 0, time, &arguments, Vec::new());
     }
+    let format_epoch = |index| {
+        let path = format!("{LOAD_PREFIX}/match/{index}");
+        format_frame_line(&path, true, "") + &format_end_line(&path)
+    };
+    let epoch_times =
+        list_ticks(7.5..16.0, 0.5).flat_map(|time| list_ticks(time - 0.004..time + 0.03, 500.0));
+    let input = epoch_times.map(|time| (time, (0..128).map(format_epoch).collect())).collect();
+    add_load_client(&mut plan, 0, 0.0, "pub --json", input);
     let (cover, uncover) = (Edit::from_prefixes(&[LOAD_PREFIX]), Edit::from_prefixes(&[]));
     let toggles =
         list_ticks(6.0..16.0, 0.5).flat_map(|time| [(time, uncover.clone()), (time + 1.5, cover.clone())]);

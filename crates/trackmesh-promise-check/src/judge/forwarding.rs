@@ -3,10 +3,12 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use super::intervals::ALL_TIME;
 use super::{CONVERGENCE_TIMEOUT, Evidence, Rule, Violation};
-use crate::history::Sample;
-use crate::plan::{LOAD_PREFIX, Node, is_covered};
+use crate::history::{Counters, Sample};
+use crate::plan::{LOAD_PREFIX, Node, Seconds, is_covered};
+
+/// How long after a path change the old path may still have records in flight.
+const PATH_CHANGE_DURATION: Seconds = 0.5;
 
 pub fn check_sends(evidence: &Evidence, violations: &mut Vec<Violation>) {
     let disrupted_times = evidence.compute_disrupted_times();
@@ -72,36 +74,36 @@ fn list_cursors(sample: &Sample, receiver: Node) -> impl Iterator<Item = ((&str,
     })
 }
 
-/// Checks the last sample of each relay before the first fault or path change.
+/// Checks each pair of consecutive samples that is not near a fault or a path change.
 pub fn check_duplicate_traffic(evidence: &Evidence, violations: &mut Vec<Violation>) {
     let (plan, history) = (evidence.plan, evidence.history);
-    let mut deadline = history.faults.first().map_or(ALL_TIME.end, |&(time, _)| time);
-    // Without a fault, only a lack of capacity is a reason to change a path.
-    if plan.links.iter().any(|link| link.bit_rate.is_some()) {
-        let sample_pairs = history.samples.iter().flat_map(|samples| samples.array_windows());
-        let changes = sample_pairs
-            .filter(|[before, after]| before.counters.upstream_changes < after.counters.upstream_changes);
-        deadline = changes.map(|[before, _]| before.period.start).fold(deadline, f64::min);
-    }
+    let path_changes = (history.samples.iter().flat_map(|samples| samples.array_windows()))
+        .filter(|[before, after]| before.counters.upstream_changes != after.counters.upstream_changes)
+        .map(|[before, after]| before.period.start..after.period.end + PATH_CHANGE_DURATION);
+    let excused_times = evidence.compute_disrupted_times().union(&path_changes.collect());
     let publications = plan.publications.iter().zip(&history.publications);
     let published_bytes: usize = publications
-        .map(|(publication, record)| {
-            publication.format.frame_bytes * record.frame_times.partition_point(|&time| time < deadline)
-        })
+        .map(|(publication, record)| publication.format.frame_bytes * record.frame_times.len())
         .sum();
 
     for (relay, samples) in history.samples.iter().enumerate() {
-        let Some(sample) = samples.iter().rfind(|sample| sample.period.end < deadline) else { continue };
-        let (received_bytes, duplicate_bytes) =
-            (sample.counters.payload_bytes_received, sample.counters.duplicate_bytes_received);
-        if duplicate_bytes > 0 || (plan.load_clients.is_empty() && received_bytes > published_bytes as u64) {
-            let detail = format!(
-                "{} had received {received_bytes} of {published_bytes} published bytes by {:.2} s, and counted \
-                 {duplicate_bytes} as duplicates",
-                Node::Relay(relay),
-                sample.period.end,
-            );
-            violations.push(Violation::new(Rule::DuplicateTraffic, detail));
-        }
+        let violation = samples.array_windows().find_map(|[before, after]| {
+            let period = before.period.start..after.period.end;
+            let Counters { duplicate_bytes_received, payload_bytes_received, .. } = after.counters;
+            let has_counted_duplicate = duplicate_bytes_received > before.counters.duplicate_bytes_received;
+            let has_uncounted_duplicate = plan.load_clients.is_empty()
+                && history.faults.is_empty()
+                && payload_bytes_received > published_bytes as u64 + duplicate_bytes_received;
+            (has_uncounted_duplicate || (has_counted_duplicate && !excused_times.overlaps(period.clone())))
+                .then(|| {
+                    format!(
+                        "{} during {period:.2?} s: from {:?} to {:?}, of {published_bytes} published bytes",
+                        Node::Relay(relay),
+                        before.counters,
+                        after.counters,
+                    )
+                })
+        });
+        violations.extend(violation.map(|detail| Violation::new(Rule::DuplicateTraffic, detail)));
     }
 }

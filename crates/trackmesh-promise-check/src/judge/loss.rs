@@ -93,7 +93,7 @@ impl<'a> Delivery<'a> {
         let mut start = count_frames_before(period.start + delay + SCHEDULING_TOLERANCE)
             .next_multiple_of(self.group_frames);
         let mut end = count_frames_before(period.end - RETENTION);
-        for event in self.list_events(0..self.subscription.events.len()) {
+        for (_, event) in self.list_events(0..self.subscription.events.len()) {
             match event {
                 Event::TrackStarted { group, .. } => start = start.min(group * self.group_frames),
                 Event::TrackEnded { reason, .. } if reason == "finished" => end = usize::MAX,
@@ -115,21 +115,21 @@ impl<'a> Delivery<'a> {
             .range(index..)
             .next()
             .map_or(self.subscription.events.len(), |(_, &event_index)| event_index);
-        self.list_events(start..end).any(|event| match event {
+        self.list_events(start..end).any(|(time, event)| match event {
             Event::Gap { first_group, last_group, .. } => {
                 (*first_group..=*last_group).contains(&(index / self.group_frames))
             }
             Event::TrackEnded { reason, .. } => reason != "finished" && reason != "uncovered",
             Event::TrackSkipped { .. } => true,
-            Event::PrefixGap { .. } => self.received.is_empty(),
+            Event::PrefixGap { .. } => self.received.is_empty() && *time > self.frame_times[0],
             _ => false,
         })
     }
 
     /// Lists the events at `indices`, except those of other epochs.
-    fn list_events(&self, indices: Range<usize>) -> impl Iterator<Item = &Event> {
-        let events = indices.map(|index| &self.subscription.events[index].1);
-        events.filter(|event| event.get_track().is_none_or(|(_, epoch)| Some(epoch) == self.epoch))
+    fn list_events(&self, indices: Range<usize>) -> impl Iterator<Item = &(Seconds, Event)> {
+        let events = indices.map(|index| self.subscription.events[index]);
+        events.filter(|(_, event)| event.get_track().is_none_or(|(_, epoch)| Some(epoch) == self.epoch))
     }
 }
 

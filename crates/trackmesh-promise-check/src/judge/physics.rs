@@ -90,6 +90,8 @@ fn is_other_source_selected(
 }
 
 /// Passes every frame of the run through one queue that has the capacity of all paths together.
+///
+/// No promise fixes the order among tracks, so each frame gets the longest delay of its busy period.
 fn compute_queue_delays(
     evidence: &Evidence,
     publisher: usize,
@@ -109,10 +111,17 @@ fn compute_queue_delays(
     }
     frames.sort_by(|left, right| left.0.total_cmp(&right.0));
     let mut idle_time = Seconds::NEG_INFINITY;
-    let queue_delays = frames.into_iter().map(|(send_time, frame)| {
+    // Each entry is a frame, its delay, and whether it found the queue busy.
+    let mut entries = Vec::new();
+    for (send_time, frame) in frames {
+        let is_busy = idle_time > send_time;
         let bit_count = 8 * evidence.plan.publications[frame.publication].format.frame_bytes;
         idle_time = idle_time.max(send_time) + bit_count as f64 / (bit_rate * PAYLOAD_SHARE);
-        (frame, idle_time - send_time)
+        entries.push((frame, idle_time - send_time, is_busy));
+    }
+    let queue_delays = entries.chunk_by(|_, &(.., is_busy)| is_busy).flat_map(|busy_period| {
+        let max_delay = busy_period.iter().map(|&(_, delay, _)| delay).fold(0.0, f64::max);
+        busy_period.iter().map(move |&(frame, ..)| (frame, max_delay))
     });
     queue_delays.collect()
 }

@@ -5,14 +5,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout};
 use tokio::sync::watch;
 
 use super::recorder::Recorder;
 use crate::payload::{FrameId, encode_payload};
-use crate::plan::{Plan, Seconds, format_frame_line};
+use crate::plan::{Plan, Seconds, format_end_line, format_frame_line};
 
 /// Writes the frames and ends of all publications of `publisher`, and then closes `stdin`.
 pub async fn write_frames(
@@ -39,7 +38,7 @@ pub async fn write_frames(
                 let payload = encode_payload(FrameId { publication, index }, format.frame_bytes);
                 format_frame_line(track, index % format.group_frames == 0, &payload)
             }
-            None => format!("{}\n", json!({"type": "end", "track": track})),
+            None => format_end_line(track),
         };
         recorder.sleep_until(time).await;
         recorder.update_history(|history, time| match frame_index {
