@@ -34,7 +34,7 @@ struct Arguments {
     /// Determines topologies, edits and fault times
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Cases to run at once [default: the available cores, up to 12]
+    /// Cases to run at once [default: the available cores, from 4 to 12]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
     /// Run only the cases that are flagged for continuous integration
@@ -61,7 +61,8 @@ fn main() -> Result<ExitCode> {
     let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
 
-    let job_count = arguments.jobs.map_or(thread::available_parallelism()?.get().min(12), NonZeroUsize::get);
+    let job_count =
+        arguments.jobs.map_or(thread::available_parallelism()?.get().clamp(4, 12), NonZeroUsize::get);
     let queue = Mutex::new(cases.iter());
     let take_case = || queue.lock().expect("`next` does not panic").next();
     let run_job = || {

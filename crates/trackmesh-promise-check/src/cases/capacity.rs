@@ -1,13 +1,19 @@
 //! Links that are too slow for their traffic.
 
-use super::common::*;
-use crate::plan::Plan;
+use std::ops::Range;
 
-/// A 3 Mbit/s track crosses a diamond whose cheaper path has half of that on its last link.
-pub fn build_slow_cheapest_path() -> Plan {
+use super::common::*;
+use crate::plan::{Plan, Seconds};
+
+/// A 3 Mbit/s track crosses a diamond whose cheaper path has half of that on its last link. That link
+/// is cut during `cut_period`.
+pub fn build_slow_cheapest_path(cut_period: Option<Range<Seconds>>) -> Plan {
     let mut plan = create_diamond();
     plan.links[1].bit_rate = Some(1.5e6);
     add_camera(&mut plan, &[0], 0.0..30.0, create_format(3e6));
+    if let Some(period) = cut_period {
+        plan.add_outage(period, create_cut(1));
+    }
     plan.add_subscriber(&[3], &["/league"]);
     plan
 }

@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use super::common::*;
-use crate::plan::{
-    Edit, LOAD_PREFIX, LoadClient, Plan, Seconds, format_end_line, format_frame_line, list_ticks,
-};
+use crate::plan::{Edit, LOAD_PREFIX, LoadClient, Plan, Seconds, format_frame_line, list_ticks};
 
 /// A publisher that is cut off starts 1,120 epochs of one path, and one more after it has reconnected.
 pub fn build_epochs_without_relay() -> Plan {
@@ -82,18 +80,17 @@ pub fn build_idle_epochs() -> Plan {
 /// A subscriber repeatedly drops and covers 128 paths with 80 epochs each, while new epochs start.
 pub fn build_many_parked_epochs() -> Plan {
     let mut plan = create_bystander_chain(20.0);
+    plan.links[0].bit_rate = Some(20e6);
+    plan.links[0].round_trip = 0.02;
     let arguments = format!("pub --count 128 --fps 1 --group-frames 1 --frame-bytes 8 {LOAD_PREFIX}/match");
     for time in list_ticks(0.0..4.0, 20.0) {
         add_load_client(&mut plan, 0, time, &arguments, Vec::new());
     }
-    let format_epoch = |index| {
-        let path = format!("{LOAD_PREFIX}/match/{index}");
-        format_frame_line(&path, true, "") + &format_end_line(&path)
-    };
-    let epoch_times =
-        list_ticks(7.5..16.0, 0.5).flat_map(|time| list_ticks(time - 0.004..time + 0.03, 500.0));
-    let input = epoch_times.map(|time| (time, (0..128).map(format_epoch).collect())).collect();
-    add_load_client(&mut plan, 0, 0.0, "pub --json", input);
+    let frames: String =
+        (0..128).map(|index| format_frame_line(&format!("{LOAD_PREFIX}/match/{index}"), true, "")).collect();
+    for time in list_ticks(7.5..16.0, 0.5).flat_map(|time| list_ticks(time..time + 0.04, 250.0)) {
+        add_load_client(&mut plan, 0, 4.0, "pub --json", vec![(time, frames.clone())]);
+    }
     let (cover, uncover) = (Edit::from_prefixes(&[LOAD_PREFIX]), Edit::from_prefixes(&[]));
     let toggles =
         list_ticks(6.0..16.0, 0.5).flat_map(|time| [(time, uncover.clone()), (time + 1.5, cover.clone())]);

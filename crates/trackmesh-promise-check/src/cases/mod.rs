@@ -40,7 +40,8 @@ const CASES: &[(Suite, &str, PlanBuilder)] = &[
     (Full, "isolation-watchers-at-large-origin", |_| build_watchers_at_large_origin()),
     (Full, "isolation-idle-epochs", |_| build_idle_epochs()),
     (Full, "isolation-many-parked-epochs", |_| build_many_parked_epochs()),
-    (Full, "capacity-slow-cheapest-path", |_| build_slow_cheapest_path()),
+    (Full, "capacity-slow-cheapest-path", |_| build_slow_cheapest_path(None)),
+    (Full, "capacity-slow-path-then-cut", |_| build_slow_cheapest_path(Some(12.0..30.0))),
     (Full, "capacity-two-partial-paths", |_| build_two_partial_paths()),
     (Full, "capacity-overloaded-link", |_| build_overloaded_link(None)),
     (Full, "capacity-max-lag", |_| build_overloaded_link(Some(500))),
@@ -106,8 +107,8 @@ const CASES: &[(Suite, &str, PlanBuilder)] = &[
     (Full, "epoch-after-lagging-tail", |_| build_epoch_after_lagging_tail()),
     (Full, "epoch-from-distant-origin", |_| build_distant_older_epoch()),
     (Full, "source-brief-second", |_| build_second_source(2.4..3.2, None)),
-    (Full, "source-crash", |_| build_second_source(1.0..12.0, Some(Kill(Publisher(1))))),
-    (Full, "source-pause", |_| build_second_source(1.0..12.0, Some(Pause(Publisher(1))))),
+    (Ci, "source-crash", |_| build_second_source(1.0..12.0, Some(Kill(Publisher(1))))),
+    (Ci, "source-pause", |_| build_second_source(1.0..12.0, Some(Pause(Publisher(1))))),
     (Full, "source-race", |_| build_racing_sources()),
 ];
 

@@ -111,11 +111,12 @@ impl Violation {
         Self { promise, rule, detail }
     }
 
-    /// A loss or duplicate that begins at `time` breaks P2 if an edit kept the track at about that time.
+    /// A loss or duplicate that begins at `time` breaks P2 if an edit then kept a running track.
     fn in_subscription(rule: Rule, subscription: &Subscription, time: Seconds, detail: &str) -> Self {
         let subscriber = Node::Subscriber(subscription.subscriber);
         let mut violation = Self::new(rule, format!("{subscriber}, {}: {detail}", subscription.path));
         if matches!(rule, Rule::AvoidableLoss | Rule::Duplicate)
+            && subscription.events.first().is_some_and(|(first_time, _)| *first_time < time)
             && subscription.edit_times.iter().any(|edit_time| (edit_time - time).abs() < SCHEDULING_TOLERANCE)
         {
             violation.promise = "P2";
