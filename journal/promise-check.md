@@ -30,6 +30,8 @@ protocol, checker or simulator crates.
   for 0.48 s. That breaks no promise, so the case passes and the stall is only printed.
 - Three huge interest sets held for 16 s caused a loss in one run of two, and otherwise a stall of 9 s. They
   are now held for 24 s.
+- Beside 200 idle epochs for 22 s, a bystander lagged by 13 to 17 s and failed in one run of two. The case
+  now lasts 40 s.
 - A subscriber whose two relays are silent in turn lost nothing with 250 ms on its own links alone. With
   250 ms on the relays' links too, it loses 13 to 45%.
 - Three variants of `isolation-many-parked-epochs` did not provoke the oversized `UNPARK`. The case passes

@@ -67,7 +67,7 @@ pub fn build_watchers_at_large_origin() -> Plan {
 
 /// 200 publishers each leave an idle epoch of one path, which the bystander also covers.
 pub fn build_idle_epochs() -> Plan {
-    let mut plan = create_bystander_chain(22.0);
+    let mut plan = create_bystander_chain(40.0);
     plan.add_edit(0, 0.0, Edit::from_prefixes(&["/league", LOAD_PREFIX]));
     let path = format!("{LOAD_PREFIX}/match/camera");
     for time in list_ticks(1.0..5.0, 50.0) {
