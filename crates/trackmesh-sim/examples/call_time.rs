@@ -2,7 +2,7 @@
 //! serves no other session during a call.
 
 use clap::Parser;
-use trackmesh_proto::Event;
+use trackmesh_proto::{Event, Limits};
 use trackmesh_sim::oracle::mesh::check_agreement;
 use trackmesh_sim::{CheckResult, LinkConfig, Observation, World, parse_path, parse_prefixes, seconds};
 
@@ -27,6 +27,7 @@ fn main() -> CheckResult {
     world.add_link(edge, core, LinkConfig::default());
     let publisher = world.add_publisher("publisher", &[origin]);
     let subscriber = world.add_subscriber("subscriber", &[edge]);
+    let watcher = world.add_watcher("watcher", &[origin]);
     let tracks = Vec::from_iter((0..track_count).map(|index| {
         let path = parse_path(&format!("/league/match-{}/cam-{}/720p", index % 1_000, index / 1_000));
         world
@@ -38,7 +39,7 @@ fn main() -> CheckResult {
     println!("|---|--:|--:|--:|--:|--:|--:|");
     let mut measure_event = |name: &str, apply_event: &dyn Fn(&mut World)| {
         apply_event(&mut world);
-        for track in &tracks {
+        for track in if world.has_process(publisher) { &tracks[..] } else { &[] } {
             world
                 .update_publisher(publisher, |core, now| core.write_frame(now, *track, true, &[0; 20]))
                 .expect("no track ends");
@@ -61,5 +62,20 @@ fn main() -> CheckResult {
     measure_event("primary crash", &|world| world.crash_node(primary))?;
     measure_event("primary restart", &|world| world.restart_node(primary))?;
     measure_event("primary power loss", &|world| world.power_off_node(primary))?;
-    measure_event("origin crash", &|world| world.crash_node(origin))
+    let set_watch = |world: &mut World, prefixes: &[&str]| {
+        world.update_watcher(watcher, |core, now| core.set_interest(now, parse_prefixes(prefixes)));
+    };
+    measure_event("watch", &|world| set_watch(world, &["/league"]))?;
+    measure_event("unwatch", &|world| set_watch(world, &[]))?;
+    let format_prefix = |index| format!("/league/match-{}/cam-{}", index % 1_000, index / 1_000);
+    let cameras = Vec::from_iter((0..Limits::default().max_client_prefixes).map(format_prefix));
+    let cameras = Vec::from_iter(cameras.iter().map(String::as_str));
+    measure_event("split into 65,536 prefixes", &|world| set_interest(world, &cameras))?;
+    measure_event("merge them", &|world| set_interest(world, &["/league"]))?;
+    measure_event("split again", &|world| set_interest(world, &cameras))?;
+    measure_event("primary restart with them", &|world| world.restart_node(primary))?;
+    measure_event("primary crash with them", &|world| world.crash_node(primary))?;
+    measure_event("origin restart", &|world| world.restart_node(origin))?;
+    measure_event("subscriber crash", &|world| world.crash_node(subscriber))?;
+    measure_event("publisher crash", &|world| world.crash_node(publisher))
 }

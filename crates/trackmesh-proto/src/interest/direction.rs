@@ -1,6 +1,7 @@
 //! The state of one session direction that both ends keep equal (P3), and the cut (E2, E3).
 
 use super::{Cut, CutStep, InterestSet, RouteKey, RouteState, Routes};
+use crate::context::Context;
 use crate::status::{DirectionStatus, InterestStatus};
 use crate::{EditError, EditId, OriginFilter, Prefix};
 
@@ -51,8 +52,10 @@ impl DirectionState {
         self.route_change_count
     }
 
-    pub fn mark_synced(&mut self, origin: OriginFilter, prefix: Prefix) {
-        self.synced.update(origin, |synced| synced.insert(prefix));
+    pub fn mark_synced(&mut self, context: &mut Context, origin: OriginFilter, prefix: Prefix) {
+        if let Some(old_set) = self.synced.update(origin, |synced| synced.insert_or_rebuild(prefix)) {
+            context.free_in_slices(old_set.into_members());
+        }
     }
 
     /// Takes one step of `cut`. The responder applies a cut where it writes the marker, and the requester

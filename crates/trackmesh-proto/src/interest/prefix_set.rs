@@ -9,6 +9,9 @@ use crate::{OriginFilter, Path, Prefix};
 /// Most sets are this small, and scanning them is faster than building a range.
 const MAX_LINEAR_SEARCH_LENGTH: usize = 4;
 
+/// Removing fewer members one by one takes about 0.1 ms.
+const MIN_REBUILD_LENGTH: usize = 256;
+
 /// A set of non-nested prefixes. Operations take logarithmic time plus the size of their result.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct PrefixSet(BTreeSet<Prefix>);
@@ -94,6 +97,20 @@ impl PrefixSet {
             return Vec::new();
         }
         self.0.extract_if(prefix.to_range(), |_| true).collect()
+    }
+
+    /// Like [`Self::insert`], but rebuilds the set if that is less work. Returns the old set if it does.
+    pub(crate) fn insert_or_rebuild(&mut self, prefix: Prefix) -> Option<Self> {
+        let is_mostly_nested =
+            self.iter_within(&prefix).nth(MIN_REBUILD_LENGTH.max(self.len() / 2)).is_some();
+        let others = is_mostly_nested.then(|| {
+            let [before, after] =
+                [self.0.range::<Path, _>(..&prefix), self.0.range(prefix.to_upper_bound()..)];
+            Self(before.chain(after).cloned().collect())
+        });
+        let old_set = others.map(|others| std::mem::replace(self, others));
+        self.insert(prefix);
+        old_set
     }
 
     /// Applies one prefix of an edit's `remove` list.

@@ -3,9 +3,9 @@
 use std::hint::black_box;
 use std::ops::{Index, IndexMut};
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
-use crate::collections::{HashMap, reserve_tightly};
+use crate::collections::{HashMap, ShardedMap, reserve_tightly};
 use crate::context::{Channel, Context};
 use crate::interest::Availability;
 use crate::responder::{Cursor, NewRecord, Responder};
@@ -17,7 +17,7 @@ use crate::{OriginFilter, Path, Prefix, Seq};
 pub(super) struct FanOut {
     responders: SlotTable<Responder>,
     /// The sorted sessions that have each prefix in their interest set.
-    interest: HashMap<OriginFilter, HashMap<Prefix, SmallVec<[Slot; 4]>>>,
+    interest: HashMap<OriginFilter, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     /// The sessions that have a cursor for each track, sorted by slot.
     readers: TrackColumn<Vec<Reader>>,
     /// Whether a cursor of the track may be parked or without a route.
@@ -49,7 +49,10 @@ impl FanOut {
     }
 
     pub fn index_prefix(&mut self, slot: Slot, origin: OriginFilter, prefix: Prefix) {
-        let slots = self.interest.entry(origin).or_default().entry(prefix).or_default();
+        let by_prefix = self.interest.entry(origin).or_default();
+        let Some(slots) = by_prefix.get_mut(&prefix) else {
+            return by_prefix.insert(prefix, smallvec![slot]);
+        };
         slots.insert(slots.partition_point(|other| *other < slot), slot);
     }
 
@@ -87,7 +90,7 @@ impl FanOut {
     pub fn has_interest(&self, origin: OriginFilter, path: &Path) -> bool {
         self.interest
             .get(&origin)
-            .is_some_and(|by_prefix| path.ancestor_keys().any(|key| by_prefix.contains_key(key)))
+            .is_some_and(|by_prefix| path.ancestor_keys().any(|key| by_prefix.get_entry(key).is_some()))
     }
 
     #[inline]
@@ -140,7 +143,7 @@ impl FanOut {
         } else if let Some(state) = availability.to_announced_state()
             && let Some(by_prefix) = self.interest.get(&origin)
         {
-            for (prefix, slots) in track.path.ancestor_keys().filter_map(|key| by_prefix.get_key_value(key)) {
+            for (prefix, slots) in track.path.ancestor_keys().filter_map(|key| by_prefix.get_entry(key)) {
                 for slot in slots {
                     self.responders[*slot].schedule_announcement(
                         context,

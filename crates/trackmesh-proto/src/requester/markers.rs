@@ -112,7 +112,12 @@ impl Requester {
         self.uncovered_paths.is_empty()
     }
 
-    pub(super) fn handle_synced(&mut self, origin: OriginFilter, prefix: Prefix) -> Result<(), CloseReason> {
+    pub(super) fn handle_synced(
+        &mut self,
+        context: &mut Context,
+        origin: OriginFilter,
+        prefix: Prefix,
+    ) -> Result<(), CloseReason> {
         if !self.state.get_interest().get(origin).contains(&prefix) {
             return Err(CloseReason::violation(format!(
                 "SYNCED names prefix {prefix}, which is not in the interest set"
@@ -120,7 +125,7 @@ impl Requester {
         }
         let synced = self.state.get_synced().get(origin);
         let listed_paths = prefix.subtract_prefixes(synced.iter_within(&prefix).take(SLICE_LENGTH));
-        self.state.mark_synced(origin, prefix.clone());
+        self.state.mark_synced(context, origin, prefix.clone());
         self.events.push_back(RequesterEvent::Synced { origin, prefix, listed_paths });
         Ok(())
     }

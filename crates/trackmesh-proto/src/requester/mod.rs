@@ -16,7 +16,7 @@ use self::markers::InboundCut;
 pub(crate) use self::records::ReceivedRecord;
 pub(crate) use self::routes::InboundTrack;
 use crate::batch::Batch;
-use crate::collections::HashMap;
+use crate::collections::ShardedMap;
 use crate::context::{Channel, Context};
 use crate::interest::DirectionState;
 use crate::path::PathRanges;
@@ -37,7 +37,7 @@ pub(crate) struct Requester {
     parked_paths: PathRanges,
     tracks: TrackMap<InboundTrack>,
     /// The same tracks, by the peer's alias.
-    aliases: HashMap<Alias, (TrackId, EntryId)>,
+    aliases: ShardedMap<Alias, (TrackId, EntryId)>,
     fetches: Fetches,
     events: VecDeque<RequesterEvent>,
 }
@@ -188,7 +188,7 @@ impl Requester {
         self.fetches.check_no_repair()?;
         match message {
             PlaneMessage::Marker { edit_id } => self.handle_marker(context, store, edit_id),
-            PlaneMessage::Synced { origin, prefix } => self.handle_synced(origin, prefix),
+            PlaneMessage::Synced { origin, prefix } => self.handle_synced(context, origin, prefix),
             PlaneMessage::Announce(announce) => self.handle_announce(context, store, &announce),
             PlaneMessage::Unpark { origin, runs } => self.handle_unpark(store, origin, &runs),
             PlaneMessage::Withdraw { origin, alias } => self.handle_withdraw(store, origin, alias),

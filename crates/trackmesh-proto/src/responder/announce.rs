@@ -103,20 +103,20 @@ impl Responder {
             visit_count += 1;
         }
         output.finish(self.channel.plane);
-        self.write_synced(provider, batch);
+        self.write_synced(context, provider, batch);
         context.budget.spend(Work::Visit, visit_count);
         context
             .budget
             .spend(Work::Change, 1 + (self.state.count_route_changes() - old_change_count) as usize);
     }
 
-    fn write_synced(&mut self, provider: &impl TrackProvider, batch: &mut Batch<'_>) {
+    fn write_synced(&mut self, context: &mut Context, provider: &impl TrackProvider, batch: &mut Batch<'_>) {
         let Some((scope, origins)) = self.listings.finish_slice() else { return };
         // A marker or a path change may have unsynced an upstream while the listing waited for the socket.
         if origins.iter().all(|origin| provider.is_synced(*origin, &scope.1)) {
             self.listings.remove(&scope);
             let (origin, prefix) = scope;
-            self.state.mark_synced(origin, prefix.clone());
+            self.state.mark_synced(context, origin, prefix.clone());
             batch.write_message(self.channel.plane, PlaneMessage::Synced { origin, prefix });
         } else {
             self.events.push_back(ResponderEvent::ListingUnsynced { origin: scope.0, prefix: scope.1 });

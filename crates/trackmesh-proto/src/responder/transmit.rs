@@ -6,6 +6,7 @@ use super::cursor::{CursorState, QueueState};
 use super::scheduler::Class;
 use super::{Responder, TrackProvider};
 use crate::batch::Batch;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::store::{PREFETCH_LENGTH, TrackStore};
 
@@ -24,7 +25,7 @@ impl Responder {
         self.scheduler.may_skip_flush()
     }
 
-    /// Writes records and route changes. Returns whether the work budget has left some for another call.
+    /// Writes records and route changes. Returns whether some are left for another call.
     #[inline]
     pub fn poll_transmit(
         &mut self,
@@ -48,12 +49,16 @@ impl Responder {
                 _ => self.write_queue(context, provider, class, batch),
             });
             self.scheduler.charge_class(class, batch.len() - start);
+            if class != Class::Routes && batch.len() == start && !context.budget.has_capacity() {
+                break;
+            }
         }
-        self.send_buffer.set_open(batch.has_capacity());
+        let has_records = self.scheduler.select_class(false).is_some();
+        self.send_buffer.set_open(batch.has_capacity() && !has_records);
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();
         }
-        has_routes(self)
+        has_records || has_routes(self)
     }
 
     /// Serves the cursors of one class in round-robin order.
@@ -79,6 +84,7 @@ impl Responder {
             }
             // A join sends one record at a time, so that every first frame precedes any backlog.
             let max_bytes = if class == Class::Join { 1 } else { usize::MAX };
+            let start = batch.len();
             let has_more =
                 batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
             let cursor = &mut self.cursors[entry];
@@ -87,6 +93,13 @@ impl Responder {
                 self.scheduler.requeue(if has_joined { Class::Backlog } else { class }, entry);
             } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeRouteChange {
                 self.listings.insert_changed_track(cursor.track);
+            }
+            // The size of the batch bounds only the cursors that write to it.
+            if batch.len() == start {
+                context.budget.spend(Work::Change, 1);
+                if !context.budget.has_capacity() {
+                    return;
+                }
             }
         }
     }

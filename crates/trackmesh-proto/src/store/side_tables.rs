@@ -4,11 +4,10 @@ use std::hash::BuildHasher;
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
-use hashbrown::HashTable;
 use slab::Slab;
 
 use super::TrackId;
-use crate::collections::{compute_growth, reserve_tightly};
+use crate::collections::{ShardedTable, compute_growth, reserve_tightly};
 
 /// A value for every track.
 #[derive(Debug, Default)]
@@ -62,7 +61,7 @@ impl EntryId {
 #[derive(Debug)]
 pub(crate) struct TrackMap<T> {
     entries: Slab<T>,
-    ids: HashTable<EntryId>,
+    ids: ShardedTable<EntryId>,
     hasher: foldhash::fast::RandomState,
     /// Where [`TrackMap::pop`] continues.
     pop_index: usize,
@@ -101,7 +100,7 @@ impl<T: TrackEntry> TrackMap<T> {
         }
         let id = EntryId::from_index(self.entries.insert(entry));
         let compute_hash = |id: &EntryId| self.hasher.hash_one(self.entries[id.index()].get_track());
-        self.ids.insert_unique(compute_hash(&id), id, compute_hash);
+        self.ids.insert(id, compute_hash);
         id
     }
 
@@ -114,8 +113,7 @@ impl<T: TrackEntry> TrackMap<T> {
 
     pub fn remove(&mut self, id: EntryId) -> T {
         let entry = self.entries.remove(id.index());
-        let found = self.ids.find_entry(self.hasher.hash_one(entry.get_track()), |other| *other == id);
-        found.expect("`ids` lists every entry").remove();
+        self.ids.remove(self.hasher.hash_one(entry.get_track()), |other| *other == id);
         if self.entries.is_empty() {
             *self = Self::default();
         }
