@@ -72,7 +72,7 @@ impl Quotas {
             (max_grant_routes, "tracks of one publish grant (its share of `max_relay_entries`)")
         } else if relay_count >= max_relay_entries {
             (max_relay_entries, "tracks of this relay's publishers (`max_relay_entries`)")
-        } else if store.get_index().iter_epochs(path).count() >= MAX_EPOCHS_PER_PATH {
+        } else if store.has_epochs(path, MAX_EPOCHS_PER_PATH) {
             (MAX_EPOCHS_PER_PATH, "epochs")
         } else {
             return Ok(());

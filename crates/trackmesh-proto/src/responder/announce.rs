@@ -70,6 +70,7 @@ impl Responder {
         if self.cursors.get(id).is_some_and(|cursor| cursor.routes.get(origin) == Some(state)) {
             return;
         }
+        self.scheduled_epochs.extend(track.path_id.map(|path_id| (path_id, id)));
         if self.state.get_synced().get(origin).covers(&track.path) {
             self.listings.insert_changed_track(id);
         } else {
@@ -104,6 +105,9 @@ impl Responder {
         }
         output.finish(self.channel.plane);
         self.write_synced(context, provider, batch);
+        if !self.listings.has_output() {
+            self.scheduled_epochs.clear();
+        }
         context.budget.spend(Work::Visit, visit_count);
         context
             .budget
@@ -149,7 +153,7 @@ impl Responder {
                 remaining.push((origin, availability));
                 continue;
             };
-            if entry.is_none() && !is_sorted && self.schedule_older_epochs(provider.get_store(), id) {
+            if entry.is_none() && !is_sorted && self.schedule_older_epochs(provider.get_store(), id, origin) {
                 return;
             }
             let entry =
@@ -190,15 +194,26 @@ impl Responder {
 
     /// If other epochs of the path of the new track `id` have no active route, queues them all, oldest
     /// first, and returns true. A subscriber that has started one epoch would pass over an older one (D10).
-    fn schedule_older_epochs(&mut self, store: &TrackStore, id: TrackId) -> bool {
-        let is_inactive =
-            |other: &TrackId| self.cursors.get(*other).is_none_or(|cursor| !cursor.routes.has_active());
-        let mut ids = Vec::from_iter(store.get_index().iter_epochs_of(id).skip(1).filter(is_inactive));
+    fn schedule_older_epochs(&mut self, store: &TrackStore, id: TrackId, origin: OriginFilter) -> bool {
+        let (path, Some(path_id)) = (&store[id].path, store[id].path_id) else { return false };
+        let keys = (path_id, TrackId::default())..=(path_id, TrackId::MAX);
+        let scheduled = Vec::from_iter(self.scheduled_epochs.extract_if(keys, |_| true).map(|key| key.1));
+        // Once the path is listed, an epoch needs an announcement only if one has been scheduled.
+        let mut ids = match self.state.get_synced().get(origin).covers(path) {
+            true => Vec::from_iter(scheduled.into_iter().chain(store.get_initial_track(path_id))),
+            false => Vec::from_iter(store.get_index().iter_epochs(path)),
+        };
+        ids.retain(|other| {
+            *other != id
+                && store.get(*other).is_some_and(|track| track.path_id == Some(path_id))
+                && self.cursors.get(*other).is_none_or(|cursor| !cursor.routes.has_active())
+        });
         if ids.is_empty() {
             return false;
         }
         ids.push(id);
         ids.sort_unstable_by_key(|other| store[*other].get_epoch_order());
+        ids.dedup();
         self.listings.prepend_epochs(&ids);
         true
     }

@@ -15,7 +15,7 @@ mod send;
 mod send_buffer;
 mod transmit;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, Range};
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ use crate::context::{Channel, Context};
 use crate::interest::{Availability, Cut, DirectionState};
 use crate::path::PathRanges;
 use crate::statistics::Statistics;
-use crate::store::{EntryId, Track, TrackId, TrackMap, TrackStore};
+use crate::store::{EntryId, PathId, Track, TrackId, TrackMap, TrackStore};
 use crate::wire::{GapRange, PlaneMessage};
 use crate::{CloseReason, EditId, GapReason, OriginFilter, OriginId, Prefix, PrefixSet, Seq, Timestamp};
 
@@ -56,6 +56,8 @@ pub(crate) struct Responder {
     last_edit_at: Timestamp,
     resume_cursors: ResumeCursors,
     listings: Listings,
+    /// The scheduled announcements of paths that have several epochs.
+    scheduled_epochs: BTreeSet<(PathId, TrackId)>,
     cursors: TrackMap<Cursor>,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
@@ -168,6 +170,7 @@ impl Responder {
             last_edit_at,
             resume_cursors,
             listings,
+            scheduled_epochs: BTreeSet::new(),
             cursors,
             send_buffer,
             scheduler,

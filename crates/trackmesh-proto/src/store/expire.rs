@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use super::evict::Protection;
 use super::{Readers, TrackId, TrackStore};
-use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::timer::Timer;
+use crate::{OriginFilter, Timestamp};
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds one step of the sweep to about half a millisecond.
@@ -94,12 +94,13 @@ impl TrackStore {
         while let Some(origin) = self[id].origins.first() {
             self.remove_origin(id, *origin);
         }
+        self.remove_epoch(id);
         let track = self.tracks.remove(id.index());
         self.cache_bytes -= track.log.count_allocated_bytes();
         self.withdrawn_gaps.remove(&id);
-        self.index.remove_track(track.path, id);
+        self.index.remove_key(OriginFilter::ANY, &(track.path, id));
         if self.tracks.is_empty() {
-            (self.tracks, self.index, self.sweep_index) = Default::default();
+            (self.tracks, self.index, self.epochs, self.sweep_index) = Default::default();
         }
     }
 }

@@ -21,8 +21,6 @@ pub(crate) fn to_key_range(paths: Range<Path>) -> Range<TrackKey> {
 pub(crate) struct TrackIndex {
     /// The set of [`OriginFilter::ANY`] has every track.
     keys: HashMap<OriginFilter, BTreeSet<TrackKey>>,
-    /// Links the tracks of a path in a cycle, if it has several.
-    next_epochs: HashMap<TrackId, TrackId>,
 }
 
 impl TrackIndex {
@@ -33,10 +31,8 @@ impl TrackIndex {
         keys.take_while(move |key| key.0 == *path).map(|key| key.1)
     }
 
-    /// Iterates over the tracks that have the path of track `id`, starting with `id`.
-    pub fn iter_epochs_of(&self, id: TrackId) -> impl Iterator<Item = TrackId> {
-        let get_next = move |other: &TrackId| self.next_epochs.get(other).copied().filter(|next| *next != id);
-        std::iter::successors(Some(id), get_next)
+    pub(super) fn find_any_epoch(&self, path: &Path) -> Option<TrackId> {
+        self.iter_epochs(path).next()
     }
 
     pub fn iter_keys(&self, origin: OriginFilter, range: Range<TrackKey>) -> impl Iterator<Item = &TrackKey> {
@@ -98,25 +94,6 @@ impl TrackIndex {
             visited.extend(ranges);
         }
         ids
-    }
-
-    /// `other_epoch` is a track with the same path, if there is one.
-    pub(super) fn insert_track(&mut self, path: Path, id: TrackId, other_epoch: Option<TrackId>) {
-        self.insert_key(OriginFilter::ANY, (path, id));
-        if let Some(other) = other_epoch {
-            let next = self.next_epochs.insert(other, id).unwrap_or(other);
-            self.next_epochs.insert(id, next);
-        }
-    }
-
-    pub(super) fn remove_track(&mut self, path: Path, id: TrackId) {
-        match Vec::from_iter(self.iter_epochs_of(id).skip(1))[..] {
-            [] => None,
-            [other] => self.next_epochs.remove(&other),
-            [next, .., previous] => self.next_epochs.insert(previous, next),
-        };
-        self.next_epochs.remove(&id);
-        self.remove_key(OriginFilter::ANY, &(path, id));
     }
 
     pub(super) fn insert_key(&mut self, origin: OriginFilter, key: TrackKey) {

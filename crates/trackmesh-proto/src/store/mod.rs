@@ -1,5 +1,6 @@
 //! The tracks of one plane and their cached records (D1). No session appears here.
 
+mod epochs;
 mod evict;
 mod expire;
 mod gaps;
@@ -14,6 +15,8 @@ use std::time::Duration;
 
 use slab::Slab;
 
+use self::epochs::EpochIndex;
+pub(crate) use self::epochs::PathId;
 use self::evict::Evictor;
 pub(crate) use self::evict::Readers;
 pub(crate) use self::expire::Usage;
@@ -24,10 +27,8 @@ pub(crate) use self::track::{Track, TrackId};
 use crate::collections::compute_growth;
 use crate::context::Context;
 use crate::wire::{Announce, JoinPoint, PlaneKind, Record};
-use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
+use crate::{Alias, Epoch, OriginFilter, OriginId, Path, Seq, Timestamp};
 
-/// Exceeds the time for which relays hold an announcement before they write it.
-const AGE_TOLERANCE_MICROS: i64 = 50_000;
 /// One record follows several dependent pointers, each a cache miss. Taking one step for this many
 /// records at a time lets the processor overlap those misses.
 pub(crate) const PREFETCH_LENGTH: usize = 32;
@@ -39,6 +40,7 @@ pub(crate) struct TrackStore {
     plane: PlaneKind,
     tracks: Slab<Track>,
     index: TrackIndex,
+    epochs: EpochIndex,
     next_alias: Alias,
     max_segment_bytes: usize,
     cache_bytes: usize,
@@ -57,6 +59,7 @@ impl TrackStore {
             plane,
             tracks,
             index,
+            epochs: EpochIndex::default(),
             next_alias,
             max_segment_bytes,
             cache_bytes,
@@ -87,20 +90,14 @@ impl TrackStore {
         &self.index
     }
 
-    pub fn find(&self, path: &Path, epoch: Epoch) -> Option<TrackId> {
-        self.index.iter_epochs(path).find(|id| self[*id].epoch == epoch)
-    }
-
     /// Returns the track, which is created if it is new. It began at least `age` ago.
     pub fn insert(&mut self, context: &mut Context, path: &Path, epoch: Epoch, age: Duration) -> TrackId {
         let now = context.now;
-        let mut other_epoch = None;
-        let mut ids = self.index.iter_epochs(path).inspect(|id| other_epoch = Some(*id));
-        if let Some(id) = ids.find(|id| self.tracks[id.index()].epoch == epoch) {
-            self.tracks[id.index()].observe_age(now, age);
+        let other_epoch = self.index.find_any_epoch(path);
+        if let Some(id) = other_epoch.and_then(|other| self.find_epoch_of(other, epoch)) {
+            self.observe_age(now, id, age);
             return id;
         }
-        drop(ids);
         // Epochs share the text of their path, which saves memory, and cache misses in the index.
         let path = other_epoch.map_or(path, |other| &self[other].path).clone();
         if self.tracks.len() == self.tracks.capacity() {
@@ -109,7 +106,10 @@ impl TrackStore {
         let id =
             TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias, now, age)) as u32);
         self.next_alias += 1;
-        self.index.insert_track(path, id, other_epoch);
+        self.index.insert_key(OriginFilter::ANY, (path, id));
+        if let Some(other) = other_epoch {
+            self.insert_epoch(id, other);
+        }
         if self.len() == 1 {
             self.schedule_sweep(context);
         }
@@ -129,20 +129,10 @@ impl TrackStore {
 
     /// Records what `announce` says of track `id`.
     pub fn observe_announce(&mut self, now: Timestamp, id: TrackId, announce: &Announce) {
+        self.observe_age(now, id, announce.age);
         let track = &mut self.tracks[id.index()];
-        track.observe_age(now, announce.age);
         track.observe_join_point(announce.join);
         track.is_ended |= announce.is_ended;
-    }
-
-    /// Makes the new track `id` younger than the known epochs of about its age. Announcements that
-    /// have waited in a stalled link arrive together, so only their order is reliable (D10).
-    fn order_new_epoch(&mut self, id: TrackId) {
-        let max_start = self[id].start_micros + AGE_TOLERANCE_MICROS;
-        let starts =
-            self.index.iter_epochs_of(id).map(|other| self[other].start_micros + i64::from(other != id));
-        self.tracks[id.index()].start_micros =
-            starts.filter(|start| *start <= max_start).max().expect("the epochs include `id`");
     }
 
     pub fn observe_join_point(&mut self, id: TrackId, join: JoinPoint) {

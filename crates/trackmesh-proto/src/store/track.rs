@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::PathId;
 use crate::cache::Log;
 use crate::collections::CompactList;
 use crate::wire::{JoinPoint, Record, RecordKind};
@@ -12,6 +13,8 @@ use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
 pub(crate) struct TrackId(pub(super) u32);
 
 impl TrackId {
+    pub const MAX: Self = Self(u32::MAX);
+
     #[inline]
     pub(super) fn index(self) -> usize {
         self.0 as usize
@@ -35,6 +38,8 @@ pub(crate) struct Track {
     pub known_end: Seq,
     /// Whether some peer has an active or parked route of the track.
     pub has_inbound_route: bool,
+    /// Set while the store has another track with this path.
+    pub path_id: Option<PathId>,
     pub log: Log,
     /// The origins that have offered the track. A client knows none.
     pub origins: CompactList<OriginId>,
@@ -59,6 +64,7 @@ impl Track {
             head_seq,
             known_end,
             has_inbound_route,
+            path_id: None,
             log,
             origins,
             open_group_bytes,
@@ -82,11 +88,6 @@ impl Track {
     #[inline]
     pub fn is_open_group_above(&self, max_group_bytes: usize) -> bool {
         self.open_group_bytes as usize > max_group_bytes
-    }
-
-    /// Transit delay only ever shortens a reported age, so the earliest start is the best estimate.
-    pub(super) fn observe_age(&mut self, now: Timestamp, age: Duration) {
-        self.start_micros = self.start_micros.min(compute_start_micros(now, age));
     }
 
     #[inline]
@@ -127,6 +128,6 @@ impl Track {
     }
 }
 
-fn compute_start_micros(now: Timestamp, age: Duration) -> i64 {
+pub(super) fn compute_start_micros(now: Timestamp, age: Duration) -> i64 {
     now.as_micros() as i64 - age.as_micros() as i64
 }

@@ -1,4 +1,4 @@
-//! A subscriber's state for each covered track, and the choice between epochs of a path (D10).
+//! A subscriber's state for each covered track, and its timeouts (D10).
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::store::{Track, TrackId};
 use crate::{Seq, Timestamp};
 
 /// How long the tail of a running epoch may take to arrive once a younger epoch is available.
-const TAIL_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const TAIL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) enum Progress {
@@ -71,6 +71,40 @@ impl Subscription {
         matches!(self.progress, Progress::Delivering(_))
     }
 
+    pub fn is_from_start(&self) -> bool {
+        matches!(self.progress, Progress::FromStart)
+    }
+
+    pub fn get_last_record_time(&self) -> Timestamp {
+        self.activity.last_record_at
+    }
+
+    /// Returns the time since which two groups have been completed.
+    pub fn get_completion_time(&self) -> Timestamp {
+        self.activity.group_completions[0]
+    }
+
+    /// The minimum lets a failover finish, and a slow track coexist with one of short groups.
+    pub fn get_silence_deadline(&self, context: &Context) -> Timestamp {
+        self.activity.last_record_at + 2 * context.timers.unusable_timeout
+    }
+
+    /// The epoch before a withdrawn one may wait one retention for its tail, and another for a route.
+    pub fn get_turn_deadline(&self, context: &Context) -> Option<Timestamp> {
+        self.withdrawn_at.map(|time| time + 2 * context.timers.retention)
+    }
+
+    /// Returns when time alone next changes how this epoch compares with the others of its path.
+    pub fn get_next_deadline(&self, context: &Context, track: &Track) -> Option<Timestamp> {
+        let deadlines = [
+            self.is_from_start().then(|| self.announced_at + TAIL_TIMEOUT),
+            self.is_from_start().then(|| self.announced_at + context.timers.retention / 2),
+            (!track.is_ended).then(|| self.get_silence_deadline(context)),
+            self.get_turn_deadline(context),
+        ];
+        deadlines.into_iter().flatten().filter(|deadline| *deadline > context.now).min()
+    }
+
     /// Returns whether the track has known records that are still to be delivered.
     pub fn has_undelivered_records(&self, track: &Track) -> bool {
         match &self.progress {
@@ -79,14 +113,17 @@ impl Subscription {
         }
     }
 
-    pub fn sample_activity(&mut self, now: Timestamp, track: &Track) {
+    /// Returns whether the track has a new record.
+    pub fn sample_activity(&mut self, now: Timestamp, track: &Track) -> bool {
         let activity = &mut self.activity;
-        if std::mem::replace(&mut activity.head_seq, track.head_seq) != track.head_seq {
+        let has_new_record = std::mem::replace(&mut activity.head_seq, track.head_seq) != track.head_seq;
+        if has_new_record {
             activity.last_record_at = now;
         }
         for _ in (std::mem::replace(&mut activity.group, track.join.group)..track.join.group).take(2) {
             activity.group_completions = [activity.group_completions[1], now];
         }
+        has_new_record
     }
 
     /// Returns whether this delivered epoch, preempted since `preempted_at`, must now give way.
@@ -116,53 +153,4 @@ impl Subscription {
         };
         context.now >= deadline
     }
-}
-
-/// Returns the epoch of one path that should be delivered.
-pub(super) fn select_epoch(
-    context: &Context,
-    feed: &Feed,
-    epochs: &[(TrackId, &Subscription)],
-) -> Option<TrackId> {
-    let is_idle = !epochs.iter().any(|(_, subscription)| subscription.is_delivering());
-    let deliverable = epochs.iter().filter(|(id, subscription)| match subscription.progress {
-        Progress::Finished => false,
-        Progress::Joinable | Progress::Superseded(_) if feed[*id].is_ended => false,
-        Progress::Delivering(_) => subscription.interrupted_at.is_none(),
-        // A withdrawn epoch preempts none, but gets its turn, so that its loss is reported.
-        Progress::FromStart if subscription.withdrawn_at.is_some() => is_idle,
-        // The tail of a detached epoch never displaces a running epoch, or follows a younger one.
-        Progress::FromStart if feed.get_availability(*id) == Availability::Detached => {
-            let mut others =
-                epochs.iter().filter(|(other, _)| feed.is_available(*other)).map(|(other, _)| &feed[*other]);
-            others.all(|other| other.is_ended && other.start_micros < feed[*id].start_micros)
-        }
-        _ => feed.get_availability(*id) == Availability::Live,
-    });
-    let is_silent = |id: TrackId, subscription: &Subscription| {
-        let last_record_at = subscription.activity.last_record_at;
-        // The minimum lets a failover finish, and a slow track coexist with one of short groups.
-        context.now >= last_record_at + 2 * context.timers.unusable_timeout
-            && deliverable.clone().any(|(other_id, other)| {
-                *other_id != id && other.activity.group_completions[0] > last_record_at
-            })
-    };
-    let mut candidates =
-        deliverable.clone().filter(|(id, subscription)| feed[*id].is_ended || !is_silent(*id, subscription));
-    // Ended epochs that start at record 0 take no time to wait for, so they go first, oldest first.
-    let get_start = |(id, _): &&(TrackId, &Subscription)| (feed[*id].start_micros, feed[*id].alias);
-    let oldest_ended = candidates.clone().filter(|(id, _)| feed[*id].is_ended).min_by_key(get_start);
-    let current = candidates.clone().find(|(_, subscription)| subscription.is_delivering());
-    let youngest = candidates.clone().max_by_key(get_start)?;
-    if current.is_some() {
-        return Some(youngest.0);
-    }
-    let next = oldest_ended.unwrap_or(youngest);
-    // A relay interleaves the backlogs of several epochs, so the end of an older one may be about to arrive.
-    let may_precede = |other: &(TrackId, &Subscription)| {
-        matches!(other.1.progress, Progress::FromStart)
-            && get_start(&other) < get_start(&next)
-            && context.now < other.1.announced_at + TAIL_TIMEOUT
-    };
-    (!is_idle || !candidates.any(may_precede)).then_some(next.0)
 }

@@ -7,6 +7,7 @@ mod event;
 mod feed;
 mod interest;
 mod role;
+mod source_selector;
 mod subscriptions;
 mod tombstones;
 mod watcher;

@@ -8,9 +8,9 @@ use super::role::{Consumer, Receiver};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::interest::Availability;
-use crate::store::TrackId;
+use crate::store::{TrackColumn, TrackId, TrackKey, to_key_range};
 use crate::wire::PlaneKind;
-use crate::{ClientConfig, Path, Prefix, PrefixSet, Timestamp};
+use crate::{ClientConfig, Prefix, PrefixSet, Timestamp};
 
 /// The state machine of a watcher.
 pub struct WatcherCore(Engine<Receiver<Watcher>>);
@@ -45,9 +45,19 @@ impl WatcherCore {
 
 #[derive(Debug, Default)]
 struct Watcher {
-    /// The paths that the application has been told are live.
-    paths: BTreeSet<Path>,
+    /// The live or held epochs of the paths that the application has been told are live.
+    tracks: BTreeSet<TrackKey>,
+    is_listed: TrackColumn<bool>,
     events: VecDeque<ListingEvent>,
+}
+
+impl Watcher {
+    /// Returns whether another epoch lists the path of the unlisted track `id`.
+    fn is_path_listed(&self, feed: &Feed, id: TrackId) -> bool {
+        let to_key = |other| (feed[id].path.clone(), other);
+        feed[id].path_id.is_some()
+            && self.tracks.range(to_key(TrackId::default())..=to_key(TrackId::MAX)).next().is_some()
+    }
 }
 
 impl Consumer for Watcher {
@@ -61,8 +71,13 @@ impl Consumer for Watcher {
         interest: &PrefixSet,
     ) {
         for range in prefixes.iter().flat_map(|prefix| interest.list_uncovered_ranges(prefix)) {
-            self.events
-                .extend(self.paths.extract_if(range, |_| true).map(|track| ListingEvent::Removed { track }));
+            let mut last_path = None;
+            for (track, id) in self.tracks.extract_if(to_key_range(range), |_| true) {
+                self.is_listed[id] = false;
+                if last_path.replace(track.clone()).as_ref() != Some(&track) {
+                    self.events.push_back(ListingEvent::Removed { track });
+                }
+            }
         }
     }
 
@@ -79,13 +94,23 @@ impl Consumer for Watcher {
     ) {
         let path = &feed[id].path;
         if feed.get_availability(id) == Availability::Live {
-            if interest.covers(path) && self.paths.insert(path.clone()) {
-                self.events.push_back(ListingEvent::Added { track: path.clone() });
+            if !self.is_listed[id] && interest.covers(path) {
+                if !self.is_path_listed(feed, id) {
+                    self.events.push_back(ListingEvent::Added { track: path.clone() });
+                }
+                self.is_listed[id] = true;
+                self.tracks.insert((path.clone(), id));
             }
-        } else if !feed.get_store().get_index().iter_epochs_of(id).any(|id| feed.is_available(id))
-            && self.paths.remove(path)
-        {
-            self.events.push_back(ListingEvent::Removed { track: path.clone() });
+        } else if self.is_listed[id] && !feed.is_available(id) {
+            self.is_listed[id] = false;
+            self.tracks.remove(&(path.clone(), id));
+            if !self.is_path_listed(feed, id) {
+                self.events.push_back(ListingEvent::Removed { track: path.clone() });
+            }
         }
+    }
+
+    fn refers_to(&self, id: TrackId) -> bool {
+        self.is_listed[id]
     }
 }

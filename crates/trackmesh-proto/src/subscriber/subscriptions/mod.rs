@@ -12,7 +12,9 @@ use super::event::{EndReason, Event};
 use super::feed::Feed;
 use super::interest::Request;
 use super::role::Consumer;
+use super::source_selector::SourceSelector;
 use super::tombstones::Tombstones;
+use crate::budget::Work;
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -22,7 +24,8 @@ use crate::timer::Timer;
 use crate::wire::PlaneKind;
 use crate::{Prefix, PrefixSet};
 
-/// How often a path with several epochs is examined, and how long a gap may grow unreported.
+/// How often an epoch is examined while it is preempted or receives records before its turn, and
+/// how long a gap may grow unreported.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
@@ -37,6 +40,9 @@ pub(super) struct Subscriber {
     gap_tracks: BTreeSet<TrackId>,
     /// Newly announced tracks. They start after the run of announcements, which may include a younger epoch.
     new_tracks: Vec<TrackId>,
+    /// Changed tracks whose paths have several epochs. One choice for each path follows the run of changes.
+    changed_epochs: BTreeSet<TrackId>,
+    selector: SourceSelector,
     pub queue: EventQueue,
 }
 
@@ -89,7 +95,11 @@ impl Consumer for Subscriber {
         id: TrackId,
         _interest: &PrefixSet,
     ) {
-        if self.subscriptions.contains_key(&id) {
+        if feed[id].path_id.is_some() {
+            if self.subscriptions.contains_key(&id) || self.insert_subscription(context, feed, id) {
+                self.schedule_selection(context, feed, id);
+            }
+        } else if self.subscriptions.contains_key(&id) {
             self.reconcile_epochs(context, feed, id);
         } else if self.insert_subscription(context, feed, id) {
             self.new_tracks.push(id);
@@ -106,12 +116,17 @@ impl Consumer for Subscriber {
     }
 
     fn refers_to(&self, id: TrackId) -> bool {
-        self.subscriptions.contains_key(&id)
+        self.subscriptions.contains_key(&id) || self.changed_epochs.contains(&id)
     }
 
     fn handle_timer(&mut self, context: &mut Context, feed: &mut Feed, timer: Timer) {
-        self.start_new_tracks(context, feed);
-        if let Timer::Track(id) = timer {
+        let Timer::Track(id) = timer else { return self.start_new_tracks(context, feed) };
+        if feed[id].path_id.is_some() {
+            context.budget.spend(Work::Change, 1);
+            self.report_gap(feed, id);
+            self.schedule_selection(context, feed, id);
+        } else {
+            self.start_new_tracks(context, feed);
             self.report_gap(feed, id);
             self.reconcile_epochs(context, feed, id);
         }
@@ -151,6 +166,7 @@ impl Subscriber {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
+        self.selector.update_track(feed, id, None);
         let track = &feed[id];
         if is_covered || matches!(subscription.progress, Progress::Finished) {
             // A publisher, and then its origin, each announce an ended track for one retention.
@@ -172,12 +188,22 @@ impl Subscriber {
                 self.reconcile_epochs(context, feed, id);
             }
         }
+        if !self.changed_epochs.is_empty() {
+            self.reconcile_changed_paths(context, feed);
+        }
     }
 
     /// Delivers a track's new records. Returns whether its path needs a review.
     #[inline]
     fn advance_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
+        if feed[id].path_id.is_some()
+            && subscription.sample_activity(context.now, &feed[id])
+            && !subscription.is_delivering()
+        {
+            // Records of the delivered epoch only confirm the choice, so they need no timer.
+            context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
+        }
         match &mut subscription.progress {
             Progress::Delivering(delivery) => {
                 let old_cursor = delivery.get_cursor();

@@ -1,43 +1,78 @@
 //! When a subscriber starts, interrupts and ends the delivery of each epoch of a path (D8, D10).
 
-use smallvec::SmallVec;
+use std::collections::BTreeSet;
 
 use super::{REVIEW_INTERVAL, Subscriber};
+use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::store::{Track, TrackId};
 use crate::subscriber::delivery::Delivery;
-use crate::subscriber::epochs::{Progress, Subscription, select_epoch};
+use crate::subscriber::epochs::Progress;
 use crate::subscriber::event::{EndReason, Event};
 use crate::subscriber::feed::Feed;
+use crate::subscriber::source_selector::PathEpochs;
 use crate::timer::Timer;
 
 impl Subscriber {
-    /// Brings delivery into line with the routes and epochs of the path of track `id`.
-    pub(super) fn reconcile_epochs(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
-        let mut ids: SmallVec<[TrackId; 8]> = feed.get_store().get_index().iter_epochs_of(id).collect();
-        ids.retain(|id| self.subscriptions.contains_key(id) && self.review_routes(context, feed, *id));
-        while self.switch_epoch(context, feed, &ids) {
-            // An epoch that has started without a route is finished or interrupted at once.
-            ids.retain(|id| {
-                self.subscriptions[id].withdrawn_at.is_none() || self.review_routes(context, feed, *id)
-            });
-        }
-        ids.retain(|id| !matches!(self.subscriptions[id].progress, Progress::Finished));
-        if ids.len() > 1 {
-            context.timer_table.set_if_earlier(Timer::Track(ids[0]), context.now + REVIEW_INTERVAL);
-            ids.iter().for_each(|id| self.fetch_waiting_epoch(context, feed, *id));
+    /// Follows a change to one of several epochs of a path, and leaves the choice between them for later.
+    pub(super) fn schedule_selection(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        self.review_epoch(context, feed, id);
+        self.changed_epochs.insert(id);
+        context.schedule_work(Timer::NewTracks);
+    }
+
+    pub(super) fn reconcile_changed_paths(&mut self, context: &mut Context, feed: &mut Feed) {
+        let mut path_ids = BTreeSet::new();
+        for id in std::mem::take(&mut self.changed_epochs) {
+            if feed[id].path_id.is_none_or(|path_id| path_ids.insert(path_id)) {
+                self.reconcile_epochs(context, feed, id);
+            }
         }
     }
 
-    /// Fetches an ended epoch before its turn, because epochs may follow each other within a round trip.
-    fn fetch_waiting_epoch(&self, context: &mut Context, feed: &mut Feed, id: TrackId) {
-        let (track, has_capacity) =
-            (&feed[id], feed.get_store().count_cache_bytes() < context.limits.cache_bytes / 2);
-        if has_capacity && track.is_ended && matches!(self.subscriptions[&id].progress, Progress::FromStart) {
-            for seqs in Vec::from_iter(track.log.iter_holes()) {
-                feed.resolve_missing(context, id, seqs, false);
+    /// Brings delivery into line with the routes and epochs of the path of track `id`.
+    pub(super) fn reconcile_epochs(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        self.review_epoch(context, feed, id);
+        if let Some(path_id) = feed[id].path_id {
+            let current = self.get_epochs(context, feed, id).find_current();
+            let initial = feed.get_store().get_initial_track(path_id);
+            for other in [current, initial].into_iter().flatten().filter(|other| *other != id) {
+                self.review_epoch(context, feed, other);
             }
+        }
+        while self.switch_epoch(context, feed, id) {}
+    }
+
+    fn get_epochs<'a>(&'a self, context: &'a Context, feed: &'a Feed, track: TrackId) -> PathEpochs<'a> {
+        let Self { subscriptions, selector, .. } = self;
+        PathEpochs { context, feed, subscriptions, selector, track, path_id: feed[track].path_id }
+    }
+
+    fn review_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        if self.subscriptions.contains_key(&id) && self.review_routes(context, feed, id) {
+            self.index_epoch(context, feed, id);
+        }
+    }
+
+    /// Updates the selector, the timer and the fetches of a changed subscription.
+    fn index_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        if feed[id].path_id.is_none() {
+            return self.selector.update_track(feed, id, None);
+        }
+        let (track, subscription) = (&feed[id], &self.subscriptions[&id]);
+        self.selector.update_track(feed, id, Some(subscription));
+        if let Some(deadline) = subscription.get_next_deadline(context, track) {
+            context.timer_table.set_if_earlier(Timer::Track(id), deadline);
+        }
+        // An ended epoch is fetched before its turn, because epochs may follow each other within a round trip.
+        let is_waiting = track.is_ended && subscription.is_from_start();
+        let holes = if is_waiting { Vec::from_iter(track.log.iter_holes()) } else { Vec::new() };
+        if subscription.preempted_at.is_some() || !holes.is_empty() {
+            context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
+        }
+        if feed.get_store().count_cache_bytes() < context.limits.cache_bytes / 2 {
+            holes.into_iter().for_each(|seqs| _ = feed.resolve_missing(context, id, seqs, false));
         }
     }
 
@@ -50,15 +85,13 @@ impl Subscriber {
         let availability = feed.get_availability(id);
         let awaits_tail =
             availability == Availability::Detached && subscription.has_undelivered_records(track);
-        let is_waiting = track.is_ended && matches!(subscription.progress, Progress::FromStart);
+        let is_waiting = track.is_ended && subscription.is_from_start();
         subscription.withdrawn_at = match availability {
             Availability::Live | Availability::Detached => None,
             Availability::Gone if is_waiting => subscription.withdrawn_at.or(Some(now)),
             Availability::Gone | Availability::Held => subscription.withdrawn_at,
         };
-        // The epoch before it may wait one retention for its tail, and another for a route.
-        let awaits_turn =
-            is_waiting && subscription.withdrawn_at.is_some_and(|time| now < time + 2 * retention);
+        let awaits_turn = is_waiting && Some(now) < subscription.get_turn_deadline(context);
         match availability {
             _ if awaits_tail => subscription.interrupted_at = None,
             Availability::Live => subscription.interrupted_at = None,
@@ -91,7 +124,7 @@ impl Subscriber {
         {
             return true;
         }
-        if matches!(self.subscriptions[&id].progress, Progress::FromStart) {
+        if self.subscriptions[&id].is_from_start() {
             self.report_skip(&feed[id]);
         }
         self.remove_subscription(context, feed, id, true);
@@ -103,42 +136,33 @@ impl Subscriber {
         self.queue.events.push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
     }
 
-    /// Ends or starts one delivery among the epochs `ids`. Returns whether another step may follow.
-    fn switch_epoch(&mut self, context: &mut Context, feed: &mut Feed, ids: &[TrackId]) -> bool {
-        let epochs: SmallVec<[_; 8]> = ids.iter().map(|id| (*id, &self.subscriptions[id])).collect();
-        let current =
-            epochs.iter().find(|(_, subscription)| subscription.is_delivering()).map(|entry| entry.0);
-        let selected = select_epoch(context, feed, &epochs).filter(|id| Some(*id) != current);
-        drop(epochs);
+    /// Ends or starts one delivery on the path of track `id`. Returns whether another step may follow.
+    fn switch_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
+        let epochs = self.get_epochs(context, feed, id);
+        let current = epochs.find_current();
+        let selected = epochs.select_epoch(current).filter(|id| Some(*id) != current);
         match (current, selected) {
             (None, None) => false,
             (None, Some(id)) => self.start_delivery(context, feed, id),
             (Some(current), None) => {
                 self.get_subscription(current).preempted_at = None;
                 // An epoch that has long been passed over would start with a gap and stale groups.
-                let min_age = feed[current].get_age(context.now);
-                for id in ids
-                    .iter()
-                    .filter(|id| !feed[current].is_ended && feed[**id].get_age(context.now) >= min_age)
-                {
-                    // A delayed `ANNOUNCE` makes `current` look younger until its end arrives, so
-                    // the time counts from the announcement and not from the start of the epoch.
-                    if let Subscription { progress: progress @ Progress::FromStart, announced_at, .. } =
-                        self.get_subscription(*id)
-                        && context.now >= *announced_at + context.timers.retention / 2
-                    {
-                        *progress = Progress::Joinable;
-                        self.report_skip(&feed[*id]);
+                while let Some(skipped) = self.get_epochs(context, feed, id).find_skipped_epoch(current) {
+                    self.get_subscription(skipped).progress = Progress::Joinable;
+                    self.report_skip(&feed[skipped]);
+                    self.review_epoch(context, feed, skipped);
+                    context.budget.spend(Work::Change, 1);
+                    if !context.budget.has_capacity() {
+                        context.schedule_work(Timer::Track(current));
+                        break;
                     }
                 }
                 false
             }
             (Some(current), Some(selected)) => {
+                let is_other_epoch_running = epochs.is_other_epoch_running();
                 // An epoch that is older than the coverage should have been started in the first place.
                 let has_no_tail = matches!(self.get_subscription(selected).progress, Progress::Joinable);
-                let is_other_epoch_running = ids.iter().any(|id| {
-                    *id != current && !feed[*id].is_ended && feed.get_availability(*id) == Availability::Live
-                });
                 let subscription = self.get_subscription(current);
                 let preempted_at = *subscription.preempted_at.get_or_insert(context.now);
                 let is_superseded = has_no_tail
@@ -151,6 +175,9 @@ impl Subscriber {
                     );
                 if is_superseded {
                     self.end_delivery(feed, current, EndReason::Superseded);
+                    self.review_epoch(context, feed, current);
+                } else {
+                    self.index_epoch(context, feed, current);
                 }
                 is_superseded
             }
@@ -168,7 +195,13 @@ impl Subscriber {
         };
         let Some(delivery) = delivery else { return false };
         subscription.progress = Progress::Delivering(delivery);
-        self.advance_delivery(context, feed, id);
+        if subscription.withdrawn_at.is_some() {
+            // An epoch that has started without a route is finished or interrupted at once.
+            self.review_epoch(context, feed, id);
+        } else {
+            self.advance_delivery(context, feed, id);
+            self.index_epoch(context, feed, id);
+        }
         true
     }
 }
