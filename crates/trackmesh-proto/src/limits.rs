@@ -22,7 +22,10 @@ pub const MAX_BATCH_BYTES: usize = 64 * 1024;
 pub const MAX_SEQ: u64 = 1 << 62;
 /// Bounds the unanswered fetches for one track on one session. A requester stays far below it.
 pub const MAX_FETCHES_PER_TRACK: usize = 256;
-/// Bounds the search among the cached epochs of one path. It allows about 45 restarts a second.
+/// Bounds the epochs of one path that a publisher retains and announces. It allows 50 restarts a second.
 pub const MAX_EPOCHS_PER_PATH: usize = 1024;
+/// Bounds the epochs of one path that an origin caches for all its publishers. One publisher with the
+/// origin's retention causes at most half as many.
+pub const MAX_CACHED_EPOCHS_PER_PATH: usize = 8 * MAX_EPOCHS_PER_PATH;
 /// A smaller `cache_bytes` is raised to this, because a cache must hold a record to forward it.
 pub const MIN_CACHE_BYTES: usize = 256 * 1024;

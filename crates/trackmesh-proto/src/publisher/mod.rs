@@ -7,7 +7,7 @@ mod tracks;
 use self::role::Publisher;
 use crate::client::Client;
 use crate::engine::{Engine, implement_endpoint};
-use crate::limits::MAX_FRAME_BYTES;
+use crate::limits::{MAX_EPOCHS_PER_PATH, MAX_FRAME_BYTES};
 use crate::status::{Metrics, SessionStatus};
 use crate::store::{TrackId, TrackStore};
 use crate::wire::RecordKind;
@@ -38,6 +38,10 @@ pub enum PublishError {
     MissingGroupStart { track: Path },
     #[error("the track with epoch {epoch} has ended")]
     TrackEnded { epoch: Epoch },
+    #[error(
+        "track {track} has reached the limit of {MAX_EPOCHS_PER_PATH} epochs that are live or recently ended"
+    )]
+    TooManyEpochs { track: Path },
 }
 
 /// The state machine of a publisher.
@@ -58,6 +62,9 @@ impl PublisherCore {
     pub fn create_track(&mut self, now: Timestamp, path: Path) -> Result<TrackHandle, PublishError> {
         if path.is_root() {
             return Err(PublishError::RootPath);
+        }
+        if self.0.role.get_tracks().has_epochs(&path, MAX_EPOCHS_PER_PATH) {
+            return Err(PublishError::TooManyEpochs { track: path });
         }
         let (id, epoch) =
             self.0.update(now, |publisher, node| publisher.create_track(&mut node.context, &path));

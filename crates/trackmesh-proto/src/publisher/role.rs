@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::confirmations::{Checkpoint, Confirmations};
 use super::tracks::PublishedTracks;
 use crate::batch::Batch;
+use crate::budget::Work;
 use crate::client::Client;
 use crate::context::{Channel, Context};
 use crate::engine::Role;
@@ -37,6 +38,8 @@ pub(super) struct Publisher {
     has_lost_records: bool,
     /// Ended tracks that are still announced, oldest first (D6).
     ended_tracks: VecDeque<(Checkpoint, TrackId)>,
+    /// The `write_count` at the end of the last track that was released.
+    released_write_count: u64,
 }
 
 fn get_session(node: &Node) -> Option<&Session> {
@@ -54,6 +57,7 @@ impl Publisher {
             is_flush_requested: false,
             has_lost_records: false,
             ended_tracks: VecDeque::new(),
+            released_write_count: 0,
         }
     }
 
@@ -136,6 +140,9 @@ impl Publisher {
     }
 
     pub fn is_flushed(&self, node: &Node) -> bool {
+        if self.has_lost_records && self.get_tracks().len() == 0 {
+            return true;
+        }
         let session = get_session(node);
         node.context.timer_table.get(Timer::Reconnect).is_none()
             && !session.is_some_and(|session| self.awaits_fetches(&node.context, session))
@@ -154,20 +161,28 @@ impl Publisher {
     }
 
     /// Withdraws the tracks that ended one retention ago, once a relay has had the chance to get them.
+    /// They wait for that for at most half a retention, which exceeds the recovery from a break (L4).
     fn release_ended_tracks(&mut self, node: &mut Node) {
         let (now, retention) = (node.now(), node.timers().retention);
-        let offered_count = match get_session(node) {
-            Some(session) if now >= session.opened_at + retention => self.confirmations.count_writes(),
-            session => self.confirmations.get_confirmed(session).write_count,
-        };
+        let confirmed_count = self.confirmations.get_confirmed(get_session(node)).write_count;
+        let is_session_old = get_session(node).is_some_and(|session| now >= session.opened_at + retention);
         let is_due = |(end, _): &mut (Checkpoint, TrackId)| {
-            now >= end.time + retention && end.write_count <= offered_count
+            let was_offered = is_session_old || end.write_count <= confirmed_count;
+            now >= end.time + retention + if was_offered { Duration::ZERO } else { retention / 2 }
         };
-        while let Some((_, id)) = self.ended_tracks.pop_front_if(is_due) {
+        while let Some((end, id)) = self.ended_tracks.pop_front_if(is_due) {
             self.tracks.release_track(id);
-            if let Some(entry) = self.responder.find_cursor(id) {
-                self.responder.schedule_withdrawal(&mut node.context, entry, OriginFilter::ANY);
-                self.responder.wake_cursor(&mut node.context, &self.tracks.get_store()[id], entry);
+            self.released_write_count = end.write_count;
+            match self.responder.find_cursor(id).filter(|entry| self.responder[*entry].routes.has_active()) {
+                Some(entry) => {
+                    self.responder.schedule_withdrawal(&mut node.context, entry, OriginFilter::ANY);
+                    self.responder.wake_cursor(&mut node.context, &self.tracks.get_store()[id], entry);
+                }
+                None => self.has_lost_records |= end.write_count > confirmed_count,
+            }
+            node.context.budget.spend(Work::Visit, 1);
+            if !node.context.budget.has_capacity() {
+                return node.context.schedule_work(Timer::Release);
             }
         }
         if let Some((end, _)) = self.ended_tracks.front() {
@@ -208,6 +223,9 @@ impl Role for Publisher {
         self.client.handle_closed(&node.context, reason.code);
         self.responder = Responder::new(CHANNEL);
         self.confirmations.handle_closed(session);
+        // No later session gets a released track.
+        self.has_lost_records |=
+            self.released_write_count > self.confirmations.get_confirmed(None).write_count;
         self.tracks.set_confirmed_time(self.confirmations.get_confirmed(None).time);
         if session.peer.is_some() && !reason.code.is_refusal() && !self.ended_tracks.is_empty() {
             // Ended tracks wait for another session, because this relay may not have forwarded them.

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::interest::Availability;
 use crate::responder::{MissingRecords, Responder, TrackProvider};
 use crate::statistics::Statistics;
-use crate::store::{Track, TrackColumn, TrackId, TrackStore, Usage};
+use crate::store::{Track, TrackColumn, TrackId, TrackStore};
 use crate::wire::{GapRange, JoinPoint, PlaneKind, Record, RecordKind};
 use crate::{Epoch, GapReason, OriginFilter, Path, Seq, Timestamp};
 
@@ -74,8 +74,9 @@ impl PublishedTracks {
             let has_cursor =
                 responder.find_cursor(id).is_some_and(|entry| !responder.expire_cursor(context, entry));
             self.store.expire_records(context, responder, id);
-            let usage = if self.is_offered[id] { Usage::Offered } else { Usage::from_reference(has_cursor) };
-            if self.store.expire_track(context, id, usage) {
+            // A released track never returns, so it need not wait for another retention.
+            if !self.is_offered[id] && !has_cursor {
+                self.store.remove_track(id);
                 self.group_indexes.remove(&id);
             }
         }

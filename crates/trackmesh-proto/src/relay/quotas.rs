@@ -4,11 +4,15 @@
 use std::sync::Arc;
 
 use crate::collections::HashMap;
-use crate::limits::MAX_EPOCHS_PER_PATH;
+use crate::limits::{MAX_CACHED_EPOCHS_PER_PATH, MAX_EPOCHS_PER_PATH};
+use crate::requester::Requester;
 use crate::slot::Slot;
 use crate::store::{TrackColumn, TrackId, TrackStore};
 use crate::wire::Announce;
-use crate::{CloseCode, CloseReason, Limits, Prefix, PrefixSet};
+use crate::{CloseCode, CloseReason, Limits, Path, Prefix, PrefixSet};
+
+/// Bounds how far each of several publishers can take a path beyond [`MAX_CACHED_EPOCHS_PER_PATH`].
+const MAX_EPOCH_ALLOWANCE: usize = 128;
 
 /// Identifies a publisher across its sessions. A client chooses its name, but not its grant.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -27,6 +31,8 @@ pub(super) struct Quotas {
     /// The scopes of the publisher that first announced each track.
     creators: TrackColumn<Option<Arc<[Scope; 3]>>>,
     track_counts: HashMap<Scope, usize>,
+    /// For paths with many epochs: how many more each publisher may announce before they are counted again.
+    epoch_allowances: HashMap<Slot, HashMap<Path, usize>>,
 }
 
 impl Quotas {
@@ -43,6 +49,7 @@ impl Quotas {
 
     /// Returns whether the session was a publisher's.
     pub fn remove_session(&mut self, slot: Slot) -> bool {
+        self.epoch_allowances.remove(&slot);
         self.publishers.remove(&slot).is_some()
     }
 
@@ -52,10 +59,10 @@ impl Quotas {
 
     /// Refuses a publisher's new track beyond a limit. One that reconnects keeps its cached tracks (D9).
     pub fn check_announce(
-        &self,
+        &mut self,
         limits: &Limits,
         store: &TrackStore,
-        slot: Slot,
+        (slot, requester): (Slot, &Requester),
         announce: &Announce,
     ) -> Result<(), CloseReason> {
         let (Some(scopes), path) = (self.publishers.get(&slot), &announce.path) else { return Ok(()) };
@@ -72,8 +79,8 @@ impl Quotas {
             (max_grant_routes, "tracks of one publish grant (its share of `max_relay_entries`)")
         } else if relay_count >= max_relay_entries {
             (max_relay_entries, "tracks of this relay's publishers (`max_relay_entries`)")
-        } else if store.has_epochs(path, MAX_EPOCHS_PER_PATH) {
-            (MAX_EPOCHS_PER_PATH, "epochs")
+        } else if store.has_epochs(path, MAX_EPOCHS_PER_PATH) && store.find(path, announce.epoch).is_none() {
+            return self.check_new_epoch(store, (slot, requester), path);
         } else {
             return Ok(());
         };
@@ -82,6 +89,36 @@ impl Quotas {
         }
         let detail = format!("track {path} exceeds the limit of {limit} cached {scope}");
         Err(CloseReason::new(CloseCode::TooManyRoutes, detail))
+    }
+
+    /// Only a session's own routes cause a refusal: a publisher cannot know what its origin still caches.
+    fn check_new_epoch(
+        &mut self,
+        store: &TrackStore,
+        (slot, requester): (Slot, &Requester),
+        path: &Path,
+    ) -> Result<(), CloseReason> {
+        let allowances = self.epoch_allowances.entry(slot).or_default();
+        if let Some(allowance @ 1..) = allowances.get_mut(path) {
+            *allowance -= 1;
+            return Ok(());
+        }
+        allowances.retain(|path, _| store.has_epochs(path, MAX_EPOCHS_PER_PATH));
+        let iter_epochs = || store.get_index().iter_epochs(path);
+        let route_count = iter_epochs().filter(|id| requester.get_track(*id).is_some()).count();
+        let cached_count = iter_epochs().filter(|id| self.creators[*id].is_some()).count();
+        let (code, limit, scope) = if route_count >= MAX_EPOCHS_PER_PATH {
+            (CloseCode::TooManyRoutes, MAX_EPOCHS_PER_PATH, "epochs on one session")
+        } else if cached_count >= MAX_CACHED_EPOCHS_PER_PATH {
+            // The one code for a lack of capacity after which a client redials.
+            (CloseCode::TooManySessions, MAX_CACHED_EPOCHS_PER_PATH, "cached epochs of all sessions")
+        } else {
+            let allowance =
+                (MAX_EPOCHS_PER_PATH - route_count).min(MAX_CACHED_EPOCHS_PER_PATH - cached_count);
+            allowances.insert(path.clone(), allowance.min(MAX_EPOCH_ALLOWANCE) - 1);
+            return Ok(());
+        };
+        Err(CloseReason::new(code, format!("track {path} exceeds the limit of {limit} {scope}")))
     }
 
     /// Counts a track toward the limits of the publisher in `slot`, unless it is already counted.

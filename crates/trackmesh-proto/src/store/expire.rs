@@ -90,7 +90,8 @@ impl TrackStore {
         self.tracks[id.index()].expires_at = Timestamp::MAX;
     }
 
-    fn remove_track(&mut self, id: TrackId) {
+    /// Frees a track to which nothing refers.
+    pub fn remove_track(&mut self, id: TrackId) {
         while let Some(origin) = self[id].origins.first() {
             self.remove_origin(id, *origin);
         }

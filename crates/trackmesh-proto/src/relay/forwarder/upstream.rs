@@ -61,7 +61,8 @@ impl Forwarder {
         message: PlaneMessage,
     ) -> Result<(), CloseReason> {
         if let PlaneMessage::Announce(announce) = &message {
-            self.quotas.check_announce(&context.limits, &self.supply.store, slot, announce)?;
+            let session = (slot, &self.supply.fan_in[slot]);
+            self.quotas.check_announce(&context.limits, &self.supply.store, session, announce)?;
         }
         let result = self.supply.fan_in[slot].handle_message(context, &mut self.supply.store, message);
         self.handle_requester_events(context, slot);
