@@ -62,7 +62,7 @@ impl CredentialArgs {
     pub async fn follow_token_file(
         &self,
         mut token: Option<String>,
-        renew_token: impl Fn(&str),
+        renew_token: impl Fn(&str) -> Result<(), Error>,
     ) -> Infallible {
         // A pipe can be read only once.
         if !self.token_file.as_ref().is_some_and(|path| path.is_file()) {
@@ -73,8 +73,9 @@ impl CredentialArgs {
             // The file may be missing or empty while it is being replaced.
             if let Ok(Some(new_token)) = self.read_token()
                 && token.as_ref() != Some(&new_token)
+                && let Err(error) = renew_token(token.insert(new_token))
             {
-                renew_token(token.insert(new_token));
+                tracing::warn!(%error, "`--token-file` is invalid; keeping the previous token");
             }
         }
     }

@@ -115,11 +115,11 @@ impl Gateway {
     }
 
     /// Returns a function that replaces the gateway's own token.
-    pub fn get_token_renewer(&self) -> impl Fn(&str) + use<> {
+    pub fn get_token_renewer(&self) -> impl Fn(&str) -> Result<(), trackmesh::Error> + use<> {
         let (subscriber, watcher) = (self.egress.subscriber.handle(), self.egress.watcher.handle());
         move |token| {
-            subscriber.renew_token(token);
-            watcher.renew_token(token);
+            subscriber.renew_token(token)?;
+            watcher.renew_token(token)
         }
     }
 

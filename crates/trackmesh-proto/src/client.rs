@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::batch::Batch;
 use crate::context::{Channel, Context};
+use crate::limits::MAX_TOKEN_BYTES;
 use crate::node::Node;
 use crate::session::Session;
 use crate::slot::Slot;
@@ -14,6 +15,17 @@ use crate::wire::{Hello, PlaneKind, SessionMessage, Token};
 use crate::{
     ClientConfig, CloseCode, CloseReason, PeerKind, PrefixSet, SessionId, SessionOptions, Timers, Timestamp,
 };
+
+/// A token that no relay would accept. The client keeps its previous one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("`token` has {byte_count} bytes, the limit is {MAX_TOKEN_BYTES}")]
+pub struct TokenSizeError {
+    pub byte_count: usize,
+}
+
+pub(crate) fn check_token(token: &str) -> Result<(), TokenSizeError> {
+    if token.len() <= MAX_TOKEN_BYTES { Ok(()) } else { Err(TokenSizeError { byte_count: token.len() }) }
+}
 
 /// The progress of a token renewal. No edit is in flight while the relay cuts the interest set.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

@@ -36,6 +36,7 @@ mod time;
 mod timer;
 pub mod wire;
 
+pub use client::TokenSizeError;
 pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
 pub use endpoint::{Credential, Endpoint, OutputStatus, PeerKind, SessionEvent, SessionOptions};

@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use trackmesh_proto::{CloseReason, PublishError};
+use trackmesh_proto::{CloseReason, PublishError, TokenSizeError};
 
-/// Why a call failed. A client remains usable only after [`Error::Publish`].
+/// Why a call failed. A client remains usable only after [`Error::Publish`] and [`Error::TokenSize`].
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -28,6 +28,9 @@ pub enum Error {
     /// An argument of a publisher's method is invalid. The call changed nothing.
     #[error(transparent)]
     Publish(#[from] PublishError),
+    /// The argument of `renew_token` is too long. The call changed nothing.
+    #[error(transparent)]
+    TokenSize(#[from] TokenSizeError),
 }
 
 /// Why one relay did not accept a session.

@@ -122,8 +122,8 @@ impl Publisher {
     }
 
     /// Replaces the token, on this session and on later ones.
-    pub fn renew_token(&self, token: impl Into<String>) {
-        self.driver.shared.update(|state, now| state.role.core.renew_token(now, token.into()));
+    pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
+        Ok(self.driver.shared.update(|state, now| state.role.core.renew_token(now, token.into()))?)
     }
 
     /// Returns this end's view of the session, or `None` while reconnecting.

@@ -106,8 +106,8 @@ impl SubscriberHandle {
     }
 
     /// Replaces the token, on this session and on later ones.
-    pub fn renew_token(&self, token: impl Into<String>) {
-        self.shared.update_source(|core, now| core.renew_token(now, token.into()));
+    pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
+        Ok(self.shared.update_source(|core, now| core.renew_token(now, token.into()))?)
     }
 
     /// Returns this end's view of the session, or `None` while reconnecting.

@@ -5,7 +5,7 @@ mod role;
 mod tracks;
 
 use self::role::Publisher;
-use crate::client::Client;
+use crate::client::{Client, TokenSizeError, check_token};
 use crate::engine::{Engine, implement_endpoint};
 use crate::limits::{MAX_EPOCHS_PER_PATH, MAX_FRAME_BYTES};
 use crate::status::{Metrics, SessionStatus};
@@ -132,8 +132,10 @@ impl PublisherCore {
     }
 
     /// Presents a new token on the current session and on later ones.
-    pub fn renew_token(&mut self, now: Timestamp, token: String) {
+    pub fn renew_token(&mut self, now: Timestamp, token: String) -> Result<(), TokenSizeError> {
+        check_token(&token)?;
         self.0.update(now, |publisher, node| publisher.renew_token(&mut node.context, token));
+        Ok(())
     }
 
     pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {

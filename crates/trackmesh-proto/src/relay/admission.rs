@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::limits::MAX_MESSAGE_BYTES;
 use crate::session::Session;
 use crate::timer::Timer;
-use crate::wire::Hello;
+use crate::wire::{Hello, SessionMessage};
 use crate::{CloseCode, CloseReason, Credential, OriginId, PrefixSet, RelayId, SessionId};
 
 /// What a client may do.
@@ -66,7 +67,7 @@ impl Admission {
         let grant = match (&session.options.credential, &self.authorizer) {
             // A relay's certificate already gives access to every track.
             (Credential::Trusted | Credential::Relay(_), _) => Grant::unrestricted(),
-            (Credential::Anonymous, Some(authorizer)) => authorizer.authorize(token)?,
+            (Credential::Anonymous, Some(authorizer)) => check_grant(authorizer.authorize(token)?)?,
             (Credential::Anonymous, None) => {
                 return Err(CloseReason::new(CloseCode::Unauthenticated, "this relay has no token keys"));
             }
@@ -79,6 +80,17 @@ impl Admission {
     pub fn remove_session(&mut self, context: &mut Context, session: SessionId) {
         self.grants.remove(&session);
         context.timer_table.stop(Timer::Token(session));
+    }
+}
+
+/// Refuses a grant that does not fit in `GRANT`. Normalisation can triple the prefixes of a valid token.
+fn check_grant(grant: Grant) -> Result<Grant, CloseReason> {
+    match SessionMessage::Grant(grant.subscribe.clone()).count_body_bytes() {
+        ..=MAX_MESSAGE_BYTES => Ok(grant),
+        byte_count => Err(CloseReason::new(
+            CloseCode::TooManyPrefixes,
+            format!("the `subscribe` grant has {byte_count} bytes in NFC, the limit is {MAX_MESSAGE_BYTES}"),
+        )),
     }
 }
 

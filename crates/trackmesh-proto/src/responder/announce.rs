@@ -6,13 +6,17 @@ use super::cursor::{CursorState, QueueState};
 use super::scheduler::Class;
 use super::{Cursor, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
-use crate::budget::Work;
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::interest::{Availability, RouteState};
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
 use crate::wire::{Announce, PlaneKind, PlaneMessage, UnparkRun};
 use crate::{OriginFilter, OriginId, Prefix, Seq};
+
+/// The epochs of its paths can extend a slice without limit. `UNPARK` takes at most 39 bytes for a
+/// track, so this bounds both the work of a call and the excess of its batch.
+const MAX_VISIT_COUNT: usize = 2 * SLICE_LENGTH;
 
 /// The output for one slice of tracks. `UNPARK` comes last, so that consecutive aliases form runs.
 struct RouteOutput<'a, 'b> {
@@ -98,6 +102,7 @@ impl Responder {
         let old_change_count = self.state.count_route_changes();
         let mut output = RouteOutput { batch, unparked: Vec::new() };
         while output.batch.has_capacity()
+            && visit_count < MAX_VISIT_COUNT
             && let Some((id, is_sorted)) = self.listings.pop_track()
         {
             self.reconcile_routes(context, provider, id, is_sorted, &mut output);

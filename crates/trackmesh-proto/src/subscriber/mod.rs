@@ -16,6 +16,7 @@ pub use self::event::{EndReason, Event, Frame, Gap, ListingEvent};
 use self::role::Receiver;
 use self::subscriptions::Subscriber;
 pub use self::watcher::WatcherCore;
+use crate::client::{TokenSizeError, check_token};
 use crate::engine::{Engine, implement_endpoint};
 use crate::status::{Metrics, SessionStatus};
 use crate::wire::Edit;
@@ -49,8 +50,10 @@ impl SubscriberCore {
     }
 
     /// Presents a new token on the current session and on later ones.
-    pub fn renew_token(&mut self, now: Timestamp, token: String) {
+    pub fn renew_token(&mut self, now: Timestamp, token: String) -> Result<(), TokenSizeError> {
+        check_token(&token)?;
         self.0.update(now, |client, node| client.renew_token(&mut node.context, token));
+        Ok(())
     }
 
     /// Returns the oldest unread event. It only pops a queue, so it needs no other driver step.

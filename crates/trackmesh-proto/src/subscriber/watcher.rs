@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use super::event::ListingEvent;
 use super::feed::Feed;
 use super::role::{Consumer, Receiver};
+use crate::client::{TokenSizeError, check_token};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::interest::Availability;
@@ -28,8 +29,10 @@ impl WatcherCore {
     }
 
     /// Presents a new token on the current session and on later ones.
-    pub fn renew_token(&mut self, now: Timestamp, token: String) {
+    pub fn renew_token(&mut self, now: Timestamp, token: String) -> Result<(), TokenSizeError> {
+        check_token(&token)?;
         self.0.update(now, |client, node| client.renew_token(&mut node.context, token));
+        Ok(())
     }
 
     /// Returns the oldest unread event.

@@ -1,19 +1,28 @@
-//! Message encoding.
+//! Message encoding. No body exceeds [`MAX_MESSAGE_BYTES`]: `EDIT` and `UNPARK` are split, and text is
+//! truncated. `GRANT` and `ROUTING` cannot be, so their senders bound them.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use super::message::{MessageType, WATCH_FLAG};
-use super::{JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage, UnparkRun, VERSION, Writer};
-use crate::limits::{MAX_NAME_BYTES, MAX_SEQ};
+use super::{Edit, JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage, UnparkRun, VERSION, Writer};
+use crate::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::time::to_micros;
 use crate::{Alias, OriginFilter, Prefix, Seq};
 
 /// Holds a close description that names two paths of the maximum length.
 pub(super) const MAX_DETAIL_BYTES: usize = 4096;
+/// A header, a zero count and a join point.
+const MAX_UNPARK_RUN_BYTES: usize = 9 + 1 + 2 * 9;
+/// `edit_id`, `is_last`, `origin` and two counts.
+const MAX_EDIT_FIELD_BYTES: usize = 9 + 1 + 8 + 2 * 3;
 
 impl Message<'_> {
-    /// Appends the message to `output`.
+    /// Appends the message to `output`, as several if it is too large for one.
+    ///
+    /// # Panics
+    ///
+    /// If a `GRANT`, a `ROUTING` message or the payload of a record exceeds its limit.
     pub fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Record(record) => record.encode(output),
@@ -26,6 +35,12 @@ impl Message<'_> {
 impl SessionMessage<'_> {
     pub fn encode(&self, output: &mut Vec<u8>) {
         write_framed(output, 0, |body| self.encode_body(body));
+    }
+
+    pub(crate) fn count_body_bytes(&self) -> usize {
+        let mut body = Vec::new();
+        self.encode_body(&mut body);
+        body.len()
     }
 
     fn encode_body(&self, body: &mut Vec<u8>) -> MessageType {
@@ -43,7 +58,7 @@ impl SessionMessage<'_> {
                 );
                 body.push(hello.has_fallback.into());
                 write_truncated(body, &hello.admin_address, MAX_NAME_BYTES);
-                body.write_text(&hello.token.0);
+                write_truncated(body, &hello.token.0, MAX_TOKEN_BYTES);
                 MessageType::Hello
             }
             Self::Close(reason) => {
@@ -57,7 +72,7 @@ impl SessionMessage<'_> {
             }
             Self::Ping => MessageType::Ping,
             Self::Token(token) => {
-                body.write_text(&token.0);
+                write_truncated(body, &token.0, MAX_TOKEN_BYTES);
                 MessageType::Token
             }
             Self::Grant(prefixes) => {
@@ -79,17 +94,28 @@ impl SessionMessage<'_> {
 impl PlaneMessage {
     pub fn encode(&self, plane: PlaneKind, output: &mut Vec<u8>) {
         let flags = if plane == PlaneKind::Watch { WATCH_FLAG } else { 0 };
-        write_framed(output, flags, |body| self.encode_body(body));
+        let mut items = match self {
+            Self::Edit { edit, .. } => 0..edit.remove.len() + edit.add.len(),
+            Self::Unpark { runs, .. } => 0..runs.len(),
+            _ => 0..0,
+        };
+        loop {
+            write_framed(output, flags, |body| self.encode_body(body, &mut items));
+            if items.is_empty() {
+                return;
+            }
+        }
     }
 
-    fn encode_body(&self, body: &mut Vec<u8>) -> MessageType {
+    /// `items` has the indexes of the unwritten prefixes or runs, and advances past those that fit.
+    fn encode_body(&self, body: &mut Vec<u8>, items: &mut Range<usize>) -> MessageType {
         match self {
             Self::Edit { edit_id, is_last, edit } => {
+                let lists = take_edit_part(edit, items);
                 body.write_varint(edit_id.0);
-                body.push((*is_last).into());
+                body.push((*is_last && items.start == items.end).into());
                 body.write_u64(edit.origin.0);
-                write_prefixes(body, edit.remove.len(), edit.remove.iter());
-                write_prefixes(body, edit.add.len(), edit.add.iter());
+                lists.iter().for_each(|prefixes| write_prefixes(body, prefixes.len(), prefixes.iter()));
                 MessageType::Edit
             }
             Self::Marker { edit_id } => {
@@ -119,8 +145,9 @@ impl PlaneMessage {
                 MessageType::Announce
             }
             Self::Unpark { origin, runs } => {
+                let max_length = body.len() + MAX_MESSAGE_BYTES;
                 body.write_u64(origin.0);
-                write_unpark_runs(body, runs);
+                items.start += write_unpark_runs(body, &runs[items.clone()], max_length);
                 MessageType::Unpark
             }
             Self::Withdraw { origin, alias } => {
@@ -168,6 +195,11 @@ fn write_framed(output: &mut Vec<u8>, flags: u8, encode_body: impl FnOnce(&mut V
     if body_length < 0x80 {
         output[start + 1] = body_length as u8;
     } else {
+        assert!(
+            body_length <= MAX_MESSAGE_BYTES,
+            "message of type {:#04x} has {body_length} bytes, the limit is {MAX_MESSAGE_BYTES}",
+            output[start]
+        );
         let mut length_bytes = Vec::new();
         length_bytes.write_varint(body_length as u64);
         output.splice(start + 1..start + 2, length_bytes);
@@ -197,9 +229,29 @@ fn write_seqs(body: &mut Vec<u8>, seqs: &Range<Seq>) {
     body.write_varint(seqs.end - seqs.start);
 }
 
-fn write_unpark_runs(body: &mut Vec<u8>, runs: &[UnparkRun]) {
+/// Returns the next `remove` and `add` lists that fit in one message, and advances `items` past them.
+fn take_edit_part<'a>(edit: &'a Edit, items: &mut Range<usize>) -> [&'a [Prefix]; 2] {
+    let (start, remove_count, mut byte_count) = (items.start, edit.remove.len(), MAX_EDIT_FIELD_BYTES);
+    let prefixes = edit.remove.iter().chain(&edit.add).skip(start).take_while(|prefix| {
+        let length = prefix.as_str().len();
+        byte_count += length + if length < 0x80 { 1 } else { 2 };
+        byte_count <= MAX_MESSAGE_BYTES
+    });
+    let end = start + prefixes.count();
+    items.start = end;
+    [
+        &edit.remove[start.min(remove_count)..end.min(remove_count)],
+        &edit.add[start.saturating_sub(remove_count)..end.saturating_sub(remove_count)],
+    ]
+}
+
+/// Writes runs while `body` is certain to stay within `max_length`, and returns how many.
+fn write_unpark_runs(body: &mut Vec<u8>, runs: &[UnparkRun], max_length: usize) -> usize {
     let mut next_alias = Alias(0);
-    for run in runs {
+    for (index, run) in runs.iter().enumerate() {
+        if body.len() + MAX_UNPARK_RUN_BYTES > max_length {
+            return index;
+        }
         let is_single = run.count == 1 && run.join.is_none();
         body.write_varint((run.alias - next_alias) << 1 | u64::from(!is_single));
         if let Some(join) = run.join {
@@ -210,4 +262,5 @@ fn write_unpark_runs(body: &mut Vec<u8>, runs: &[UnparkRun]) {
         }
         next_alias = run.alias + run.count;
     }
+    runs.len()
 }

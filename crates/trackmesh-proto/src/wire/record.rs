@@ -62,6 +62,7 @@ impl<'a> Record<'a> {
 
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
+        assert!(self.payload.len() <= MAX_FRAGMENT_BYTES, "`payload` exceeds {MAX_FRAGMENT_BYTES} bytes");
         let (kind_flag, group) = match self.kind {
             RecordKind::Continuation => (0, None),
             RecordKind::GroupStart { group } => (GROUP_START_FLAG, Some(group)),

@@ -49,7 +49,9 @@ impl Fault {
             Self::Drain(relay) => world.drain_relay(relay, duration / 2),
             Self::Exit(publisher) => world.shut_down_node(publisher),
             Self::TokenRenewal(subscriber) if world.is_running(subscriber) => {
-                world.update_subscriber(subscriber, |core, now| core.renew_token(now, String::new()));
+                world
+                    .update_subscriber(subscriber, |core, now| core.renew_token(now, String::new()))
+                    .expect("the token is empty");
             }
             Self::FlushedExit { publisher, .. } if world.is_running(publisher) => {
                 world.flush_publisher(publisher, duration)

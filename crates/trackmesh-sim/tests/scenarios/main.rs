@@ -10,6 +10,7 @@ mod edits;
 mod epoch_expiry;
 mod failover;
 mod flushing;
+mod large_unpark;
 mod lifecycle;
 mod memory;
 mod outages;

@@ -1,0 +1,45 @@
+//! Covering thousands of parked epochs again. The world checks each batch against its size limit.
+
+use trackmesh_proto::{PublisherCore, Timestamp, TrackHandle};
+
+use crate::common::*;
+
+const PATH_COUNT: usize = 128;
+
+fn start_epochs(core: &mut PublisherCore, now: Timestamp) -> Vec<TrackHandle> {
+    let paths = (0..PATH_COUNT).map(|index| parse_path(&format_track_path("/league", index)));
+    paths.map(|path| core.create_track(now, path).unwrap()).collect()
+}
+
+#[test]
+fn link_survives_the_return_of_parked_epochs_while_new_ones_start() -> CheckResult {
+    // The new epochs reach the origin before, with and after the edit.
+    for delay_ms in 0..4 {
+        let world = &mut World::new(1);
+        let [origin, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = world.add_subscriber("subscriber", &[edge]);
+        request_interest(world, subscriber, &["/league"]);
+        let tracks = Vec::from_iter((0..80).flat_map(|_| world.update_publisher(publisher, start_epochs)));
+        world.run_for(seconds(2));
+        request_interest(world, subscriber, &[]);
+        world.run_for(millis(500));
+        // Each route then needs a run of its own, with a join point.
+        world.update_publisher(publisher, |core, now| {
+            for track in tracks.iter().chain(&tracks) {
+                core.write_frame(now, *track, true, &[0]).unwrap();
+            }
+        });
+        world.run_for(millis(500));
+
+        request_interest(world, subscriber, &["/league"]);
+        world.run_for(millis(delay_ms));
+        world.update_publisher(publisher, start_epochs);
+        let observations = collect_observations(world, seconds(1));
+
+        assert_eq!(observations.iter().find_map(|(_, observation)| get_close_code(observation)), None);
+        assert_eq!(world.get_metrics(origin).counters["routes_unparked"], tracks.len() as u64);
+        mesh::check_agreement(world)?;
+    }
+    Ok(())
+}
