@@ -21,3 +21,26 @@ pub(crate) fn reserve_tightly<T>(items: &mut Vec<T>, length: usize) {
         items.reserve_exact((length - items.len()).max(compute_growth(items.len())));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::hash::BuildHasher;
+
+    use super::*;
+    use crate::Alias;
+
+    #[test]
+    fn keys_that_collide_in_one_map_do_not_collide_in_others() {
+        const BUCKET_COUNT: u64 = 1024;
+        let get_bucket =
+            |map: &HashMap<Alias, ()>, alias: &Alias| map.hasher().hash_one(alias) % BUCKET_COUNT;
+        let (known_map, mut rng) = (HashMap::default(), fastrand::Rng::with_seed(1));
+        let aliases = std::iter::repeat_with(|| Alias(rng.u64(..1 << 62)));
+        let aliases = Vec::from_iter(aliases.filter(|alias| get_bucket(&known_map, alias) == 0).take(1_000));
+
+        let map = HashMap::default();
+        let bucket_count = BTreeSet::from_iter(aliases.iter().map(|alias| get_bucket(&map, alias))).len();
+        assert!(bucket_count > 100, "1,000 aliases use {bucket_count} of {BUCKET_COUNT} buckets");
+    }
+}

@@ -2,10 +2,10 @@
 
 use std::num::NonZeroU32;
 
-use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use crate::collections::HashMap;
 use crate::{OriginId, RelayId};
 
 /// A list names only the nearest relays. R3 excludes longer loops, so path length has no limit.
@@ -64,7 +64,7 @@ impl HopListId {
 #[derive(Default)]
 pub struct HopTable {
     lists: Slab<InternedList>,
-    ids: FxHashMap<HopList, HopListId>,
+    ids: HashMap<HopList, HopListId>,
 }
 
 struct InternedList {

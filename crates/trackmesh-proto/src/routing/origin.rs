@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
-use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::claims::ClaimList;
 use super::neighbour_table::NeighbourIndex;
 use super::selection::EcmpSet;
 use super::upstream::{OriginTimer, UpstreamState};
+use crate::collections::HashMap;
 use crate::{CloseCode, CloseReason, OriginId, RelayId, Timestamp};
 
 /// Allows 10,000 origins to restart five times each before the first incarnations are forgotten.
@@ -94,7 +94,7 @@ impl OriginIndex {
 
 pub struct OriginTable {
     origins: Slab<Origin>,
-    indexes: FxHashMap<OriginId, OriginIndex>,
+    indexes: HashMap<OriginId, OriginIndex>,
     deadlines: BTreeSet<(Timestamp, OriginIndex)>,
     next_deadline: Timestamp,
 }
@@ -105,7 +105,7 @@ impl OriginTable {
             Origin { relay_id: Some(relay_id), upstream: UpstreamState::Local, ..Origin::new(local_id) };
         Self {
             origins: Slab::from_iter([(OriginIndex::LOCAL.to_key(), local)]),
-            indexes: FxHashMap::from_iter([(local_id, OriginIndex::LOCAL)]),
+            indexes: HashMap::from_iter([(local_id, OriginIndex::LOCAL)]),
             deadlines: BTreeSet::new(),
             next_deadline: Timestamp::MAX,
         }

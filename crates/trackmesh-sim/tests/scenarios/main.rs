@@ -7,6 +7,7 @@ mod common;
 mod control_bytes;
 mod dialling;
 mod edits;
+mod epoch_counts;
 mod epoch_expiry;
 mod failover;
 mod flushing;
