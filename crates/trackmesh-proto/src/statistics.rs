@@ -33,6 +33,8 @@ pub(crate) enum Counter {
     GapsForwarded,
     /// Bytes evicted before their retention because the cache was over budget.
     CacheBytesEvicted,
+    /// Tracks that were examined to find those bytes.
+    EvictionVisits,
     #[strum(serialize = "tracks_orphaned")]
     TracksRetained,
     TracksInherited,

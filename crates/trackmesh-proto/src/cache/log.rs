@@ -111,6 +111,10 @@ impl Log {
         self.segments.back().inspect(|segment| segment.prefetch_tail());
     }
 
+    pub fn iter_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter()
+    }
+
     /// Returns when the oldest cached record arrived.
     pub fn get_first_arrival(&self) -> Option<Timestamp> {
         self.segments.front().map(Segment::first_arrival)

@@ -2,14 +2,23 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
+use super::candidates::{Candidates, Tier};
 use super::{Track, TrackId, TrackStore};
+use crate::budget::{Work, WorkBudget};
 use crate::context::Context;
 use crate::limits::MIN_CACHE_BYTES;
 use crate::statistics::Counter;
-use crate::{Seq, Timestamp};
+use crate::timer::Timer;
+use crate::{Limits, Seq, Timestamp};
 
-/// Below this, the age limit becomes zero and protection starts to give way.
-const MIN_AGE_LIMIT: Duration = Duration::from_millis(20);
+/// The tracks among which the oldest records are evicted. A sample needs no global order of segments.
+const SAMPLE_LENGTH: usize = 64;
+/// When this many tracks have had only protected records, protection gives way although others may have more.
+const MAX_PROTECTED_COUNT: usize = 2048;
+/// Freeing this much takes about as long as [`Work::Read`].
+const BYTES_PER_READ: usize = 256;
 
 /// The positions of a store's readers, which eviction and expiry spare. `()` has no reader.
 pub(crate) trait Readers {
@@ -37,28 +46,48 @@ pub(super) enum Protection {
     EndRecord,
 }
 
-/// A clock hand over the tracks, with an age limit that adapts to the budget. It approximates
-/// oldest-first eviction without a global order of segments.
+/// Eviction takes each step only when the one before it frees nothing more.
+const STEPS: [(Tier, Protection); 6] = [
+    (Tier::ClosedGroups, Protection::UnreadRecords),
+    (Tier::ClosedGroups, Protection::OpenAndCurrentGroups),
+    (Tier::ClosedGroups, Protection::CurrentSegments),
+    (Tier::OpenGroup, Protection::CurrentSegments),
+    (Tier::ClosedGroups, Protection::EndRecord),
+    (Tier::OpenGroup, Protection::EndRecord),
+];
+
 #[derive(Debug, Default)]
 pub(super) struct Evictor {
-    next_index: usize,
-    age_limit: Duration,
-    /// Bytes freed since the hand last passed index 0.
-    freed_bytes: usize,
+    pub candidates: Candidates,
+    /// The limit that every call enforces. It follows a lower `cache_bytes` as fast as work budgets allow.
+    max_bytes: usize,
+    max_group_bytes: usize,
     has_evicted_unread_records: bool,
     newest_evicted_write: Option<Timestamp>,
 }
 
 impl Evictor {
-    pub fn new(retention: Duration) -> Self {
-        Self { age_limit: retention, ..Self::default() }
+    pub fn new(limits: &Limits) -> Self {
+        Self { max_bytes: get_max_bytes(limits), max_group_bytes: limits.max_group_bytes, ..Self::default() }
     }
 
-    /// Moves the age limit back towards `retention`.
-    pub fn relax(&mut self, retention: Duration) {
-        self.age_limit = (self.age_limit.max(MIN_AGE_LIMIT) * 5 / 4).min(retention);
-        self.has_evicted_unread_records = false;
+    pub fn finish_sweep(&mut self, limits: &Limits) {
+        (self.max_group_bytes, self.has_evicted_unread_records) = (limits.max_group_bytes, false);
     }
+}
+
+/// The progress of one of [`STEPS`].
+struct Step {
+    protection: Protection,
+    target_bytes: usize,
+    /// It is not the caller's, which the input that exceeded the limit may have spent.
+    budget: WorkBudget,
+    protected_count: usize,
+}
+
+#[inline]
+fn get_max_bytes(limits: &Limits) -> usize {
+    limits.cache_bytes.max(MIN_CACHE_BYTES)
 }
 
 impl TrackStore {
@@ -75,48 +104,107 @@ impl TrackStore {
     /// Evicts records until the cache is within `cache_bytes`.
     #[inline]
     pub fn enforce_cache_limit(&mut self, context: &mut Context, readers: &impl Readers) {
-        let max_bytes = context.limits.cache_bytes.max(MIN_CACHE_BYTES);
+        let max_bytes = get_max_bytes(&context.limits);
+        // The cache does not grow while it is above a lowered limit.
+        self.evictor.max_bytes = self.evictor.max_bytes.min(self.cache_bytes).max(max_bytes);
         if self.cache_bytes > max_bytes {
-            // The margin amortises the passes that free nothing.
-            self.evict_until(context, readers, max_bytes - (max_bytes / 16).min(1 << 20), max_bytes / 32);
+            // The margin amortises the steps that free nothing.
+            let is_done = self.evict_until(context, readers, max_bytes - (max_bytes / 16).min(1 << 20));
+            self.evictor.max_bytes = if is_done { self.cache_bytes.max(max_bytes) } else { max_bytes };
+            self.schedule_eviction(context);
         }
     }
 
-    /// A pass over all tracks that frees less than `min_pass_bytes` tightens the criteria.
+    /// Makes the sweep due while the cache is above a lowered `cache_bytes`.
+    pub(super) fn schedule_eviction(&self, context: &mut Context) {
+        if self.evictor.max_bytes.min(self.cache_bytes) > get_max_bytes(&context.limits) {
+            context.schedule_work(Timer::Sweep(self.plane));
+        }
+    }
+
+    /// Spends the rest of the work budget of a sweep step on reaching a lowered `cache_bytes`.
+    pub(super) fn approach_lowered_limit(&mut self, context: &mut Context, readers: &impl Readers) {
+        if self.evictor.max_bytes > get_max_bytes(&context.limits) && context.budget.has_capacity() {
+            self.enforce_cache_limit(context, readers);
+            context.budget.exhaust();
+        }
+    }
+
+    /// Returns false if nothing more can be evicted.
     #[cold]
-    fn evict_until(
+    fn evict_until(&mut self, context: &mut Context, readers: &impl Readers, target_bytes: usize) -> bool {
+        for (tier, protection) in STEPS {
+            self.evictor.has_evicted_unread_records |= protection > Protection::UnreadRecords;
+            let step =
+                &mut Step { protection, target_bytes, budget: WorkBudget::default(), protected_count: 0 };
+            let (mut drawn_count, mut bytes_before_pass) = (0, self.cache_bytes);
+            while step.protected_count < MAX_PROTECTED_COUNT {
+                let ids = self.evictor.candidates.draw_sample(tier, drawn_count..drawn_count + SAMPLE_LENGTH);
+                if ids.is_empty() {
+                    if std::mem::replace(&mut bytes_before_pass, self.cache_bytes) == self.cache_bytes {
+                        break;
+                    }
+                    drawn_count = 0;
+                    continue;
+                }
+                drawn_count += ids.len();
+                let get_oldest_write =
+                    |id: TrackId| Some(self.tracks[id.index()].log.iter_segments().next()?.written_at);
+                let sample = ids.iter().filter_map(|id| Some((get_oldest_write(*id)?, *id))).collect();
+                if self.evict_sample(context, readers, step, sample) {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// `sample` has the oldest write of each track. Returns whether enough has been evicted for one call.
+    fn evict_sample(
         &mut self,
         context: &mut Context,
         readers: &impl Readers,
-        target_bytes: usize,
-        min_pass_bytes: usize,
-    ) {
-        let weaker = [Protection::OpenAndCurrentGroups, Protection::CurrentSegments, Protection::EndRecord];
-        let (mut protection, mut weaker) = (Protection::UnreadRecords, weaker.into_iter());
-        // Tracks visited with an age limit of zero at the current protection.
-        let mut visit_count = 0;
-        while self.cache_bytes > target_bytes {
-            let evictor = &mut self.evictor;
-            if evictor.next_index >= self.tracks.capacity() {
-                if evictor.freed_bytes < min_pass_bytes {
-                    evictor.age_limit = Some(evictor.age_limit * 3 / 4)
-                        .filter(|age| *age >= MIN_AGE_LIMIT)
-                        .unwrap_or_default();
-                }
-                (evictor.next_index, evictor.freed_bytes) = (0, 0);
+        step: &mut Step,
+        mut sample: SmallVec<[(Timestamp, TrackId); SAMPLE_LENGTH]>,
+    ) -> bool {
+        context.statistics.add(Counter::EvictionVisits, sample.len() as u64);
+        step.budget.spend(Work::Visit, sample.len() / 4);
+        sample.sort_unstable();
+        // Age gives way before protection does.
+        let ignores_age =
+            step.protection > Protection::UnreadRecords || step.protected_count > MAX_PROTECTED_COUNT / 4;
+        let mut sample_age_limit = ignores_age.then_some(Duration::ZERO);
+        for (written_at, id) in sample {
+            // The oldest track that frees anything sets the limit for the others.
+            let age = context.now.duration_since(written_at);
+            let age_limit = sample_age_limit.unwrap_or(age * 7 / 8);
+            if age < age_limit {
+                break;
             }
-            if visit_count == self.tracks.capacity() {
-                let Some(next) = weaker.next() else { return };
-                (protection, visit_count, evictor.has_evicted_unread_records) = (next, 0, true);
+            let freed_bytes = self.evict_segments(context, readers, id, age_limit, step.protection);
+            context.statistics.add(Counter::CacheBytesEvicted, freed_bytes as u64);
+            step.budget.spend(Work::Visit, 1);
+            step.budget.spend(Work::Read, freed_bytes / BYTES_PER_READ);
+            match freed_bytes {
+                0 => step.protected_count += 1,
+                _ => sample_age_limit = Some(age_limit),
             }
-            let (id, age_limit) = (TrackId(evictor.next_index as u32), evictor.age_limit);
-            evictor.next_index += 1;
-            visit_count += usize::from(age_limit.is_zero());
-            if self.get(id).is_some() {
-                let freed_bytes = self.evict_segments(context, readers, id, age_limit, protection);
-                self.evictor.freed_bytes += freed_bytes;
-                context.statistics.add(Counter::CacheBytesEvicted, freed_bytes as u64);
+            if self.cache_bytes
+                <= if step.budget.has_capacity() { step.target_bytes } else { self.evictor.max_bytes }
+            {
+                return true;
             }
+        }
+        false
+    }
+
+    /// Must follow each change to the log or the join point of track `id`.
+    #[inline]
+    pub(super) fn update_tier(&mut self, id: TrackId) {
+        let track = &mut self.tracks[id.index()];
+        let tier = Tier::from_track(track, self.evictor.max_group_bytes);
+        if tier != track.tier {
+            self.evictor.candidates.move_track(id, std::mem::replace(&mut track.tier, tier), tier);
         }
     }
 
@@ -165,11 +253,13 @@ impl TrackStore {
             is_kept
         });
         self.cache_bytes -= freed_bytes;
+        self.update_tier(id);
         freed_bytes
     }
 
     /// Evicts the segments that end at or before `seq`.
     pub fn evict_before(&mut self, id: TrackId, seq: Seq) {
         self.cache_bytes -= self.tracks[id.index()].log.retain(|segment| segment.seqs().end > seq);
+        self.update_tier(id);
     }
 }

@@ -53,15 +53,18 @@ impl TrackStore {
         let end = capacity.min(self.sweep_index + SWEEP_STEP_TRACK_COUNT);
         let start = std::mem::replace(&mut self.sweep_index, if end == capacity { 0 } else { end });
         self.schedule_sweep(context);
+        self.schedule_eviction(context);
         context.budget.spend(Work::Read, end - start);
         if end == capacity {
-            self.evictor.relax(context.timers.retention);
+            self.evictor.finish_sweep(&context.limits);
         }
         SweepStep(start..end)
     }
 
     /// Drops the records and withdrawn gaps of a track that are older than one retention.
-    pub fn expire_records(&mut self, context: &Context, readers: &impl Readers, id: TrackId) {
+    pub fn expire_records(&mut self, context: &mut Context, readers: &impl Readers, id: TrackId) {
+        self.approach_lowered_limit(context, readers);
+        self.update_tier(id);
         self.evict_segments(context, readers, id, context.timers.retention, Protection::OpenAndCurrentGroups);
         if let Some(gaps) = self.withdrawn_gaps.get_mut(&id) {
             gaps.expire(context, |seq| readers.is_awaited(id, seq));
@@ -97,11 +100,13 @@ impl TrackStore {
         }
         self.remove_epoch(id);
         let track = self.tracks.remove(id.index());
+        self.evictor.candidates.move_track(id, track.tier, None);
         self.cache_bytes -= track.log.count_allocated_bytes();
         self.withdrawn_gaps.remove(&id);
         self.index.remove_key(OriginFilter::ANY, &(track.path, id));
         if self.tracks.is_empty() {
             (self.tracks, self.index, self.epochs, self.sweep_index) = Default::default();
+            self.evictor.candidates = Default::default();
         }
     }
 }

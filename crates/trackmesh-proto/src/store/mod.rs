@@ -1,5 +1,6 @@
 //! The tracks of one plane and their cached records (D1). No session appears here.
 
+mod candidates;
 mod epochs;
 mod evict;
 mod expire;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use slab::Slab;
 
+use self::candidates::Tier;
 use self::epochs::EpochIndex;
 pub(crate) use self::epochs::PathId;
 use self::evict::Evictor;
@@ -54,7 +56,7 @@ pub(crate) struct TrackStore {
 impl TrackStore {
     pub fn new(context: &Context, plane: PlaneKind, max_segment_bytes: usize) -> Self {
         let (tracks, index, next_alias, cache_bytes, withdrawn_gaps, sweep_index) = Default::default();
-        let evictor = Evictor::new(context.timers.retention);
+        let evictor = Evictor::new(&context.limits);
         Self {
             plane,
             tracks,
@@ -133,10 +135,12 @@ impl TrackStore {
         let track = &mut self.tracks[id.index()];
         track.observe_join_point(announce.join);
         track.is_ended |= announce.is_ended;
+        self.update_tier(id);
     }
 
     pub fn observe_join_point(&mut self, id: TrackId, join: JoinPoint) {
         self.tracks[id.index()].observe_join_point(join);
+        self.update_tier(id);
     }
 
     /// Records that the track has an inbound route whose live stream is at `next_seq`.
@@ -171,6 +175,9 @@ impl TrackStore {
     pub fn insert_record(&mut self, now: Timestamp, id: TrackId, seq: Seq, record: &Record<'_>) -> bool {
         let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, self.max_segment_bytes);
         self.cache_bytes += allocated_bytes.unwrap_or(0);
+        if self[id].tier != Some(Tier::ClosedGroups) {
+            self.update_tier(id);
+        }
         allocated_bytes.is_some()
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::PathId;
+use super::candidates::Tier;
 use crate::cache::Log;
 use crate::collections::CompactList;
 use crate::wire::{JoinPoint, Record, RecordKind};
@@ -45,6 +46,8 @@ pub(crate) struct Track {
     pub origins: CompactList<OriginId>,
     /// Payload received at or after `join`.
     open_group_bytes: u32,
+    /// The list of eviction candidates that has the track.
+    pub(super) tier: Option<Tier>,
     /// When the track is freed, unless something supplies it first.
     pub(super) expires_at: Timestamp,
 }
@@ -68,6 +71,7 @@ impl Track {
             log,
             origins,
             open_group_bytes,
+            tier: None,
             expires_at,
         }
     }

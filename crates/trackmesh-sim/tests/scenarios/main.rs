@@ -9,6 +9,7 @@ mod dialling;
 mod edits;
 mod epoch_counts;
 mod epoch_expiry;
+mod eviction;
 mod failover;
 mod flushing;
 mod large_unpark;
