@@ -13,10 +13,11 @@ fn start_epochs(core: &mut PublisherCore, now: Timestamp) -> Vec<TrackHandle> {
 
 #[test]
 fn link_survives_the_return_of_parked_epochs_while_new_ones_start() -> CheckResult {
-    // The new epochs reach the origin before, with and after the edit.
-    for delay_ms in 0..4 {
+    // The origin reads the new epochs and the edit together, in either order.
+    for delay_ms in [0, 20] {
         let world = &mut World::new(1);
-        let [origin, edge] = add_chain(world, LinkConfig::default());
+        let [origin, edge] =
+            add_chain(world, LinkConfig { send_buffer_bytes: 8_192, ..LinkConfig::default() });
         let publisher = world.add_publisher("publisher", &[origin]);
         let subscriber = world.add_subscriber("subscriber", &[edge]);
         request_interest(world, subscriber, &["/league"]);
@@ -32,9 +33,12 @@ fn link_survives_the_return_of_parked_epochs_while_new_ones_start() -> CheckResu
         });
         world.run_for(millis(500));
 
+        world.pause_node(origin);
         request_interest(world, subscriber, &["/league"]);
         world.run_for(millis(delay_ms));
         world.update_publisher(publisher, start_epochs);
+        world.run_for(millis(20));
+        world.resume_node(origin);
         let observations = collect_observations(world, seconds(1));
 
         assert_eq!(observations.iter().find_map(|(_, observation)| get_close_code(observation)), None);
