@@ -62,6 +62,8 @@ pub(super) struct Evictor {
     /// The limit that every call enforces. It follows a lower `cache_bytes` as fast as work budgets allow.
     max_bytes: usize,
     max_group_bytes: usize,
+    /// Where age does not decide, tracks lose records in rotation from this index, so that none starves.
+    next_index: u32,
     has_evicted_unread_records: bool,
     newest_evicted_write: Option<Timestamp>,
 }
@@ -169,10 +171,13 @@ impl TrackStore {
     ) -> bool {
         context.statistics.add(Counter::EvictionVisits, sample.len() as u64);
         step.budget.spend(Work::Visit, sample.len() / 4);
-        sample.sort_unstable();
         // Age gives way before protection does.
         let ignores_age =
             step.protection > Protection::UnreadRecords || step.protected_count > MAX_PROTECTED_COUNT / 4;
+        let next_index = self.evictor.next_index;
+        sample.sort_unstable_by_key(|(written_at, id)| {
+            ((!ignores_age).then_some(*written_at), id.0.wrapping_sub(next_index))
+        });
         let mut sample_age_limit = ignores_age.then_some(Duration::ZERO);
         for (written_at, id) in sample {
             // The oldest track that frees anything sets the limit for the others.
@@ -187,7 +192,7 @@ impl TrackStore {
             step.budget.spend(Work::Read, freed_bytes / BYTES_PER_READ);
             match freed_bytes {
                 0 => step.protected_count += 1,
-                _ => sample_age_limit = Some(age_limit),
+                _ => (sample_age_limit, self.evictor.next_index) = (Some(age_limit), id.0 + 1),
             }
             if self.cache_bytes
                 <= if step.budget.has_capacity() { step.target_bytes } else { self.evictor.max_bytes }

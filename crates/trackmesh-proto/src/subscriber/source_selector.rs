@@ -35,13 +35,14 @@ enum List {
     ByGroupCompletion,
 }
 
-type Keys = SmallVec<[(List, i64); 6]>;
+type ListKey = (List, i64);
+type Keys = SmallVec<[ListKey; 6]>;
 
 /// The lists of the paths that have several epochs.
 #[derive(Debug, Default)]
 pub(super) struct SourceSelector {
     lists: BTreeMap<(PathId, List, i64, Alias), TrackId>,
-    keys: HashMap<TrackId, (PathId, Box<[(List, i64)]>)>,
+    keys: HashMap<TrackId, (PathId, Box<[ListKey]>)>,
 }
 
 impl SourceSelector {

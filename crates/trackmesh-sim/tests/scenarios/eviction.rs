@@ -108,3 +108,38 @@ fn lowered_limit_is_reached_in_slices_and_without_delay() {
     world.run_for(Duration::ZERO);
     assert_at_most("cache bytes", world.get_metrics(relay).gauges["cache_bytes"], 1 << 20);
 }
+
+#[test]
+fn loss_of_unsent_records_rotates_between_tracks() {
+    let world = &mut World::new(1);
+    let relay = world.add_relay("relay");
+    let limits = Limits { cache_bytes: limits::MIN_CACHE_BYTES, ..Limits::default() };
+    let publisher = world.add_node(NodeConfig::Publisher(ClientConfig { limits, ..ClientConfig::default() }));
+    world.add_link(publisher, relay, LinkConfig::default());
+    let subscriber = world.add_subscriber("subscriber", &[relay]);
+    request_interest(world, subscriber, &["/"]);
+    let tracks = create_idle_tracks(world, publisher, "/league", 4);
+    world.run_for(seconds(2));
+
+    // Each frame gets a segment of 64 KiB, so the fourth exceeds the limit before any is sent.
+    let mut epochs = Vec::new();
+    for _ in 0..40 {
+        for track in &tracks {
+            world
+                .update_publisher(publisher, |core, now| core.write_frame(now, *track, true, &[0; 60_000]))
+                .unwrap();
+        }
+        for (_, observation) in collect_observations(world, millis(100)) {
+            if let Observation::Subscriber(Event::Frame(frame)) = observation {
+                epochs.push(frame.epoch);
+            }
+        }
+    }
+    for track in tracks {
+        assert_at_most(
+            "lost frames",
+            40 - epochs.iter().filter(|epoch| **epoch == track.epoch()).count(),
+            20,
+        );
+    }
+}
