@@ -74,10 +74,10 @@ at the strongest protection. With 300,000 tracks and a cache of 512 MiB:
 
 | | Before | After |
 |---|--:|--:|
-| Longest call, groups of one frame | 178 ms | 1.6 ms |
-| Longest call, every group open | 1,537 ms | 3.3 ms |
+| Longest call, groups of one frame | 178 ms | 1.6 and 1.5 ms |
+| Longest call, every group open | 1,537 ms | 3.3 and 7.1 ms |
 | CPU time a second at the limit, groups of one frame | 0.4 to 0.7 s | 0.5 to 0.7 s |
-| The same, every group open | 18 to 31 s | 0.5 to 0.6 s |
+| The same, every group open | 18 to 31 s | 0.5 to 0.7 s |
 
 The store now lists the tracks that have closed groups, and those with only an open one. Eviction draws
 64, and drops what is at least 7/8 as old as the oldest. Rejected on paper: slicing the passes, during which
@@ -86,4 +86,5 @@ evict the open groups of idle tracks beside one busy track. The price is that pr
 after 2,048 protected tracks, even if some other track has an unprotected record.
 
 The first version always ordered a sample by age and id. One seed in 20,000 then showed one track losing
-every group start. The clock hand had been fair without saying so; the rotation is now explicit.
+every group start. Protected records are now evicted in rotation. One shared position was not enough:
+evicting closed groups moved it back to the same track, so each level of protection has its own.

@@ -62,8 +62,9 @@ pub(super) struct Evictor {
     /// The limit that every call enforces. It follows a lower `cache_bytes` as fast as work budgets allow.
     max_bytes: usize,
     max_group_bytes: usize,
-    /// Where age does not decide, tracks lose records in rotation from this index, so that none starves.
-    next_index: u32,
+    /// Where age does not decide, tracks lose records in rotation from an index, so that none starves.
+    /// Each [`Protection`] has its own, or cheaper evictions would keep moving it to the same track.
+    next_indexes: [u32; 4],
     has_evicted_unread_records: bool,
     newest_evicted_write: Option<Timestamp>,
 }
@@ -174,7 +175,7 @@ impl TrackStore {
         // Age gives way before protection does.
         let ignores_age =
             step.protection > Protection::UnreadRecords || step.protected_count > MAX_PROTECTED_COUNT / 4;
-        let next_index = self.evictor.next_index;
+        let next_index = self.evictor.next_indexes[step.protection as usize];
         sample.sort_unstable_by_key(|(written_at, id)| {
             ((!ignores_age).then_some(*written_at), id.0.wrapping_sub(next_index))
         });
@@ -190,9 +191,11 @@ impl TrackStore {
             context.statistics.add(Counter::CacheBytesEvicted, freed_bytes as u64);
             step.budget.spend(Work::Visit, 1);
             step.budget.spend(Work::Read, freed_bytes / BYTES_PER_READ);
-            match freed_bytes {
-                0 => step.protected_count += 1,
-                _ => (sample_age_limit, self.evictor.next_index) = (Some(age_limit), id.0 + 1),
+            if freed_bytes == 0 {
+                step.protected_count += 1;
+            } else {
+                sample_age_limit = Some(age_limit);
+                self.evictor.next_indexes[step.protection as usize] = id.0 + 1;
             }
             if self.cache_bytes
                 <= if step.budget.has_capacity() { step.target_bytes } else { self.evictor.max_bytes }
