@@ -10,6 +10,8 @@
 //! ```
 
 mod acceptor;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod allocator;
 mod config;
 mod dialler;
 mod io;
