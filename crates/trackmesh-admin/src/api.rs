@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::{Deserialize, Deserializer, Serialize};
 use trackmesh_proto::Prefix;
-use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
+use trackmesh_proto::status::{OriginStatus, TrackStatus};
 
 use crate::{Relay, listing, metrics, page};
 
@@ -18,6 +19,8 @@ use crate::{Relay, listing, metrics, page};
 const DEFAULT_LIMIT: usize = 1_000;
 /// Bounds how long one request holds the relay's lock.
 const MAX_LIMIT: usize = 10_000;
+/// How long the relay's lock stays free between two slices of a long answer.
+const SLICE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The body of `GET /v1/relay`.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -91,8 +94,20 @@ async fn get_relay(State(relay): RelayState) -> Json<RelayStatus> {
     })
 }
 
-async fn list_sessions(State(relay): RelayState) -> Json<Vec<SessionStatus>> {
-    Json(relay.read_core(|core, now| core.list_sessions(now)))
+async fn list_sessions(State(relay): RelayState) -> Response {
+    let mut listing = relay.read_core(|core, now| core.start_session_listing(now));
+    if listing.is_complete() {
+        return Json(listing.into_sessions()).into_response();
+    }
+    // Millions of prefixes take seconds, for which neither the lock nor this thread may be held.
+    let task = tokio::task::spawn_blocking(move || {
+        while !listing.is_complete() {
+            std::thread::sleep(SLICE_INTERVAL);
+            relay.read_core(|core, _| core.advance_session_listing(&mut listing));
+        }
+        Json(listing.into_sessions()).into_response()
+    });
+    task.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
 }
 
 async fn list_tracks(State(relay): RelayState, Query(query): Query<Selection>) -> Json<Vec<TrackStatus>> {

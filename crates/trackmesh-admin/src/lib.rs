@@ -35,7 +35,7 @@ pub trait Relay: Send + Sync + 'static {
 }
 
 impl dyn Relay {
-    fn read_core<T>(&self, read: impl Fn(&RelayCore, Timestamp) -> T) -> T {
+    fn read_core<T>(&self, mut read: impl FnMut(&RelayCore, Timestamp) -> T) -> T {
         let mut result = None;
         self.inspect_core(&mut |core, now| result = Some(read(core, now)));
         result.expect("`inspect_core` calls its argument")

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 /// In the unit of [`Work`], which is about one nanosecond.
-const BASE_BUDGET: usize = 512_000;
+const BASE_BUDGET: usize = SLICE_LENGTH * Work::Change as usize;
 /// A busy process calls less often, so late work gets its delay in addition, up to this.
 const MAX_BUDGET: usize = 6 * BASE_BUDGET;
 /// The items that are listed, prefetched and visited between two tests of the budget.
-pub(crate) const SLICE_LENGTH: usize = 256;
+pub(crate) const SLICE_LENGTH: usize = if cfg!(feature = "small-slices") { 2 } else { 256 };
 
 /// A step of work. The discriminant is its estimated cost.
 #[derive(Clone, Copy, Debug)]

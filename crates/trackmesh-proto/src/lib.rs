@@ -40,6 +40,7 @@ pub use client::TokenSizeError;
 pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
 pub use endpoint::{Credential, Endpoint, OutputStatus, PeerKind, SessionEvent, SessionOptions};
+pub use engine::SessionListing;
 pub use ids::{
     Alias, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, RelayId, RelayIdError, Seq, SessionId,
 };

@@ -22,7 +22,7 @@ fn main() {
     let arguments = Arguments::parse();
     let mut world = World::new(1);
     world.enable_profiling();
-    let limits = Limits { cache_bytes: arguments.cache_mib << 20, ..Limits::default() };
+    let limits = Limits::default().with_cache_bytes(arguments.cache_mib << 20);
     let config = RelayConfig { limits, ..RelayConfig::new("relay".parse().expect("the id is valid")) };
     let relay = world.add_node(NodeConfig::Relay(config));
     let publisher = world.add_publisher("publisher", &[relay]);

@@ -82,6 +82,10 @@ impl<K, V> Default for ShardedMap<K, V> {
 }
 
 impl<K: Eq + Hash, V> ShardedMap<K, V> {
+    pub fn len(&self) -> usize {
+        self.table.length
+    }
+
     pub fn is_empty(&self) -> bool {
         self.table.length == 0
     }
@@ -109,8 +113,19 @@ impl<K: Eq + Hash, V> ShardedMap<K, V> {
         self.table.insert((key, value), |entry| self.hasher.hash_one(&entry.0));
     }
 
-    pub fn remove(&mut self, key: &K) {
-        self.table.remove(self.hasher.hash_one(key), |entry| entry.0 == *key);
+    pub fn get_or_insert_default(&mut self, key: K) -> &mut V
+    where
+        K: Clone,
+        V: Default,
+    {
+        if self.get(&key).is_none() {
+            self.insert(key.clone(), V::default());
+        }
+        self.get_mut(&key).expect("the key has been inserted")
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.table.remove(self.hasher.hash_one(key), |entry| entry.0 == *key).map(|entry| entry.1)
     }
 }
 

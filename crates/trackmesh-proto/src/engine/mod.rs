@@ -10,6 +10,7 @@ mod snapshot;
 
 use self::flush::FlushTimer;
 pub(crate) use self::role::Role;
+pub use self::snapshot::SessionListing;
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
 use crate::node::Node;

@@ -1,30 +1,105 @@
 //! Read-only views of an endpoint's sessions and tables.
 
+use std::time::Duration;
+
 use super::{Engine, Role};
+use crate::budget::{Work, WorkBudget};
 use crate::context::Channel;
 use crate::interest::DirectionState;
 use crate::requester::Requester;
 use crate::responder::Responder;
 use crate::session::Session;
-use crate::status::{Metrics, SessionStatus};
+use crate::slot::Slot;
+use crate::status::{DirectionStatus, InterestStatus, Metrics, SessionStatus};
 use crate::store::TrackStore;
 use crate::wire::PlaneKind;
-use crate::{PeerKind, Timestamp};
+use crate::{OriginFilter, PeerKind, Prefix, SessionId, Timestamp};
+
+/// A list of an endpoint's established sessions, which is copied in slices. The interest sets beyond the
+/// first slice can therefore be newer than the other fields.
+#[derive(Debug)]
+pub struct SessionListing {
+    sessions: Vec<SessionStatus>,
+    /// The number of directions whose interest is complete. A session has [`DIRECTION_COUNT`].
+    direction_count: usize,
+    /// The next entry of the direction after those.
+    start: Option<(OriginFilter, Prefix)>,
+}
+
+const DIRECTION_COUNT: usize = 4;
+
+fn list_directions(session: &mut SessionStatus) -> [&mut DirectionStatus; DIRECTION_COUNT] {
+    [&mut session.inbound, &mut session.outbound, &mut session.watch_inbound, &mut session.watch_outbound]
+}
+
+impl SessionListing {
+    pub fn is_complete(&self) -> bool {
+        self.direction_count == DIRECTION_COUNT * self.sessions.len()
+    }
+
+    pub fn into_sessions(mut self) -> Vec<SessionStatus> {
+        for direction in self.sessions.iter_mut().flat_map(list_directions) {
+            direction
+                .interest
+                .sort_by(|left, right| (&left.origin, &left.prefix).cmp(&(&right.origin, &right.prefix)));
+        }
+        self.sessions
+    }
+}
 
 impl<R: Role> Engine<R> {
-    /// Lists the established sessions.
+    /// Lists the established sessions in one call.
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
-        self.node.sessions.iter().filter_map(|session| self.get_session_status(now, session)).collect()
+        let mut listing = self.start_session_listing(now);
+        while !listing.is_complete() {
+            self.advance_session_listing(&mut listing);
+        }
+        listing.into_sessions()
+    }
+
+    pub fn start_session_listing(&self, now: Timestamp) -> SessionListing {
+        let sessions =
+            self.node.sessions.iter().filter_map(|session| self.get_session_status(now, session)).collect();
+        let mut listing = SessionListing { sessions, direction_count: 0, start: None };
+        self.advance_session_listing(&mut listing);
+        listing
+    }
+
+    pub fn advance_session_listing(&self, listing: &mut SessionListing) {
+        let mut budget = WorkBudget::with_delay(Duration::MAX);
+        while let Some(session) = listing.sessions.get_mut(listing.direction_count / DIRECTION_COUNT) {
+            let index = listing.direction_count % DIRECTION_COUNT;
+            let state =
+                self.node.find_slot(SessionId(session.id)).and_then(|slot| self.list_states(slot)[index]);
+            let start = listing.start.take().unwrap_or((OriginFilter::ANY, Prefix::root()));
+            for (origin, prefix) in state.into_iter().flat_map(|state| state.get_interest().iter_from(&start))
+            {
+                if !budget.has_capacity() {
+                    listing.start = Some((origin, prefix.clone()));
+                    return;
+                }
+                budget.spend(Work::Visit, 1);
+                list_directions(session)[index]
+                    .interest
+                    .push(InterestStatus { origin: origin.to_string(), prefix: prefix.as_str().into() });
+            }
+            listing.direction_count += 1;
+        }
+    }
+
+    /// Returns the states in the order of [`list_directions`].
+    fn list_states(&self, slot: Slot) -> [Option<&DirectionState>; DIRECTION_COUNT] {
+        let [data, watch] = PlaneKind::ALL.map(|plane| Channel { slot, plane });
+        let get_inbound = |channel| self.role.get_requester(channel).map(Requester::get_state);
+        let get_outbound = |channel| self.role.get_responder(channel).map(Responder::get_state);
+        [get_inbound(data), get_outbound(data), get_inbound(watch), get_outbound(watch)]
     }
 
     fn get_session_status(&self, now: Timestamp, session: &Session) -> Option<SessionStatus> {
         let peer = session.peer.as_ref()?;
-        let [data, watch] = PlaneKind::ALL.map(|plane| Channel { slot: session.id.into(), plane });
-        let to_status = |state: Option<&DirectionState>, control_bytes| {
-            state.unwrap_or(&DirectionState::default()).to_status(control_bytes)
-        };
-        let get_inbound = |channel| self.role.get_requester(channel).map(Requester::get_state);
-        let get_outbound = |channel| self.role.get_responder(channel).map(Responder::get_state);
+        let empty_state = DirectionState::default();
+        let [inbound, outbound, watch_inbound, watch_outbound] =
+            self.list_states(session.id.into()).map(|state| state.unwrap_or(&empty_state));
         Some(SessionStatus {
             id: session.id.0,
             peer: peer.name.clone(),
@@ -35,10 +110,10 @@ impl<R: Role> Engine<R> {
             uptime_ms: now.duration_since(session.opened_at).as_millis() as u64,
             unacknowledged_bytes: session.detector.count_sent_bytes()
                 - session.detector.count_acknowledged_bytes(),
-            inbound: to_status(get_inbound(data), session.control_bytes_read),
-            outbound: to_status(get_outbound(data), session.control_bytes_sent),
-            watch_inbound: to_status(get_inbound(watch), 0),
-            watch_outbound: to_status(get_outbound(watch), 0),
+            inbound: inbound.to_status(session.control_bytes_read),
+            outbound: outbound.to_status(session.control_bytes_sent),
+            watch_inbound: watch_inbound.to_status(0),
+            watch_outbound: watch_outbound.to_status(0),
         })
     }
 

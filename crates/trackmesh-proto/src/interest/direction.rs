@@ -2,7 +2,7 @@
 
 use super::{Cut, CutStep, InterestSet, RouteKey, RouteState, Routes};
 use crate::context::Context;
-use crate::status::{DirectionStatus, InterestStatus};
+use crate::status::DirectionStatus;
 use crate::{EditError, EditId, OriginFilter, Prefix};
 
 #[derive(Debug, Default)]
@@ -90,19 +90,12 @@ impl DirectionState {
         }
     }
 
+    /// Returns the status without its `interest`, which may be large.
     pub fn to_status(&self, control_bytes: u64) -> DirectionStatus {
-        let mut interest = Vec::with_capacity(self.interest.len());
-        for (origin, prefixes) in self.interest.iter() {
-            let (origin, start) = (origin.to_string(), interest.len());
-            let to_status =
-                |prefix: &Prefix| InterestStatus { origin: origin.clone(), prefix: prefix.as_str().into() };
-            interest.extend(prefixes.iter().map(to_status));
-            interest[start..].sort_by(|left, right| left.prefix.cmp(&right.prefix));
-        }
         let Totals { crossing_edit_count, frame_count, payload_bytes, header_bytes, duplicate_bytes } =
             self.totals;
         DirectionStatus {
-            interest,
+            interest: Vec::new(),
             route_count: self.active_route_count as u64,
             route_digest: format!("{:016x}", self.route_digest),
             frame_count,

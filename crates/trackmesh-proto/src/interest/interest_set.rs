@@ -29,6 +29,14 @@ impl InterestSet {
         self.by_origin.iter().map(|(origin, prefixes)| (*origin, prefixes))
     }
 
+    /// Iterates over the origins and prefixes from `start`, in order.
+    pub fn iter_from(&self, start: &(OriginFilter, Prefix)) -> impl Iterator<Item = (OriginFilter, &Prefix)> {
+        self.by_origin.range(start.0..).flat_map(|(origin, prefixes)| {
+            let first = if *origin == start.0 { start.1.clone() } else { Prefix::root() };
+            prefixes.iter_range(&(first..Prefix::root().to_upper_bound())).map(|prefix| (*origin, prefix))
+        })
+    }
+
     pub fn into_prefixes(self) -> impl Iterator<Item = Prefix> {
         self.by_origin.into_values().flat_map(PrefixSet::into_members)
     }

@@ -101,8 +101,8 @@ impl PrefixSet {
 
     /// Like [`Self::insert`], but rebuilds the set if that is less work. Returns the old set if it does.
     pub(crate) fn insert_or_rebuild(&mut self, prefix: Prefix) -> Option<Self> {
-        let is_mostly_nested =
-            self.iter_within(&prefix).nth(MIN_REBUILD_LENGTH.max(self.len() / 2)).is_some();
+        let is_mostly_nested = self.len() > MIN_REBUILD_LENGTH
+            && self.iter_range(&prefix.to_range()).nth(self.len() / 2).is_some();
         let others = is_mostly_nested.then(|| {
             let [before, after] =
                 [self.0.range::<Path, _>(..&prefix), self.0.range(prefix.to_upper_bound()..)];

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::ops::{Index, IndexMut};
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::collections::{HashMap, ShardedMap, reserve_tightly};
 use crate::context::{Channel, Context};
@@ -49,10 +49,7 @@ impl FanOut {
     }
 
     pub fn index_prefix(&mut self, slot: Slot, origin: OriginFilter, prefix: Prefix) {
-        let by_prefix = self.interest.entry(origin).or_default();
-        let Some(slots) = by_prefix.get_mut(&prefix) else {
-            return by_prefix.insert(prefix, smallvec![slot]);
-        };
+        let slots = self.interest.entry(origin).or_default().get_or_insert_default(prefix);
         slots.insert(slots.partition_point(|other| *other < slot), slot);
     }
 

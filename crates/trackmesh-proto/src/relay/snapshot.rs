@@ -6,11 +6,21 @@ use crate::slot::Slot;
 use crate::status::{Metrics, OriginStatus, RouteStatus, SessionStatus, TrackStatus};
 use crate::store::TrackId;
 use crate::wire::PlaneKind;
-use crate::{OriginFilter, Prefix, Seq, Timestamp};
+use crate::{OriginFilter, Prefix, Seq, SessionListing, Timestamp};
 
 impl RelayCore {
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
         self.0.list_sessions(now)
+    }
+
+    /// Like [`Self::list_sessions`], but copies a bounded number of prefixes.
+    pub fn start_session_listing(&self, now: Timestamp) -> SessionListing {
+        self.0.start_session_listing(now)
+    }
+
+    /// Copies more prefixes into an incomplete `listing`.
+    pub fn advance_session_listing(&self, listing: &mut SessionListing) {
+        self.0.advance_session_listing(listing);
     }
 
     /// Lists, in path order, up to `max_count` carried tracks within `prefix`.

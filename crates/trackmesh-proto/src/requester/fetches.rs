@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::batch::Batch;
-use crate::collections::HashMap;
+use crate::collections::ShardedMap;
 use crate::context::Context;
 use crate::statistics::Counter;
 use crate::store::{Gaps, TrackId, TrackStore};
@@ -18,9 +18,9 @@ const MAX_FETCH_RECORDS_UNDER_PRESSURE: u64 = 256;
 #[derive(Debug, Default)]
 pub(super) struct Fetches {
     /// Most tracks have no entry.
-    by_track: HashMap<TrackId, Repairs>,
+    by_track: ShardedMap<TrackId, Repairs>,
     /// The tracks of unanswered fetches.
-    tracks: HashMap<FetchId, TrackId>,
+    tracks: ShardedMap<FetchId, TrackId>,
     last_id: FetchId,
     last_sent_id: FetchId,
     incoming: Option<IncomingRepair>,
@@ -55,7 +55,7 @@ impl Fetches {
     }
 
     pub fn insert_gap(&mut self, now: Timestamp, id: TrackId, gap: GapRange) {
-        self.by_track.entry(id).or_default().gaps.push(now, gap);
+        self.by_track.get_or_insert_default(id).gaps.push(now, gap);
     }
 
     pub fn expire_gaps(&mut self, context: &Context, id: TrackId, is_awaited: impl Fn(Seq) -> bool) {
@@ -71,9 +71,6 @@ impl Fetches {
         let Some(Repairs { fetches, gaps }) = self.by_track.remove(&id) else { return Gaps::default() };
         for fetch in fetches {
             self.tracks.remove(&fetch.fetch_id);
-        }
-        if self.by_track.is_empty() {
-            (self.by_track, self.tracks) = Default::default();
         }
         gaps
     }
@@ -93,7 +90,7 @@ impl Fetches {
         if is_under_pressure {
             seqs.end = seqs.end.min(seqs.start + MAX_FETCH_RECORDS_UNDER_PRESSURE);
         }
-        let fetches = &mut self.by_track.entry(id).or_default().fetches;
+        let fetches = &mut self.by_track.get_or_insert_default(id).fetches;
         for fetch in fetches.iter().filter(|fetch| fetch.origin == origin && fetch.seqs.end > seqs.start) {
             seqs.end = seqs.end.min(fetch.seqs.start);
         }

@@ -6,7 +6,7 @@ use super::scheduler::Class;
 use super::send::count_run;
 use super::{MissingRecords, Responder, TrackProvider};
 use crate::batch::Batch;
-use crate::collections::HashMap;
+use crate::collections::ShardedMap;
 use crate::context::Context;
 use crate::limits::MAX_FETCHES_PER_TRACK;
 use crate::statistics::Counter;
@@ -17,7 +17,7 @@ use crate::{CloseCode, CloseReason, FetchId};
 #[derive(Debug, Default)]
 pub(super) struct FetchJobs {
     /// The unanswered part of each fetch.
-    by_track: HashMap<TrackId, Vec<FetchRange>>,
+    by_track: ShardedMap<TrackId, Vec<FetchRange>>,
     cancelled_ids: Vec<FetchId>,
     /// Jobs and unsent cancellations.
     count: usize,
@@ -54,7 +54,7 @@ impl Responder {
         if let Some(id) = id
             && let Some(entry) = self.cursors.find(id)
         {
-            self.fetches.by_track.entry(id).or_default().push(range);
+            self.fetches.by_track.get_or_insert_default(id).push(range);
             self.cursors[entry].has_fetches = true;
             self.report_cursor(entry);
             self.enqueue_cursor(context, entry, Class::Backlog);

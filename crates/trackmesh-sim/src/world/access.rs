@@ -45,7 +45,7 @@ impl World {
         self.now
     }
 
-    /// Returns a hash of every byte written and the time of each write.
+    /// Returns a hash of every byte written and every observation, and of their times.
     pub fn get_digest(&self) -> u64 {
         self.digest.finish()
     }
@@ -58,6 +58,11 @@ impl World {
     /// Returns and resets the wall-clock time of the longest call into `node` while profiling.
     pub fn take_longest_call(&mut self, node: NodeId) -> Duration {
         std::mem::take(&mut self.nodes[node.0].longest_call)
+    }
+
+    /// Returns and resets the most work that the call meter has measured in one call into `node`.
+    pub fn take_max_call_work(&mut self, node: NodeId) -> u64 {
+        std::mem::take(&mut self.nodes[node.0].max_call_work)
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -47,12 +47,15 @@ impl World {
         }
     }
 
-    fn call_endpoint<T>(&mut self, node: NodeId, call: impl FnOnce(&mut dyn Endpoint) -> T) -> T {
+    fn call_endpoint<T>(&mut self, node: NodeId, mut call: impl FnMut(&mut dyn Endpoint) -> T) -> T {
         let start = self.is_profiling.then(Instant::now);
-        let result = call(self.get_process_mut(node).core.as_endpoint());
+        let (meter, endpoint) = (self.call_meter, self.get_process_mut(node).core.as_endpoint());
+        let mut result = None;
+        let work = meter(&mut || result = Some(call(endpoint)));
+        self.nodes[node.0].max_call_work = work.max(self.nodes[node.0].max_call_work);
         let longest_call = &mut self.nodes[node.0].longest_call;
         *longest_call = start.map_or(Duration::ZERO, |start| start.elapsed()).max(*longest_call);
-        result
+        result.expect("the meter makes the call")
     }
 
     pub(super) fn read_clock(&mut self, node: NodeId) -> Timestamp {
@@ -90,7 +93,7 @@ impl World {
         {
             if segment.is_empty() {
                 let reason = CloseReason::new(CloseCode::ConnectionLost, "end of stream");
-                self.call_endpoint(node, |endpoint| endpoint.close_session(clock, session, reason));
+                self.call_endpoint(node, |endpoint| endpoint.close_session(clock, session, reason.clone()));
             } else {
                 self.call_endpoint(node, |endpoint| endpoint.handle_input(clock, session, &segment));
             }

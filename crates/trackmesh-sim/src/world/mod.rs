@@ -41,6 +41,9 @@ enum Task {
     Timer(NodeId),
 }
 
+/// Makes one call, and returns a deterministic measure of its work.
+pub type CallMeter = fn(&mut dyn FnMut()) -> u64;
+
 /// Nodes, links and a clock. The seed and the calls made determine everything that happens.
 pub struct World {
     now: Timestamp,
@@ -57,6 +60,7 @@ pub struct World {
     digest: FxHasher,
     is_verbose: bool,
     is_profiling: bool,
+    call_meter: CallMeter,
     duplicate_detector: Option<DuplicateDetector>,
 }
 
@@ -76,6 +80,10 @@ impl World {
             digest: FxHasher::default(),
             is_verbose: false,
             is_profiling: false,
+            call_meter: |call| {
+                call();
+                0
+            },
             duplicate_detector: None,
         }
     }
@@ -88,6 +96,11 @@ impl World {
     /// Starts to measure the wall-clock time of each node's driver, for [`Self::get_run_time`].
     pub fn enable_profiling(&mut self) {
         self.is_profiling = true;
+    }
+
+    /// Measures each call into a state machine with `meter`, for [`Self::take_max_call_work`].
+    pub fn set_call_meter(&mut self, meter: CallMeter) {
+        self.call_meter = meter;
     }
 
     /// Prints one line of the verbose log.
@@ -110,6 +123,7 @@ impl World {
             is_runnable: false,
             run_time: Duration::ZERO,
             longest_call: Duration::ZERO,
+            max_call_work: 0,
         });
         self.unstarted.push(node);
         node

@@ -128,6 +128,7 @@ pub(super) struct Node {
     pub is_runnable: bool,
     pub run_time: Duration,
     pub longest_call: Duration,
+    pub max_call_work: u64,
 }
 
 /// A state machine and the state of its driver.

@@ -19,7 +19,7 @@ struct Writer {
 
 impl Writer {
     fn new() -> Self {
-        let (now, limits) = (Timestamp::ZERO, Limits { cache_bytes: CACHE_BYTES, ..Limits::default() });
+        let (now, limits) = (Timestamp::ZERO, Limits::default().with_cache_bytes(CACHE_BYTES));
         let mut core = PublisherCore::new(now, ClientConfig { limits, ..ClientConfig::default() }, 1);
         let paths = (0..TRACK_COUNT).map(|index| parse_path(&format_track_path("/league", index)));
         let tracks = paths.map(|path| core.create_track(now, path).unwrap()).collect();
@@ -101,7 +101,7 @@ fn lowered_limit_is_reached_in_slices_and_without_delay() {
     }
     world.run_for(seconds(2));
 
-    let limits = Limits { cache_bytes: 1 << 20, ..Limits::default() };
+    let limits = Limits::default().with_cache_bytes(1 << 20);
     let config = RelayConfig { limits, ..RelayConfig::new("relay".parse().unwrap()) };
     world.update_relay(relay, |core, now| core.update_config(now, config));
     assert_at_most("visits", world.get_metrics(relay).counters["eviction_visits"], MAX_VISIT_COUNT);
@@ -113,7 +113,7 @@ fn lowered_limit_is_reached_in_slices_and_without_delay() {
 fn loss_of_unsent_records_rotates_between_tracks() {
     let world = &mut World::new(1);
     let relay = world.add_relay("relay");
-    let limits = Limits { cache_bytes: limits::MIN_CACHE_BYTES, ..Limits::default() };
+    let limits = Limits::default().with_cache_bytes(limits::MIN_CACHE_BYTES);
     let publisher = world.add_node(NodeConfig::Publisher(ClientConfig { limits, ..ClientConfig::default() }));
     world.add_link(publisher, relay, LinkConfig::default());
     let subscriber = world.add_subscriber("subscriber", &[relay]);

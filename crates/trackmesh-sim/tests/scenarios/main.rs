@@ -12,6 +12,7 @@ mod epoch_expiry;
 mod eviction;
 mod failover;
 mod flushing;
+mod isolation;
 mod large_unpark;
 mod lifecycle;
 mod memory;

@@ -14,7 +14,7 @@ use crate::wire::Edit;
 use crate::{OriginId, Path, Prefix, PrefixSet};
 
 /// Bounds the changes that a small edit waits behind on one link, to about 10 ms of work.
-const WINDOW_PREFIX_COUNT: usize = 4096;
+const WINDOW_PREFIX_COUNT: usize = 16 * SLICE_LENGTH;
 
 /// How the interest in an origin follows its demand. Without a mode, the interest is removed.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
