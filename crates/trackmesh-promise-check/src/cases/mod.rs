@@ -34,9 +34,9 @@ enum Suite {
 }
 
 const CASES: &[(Suite, &str, PlanBuilder)] = &[
-    (Full, "isolation-epochs-without-relay", |_| build_epochs_without_relay()),
+    (Ci, "isolation-epochs-without-relay", |_| build_epochs_without_relay()),
     (Full, "isolation-huge-interest-sets", |_| build_huge_interest_sets()),
-    (Full, "isolation-link-prefix-limit", |_| build_link_prefix_limit()),
+    (Ci, "isolation-link-prefix-limit", |_| build_link_prefix_limit()),
     (Full, "isolation-watchers-at-large-origin", |_| build_watchers_at_large_origin()),
     (Full, "isolation-idle-epochs", |_| build_idle_epochs()),
     (Full, "isolation-many-parked-epochs", |_| build_many_parked_epochs()),
