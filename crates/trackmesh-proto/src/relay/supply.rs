@@ -56,10 +56,16 @@ impl Supply {
         }
     }
 
-    pub fn is_upstream_congested(&self, origin: OriginId) -> bool {
-        let slot = self.upstreams.get_slot(origin);
-        slot.is_some_and(|slot| {
-            self.upstreams.get_interest(slot).is_congested(self.fan_in[slot].count_unanswered_prefixes())
+    /// Returns whether a bulk `change` must wait. An addition also waits for `SYNCED`, which reflects the
+    /// queues of the whole path to the origin.
+    pub fn is_upstream_congested(&self, origin: OriginId, change: Change) -> bool {
+        self.upstreams.get_slot(origin).is_some_and(|slot| {
+            let (requester, state) = (&self.fan_in[slot], self.fan_in[slot].get_state());
+            let unsynced_count = match change {
+                Change::Add => state.get_interest().len().saturating_sub(state.get_synced().len()),
+                Change::Remove => 0,
+            };
+            self.upstreams.get_interest(slot).is_congested(requester.count_unanswered_prefixes() + unsynced_count)
         })
     }
 

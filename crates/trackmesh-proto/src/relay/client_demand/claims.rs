@@ -52,7 +52,7 @@ impl ClientDemand {
         let Some(update) = self.claim_updates.get_mut(&origin) else { return Expansion::Finished };
         while context.budget.has_capacity() {
             context.budget.spend(Work::Visit, 1);
-            if update.change_count >= SLICE_LENGTH && supply.is_upstream_congested(origin) {
+            if update.change_count >= SLICE_LENGTH && supply.is_upstream_congested(origin, Change::Add) {
                 return Expansion::Congested;
             }
             let (paths, prefix) = if let Some(paths) = update.claimed_paths.last_mut() {

@@ -89,7 +89,7 @@ impl ClientDemand {
             };
             context.budget.spend(Work::Change, 1);
             if queue.is_paced(context.now)
-                && origins.iter().any(|origin| supply.is_upstream_congested(*origin))
+                && origins.iter().any(|origin| supply.is_upstream_congested(*origin, change))
             {
                 return Expansion::Congested;
             }
