@@ -51,16 +51,21 @@ impl<R: Role> Engine<R> {
         }
         self.role.finish_input(&mut self.node.context, slot);
         self.dispatch_events();
-        if self.node.sessions.get(slot).is_some_and(|session| !session.is_usable) {
-            let context = &mut self.node.context;
+        let (Some(session), context) = (self.node.sessions.get_mut(slot), &mut self.node.context) else {
+            return;
+        };
+        session.has_spent_budget = !context.budget.has_capacity();
+        if !session.is_usable {
             context.timer_table.set_if_earlier(Timer::Liveness, context.now + context.timers.flush_interval);
         }
     }
 
     fn decode_with_backlog(&mut self, id: SessionId, input: &[u8]) -> Result<(), Close> {
         let slot = Slot::from(id);
-        self.role.prepare_input(&mut self.node.context, slot)?;
-        self.role.process_events(&mut self.node);
+        if self.node.sessions[slot].has_spent_budget {
+            self.role.prepare_input(&mut self.node.context, slot)?;
+            self.role.process_events(&mut self.node);
+        }
         let remainder =
             if self.node.sessions[slot].backlog.is_empty() { self.decode_input(id, input)? } else { input };
         if let Some(session) = self.node.sessions.get_mut(slot) {

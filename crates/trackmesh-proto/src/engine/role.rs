@@ -103,6 +103,7 @@ pub(crate) trait Role {
         None
     }
 
+    /// It may omit a responder that cannot have output.
     fn get_responder_mut(&mut self, _channel: Channel) -> Option<&mut Responder> {
         None
     }

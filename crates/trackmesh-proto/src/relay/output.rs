@@ -28,8 +28,12 @@ impl Relay {
                 context.timer_table.set(Timer::Routing, self.router.poll_timeout());
             }
         }
-        self.planes.iter_mut().for_each(|plane| plane.write_edits(context, slot, batch));
-        self.planes[PlaneKind::Data].write_fetches(context, slot, batch);
+        let [data, watch] = &mut self.planes;
+        data.write_edits(context, slot, batch);
+        if watch.has_had_request() {
+            watch.write_edits(context, slot, batch);
+        }
+        data.write_fetches(context, slot, batch);
     }
 
     /// Writes route changes and records. Returns whether more is due.
@@ -37,8 +41,9 @@ impl Relay {
         let (context, [data, watch], window) =
             (&mut node.context, &mut self.planes, &mut self.route_windows[slot]);
         // A watch listing gets a quarter of a batch, and whatever the data plane leaves.
-        let write_watch =
-            |batch: &mut Batch<'_>| watch.poll_transmit(context, slot, batch, RouteChanges::Allowed);
+        let write_watch = |batch: &mut Batch<'_>| {
+            watch.has_had_request() && watch.poll_transmit(context, slot, batch, RouteChanges::Allowed)
+        };
         let has_watch_output = batch.with_limit(batch.count_free_bytes() / 4, write_watch);
         // Edits and watches must not starve joins.
         context.budget = WorkBudget::default();

@@ -387,6 +387,7 @@ impl Role for Relay {
     }
 
     fn get_responder_mut(&mut self, channel: Channel) -> Option<&mut Responder> {
-        Some(self.planes[channel.plane].get_responder_mut(channel.slot))
+        let plane = &mut self.planes[channel.plane];
+        plane.has_had_request().then(|| plane.get_responder_mut(channel.slot))
     }
 }

@@ -65,7 +65,9 @@ impl Supply {
                 Change::Add => state.get_interest().len().saturating_sub(state.get_synced().len()),
                 Change::Remove => 0,
             };
-            self.upstreams.get_interest(slot).is_congested(requester.count_unanswered_prefixes() + unsynced_count)
+            self.upstreams
+                .get_interest(slot)
+                .is_congested(requester.count_unanswered_prefixes() + unsynced_count)
         })
     }
 

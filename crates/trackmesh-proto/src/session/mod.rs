@@ -27,6 +27,8 @@ pub(crate) struct Session {
     pub backlog: Backlog,
     /// The failure of the transport, which takes effect once `backlog` is decoded.
     pub deferred_close: Option<CloseReason>,
+    /// Whether the last slice of input spent its work budget, and so may have left a message partly handled.
+    pub has_spent_budget: bool,
     pub bytes_read: u64,
     pub control_bytes_read: u64,
     pub control_bytes_sent: u64,
@@ -49,6 +51,7 @@ impl Session {
             partial_input: Vec::new(),
             backlog: Backlog::default(),
             deferred_close: None,
+            has_spent_budget: false,
             bytes_read: 0,
             control_bytes_read: 0,
             control_bytes_sent: 0,

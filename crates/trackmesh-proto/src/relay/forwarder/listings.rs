@@ -20,7 +20,7 @@ impl Forwarder {
     /// Applies a client's queued changes to the demand.
     #[inline]
     pub fn expand_changes(&mut self, context: &mut Context, router: &Router, slot: Slot) {
-        if self.client_demand.has_changes(slot) {
+        if self.has_had_request && self.client_demand.has_changes(slot) {
             let handle_added = |prefix| {
                 self.events.push_back(ForwarderEvent::PrefixAdded(ListingKey {
                     prefix,

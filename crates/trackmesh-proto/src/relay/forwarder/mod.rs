@@ -33,6 +33,8 @@ use crate::{CloseReason, OriginFilter, OriginId, PrefixSet};
 
 pub(super) struct Forwarder {
     plane: PlaneKind,
+    /// Until some peer has sent a request, no responder has output, and there is no demand.
+    has_had_request: bool,
     supply: Supply,
     fan_out: FanOut,
     client_demand: ClientDemand,
@@ -61,7 +63,23 @@ impl Forwarder {
         let (fan_out, client_demand, listing_waits, quotas, closing_sessions, events) = Default::default();
         let upstreams = UpstreamSelector::new(plane, local_origin);
         let supply = Supply { local_origin, store, fan_in, demand, upstreams, local_tracks, scans };
-        Self { plane, supply, fan_out, client_demand, listing_waits, quotas, closing_sessions, events }
+        Self {
+            plane,
+            has_had_request: false,
+            supply,
+            fan_out,
+            client_demand,
+            listing_waits,
+            quotas,
+            closing_sessions,
+            events,
+        }
+    }
+
+    /// Most relays never see a watch, and then do not load that plane's state for each read and write.
+    #[inline]
+    pub fn has_had_request(&self) -> bool {
+        self.has_had_request
     }
 
     pub fn get_supply(&self) -> &Supply {
@@ -117,6 +135,7 @@ impl Forwarder {
         message: PlaneMessage,
     ) -> Result<(), CloseReason> {
         if message.is_request() {
+            self.has_had_request = true;
             self.handle_request(context, slot, message)
         } else {
             self.handle_response(context, slot, message)
