@@ -8,7 +8,8 @@ const BASE_BUDGET: usize = SLICE_LENGTH * Work::Change as usize;
 /// A busy process calls less often, so late work gets its delay in addition, up to this.
 const MAX_BUDGET: usize = 6 * BASE_BUDGET;
 /// The items that are listed, prefetched and visited between two tests of the budget.
-pub(crate) const SLICE_LENGTH: usize = if cfg!(feature = "small-slices") { 2 } else { 256 };
+pub(crate) const SLICE_LENGTH: usize = if cfg!(feature = "small-slices") { 2 } else { FULL_SLICE_LENGTH };
+const FULL_SLICE_LENGTH: usize = 256;
 
 /// A step of work. The discriminant is its estimated cost.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +39,8 @@ impl WorkBudget {
 
     /// Returns the budget for work that has been due for `delay`.
     pub fn with_delay(delay: Duration) -> Self {
-        Self { remaining: (BASE_BUDGET as u128 + delay.as_nanos()).min(MAX_BUDGET as u128) as usize }
+        let late_budget = delay.as_nanos() / (FULL_SLICE_LENGTH / SLICE_LENGTH) as u128;
+        Self { remaining: (BASE_BUDGET as u128 + late_budget).min(MAX_BUDGET as u128) as usize }
     }
 
     #[inline]

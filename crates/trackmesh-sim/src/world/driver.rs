@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use trackmesh_proto::limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES};
 use trackmesh_proto::{
-    CloseCode, CloseReason, Credential, Endpoint, OutputStatus, SessionEvent, SessionId, SessionOptions,
-    Timestamp,
+    CloseCode, CloseReason, Credential, Endpoint, Event, OutputStatus, SessionEvent, SessionId,
+    SessionOptions, Timestamp,
 };
 
 use super::pipe::{compute_segment_bytes, compute_transfer_time};
@@ -14,6 +14,10 @@ use super::{Core, LinkConfig, NodeId, Observation, SocketId, Task, World};
 
 /// A state machine that needs more iterations than this in one instant is in a busy loop.
 const MAX_ITERATIONS: usize = 1_000_000;
+/// Whether unfinished work continues after a delay, so that other input arrives between its slices.
+const HAS_SLICE_DELAY: bool = cfg!(feature = "small-slices");
+/// About the duration of a slice of full size.
+const MAX_SLICE_DELAY_MICROS: u64 = 512;
 
 impl World {
     pub(super) fn run_node(&mut self, node: NodeId) {
@@ -38,7 +42,15 @@ impl World {
                 break;
             }
             self.write_sessions(node, clock);
+            let observation_count = self.observations.len();
             self.drain_events(node);
+            // A subscriber ends uncovered tracks in the call after `EditApplied`. The oracle expects both at once.
+            let has_applied_edit = self.observations.range(observation_count..).any(|(_, observation)| {
+                matches!(observation, Observation::Subscriber(Event::EditApplied { .. }))
+            });
+            if HAS_SLICE_DELAY && !has_applied_edit {
+                break;
+            }
         }
         if self.is_drain_complete(node) {
             self.shut_down_node(node);
@@ -107,6 +119,14 @@ impl World {
     }
 
     fn write_sessions(&mut self, node: NodeId, clock: Timestamp) {
+        if HAS_SLICE_DELAY {
+            let process = self.get_process_mut(node);
+            process.collect_writable(clock);
+            for session in mem::take(&mut process.driver.writable) {
+                self.write_session(node, clock, session);
+            }
+            return self.get_process_mut(node).collect_writable(clock);
+        }
         for _ in 0..MAX_ITERATIONS {
             let process = self.get_process_mut(node);
             match process.driver.writable.pop().or_else(|| process.core.as_endpoint().poll_writable(clock)) {
@@ -136,10 +156,14 @@ impl World {
                 batch.len()
             );
             self.write_bytes(socket, &batch);
+            let is_full = batch.len() >= max_bytes;
             batch.clear();
             self.batch = batch;
             if status == OutputStatus::Idle {
                 return;
+            }
+            if HAS_SLICE_DELAY && !is_full {
+                return self.get_process_mut(node).driver.writable.push(session);
             }
         }
         panic!("`poll_output` returns `More` without making progress");
@@ -178,9 +202,12 @@ impl World {
     }
 
     fn schedule_timer(&mut self, node: NodeId, clock: Timestamp) {
-        let now = self.now;
-        let process = self.get_process_mut(node);
+        let (now, rng) = (self.now, &mut self.rng);
+        let process = self.nodes[node.0].process.as_mut().expect("the node has just run");
         let deadline = match process.core.as_endpoint().poll_timeout() {
+            timeout if HAS_SLICE_DELAY && (timeout <= clock || !process.driver.writable.is_empty()) => {
+                now + Duration::from_micros(rng.u64(1..=MAX_SLICE_DELAY_MICROS))
+            }
             Timestamp::MAX => Timestamp::MAX,
             timeout => now + timeout.duration_since(clock),
         };

@@ -1,7 +1,8 @@
 //! The virtual network, and the drivers of the state machines on it.
 //!
 //! The world is event-driven: a node runs only when input arrives, a socket gains room, its timer
-//! is due or a script changes it. Computation takes no virtual time.
+//! is due or a script changes it. Computation takes no virtual time, except that with the feature
+//! `small-slices`, unfinished work continues after a random delay.
 
 mod access;
 mod attempt;

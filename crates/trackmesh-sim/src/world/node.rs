@@ -161,6 +161,10 @@ pub(super) struct DriverState {
 }
 
 impl Process {
+    pub fn collect_writable(&mut self, clock: Timestamp) {
+        self.driver.writable.extend(std::iter::from_fn(|| self.core.as_endpoint().poll_writable(clock)));
+    }
+
     /// Converts the world's time to this process's clock.
     pub fn read_clock(&self, now: Timestamp) -> Timestamp {
         self.driver.initial_clock + now.duration_since(self.driver.started_at)
