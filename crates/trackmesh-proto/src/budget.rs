@@ -43,6 +43,11 @@ impl WorkBudget {
         Self { remaining: (BASE_BUDGET as u128 + late_budget).min(MAX_BUDGET as u128) as usize }
     }
 
+    #[cfg(test)]
+    pub fn with_steps(work: Work, step_count: usize) -> Self {
+        Self { remaining: step_count * work as usize }
+    }
+
     #[inline]
     pub fn has_capacity(&self) -> bool {
         self.remaining > 0

@@ -5,6 +5,8 @@ mod direction;
 mod interest_set;
 mod prefix_set;
 mod routes;
+#[cfg(test)]
+pub(crate) mod tests;
 
 pub(crate) use self::cut::{Cut, CutStep};
 pub(crate) use self::direction::DirectionState;

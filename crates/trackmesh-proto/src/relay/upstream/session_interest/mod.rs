@@ -3,6 +3,9 @@
 //! Edits are built when the socket has capacity, so changes that cancel out cost nothing. They are as
 //! small as the cut allows: only a prefix and those that replace it must change together (P2).
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -114,7 +117,10 @@ impl SessionInterest {
             let (origin, prefix) = self.large_scopes.pop_first()?;
             Some(Diff::new(origin, prefix.to_range(), Edit::new(origin.into())).into())
         })?;
-        while context.budget.has_capacity() {
+        // Every budget may end inside a replacement, so the length of the edit must end it too.
+        while context.budget.has_capacity()
+            && (diff.replacement.is_some() || diff.edit.count_prefixes() < SLICE_LENGTH)
+        {
             if !self.advance_diff(context, demand, &mut diff) {
                 return Some(diff.edit);
             }
@@ -160,8 +166,8 @@ struct Diff {
 enum Replacement {
     /// This prefix is added once those within it are removed.
     Widen(Prefix),
-    /// These paths are the rest of a removed prefix, and the demand in them is still to be added.
-    Narrow(Range<Path>),
+    /// The demand within `removed` is being added. `next` is added once the additions within it are undone.
+    Narrow { removed: Prefix, next: Option<Prefix> },
 }
 
 impl Diff {
@@ -181,10 +187,16 @@ impl Diff {
                     self.add_prefix(requested, prefix);
                 }
             }
-            Some(Replacement::Narrow(paths)) => {
-                if let Some(nested) = demand.iter_range(&paths).next() {
-                    self.replacement = Some(Replacement::Narrow(nested.to_upper_bound()..paths.end));
-                    self.add_prefix(requested, nested.clone());
+            Some(Replacement::Narrow { removed, next }) => {
+                if let Some(prefix) = next.or_else(|| self.find_next_addition(demand, &removed)) {
+                    let next = if let Some(nested) = self.edit.add.pop_if(|added| prefix.contains(added)) {
+                        requested.remove(&nested);
+                        Some(prefix)
+                    } else {
+                        self.add_prefix(requested, prefix);
+                        None
+                    };
+                    self.replacement = Some(Replacement::Narrow { removed, next });
                 }
             }
             None => {
@@ -200,8 +212,7 @@ impl Diff {
                         self.replacement = Some(Replacement::Widen(prefix))
                     }
                     (Some(member), None) if *member == prefix => {
-                        self.replacement =
-                            Some(Replacement::Narrow(prefix.clone()..self.paths.start.clone()));
+                        self.replacement = Some(Replacement::Narrow { removed: prefix.clone(), next: None });
                         self.remove_prefix(requested, prefix);
                     }
                     // Both have the prefix, or one has an ancestor, which is compared in its own scope.
@@ -210,6 +221,16 @@ impl Diff {
             }
         }
         true
+    }
+
+    /// Returns the next prefix that replaces `removed`. It covers earlier ones if the demand has widened since.
+    fn find_next_addition(&self, demand: &OriginDemand, removed: &Prefix) -> Option<Prefix> {
+        let last_added = self.edit.add.last().filter(|added| removed.contains(added));
+        let outermost =
+            demand.find_outermost(last_added.unwrap_or(removed)).map(|prefix| prefix.max(removed));
+        let paths =
+            last_added.map_or_else(|| removed.clone(), Path::to_upper_bound)..self.paths.start.clone();
+        outermost.filter(|_| outermost != last_added).or_else(|| demand.iter_range(&paths).next()).cloned()
     }
 
     fn add_prefix(&mut self, requested: &mut PrefixSet, prefix: Prefix) {
