@@ -13,6 +13,10 @@ use crate::timer::Timer;
 use crate::wire::{Edit, PlaneMessage};
 use crate::{CloseReason, EditId, OriginFilter, Path, Timestamp};
 
+/// A listing is served up to twice, each time at about the cost of its prefix's cut, and a driver may
+/// decode two slices of input for each batch.
+const YIELDS_PER_CUT_SLICE: usize = 4;
+
 impl Responder {
     /// Counts one edit or token renewal against the session's rate limit.
     pub fn check_edit_rate(&mut self, now: Timestamp) -> Result<(), CloseReason> {
@@ -51,6 +55,25 @@ impl Responder {
     /// Returns whether an edit is partly applied. [`Self::advance_cut`] must then precede further input.
     pub fn is_cutting(&self) -> bool {
         self.cut.is_some()
+    }
+
+    /// Precedes each slice of input. A cut blocks route changes, so input yields to them after one that took
+    /// several slices. Otherwise they would wait for as long as large edits keep arriving.
+    #[inline]
+    pub fn resume_input(&mut self, context: &mut Context, store: &TrackStore) -> Result<(), CloseReason> {
+        if self.is_cutting() {
+            self.input_yield_count += YIELDS_PER_CUT_SLICE;
+            self.advance_cut(context, store)?;
+        }
+        if self.input_yield_count > 0 && !self.is_cutting() {
+            if self.has_route_changes() {
+                self.input_yield_count -= 1;
+                context.budget.exhaust();
+            } else {
+                self.input_yield_count = 0;
+            }
+        }
+        Ok(())
     }
 
     /// Applies the current edit, until it is finished or the work budget is spent.

@@ -49,6 +49,8 @@ pub(crate) struct Responder {
     edit_validator: EditValidator,
     /// The edit that is partly applied, with the `edit_id` that is in force after it.
     cut: Option<Box<(Cut, EditId)>>,
+    /// The slices of input that are still to yield to route changes which a cut has blocked.
+    input_yield_count: usize,
     /// Paths that have lost coverage, and whose routes are still to be parked.
     uncovered_paths: PathRanges,
     /// Markers are due for the edits after this one.
@@ -165,6 +167,7 @@ impl Responder {
             state,
             edit_validator,
             cut,
+            input_yield_count: 0,
             uncovered_paths,
             last_marker_id,
             last_edit_at,

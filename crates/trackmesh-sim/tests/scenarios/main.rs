@@ -18,5 +18,6 @@ mod lifecycle;
 mod memory;
 mod outages;
 mod refusals;
+mod slices;
 mod soaks;
 mod tails;

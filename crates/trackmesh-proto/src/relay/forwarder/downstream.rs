@@ -49,7 +49,7 @@ impl Forwarder {
         context: &mut Context,
         slot: Slot,
     ) -> Result<(), CloseReason> {
-        self.fan_out[slot].advance_cut(context, &self.supply.store)?;
+        self.fan_out[slot].resume_input(context, &self.supply.store)?;
         self.handle_responder_events(context, slot);
         Ok(())
     }

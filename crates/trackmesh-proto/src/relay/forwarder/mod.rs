@@ -120,9 +120,7 @@ impl Forwarder {
     /// Continues a session's partly applied edits.
     #[inline]
     pub fn advance_cuts(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
-        if self.fan_out[slot].is_cutting() {
-            self.advance_outbound_cut(context, slot)?;
-        }
+        self.advance_outbound_cut(context, slot)?;
         self.supply.fan_in[slot]
             .get_cut_origin()
             .map_or(Ok(()), |origin| self.advance_inbound_cut(context, slot, origin))
