@@ -18,7 +18,7 @@ pub(super) enum Drain {
 impl Drain {
     /// Called periodically, from the end of the grace period.
     pub fn advance(&mut self, node: &Node, data: &Forwarder) {
-        if data.get_supply().local_tracks.has_only_copies(&node.context) {
+        if has_only_copies(node, data) {
             *self = Self::Serving;
         } else if let Self::Serving = self {
             *self = Self::Flushing(node.sessions.iter().map(|session| (session.id, None)).collect());
@@ -43,6 +43,10 @@ impl Drain {
             interest.iter().any(|(origin, _)| !origin.matches(supply.local_origin))
         });
         let is_flushed = matches!(self, Self::Flushing(offsets) if offsets.is_empty()) && !has_transit;
-        !supply.local_tracks.has_only_copies(&node.context) && (node.sessions.is_empty() || is_flushed)
+        !has_only_copies(node, data) && (node.sessions.is_empty() || is_flushed)
     }
+}
+
+fn has_only_copies(node: &Node, data: &Forwarder) -> bool {
+    data.has_closing_publisher() || data.get_supply().local_tracks.has_only_copies(&node.context)
 }

@@ -3,7 +3,8 @@
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::wire::{Message, PlaneMessage, SessionMessage};
 use trackmesh_proto::{
-    Credential, EditId, Endpoint, PeerKind, RelayConfig, RelayCore, SessionId, SessionOptions, Timestamp,
+    CloseCode, CloseReason, Credential, EditId, Endpoint, PeerKind, RelayConfig, RelayCore, SessionId,
+    SessionOptions, Timestamp,
 };
 
 use crate::common::*;
@@ -44,4 +45,18 @@ fn routes_are_announced_between_consecutive_large_edits() {
         relay.poll_output(NOW, subscriber, &mut Vec::new(), MAX_BATCH_BYTES);
     }
     assert_at_most("edits before the announcement", relay.get_metrics().counters["edits_received"], 2);
+}
+
+#[test]
+fn drain_waits_for_the_tracks_of_a_closing_publisher() {
+    // One of these counts makes `CLOSE` spend the last of a work budget.
+    for ping_count in 0..300 {
+        let (mut relay, publisher) = create_origin();
+        relay.start_drain(NOW);
+        let close = SessionMessage::Close(CloseReason::new(CloseCode::Shutdown, ""));
+        let [ping, close] =
+            [SessionMessage::Ping, close].map(|message| encode_message(Message::Session(message)));
+        relay.handle_input(NOW, publisher, &[ping.repeat(ping_count), close].concat());
+        assert!(!relay.is_drained(), "`ping_count` is {ping_count}");
+    }
 }

@@ -30,6 +30,11 @@ impl Forwarder {
         self.closing_sessions.contains_key(&slot)
     }
 
+    /// Returns whether a closed publisher may have tracks that this relay has yet to take over.
+    pub fn has_closing_publisher(&self) -> bool {
+        self.closing_sessions.keys().any(|slot| self.quotas.is_publisher(*slot))
+    }
+
     /// Removes routes, prefixes and cursors of a closing session, until the work budget is spent.
     pub fn advance_close(&mut self, context: &mut Context, router: &Router, slot: Slot) {
         let Some(neighbour) = self.closing_sessions.get(&slot).copied() else { return };
