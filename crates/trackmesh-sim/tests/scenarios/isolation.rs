@@ -174,6 +174,23 @@ fn client_with_many_prefixes_gives_way_to_one_with_few() {
 }
 
 #[test]
+fn new_origin_serves_a_viewer_ahead_of_a_prefix_flood() {
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::with_delay(millis(100)));
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let [archive, viewer] = ["archive", "viewer"].map(|name| world.add_subscriber(name, &[edge]));
+    request_cameras(world, archive, 0..60_000);
+    request_interest(world, viewer, &["/league/match/studio"]);
+    collect_observations(world, seconds(3));
+    world.update_publisher(publisher, |core, now| {
+        let track = core.create_track(now, parse_path("/league/match/studio")).unwrap();
+        core.write_frame(now, track, true, b"frame").unwrap()
+    });
+    let observations = collect_observations(world, millis(500));
+    assert_eq!(count_events(&observations, viewer, |event| matches!(event, Event::Frame(_))), 1);
+}
+
+#[test]
 fn watches_and_closes_at_a_large_origin_are_sliced() {
     const TRACK_COUNT: usize = 60_000;
     let world = &mut World::new(48);

@@ -3,7 +3,7 @@
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::wire::{Message, PlaneMessage, SessionMessage};
 use trackmesh_proto::{
-    CloseCode, CloseReason, Credential, EditId, Endpoint, PeerKind, RelayConfig, RelayCore, SessionId,
+    CloseCode, CloseReason, Credential, EditId, Endpoint, Event, PeerKind, RelayConfig, RelayCore, SessionId,
     SessionOptions, Timestamp,
 };
 
@@ -59,4 +59,30 @@ fn drain_waits_for_the_tracks_of_a_closing_publisher() {
         relay.handle_input(NOW, publisher, &[ping.repeat(ping_count), close].concat());
         assert!(!relay.is_drained(), "`ping_count` is {ping_count}");
     }
+}
+
+#[test]
+fn listing_waits_for_the_expansion_of_known_claims() {
+    const PREFIX_COUNT: usize = 60_000;
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::with_delay(millis(100)));
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("subscriber", &[edge]));
+    let to_path = |index| parse_path(&format!("/league/match/cam-{index:05}"));
+    let path = to_path(PREFIX_COUNT - 1);
+    world.update_publisher(publisher, |core, now| {
+        let track = core.create_track(now, path.clone()).unwrap();
+        core.write_frame(now, track, true, b"frame").unwrap()
+    });
+    world.update_subscriber(subscriber, |core, now| {
+        core.set_interest(now, (0..PREFIX_COUNT).map(to_path).collect())
+    });
+
+    let observations = collect_observations(world, seconds(10));
+    let events = observations.iter().filter_map(|(_, observation)| match observation {
+        Observation::Subscriber(Event::TrackStarted { .. }) => Some("started"),
+        Observation::Subscriber(Event::Synced { prefix, .. }) if *prefix == path => Some("synced"),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(events), ["started", "synced"]);
 }

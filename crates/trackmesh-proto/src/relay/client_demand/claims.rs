@@ -15,6 +15,8 @@ pub(super) struct ClaimUpdate {
     claims: PrefixSet,
     /// The prefixes in these ranges overlap a claim. Those of the newest claim come last, and go first.
     claimed_paths: Vec<Range<Path>>,
+    /// The same ranges, for an earlier pass over `ClientDemand::priority_prefixes`.
+    priority_paths: Vec<Range<Path>>,
     /// The part of the origin's demand that is still to be compared with `claims`.
     unverified_paths: Range<Path>,
     change_count: usize,
@@ -38,9 +40,20 @@ impl ClientDemand {
         }
         claimed_paths.dedup();
         let (claims, unverified_paths) = (claims.iter().cloned().collect(), Prefix::root().to_range());
-        self.claim_updates
-            .insert(origin, ClaimUpdate { claims, claimed_paths, unverified_paths, change_count: 0 });
+        let priority_paths = claimed_paths.clone();
+        let update = ClaimUpdate { claims, claimed_paths, priority_paths, unverified_paths, change_count: 0 };
+        self.claim_updates.insert(origin, update);
         true
+    }
+
+    /// Returns an origin whose claims overlap a client's `prefix`, and whose update has not yet reached it.
+    pub fn find_unexpanded_origin(&self, context: &mut Context, prefix: &Prefix) -> Option<OriginId> {
+        context.budget.spend(Work::Read, self.claim_updates.len());
+        let updates =
+            self.claim_updates.iter().filter(|(_, update)| update.claims.find_overlapping(prefix).is_some());
+        updates
+            .map(|(origin, _)| *origin)
+            .find(|origin| self.get_origins(prefix).binary_search(origin).is_err())
     }
 
     pub fn expand_claims(
@@ -55,7 +68,14 @@ impl ClientDemand {
             if update.change_count >= SLICE_LENGTH && supply.is_upstream_congested(origin, Change::Add) {
                 return Expansion::Congested;
             }
-            let (paths, prefix) = if let Some(paths) = update.claimed_paths.last_mut() {
+            let (paths, prefix) = if let Some(paths) = update.priority_paths.last_mut() {
+                let Some(prefix) = self.priority_prefixes.range::<Path, _>(&paths.start..&paths.end).next()
+                else {
+                    update.priority_paths.pop();
+                    continue;
+                };
+                (paths, prefix.clone())
+            } else if let Some(paths) = update.claimed_paths.last_mut() {
                 let Some((prefix, _)) = self.prefixes.range::<Path, _>(&paths.start..&paths.end).next()
                 else {
                     update.claimed_paths.pop();

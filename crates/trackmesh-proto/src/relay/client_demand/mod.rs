@@ -6,7 +6,7 @@
 mod claims;
 mod queue;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
@@ -14,7 +14,7 @@ use self::claims::ClaimUpdate;
 use self::queue::ChangeQueue;
 use super::demand::Change;
 use super::supply::Supply;
-use crate::budget::Work;
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::routing::Router;
 use crate::slot::{Slot, SlotTable};
@@ -23,6 +23,8 @@ use crate::{OriginId, Prefix};
 #[derive(Debug, Default)]
 pub(super) struct ClientDemand {
     prefixes: BTreeMap<Prefix, ClientPrefix>,
+    /// Those that a client with few prefixes has added. A new origin gets them first.
+    priority_prefixes: BTreeSet<Prefix>,
     queues: SlotTable<ChangeQueue>,
     claim_updates: BTreeMap<OriginId, ClaimUpdate>,
 }
@@ -102,7 +104,10 @@ impl ClientDemand {
                 (Change::Add, 0) => {
                     _ = self.prefixes.insert(prefix.clone(), ClientPrefix { client_count: 1, origins })
                 }
-                (Change::Remove, 1) => _ = self.prefixes.remove(&prefix),
+                (Change::Remove, 1) => {
+                    self.prefixes.remove(&prefix);
+                    self.priority_prefixes.remove(&prefix);
+                }
                 _ => {
                     let entry = self.prefixes.get_mut(&prefix).expect("a removed prefix was added");
                     entry.client_count =
@@ -110,6 +115,8 @@ impl ClientDemand {
                 }
             }
             if change == Change::Add {
+                self.priority_prefixes
+                    .extend((queue.count_prefixes() <= SLICE_LENGTH).then(|| prefix.clone()));
                 handle_added(prefix);
             }
         }

@@ -15,6 +15,8 @@ pub(super) struct ChangeQueue {
     /// A count is 2 only within an edit that has the prefix in both of its lists.
     additions: BTreeMap<Prefix, u8>,
     removals: VecDeque<Prefix>,
+    /// The client's prefixes after all these changes.
+    prefix_count: usize,
     interval_end: Timestamp,
     /// The demand entries that the client has changed in the current interval.
     entry_count: usize,
@@ -25,8 +27,13 @@ impl ChangeQueue {
         self.additions.is_empty() && self.removals.is_empty()
     }
 
+    pub fn count_prefixes(&self) -> usize {
+        self.prefix_count
+    }
+
     /// A removal cancels a queued addition. An addition cancels nothing, because it has a new listing.
     pub fn push(&mut self, prefix: Prefix, change: Change) {
+        self.prefix_count = if change == Change::Add { self.prefix_count + 1 } else { self.prefix_count - 1 };
         if change == Change::Add {
             *self.additions.entry(prefix).or_default() += 1;
         } else if !self.remove_addition(&prefix) {

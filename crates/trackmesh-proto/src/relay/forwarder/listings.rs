@@ -108,8 +108,12 @@ impl Forwarder {
             !self.supply.is_synced(*origin, &key.prefix)
         });
         context.budget.spend(Work::Visit, 1);
-        let awaits_start = self.listing_waits.is_starting() && named_origin.is_none();
-        match unsynced_origin.or(awaits_start.then_some(self.supply.local_origin)) {
+        let awaited_origin = unsynced_origin.or_else(|| match named_origin {
+            Some(_) => None,
+            None if self.listing_waits.is_starting() => Some(self.supply.local_origin),
+            None => self.client_demand.find_unexpanded_origin(context, &key.prefix),
+        });
+        match awaited_origin {
             Some(origin) => self.listing_waits.insert(key, origin),
             None => self.fan_out[key.slot].allow_synced(context, key.origin, key.prefix, origins),
         }
