@@ -191,6 +191,33 @@ fn new_origin_serves_a_viewer_ahead_of_a_prefix_flood() {
 }
 
 #[test]
+fn entries_that_await_removal_cause_no_refusal() {
+    let world = &mut World::new(1);
+    let limits = Limits::default().with_max_relay_entries(24_000);
+    let [edge, near, far] = ["edge", "near", "far"].map(|id| add_limited_relay(world, id, limits.clone()));
+    world.add_link(edge, near, LinkConfig::default());
+    world.add_link(edge, far, LinkConfig::with_delay(millis(100)));
+    let publish_camera = |world: &mut World, origin| {
+        let publisher = world.add_publisher("publisher", &[origin]);
+        world.update_publisher(publisher, |core, now| {
+            core.create_track(now, parse_path("/league/match/cam-0")).unwrap()
+        });
+    };
+    publish_camera(world, far);
+    let [archive, viewer] = ["archive", "viewer"].map(|name| world.add_subscriber(name, &[edge]));
+    request_cameras(world, archive, 0..20_000);
+    request_cameras(world, viewer, 0..1);
+    world.run_for(seconds(4));
+    request_cameras(world, archive, 0..0);
+    world.run_for(millis(50));
+    publish_camera(world, near);
+    world.run_for(seconds(3));
+
+    let metrics = world.get_metrics(edge);
+    assert_eq!((metrics.closes.values().sum::<u64>(), metrics.gauges["inbound_prefixes"]), (0, 2));
+}
+
+#[test]
 fn watches_and_closes_at_a_large_origin_are_sliced() {
     const TRACK_COUNT: usize = 60_000;
     let world = &mut World::new(48);

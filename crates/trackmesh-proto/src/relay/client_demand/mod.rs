@@ -65,6 +65,15 @@ impl ClientDemand {
         !self.queues[slot].is_empty()
     }
 
+    /// Returns whether the client's next change is a removal.
+    pub fn is_removing(&self, slot: Slot) -> bool {
+        matches!(self.queues[slot].peek(), Some((_, Change::Remove)))
+    }
+
+    pub fn count_prefixes(&self, slot: Slot) -> usize {
+        self.queues[slot].count_prefixes()
+    }
+
     /// Applies queued changes of one client, and calls `handle_added` with each prefix that it adds.
     pub fn expand_changes(
         &mut self,

@@ -60,10 +60,14 @@ impl Forwarder {
             Expansion::BudgetSpent => context.schedule_work(timer),
             Expansion::Congested | Expansion::Full => context.start_timer(timer, RETRY_INTERVAL),
         }
-        // A session that is closing may free enough entries.
-        if expansion == Expansion::Full && self.closing_sessions.is_empty() {
-            let count_prefixes =
-                |slot: &Slot| self.fan_out[*slot].get_state().get_interest().get(OriginFilter::ANY).len();
+        // A session that is closing, or removing prefixes, may free enough entries.
+        let is_freeing = |slot| self.is_closing(slot) || self.client_demand.is_removing(slot);
+        if expansion == Expansion::Full && !self.fan_out.iter_slots().any(is_freeing) {
+            // Inside a cut, either count may be too low.
+            let count_prefixes = |slot: &Slot| {
+                let interest = self.fan_out[*slot].get_state().get_interest();
+                interest.get(OriginFilter::ANY).len().max(self.client_demand.count_prefixes(*slot))
+            };
             let largest = self.fan_out.iter_slots().max_by_key(count_prefixes);
             // Clients with many prefixes must not exclude one with few.
             let is_small = |slot: &Slot| count_prefixes(slot) <= SLICE_LENGTH;
