@@ -1,10 +1,12 @@
 //! What a relay does between the slices of large work.
 
+use std::sync::Arc;
+
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 use trackmesh_proto::wire::{Message, PlaneMessage, SessionMessage};
 use trackmesh_proto::{
-    CloseCode, CloseReason, Credential, EditId, Endpoint, Event, PeerKind, RelayConfig, RelayCore, SessionId,
-    SessionOptions, Timestamp,
+    Authorizer, ClientConfig, CloseCode, CloseReason, Credential, EditId, Endpoint, Event, Grant, PeerKind,
+    RelayConfig, RelayCore, SessionId, SessionOptions, SubscriberCore, Timestamp,
 };
 
 use crate::common::*;
@@ -85,4 +87,54 @@ fn listing_waits_for_the_expansion_of_known_claims() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(events), ["started", "synced"]);
+}
+
+/// Grants the prefix that the token names.
+struct PrefixAuthorizer;
+
+impl Authorizer for PrefixAuthorizer {
+    fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
+        Ok(Grant { subscribe: parse_prefixes(&[token]), ..Grant::unrestricted() })
+    }
+}
+
+fn transfer_slice(sender: (&mut dyn Endpoint, SessionId), receiver: (&mut dyn Endpoint, SessionId)) {
+    let mut batch = Vec::new();
+    sender.0.handle_timeout(NOW);
+    sender.0.poll_output(NOW, sender.1, &mut batch, MAX_BATCH_BYTES);
+    receiver.0.handle_input(NOW, receiver.1, &batch);
+}
+
+#[test]
+fn renewal_at_any_slice_of_an_edit_cuts_both_ends_alike() {
+    let prefixes = (0..600).flat_map(|index| ["a", "b"].map(|name| parse_path(&format!("/{name}/{index}"))));
+    for renewal_step in 0..30 {
+        let (mut relay, _) = create_origin();
+        relay.set_authorizer(Arc::new(PrefixAuthorizer));
+        let mut client =
+            SubscriberCore::new(NOW, ClientConfig { token: "/".into(), ..ClientConfig::default() });
+        let relay_session = relay.open_session(NOW, SessionOptions::default());
+        let client_session =
+            client.open_session(NOW, SessionOptions { is_dialler: true, ..SessionOptions::default() });
+        client.set_interest(NOW, prefixes.clone().collect());
+        for step in 0..150 {
+            transfer_slice((&mut client, client_session), (&mut relay, relay_session));
+            transfer_slice((&mut relay, relay_session), (&mut client, client_session));
+            if step == renewal_step {
+                client.renew_token(NOW, "/a".into()).unwrap();
+            } else if step == renewal_step + 1 {
+                client.set_interest(NOW, prefixes.clone().chain([parse_path("/a")]).collect());
+            }
+        }
+        let inbound = client.get_session_status(NOW).unwrap().inbound;
+        let outbound = relay.list_sessions(NOW).pop().unwrap().outbound;
+        for direction in [inbound, outbound] {
+            let prefixes = Vec::from_iter(direction.interest.iter().map(|entry| entry.prefix.as_str()));
+            assert_eq!(
+                (prefixes, direction.route_count),
+                (vec!["/a"], 1),
+                "`renewal_step` is {renewal_step}"
+            );
+        }
+    }
 }
