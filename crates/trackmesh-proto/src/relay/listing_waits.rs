@@ -60,17 +60,32 @@ impl ListingWaits {
         has_listings
     }
 
-    /// Removes a listing of the latest release. One that is inserted again is not returned again.
+    pub fn has_releases(&self) -> bool {
+        !self.released.is_empty()
+    }
+
+    /// Removes a listing of the latest release, or that release if it has none left. A listing that is
+    /// inserted again is not returned again.
     pub fn pop_released(&mut self) -> Option<ListingKey> {
-        loop {
-            let (start, end) = self.released.last_mut()?;
-            if let Some(entry) = self.by_awaited_origin.range((start.as_ref(), end.as_ref())).next().cloned()
-            {
-                *start = Bound::Excluded(entry.clone());
-                self.remove(&entry.1);
-                return Some(entry.1);
-            }
-            self.released.pop();
-        }
+        let (start, end) = self.released.pop()?;
+        let entry = self.by_awaited_origin.range((start.as_ref(), end.as_ref())).next()?.clone();
+        self.released.push((Bound::Excluded(entry.clone()), end));
+        self.remove(&entry.1);
+        Some(entry.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_exhausted_release_takes_its_own_step() {
+        let (mut waits, origin) = (ListingWaits::default(), OriginId(1));
+        let key = ListingKey { prefix: Prefix::root(), slot: Slot(0), origin: OriginFilter::ANY };
+        waits.insert(key.clone(), origin);
+        assert!((0..3).all(|_| waits.release(origin, &Prefix::root())));
+        let steps = Vec::from_iter(std::iter::from_fn(|| waits.has_releases().then(|| waits.pop_released())));
+        assert_eq!(steps, [Some(key), None, None, None]);
     }
 }

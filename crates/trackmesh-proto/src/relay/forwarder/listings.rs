@@ -90,8 +90,11 @@ impl Forwarder {
     }
 
     pub fn examine_released_listings(&mut self, context: &mut Context) {
-        while let Some(key) = self.listing_waits.pop_released() {
-            self.examine_listing(context, key);
+        while self.listing_waits.has_releases() {
+            match self.listing_waits.pop_released() {
+                Some(key) => self.examine_listing(context, key),
+                None => context.budget.spend(Work::Visit, 1),
+            }
             if !context.budget.has_capacity() {
                 return context.schedule_work(Timer::Listings(self.plane));
             }
