@@ -6,12 +6,10 @@ use std::hash::{BuildHasher, Hash};
 use hashbrown::HashTable;
 use smallvec::{SmallVec, smallvec};
 
-/// A table with fewer entries has one shard, which is stored inline.
-const SPLIT_LENGTH: usize = 7_000;
-/// A shard of the largest table then has 16,000 entries.
-const SHARD_COUNT: usize = 256;
+/// The table gains a shard for each this many entries. The first is stored inline.
+const SHARD_LENGTH: usize = 512;
 
-/// A [`HashTable`] whose shards are resized separately.
+/// A [`HashTable`] that grows by linear hashing: it splits one shard at a time, in round-robin order.
 #[derive(Debug)]
 pub(crate) struct ShardedTable<T> {
     shards: SmallVec<[HashTable<T>; 1]>,
@@ -28,7 +26,9 @@ impl<T> ShardedTable<T> {
     /// It uses bits of `hash` that a [`HashTable`] does not.
     #[inline]
     fn select_shard(&self, hash: u64) -> usize {
-        (hash >> 32) as usize & (self.shards.len() - 1)
+        let range = self.shards.len().next_power_of_two();
+        let index = (hash >> 32) as usize & (range - 1);
+        if index < self.shards.len() { index } else { index - range / 2 }
     }
 
     fn get_shard_mut(&mut self, hash: u64) -> &mut HashTable<T> {
@@ -43,9 +43,10 @@ impl<T> ShardedTable<T> {
 
     /// Inserts an entry that matches no other.
     pub fn insert(&mut self, entry: T, compute_hash: impl Fn(&T) -> u64) {
-        if self.length == SPLIT_LENGTH && self.shards.len() == 1 {
-            let shards = std::iter::repeat_with(HashTable::new).take(SHARD_COUNT).collect();
-            for entry in std::mem::replace(&mut self.shards, shards).into_iter().flatten() {
+        if self.length == SHARD_LENGTH * self.shards.len() {
+            self.shards.push(HashTable::with_capacity(SHARD_LENGTH));
+            let index = self.shards.len() - 1 - self.shards.len().next_power_of_two() / 2;
+            for entry in std::mem::replace(&mut self.shards[index], HashTable::with_capacity(SHARD_LENGTH)) {
                 self.insert_into_shard(entry, &compute_hash);
             }
         }
@@ -137,7 +138,7 @@ mod tests {
     fn finds_every_key_across_the_split_and_bounds_each_shard() {
         let (mut map, keys) = (ShardedMap::default(), (0..100_000_u64).map(|index| index << 40));
         keys.clone().for_each(|key| map.insert(key, key + 1));
-        assert!(map.table.shards.iter().all(|shard| shard.len() < SPLIT_LENGTH));
+        assert!(map.table.shards.iter().all(|shard| shard.len() < 3 * SHARD_LENGTH));
         for key in keys {
             assert_eq!((map.get(&key), map.get(&(key + 1))), (Some(&(key + 1)), None));
             map.remove(&key);
