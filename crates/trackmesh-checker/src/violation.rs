@@ -62,7 +62,7 @@ define_kinds! {
     NeedlessGap => [P1],
     /// A covered track never started.
     MissingTrack => [P1],
-    /// A track started at a later group than the subscriber was owed.
+    /// A track started at a later group than required.
     LateStart => [P1],
     /// Delivery stopped before the track or its coverage ended.
     MissingTail => [P1],

@@ -142,7 +142,7 @@ impl RunningClients {
         }
     }
 
-    /// Returns whether every subscriber has received everything that it is owed.
+    /// Returns whether every subscriber has received everything that it must receive.
     pub async fn is_drained(&self) -> bool {
         for subscriber in self.dispatcher.subscribers.values() {
             let (sender, reply) = oneshot::channel();

@@ -25,7 +25,7 @@ pub(super) enum SubscriberCommand {
         at: Micros,
         prefixes: Prefixes,
     },
-    /// Asks whether the subscriber has received everything that it is owed.
+    /// Asks whether the subscriber has received everything that it must receive.
     CheckDrained(oneshot::Sender<bool>),
 }
 

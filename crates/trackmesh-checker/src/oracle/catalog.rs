@@ -22,7 +22,7 @@ impl TrackRanges {
 }
 
 /// An interval in which one publication is live and no other epoch of its path is clearly younger.
-pub(crate) struct OwedInterval {
+pub(crate) struct RequiredInterval {
     pub interval: Interval,
     /// When another epoch may supersede this one and cut off its tail; `Micros::MAX` if never.
     pub superseded_at: Micros,
@@ -32,7 +32,7 @@ pub(crate) struct PublicationFacts {
     pub track: usize,
     /// Indices of the trace events that are issued while the publication is live.
     pub live_events: Range<usize>,
-    pub owed_intervals: Box<[OwedInterval]>,
+    pub required_intervals: Box<[RequiredInterval]>,
 }
 
 pub(crate) struct Catalog {
@@ -55,7 +55,7 @@ impl Catalog {
         let facts = sorted.iter().map(|_| PublicationFacts {
             track: 0,
             live_events: 0..usize::MAX,
-            owed_intervals: [].into(),
+            required_intervals: [].into(),
         });
         let publications = sorted.iter().map(|publication| publication.index).collect();
         let mut catalog = Self {
@@ -71,8 +71,8 @@ impl Catalog {
             catalog.tracks_by_path.insert(epochs[0].track.clone(), track);
             catalog.offsets.push(catalog.offsets[track] + epochs.len());
             for (index, &publication) in epochs.iter().enumerate() {
-                catalog.facts[publication.index].owed_intervals =
-                    catalog.list_owed_intervals(publication, &epochs[index + 1..]);
+                catalog.facts[publication.index].required_intervals =
+                    catalog.list_required_intervals(publication, &epochs[index + 1..]);
                 catalog.facts[publication.index].track = track;
             }
         }
@@ -124,11 +124,11 @@ impl Catalog {
 
     /// Subtracts from the lifetime of `publication` those of the `later_epochs` that are certain
     /// to appear younger.
-    fn list_owed_intervals(
+    fn list_required_intervals(
         &self,
         publication: &Publication,
         later_epochs: &[&Publication],
-    ) -> Box<[OwedInterval]> {
+    ) -> Box<[RequiredInterval]> {
         let get_lifetime = |epoch: &Publication| epoch.start..epoch.end.max(epoch.start + 1);
         let Range { mut start, end } = get_lifetime(publication);
         let lifetimes = later_epochs
@@ -139,8 +139,10 @@ impl Catalog {
         let mut intervals = Vec::new();
         for other in lifetimes.chain(std::iter::once(Micros::MAX..Micros::MAX)) {
             if start < other.start {
-                intervals
-                    .push(OwedInterval { interval: start..end.min(other.start), superseded_at: other.start });
+                intervals.push(RequiredInterval {
+                    interval: start..end.min(other.start),
+                    superseded_at: other.start,
+                });
             }
             start = start.max(other.end);
             if start >= end {

@@ -7,7 +7,7 @@ mod outages;
 mod topology;
 
 pub(crate) use capacity::Overloads;
-pub(crate) use catalog::{Catalog, OwedInterval, TrackRanges};
+pub(crate) use catalog::{Catalog, RequiredInterval, TrackRanges};
 pub(crate) use edits::EditIndex;
 pub(crate) use outages::Outages;
 pub(crate) use topology::{FaultState, Topology};

@@ -1,11 +1,11 @@
-//! Which of the frames that a subscriber did not receive it was owed (P1).
+//! Which of the frames that a subscriber did not receive were required (P1).
 
 use trackmesh_trace::{Micros, Publication};
 
 use super::coverage::CoveringEdit;
 use crate::EndReason;
 use crate::checker::Oracle;
-use crate::oracle::{Interval, OwedInterval};
+use crate::oracle::{Interval, RequiredInterval};
 use crate::tolerance::ORDER_TOLERANCE;
 
 /// How far one publication has been delivered.
@@ -23,7 +23,7 @@ pub(super) struct Cursor {
 }
 
 /// When missing frames were due, and the time after which their absence no longer counts.
-pub(super) type OwedFrames = (Interval, Micros);
+pub(super) type RequiredFrames = (Interval, Micros);
 
 /// One publication of a covered path, and the deliveries of that path that have ended.
 #[derive(Clone, Copy)]
@@ -39,16 +39,16 @@ impl<'a> Obligation<'a> {
         self.cursors.iter().copied().find(|cursor| cursor.publication == self.publication.index)
     }
 
-    /// Returns the owed parts of the frames from the cursor, or from the start, to `end_frame`.
+    /// Returns the required parts of the frames from the cursor, or from the start, to `end_frame`.
     ///
-    /// A running track is owed every frame. A join is owed only whichever group is the newest when
+    /// A running track requires every frame. A join requires only whichever group is the newest when
     /// its edit reaches a relay that has the track, so a skipped group counts until the next begins.
-    pub fn list_owed_frames(self, end_frame: u64) -> Vec<OwedFrames> {
+    pub fn list_required_frames(self, end_frame: u64) -> Vec<RequiredFrames> {
         let (publication, cursor) = (self.publication, self.find_cursor());
         let first_frame = cursor.map_or(0, |cursor| cursor.next_frame);
         let mut parts = Vec::new();
-        for owed in self.get_owed_intervals().iter().filter(|_| first_frame < end_frame) {
-            let Interval { start, end } = owed.interval;
+        for required in self.get_required_intervals().iter().filter(|_| first_frame < end_frame) {
+            let Interval { start, end } = required.interval;
             let first_time = publication.get_frame_time(first_frame);
             let first_due =
                 first_time.max(start).max(cursor.map_or(self.edit.requested_at, |cursor| cursor.started_at));
@@ -57,40 +57,42 @@ impl<'a> Obligation<'a> {
             } else {
                 end
             };
-            let replacement = self.find_replacement(first_due..owed.superseded_at);
+            let replacement = self.find_replacement(first_due..required.superseded_at);
             let last_due = publication.get_frame_time(end_frame - 1).min(end);
             let create_join = |due: Interval| (!due.is_empty()).then_some((due.clone(), due.end));
-            if !self.is_running(owed, cursor) {
+            if !self.is_running(required, cursor) {
                 parts.extend(create_join(first_due..join_end.min(replacement.start)));
             } else if first_time <= end && last_due >= start {
-                parts.push((first_due..last_due, owed.superseded_at.min(replacement.start)));
+                parts.push((first_due..last_due, required.superseded_at.min(replacement.start)));
             }
             parts.extend(create_join(replacement.end..join_end));
         }
         parts
     }
 
-    /// Iterates over the parts of a gap, due during `due`, in which the publication was the owed
+    /// Iterates over the parts of a gap, due during `due`, in which the publication was the required
     /// epoch. Groups that were published before the edit became due with it.
-    pub fn list_owed_parts(self, due: Interval) -> impl Iterator<Item = Interval> {
+    pub fn list_required_parts(self, due: Interval) -> impl Iterator<Item = Interval> {
         // The bounds are reversed for a gap of one group.
         let (earliest, latest) = (due.start.min(due.end), due.start.max(due.end));
         let last_due = due.end.min(self.find_replacement(due.clone()).start.max(due.start));
-        let owed_intervals = self.get_owed_intervals().iter().map(|owed| &owed.interval);
-        owed_intervals
-            .filter(move |owed| owed.start <= latest && earliest < owed.end)
-            .map(move |owed| due.start.max(owed.start).max(self.edit.requested_at)..last_due.min(owed.end))
+        let required_intervals = self.get_required_intervals().iter().map(|required| &required.interval);
+        required_intervals.filter(move |required| required.start <= latest && earliest < required.end).map(
+            move |required| {
+                due.start.max(required.start).max(self.edit.requested_at)..last_due.min(required.end)
+            },
+        )
     }
 
-    fn is_running(self, owed: &OwedInterval, cursor: Option<Cursor>) -> bool {
-        let start = owed.interval.start;
+    fn is_running(self, required: &RequiredInterval, cursor: Option<Cursor>) -> bool {
+        let start = required.interval.start;
         match cursor {
             None => {
                 start == self.publication.start
                     && self.edit.applied_at.saturating_add(ORDER_TOLERANCE) <= start
             }
             Some(Cursor { end: Some((_, EndReason::Superseded)), started_at, .. }) => {
-                start <= started_at + ORDER_TOLERANCE && owed.superseded_at < Micros::MAX
+                start <= started_at + ORDER_TOLERANCE && required.superseded_at < Micros::MAX
             }
             Some(_) => true,
         }
@@ -117,7 +119,7 @@ impl<'a> Obligation<'a> {
             .unwrap_or(Micros::MAX..Micros::MAX)
     }
 
-    fn get_owed_intervals(self) -> &'a [OwedInterval] {
-        &self.oracle.catalog.facts[self.publication.index].owed_intervals
+    fn get_required_intervals(self) -> &'a [RequiredInterval] {
+        &self.oracle.catalog.facts[self.publication.index].required_intervals
     }
 }

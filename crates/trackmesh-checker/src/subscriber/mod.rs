@@ -82,7 +82,7 @@ impl SubscriberChecker {
         }
     }
 
-    /// Returns whether every edit is applied and every owed track has been delivered to its end.
+    /// Returns whether every edit is applied and every required track has been delivered to its end.
     pub fn is_drained(&self) -> bool {
         self.context.pending_edits.is_empty()
             && self.coverage.list_tracks().all(|(track, edit)| {

@@ -72,9 +72,9 @@ impl TrackState {
     pub fn is_drained(&self, oracle: &Oracle) -> bool {
         self.get_epoch().is_none()
             && self.list_publications(oracle).all(|publication| {
-                let owed_frames =
-                    self.get_obligation(oracle, publication).list_owed_frames(publication.frame_count);
-                owed_frames.into_iter().all(|(_, deadline)| deadline < oracle.trace.end)
+                let required_frames =
+                    self.get_obligation(oracle, publication).list_required_frames(publication.frame_count);
+                required_frames.into_iter().all(|(_, deadline)| deadline < oracle.trace.end)
             })
     }
 
@@ -185,7 +185,7 @@ impl TrackState {
             let is_silent = !self.is_interrupted
                 && cursor.is_some_and(|cursor| matches!(cursor.end, None | Some((_, EndReason::Uncovered))));
             let (path, publisher) = (&publication.track, Some(publication.publisher));
-            for (due, deadline) in obligation.list_owed_frames(publication.frame_count) {
+            for (due, deadline) in obligation.list_required_frames(publication.frame_count) {
                 let until = until.min(deadline);
                 let silence = due.start.max(self.last_frame_at.unwrap_or(0))..until;
                 let detail = format_args!(
@@ -242,7 +242,7 @@ impl TrackState {
         if previous.is_some_and(|cursor| cursor.epoch != epoch) {
             context.record_violation(WrongPayload, format_args!("{path} has one publication in two epochs"));
         }
-        for (due, deadline) in obligation.list_owed_frames(next_frame.min(publication.frame_count)) {
+        for (due, deadline) in obligation.list_required_frames(next_frame.min(publication.frame_count)) {
             let expected = publication.get_newest_group(due.start);
             let detail = format_args!("{path} started at group {start_group}, expected {expected}");
             context.check_shortfall(LateStart, Some(publication.publisher), due, deadline, detail);
@@ -295,7 +295,7 @@ impl TrackState {
         let publisher = Some(publication.publisher);
         let needless_part = self
             .get_obligation(oracle, publication)
-            .list_owed_parts(due)
+            .list_required_parts(due)
             .find(|due| context.check_shortfall(NeedlessGap, publisher, due.clone(), Micros::MAX, detail));
         if let Some(due) = needless_part
             && self.edit_count < context.applied_edit_count

@@ -28,15 +28,15 @@ pub fn check_losses(evidence: &Evidence, violations: &mut Vec<Violation>) {
             let mut delivery = Delivery::new(evidence, subscription, publication);
             let publisher = Node::Publisher(evidence.plan.publications[publication].publisher);
             let delay = evidence.get_connectivity(publisher, Node::Subscriber(subscription.subscriber)).delay;
-            let owed_frames = delivery.get_owed_frames(delay);
-            if delivery.epoch.is_none() && !owed_frames.is_empty() {
+            let required_frames = delivery.get_required_frames(delay);
+            if delivery.epoch.is_none() && !required_frames.is_empty() {
                 delivery.epoch = frameless_epochs.next();
             }
 
             let (mut avoidable, mut silent) = (Vec::new(), Vec::new());
             // The rest of a group cannot be decoded after a frame that was unavoidably lost.
             let mut undecodable_group = None;
-            for index in owed_frames.filter(|index| !delivery.received.contains_key(index)) {
+            for index in required_frames.filter(|index| !delivery.received.contains_key(index)) {
                 let group = Some(index / delivery.group_frames);
                 if group != undecodable_group
                     && physics.is_deliverable(subscription, FrameId { publication, index })
@@ -87,7 +87,7 @@ impl<'a> Delivery<'a> {
     /// They start with the first group that began after the edit could have reached the publisher,
     /// `delay` away, or with an earlier one that was delivered. Delivery may be late, so a subscriber
     /// that removes the path forgoes the frames that had neither arrived nor expired by then.
-    fn get_owed_frames(&self, delay: Seconds) -> Range<usize> {
+    fn get_required_frames(&self, delay: Seconds) -> Range<usize> {
         let period = &self.subscription.period;
         let count_frames_before = |limit| self.frame_times.partition_point(|&time| time < limit);
         let mut start = count_frames_before(period.start + delay + SCHEDULING_TOLERANCE)

@@ -91,7 +91,7 @@ pub fn judge_history(plan: &Plan, history: &History) -> Vec<Violation> {
     violations
 }
 
-/// Returns whether no subscriber is still owed a frame or a notice.
+/// Returns whether no subscriber still lacks a frame or a notice.
 pub fn is_delivery_complete(plan: &Plan, history: &History) -> bool {
     let mut violations = Vec::new();
     loss::check_losses(&Evidence::new(plan, history), &mut violations);

@@ -107,7 +107,7 @@ fn start_load_clients(
     }
 }
 
-/// Waits for the end of the workload and for everything that is owed, and one more second for any
+/// Waits for the end of the workload and for everything that is required, and one more second for any
 /// late duplicate.
 async fn wait_for_delivery(plan: &Plan, recorder: &Recorder) {
     let end_times = plan.publications.iter().map(|publication| publication.period.end);

@@ -32,7 +32,7 @@ pub(super) struct Subscription {
     pub announced_at: Timestamp,
     /// Since when the delivered track has had no route.
     pub interrupted_at: Option<Timestamp>,
-    /// Since when an ended track has had no route, if it lost that route while it was still owed.
+    /// Since when an ended track has had no route, if it lost that route before it started.
     pub withdrawn_at: Option<Timestamp>,
     /// Since when another epoch has been preferable to this delivered one.
     pub preempted_at: Option<Timestamp>,

@@ -43,7 +43,7 @@ pub enum Event {
         epoch: Epoch,
         reason: EndReason,
     },
-    /// An epoch that began while its path was covered is not delivered: another epoch outranks it, or
+    /// An epoch that began while its path was covered is not delivered: another epoch preempts it, or
     /// it lost its route before its turn (D10). It does not affect the epoch that is being delivered.
     /// If `epoch` gets a turn later, `TrackStarted` names its first delivered group.
     #[non_exhaustive]

@@ -52,7 +52,7 @@ impl Track<'_> {
                 );
             }
             _ if self.covered_since < self.publication.created_at && !self.may_be_passed_over() => {
-                ensure!(group == 0, "start skips owed groups", "{self} starts at group {group}");
+                ensure!(group == 0, "start skips required groups", "{self} starts at group {group}");
             }
             _ => {
                 ensure!(
@@ -107,7 +107,7 @@ impl Track<'_> {
         ensure!(is_exact, "inexact gap", "{gap:?} at cursor {cursor:?}");
         ensure!(
             gap.reason != GapReason::GroupTooLarge || gap.first_group == delivery.first_group,
-            "owed group is too large",
+            "required group is too large",
             "{gap:?} in {delivery:?}"
         );
         // The group that a subscriber joins may be older than retention, and expires when it closes.
@@ -116,7 +116,7 @@ impl Track<'_> {
             && first_lost.written_at + conditions.retention <= self.context.now
             && first_lost.position.group == gap.last_group;
         ensure!(
-            conditions.allows_loss || self.publication.is_orphaned || is_expired_join,
+            conditions.allows_loss || self.publication.is_retained || is_expired_join,
             "needless gap",
             "{gap:?}"
         );
@@ -169,9 +169,9 @@ impl Track<'_> {
             EndReason::Lost => {
                 ensure!(delivery.interrupted_at.is_some(), "lost without an interruption", "{self}");
                 let is_complete =
-                    self.publication.is_abandoned() && self.publication.find_frame(delivery.cursor).is_none();
+                    self.publication.is_detached() && self.publication.find_frame(delivery.cursor).is_none();
                 ensure!(
-                    self.context.conditions.allows_loss || self.publication.is_orphaned || is_complete,
+                    self.context.conditions.allows_loss || self.publication.is_retained || is_complete,
                     "needless loss",
                     "{self}"
                 );
@@ -183,7 +183,7 @@ impl Track<'_> {
     }
 
     /// Returns whether another epoch may have been delivered instead of this one for so long that
-    /// its first groups are no longer owed (D10).
+    /// its first groups are no longer required (D10).
     fn may_be_passed_over(&self) -> bool {
         let Publication { is_overlapped, created_at, .. } = *self.publication;
         is_overlapped && self.context.now > created_at + self.context.conditions.retention / 2
@@ -191,8 +191,8 @@ impl Track<'_> {
 
     /// Returns whether the rest of the track may have ceased to exist.
     fn may_be_lost(&self) -> bool {
-        self.publication.is_orphaned
-            || self.publication.is_abandoned()
+        self.publication.is_retained
+            || self.publication.is_detached()
             || (self.publication.is_finished && self.context.conditions.allows_loss)
     }
 }

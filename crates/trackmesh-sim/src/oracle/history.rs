@@ -51,7 +51,7 @@ pub struct Publication {
     /// The process that answers for the records: the publisher or, once that has flushed and stopped, its relay.
     holder: Option<NodeId>,
     /// Whether the holder stopped while it still retained records, perhaps their only copy.
-    pub is_orphaned: bool,
+    pub is_retained: bool,
     /// Whether another epoch of the path was live at the same time.
     pub is_overlapped: bool,
 }
@@ -62,7 +62,7 @@ impl Publication {
     }
 
     /// Returns whether the publisher stopped without ending the track.
-    pub fn is_abandoned(&self) -> bool {
+    pub fn is_detached(&self) -> bool {
         !self.is_live() && !self.is_finished
     }
 
@@ -124,7 +124,7 @@ impl History {
             stopped_at: None,
             is_finished: false,
             holder: Some(publisher),
-            is_orphaned: false,
+            is_retained: false,
             is_overlapped,
         });
         track
@@ -165,7 +165,7 @@ impl History {
 
     pub(super) fn stop_holder(&mut self, now: Timestamp, node: NodeId, retention: Duration) {
         for publication in self.publications.iter_mut().filter(|entry| entry.holder == Some(node)) {
-            publication.is_orphaned = *publication.stopped_at.get_or_insert(now) + retention > now;
+            publication.is_retained = *publication.stopped_at.get_or_insert(now) + retention > now;
             publication.holder = None;
         }
     }

@@ -19,7 +19,7 @@ impl SubscriberModel {
                 continue;
             };
             let mut epochs = context.history.iter_epochs(path);
-            for epoch in epochs.clone().filter(|epoch| is_owed(context, covered_since, epoch)) {
+            for epoch in epochs.clone().filter(|epoch| is_required(context, covered_since, epoch)) {
                 self.check_epoch_is_reported(context, horizon, epoch)?;
             }
             if epochs.clone().any(|epoch| epoch.stopped_at.unwrap_or(epoch.created_at) > horizon) {
@@ -81,7 +81,7 @@ impl SubscriberModel {
         Ok(())
     }
 
-    /// An owed epoch has an event by the time that it expires, even if another outranks it (P4).
+    /// A required epoch has an event by the time that it expires, even if another preempts it (P4).
     fn check_epoch_is_reported(
         &self,
         context: &Context,
@@ -102,7 +102,7 @@ impl SubscriberModel {
         covered_since: Timestamp,
         track: &Publication,
     ) -> CheckResult {
-        let is_owed = is_owed(context, covered_since, track) && !track.is_overlapped;
+        let is_required = is_required(context, covered_since, track) && !track.is_overlapped;
         let delivery = self.deliveries.get(&track.epoch);
         let is_delivered = delivery.is_some_and(|delivery| {
             if track.is_finished {
@@ -112,8 +112,8 @@ impl SubscriberModel {
             }
         });
         ensure!(
-            !is_owed || is_delivered,
-            "owed track is missed",
+            !is_required || is_delivered,
+            "required track is missed",
             "{} {:?} {delivery:?}",
             track.path,
             track.epoch
@@ -123,7 +123,7 @@ impl SubscriberModel {
 }
 
 /// Returns whether `track` was covered from its start, and the mesh must have been able to supply it.
-fn is_owed(context: &Context, covered_since: Timestamp, track: &Publication) -> bool {
+fn is_required(context: &Context, covered_since: Timestamp, track: &Publication) -> bool {
     covered_since < track.created_at
-        && !(track.is_orphaned || track.frames.is_empty() || context.conditions.allows_loss)
+        && !(track.is_retained || track.frames.is_empty() || context.conditions.allows_loss)
 }

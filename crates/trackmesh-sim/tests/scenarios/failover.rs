@@ -226,9 +226,9 @@ fn failover_does_not_resend_the_open_group() -> CheckResult {
     Ok(())
 }
 
-/// With a cut, `primary` finds a new path through `edge`, whose standby closes a cycle of interest (R8).
+/// With a cut, `primary` finds a new path through `edge`, whose previous upstream closes a cycle of interest (R8).
 #[test]
-fn standby_duplicates_at_most_the_records_of_the_stall() -> CheckResult {
+fn previous_upstream_duplicates_at_most_the_records_of_the_stall() -> CheckResult {
     for is_cut in [false, true] {
         let mut simulation = Simulation::new(5);
         simulation.world.enable_duplicate_detection(seconds(60));

@@ -131,7 +131,7 @@ impl Subscriber {
         false
     }
 
-    /// Reports an owed epoch that no longer waits for its turn (P4).
+    /// Reports an epoch that was due from its start, and no longer waits to start (P4).
     fn report_skip(&mut self, track: &Track) {
         self.queue.events.push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
     }
