@@ -13,6 +13,11 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
     /// Returns the number of segments that start at or before `seq`.
     #[inline]
     fn count_segments_through(&self, seq: Seq) -> usize {

@@ -10,9 +10,9 @@ pub(crate) use self::sharded::{ShardedMap, ShardedTable};
 /// is therefore random too, and must not affect output.
 pub(crate) type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
 
-/// Tables grow by an eighth, because doubling would waste up to half the memory of a route.
+/// Tables grow by a sixteenth, because doubling would waste up to half the memory of a route.
 pub(crate) fn compute_growth(length: usize) -> usize {
-    1 + length / 8
+    1 + length / 16
 }
 
 /// Reserves capacity for `length` items in total.

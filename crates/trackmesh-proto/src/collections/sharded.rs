@@ -7,7 +7,7 @@ use hashbrown::HashTable;
 use smallvec::{SmallVec, smallvec};
 
 /// The table gains a shard for each this many entries. The first is stored inline.
-const SHARD_LENGTH: usize = 512;
+const SHARD_LENGTH: usize = 2048;
 
 /// A [`HashTable`] that grows by linear hashing: it splits one shard at a time, in round-robin order.
 #[derive(Debug)]
@@ -44,9 +44,9 @@ impl<T> ShardedTable<T> {
     /// Inserts an entry that matches no other.
     pub fn insert(&mut self, entry: T, compute_hash: impl Fn(&T) -> u64) {
         if self.length == SHARD_LENGTH * self.shards.len() {
-            self.shards.push(HashTable::with_capacity(SHARD_LENGTH));
+            self.shards.push(HashTable::new());
             let index = self.shards.len() - 1 - self.shards.len().next_power_of_two() / 2;
-            for entry in std::mem::replace(&mut self.shards[index], HashTable::with_capacity(SHARD_LENGTH)) {
+            for entry in std::mem::take(&mut self.shards[index]) {
                 self.insert_into_shard(entry, &compute_hash);
             }
         }

@@ -187,10 +187,9 @@ impl PrefixSet {
 /// Collects the union of the prefixes: one that is nested in another is dropped.
 impl FromIterator<Prefix> for PrefixSet {
     fn from_iter<I: IntoIterator<Item = Prefix>>(prefixes: I) -> Self {
-        let mut set = Self::new();
-        for prefix in prefixes {
-            set.insert(prefix);
-        }
-        set
+        let mut members = Vec::from_iter(prefixes);
+        members.sort_unstable();
+        members.dedup_by(|prefix, previous| previous.contains(prefix));
+        Self(members.into_iter().collect())
     }
 }

@@ -5,9 +5,10 @@ use std::ops::{Index, IndexMut};
 
 use smallvec::SmallVec;
 
-use crate::collections::{HashMap, ShardedMap, reserve_tightly};
+use crate::collections::{HashMap, ShardedMap, compute_growth};
 use crate::context::{Channel, Context};
 use crate::interest::Availability;
+use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecord, Responder};
 use crate::slot::{Slot, SlotTable};
 use crate::store::{EntryId, Readers, Track, TrackColumn, TrackId};
@@ -19,7 +20,7 @@ pub(super) struct FanOut {
     /// The sorted sessions that have each prefix in their interest set.
     interest: HashMap<OriginFilter, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     /// The sessions that have a cursor for each track, sorted by slot.
-    readers: TrackColumn<Vec<Reader>>,
+    readers: TrackColumn<SmallVec<[Reader; 2]>>,
     /// Whether a cursor of the track may be parked or without a route.
     has_expiring_cursors: TrackColumn<bool>,
 }
@@ -77,7 +78,9 @@ impl FanOut {
                 self.has_expiring_cursors[id] = true;
             }
             Err(index) => {
-                reserve_tightly(readers, readers.len() + 1);
+                if readers.len() == readers.capacity() {
+                    readers.reserve_exact(compute_growth(readers.len()));
+                }
                 readers.insert(index, Reader { slot, entry });
             }
         }
@@ -113,14 +116,14 @@ impl FanOut {
         }
     }
 
-    /// Loads the cursors of the tracks `ids` into the CPU cache.
+    /// Loads the cursors of a track into the CPU cache.
     #[inline]
-    pub fn prefetch_cursors(&self, ids: &[TrackId]) {
-        for id in ids {
-            black_box(self.readers[*id].first().copied());
-        }
-        for (_, cursor) in ids.iter().flat_map(|id| self.iter_readers(*id)) {
-            black_box(cursor.next_seq);
+    pub fn prefetch_cursors(&self, id: TrackId, stage: PrefetchStage) {
+        match stage {
+            PrefetchStage::Entries => _ = black_box(self.readers[id].spilled()),
+            PrefetchStage::Targets => {
+                self.iter_readers(id).for_each(|(_, cursor)| _ = black_box(cursor.next_seq))
+            }
         }
     }
 

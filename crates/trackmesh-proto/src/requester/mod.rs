@@ -13,7 +13,7 @@ use std::ops::{Index, Range};
 use self::edit_queue::EditQueue;
 use self::fetches::Fetches;
 use self::markers::InboundCut;
-pub(crate) use self::records::ReceivedRecord;
+pub(crate) use self::records::{PrefetchStage, ReceivedRecord};
 pub(crate) use self::routes::InboundTrack;
 use crate::batch::Batch;
 use crate::collections::ShardedMap;

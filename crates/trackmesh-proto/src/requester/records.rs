@@ -3,8 +3,6 @@
 use std::hint::black_box;
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 use super::{Requester, RequesterEvent};
 use crate::context::Context;
 use crate::limits::MAX_SEQ;
@@ -22,6 +20,15 @@ pub(crate) struct ReceivedRecord {
     pub is_repair: bool,
     /// False if the store already had it (P6).
     pub is_new: bool,
+}
+
+/// A step of a prefetch, which is taken for several records before the next.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PrefetchStage {
+    /// What a track id indexes directly.
+    Entries,
+    /// What those entries point to.
+    Targets,
 }
 
 impl Requester {
@@ -125,18 +132,45 @@ impl Requester {
         Ok(())
     }
 
-    /// Loads the state for the records at the start of `input` into the CPU cache, and returns their tracks.
+    /// Loads the state for the records at the start of `input` into the CPU cache, and returns how many.
+    /// It calls `prefetch_readers` for each track, so that the owner's cache misses overlap its own.
     #[inline]
-    pub fn prefetch_records(&self, store: &TrackStore, input: &[u8]) -> SmallVec<[TrackId; PREFETCH_LENGTH]> {
-        let mut reader = Reader::new(input);
-        let records = std::iter::from_fn(|| Record::decode(&mut reader).ok()).take(PREFETCH_LENGTH);
-        let aliases: SmallVec<[Alias; PREFETCH_LENGTH]> = records.map(|record| record.alias).collect();
-        let ids: SmallVec<[_; PREFETCH_LENGTH]> =
-            aliases.iter().filter_map(|alias| self.aliases.get(alias).copied()).collect();
-        for (id, entry) in &ids {
-            let track = &store[*id];
-            black_box((track.head_seq, track.log.get_last_write(), self.tracks[*entry].next_seq));
+    pub fn prefetch_records(
+        &self,
+        store: &TrackStore,
+        input: &[u8],
+        prefetch_readers: impl Fn(TrackId, PrefetchStage),
+    ) -> usize {
+        let (mut reader, mut aliases, mut record_count) =
+            (Reader::new(input), [Alias::default(); PREFETCH_LENGTH], 0);
+        while record_count < PREFETCH_LENGTH
+            && let Ok(record) = Record::decode(&mut reader)
+        {
+            aliases[record_count] = record.alias;
+            record_count += 1;
         }
-        ids.iter().map(|(id, _)| *id).inspect(|id| store[*id].log.prefetch_tail()).collect()
+        let mut ids = [None; PREFETCH_LENGTH];
+        for (id, alias) in ids.iter_mut().zip(&aliases[..record_count]) {
+            *id = self.aliases.get(alias).copied();
+        }
+        for &(id, entry) in ids[..record_count].iter().flatten() {
+            let track = &store[id];
+            black_box((
+                track.alias,
+                track.known_end,
+                track.is_ended,
+                track.log.is_empty(),
+                self.tracks[entry].next_seq,
+            ));
+            prefetch_readers(id, PrefetchStage::Entries);
+        }
+        for &(id, _) in ids[..record_count].iter().flatten() {
+            black_box(store[id].log.get_last_write());
+            prefetch_readers(id, PrefetchStage::Targets);
+        }
+        for &(id, _) in ids[..record_count].iter().flatten() {
+            store[id].log.prefetch_tail();
+        }
+        record_count
     }
 }

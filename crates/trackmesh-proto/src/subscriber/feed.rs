@@ -160,7 +160,7 @@ impl Feed {
     #[inline]
     pub fn prefetch_records(&self, input: &[u8]) -> usize {
         if self.store.exceeds_cpu_cache() {
-            self.requester.prefetch_records(&self.store, input).len()
+            self.requester.prefetch_records(&self.store, input, |_, _| {})
         } else {
             0
         }

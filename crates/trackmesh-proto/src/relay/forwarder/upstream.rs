@@ -23,9 +23,8 @@ impl Forwarder {
         if !self.supply.store.exceeds_cpu_cache() {
             return 0;
         }
-        let ids = self.supply.fan_in[slot].prefetch_records(&self.supply.store, input);
-        self.fan_out.prefetch_cursors(&ids);
-        ids.len()
+        self.supply.fan_in[slot]
+            .prefetch_records(&self.supply.store, input, |id, stage| self.fan_out.prefetch_cursors(id, stage))
     }
 
     #[inline]
