@@ -61,9 +61,11 @@ impl AdminClient {
         }
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
-        let value = self.get_body(path).await.map(|body| serde_json::from_str(&body));
-        value.transpose().with_context(|| format!("cannot parse the response to GET {path}"))
+    async fn get_json<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> Result<Option<T>> {
+        let Some(body) = self.get_body(path).await else { return Ok(None) };
+        // A body can exceed 100 MB, and the runtime's threads also run the proxies.
+        let value = tokio::task::spawn_blocking(move || serde_json::from_str(&body)).await?;
+        value.map(Some).with_context(|| format!("cannot parse the response to GET {path}"))
     }
 
     /// Returns `None` unless the relay answers with status 200.
