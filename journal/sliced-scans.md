@@ -39,3 +39,37 @@ memory order instead of hash order was enough for 13 to 26 ms at the origin, fro
 
 We first took calls of 190 to 390 ms in the sweep for another scan. They vanish with
 `glibc.malloc.mxfast=0`, so they are the allocator merging hundreds of thousands of small freed blocks.
+
+## One budget, and closes
+
+Seven constants each sliced one kind of work, and closes, watches and edits with many prefixes were not sliced at all.
+They became one `WorkBudget`, and unfinished work became a timer that is due at once. Equal deadlines keep their
+order, which gives round-robin service with no scheduler. Track timers have their own lane: 300,000 of them can expire
+together, and heartbeats would wait behind them.
+
+The slot was the only reason not to slice a close, so a closed session now keeps its slot until its tables are empty.
+Its responder needs no closed state: nothing polls it.
+
+The longest call into any relay, in ms. The first two columns are one run each.
+
+| Event | 0.3.0 | Sliced | Also sharded tables and `mallopt` |
+|---|--:|--:|--:|
+| First listing | 92 | 83 | 8 to 12 |
+| Watch at the origin | 550 | 19 | 8 to 11 |
+| Split into 65,536 prefixes | 719 | 634 | 7 to 9 |
+| Merge them | 455 | 44 | 17 to 21 |
+| Subscriber crash | 545 | 228 | 5 to 7 |
+| Publisher crash | 564 | 52 | 33 to 37 |
+
+Slicing alone left three causes that no step count sees:
+
+- **glibc's fast bins.** `mxfast=0` alone took the split from 634 to 71 ms, and the subscriber's crash from 228 to 4.
+  The relay now calls `mallopt`, which is the project's only `unsafe`. jemalloc has no such pauses, but copies a table
+  that grows: 24 ms for the first listing.
+- **Resizing a hash table**, 10 to 30 ms. The first fix split a table into 256 shards at 7,000 entries. The tables of 24
+  origins then reached that size in the same call, so a table now splits one shard at a time.
+- **Queued cursors that write nothing**, because they are parked or blocked. The batch size did not bound them.
+
+The simulator ran all slices in one instant, so nothing ever came between two. With `small-slices` time passes between
+them. A review with that and two model tests found eight bugs, among them coverage that lapsed when demand widened
+during a sliced narrow, and a drain that finished before a closing publisher's tracks were retained.
