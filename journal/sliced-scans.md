@@ -65,7 +65,8 @@ Slicing alone left three causes that no step count sees:
 
 - **glibc's fast bins.** `mxfast=0` alone took the split from 634 to 71 ms, and the subscriber's crash from 228 to 4.
   The relay now calls `mallopt`, which is the project's only `unsafe`. jemalloc has no such pauses, but copies a table
-  that grows: 24 ms for the first listing.
+  that grows: 24 ms for the first listing. The table used an mmap threshold of 1 MiB, below which growing tables left
+  holes in the heap: 66 B for each route and neighbour, against 61 B with the final 256 KiB.
 - **Resizing a hash table**, 10 to 30 ms. The first fix split a table into 256 shards at 7,000 entries. The tables of 24
   origins then reached that size in the same call, so a table now splits one shard at a time.
 - **Queued cursors that write nothing**, because they are parked or blocked. The batch size did not bound them.

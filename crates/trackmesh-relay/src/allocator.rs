@@ -1,7 +1,7 @@
 //! Settings that keep glibc's allocator from pausing the protocol thread (`journal/sliced-scans.md`).
 
 /// A table above this size grows by remapping its pages. The default threshold rises to 32 MiB.
-const MMAP_THRESHOLD_BYTES: i32 = 1 << 20;
+const MMAP_THRESHOLD_BYTES: i32 = 256 << 10;
 /// The value that the default reaches. A fixed mmap threshold would otherwise leave it at 128 KiB.
 const TRIM_THRESHOLD_BYTES: i32 = 64 << 20;
 
