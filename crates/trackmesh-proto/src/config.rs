@@ -28,6 +28,8 @@ pub struct Timers {
     pub grace_period: Duration,
     /// How long a dropped route stays parked (E6).
     pub park_duration: Duration,
+    /// How long an expired track can still be named to a subscriber that missed it.
+    pub tombstone_duration: Duration,
 }
 
 impl Default for Timers {
@@ -40,6 +42,7 @@ impl Default for Timers {
             close_timeout: Duration::from_secs(2),
             grace_period: Duration::from_millis(900),
             park_duration: Duration::from_secs(3),
+            tombstone_duration: Duration::from_secs(300),
         }
     }
 }
@@ -102,7 +105,7 @@ impl RelayConfig {
 }
 
 /// Settings of a client state machine.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct ClientConfig {
     /// The name in the relay's logs and admin API.
     pub name: String,
@@ -113,8 +116,28 @@ pub struct ClientConfig {
     /// Whether the driver has another relay to dial. The client then leaves a silent relay after
     /// `unusable_timeout` instead of `close_timeout`, and a draining relay at once.
     pub has_fallback: bool,
+    /// The priority of a publisher's default [`crate::Source`].
+    pub source_priority: u8,
+    /// The time since the Unix epoch at [`crate::Timestamp::ZERO`]. It orders sources of equal priority.
+    pub clock_offset: Duration,
     pub timers: Timers,
     pub limits: Limits,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        let (name, token, max_lag, has_fallback, clock_offset, timers, limits) = Default::default();
+        Self {
+            name,
+            token,
+            max_lag,
+            has_fallback,
+            source_priority: crate::DEFAULT_PRIORITY,
+            clock_offset,
+            timers,
+            limits,
+        }
+    }
 }
 
 /// Timers that contradict each other.

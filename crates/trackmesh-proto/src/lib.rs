@@ -28,6 +28,7 @@ mod responder;
 pub mod routing;
 mod session;
 mod slot;
+mod source;
 mod statistics;
 pub mod status;
 mod store;
@@ -46,7 +47,10 @@ pub use ids::{
 };
 pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
-pub use publisher::{PublishError, PublisherCore, TrackHandle};
+pub use publisher::{PublishError, PublisherCore, TrackHandle, TrackOptions};
 pub use relay::{Authorizer, Grant, RelayCore};
-pub use subscriber::{EndReason, Event, Frame, Gap, ListingEvent, SubscriberCore, WatcherCore};
+pub use source::{DEFAULT_PRIORITY, Source};
+pub use subscriber::{
+    EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason, SubscriberCore, WatcherCore,
+};
 pub use time::Timestamp;

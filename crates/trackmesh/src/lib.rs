@@ -57,7 +57,7 @@ pub use trackmesh_proto::status::{
 };
 pub use trackmesh_proto::{
     CloseCode, CloseReason, EndReason, Epoch, Event, Frame, Gap, GapReason, Limits, ListingEvent, Path,
-    PathError, Prefix, PrefixSet, PublishError, Timers, TokenSizeError, TrackHandle,
+    PathError, Prefix, PrefixGapReason, PrefixSet, PublishError, Timers, TokenSizeError, TrackHandle,
 };
 pub use trackmesh_transport::{TlsConfig, TlsError};
 pub use watcher::{Watcher, WatcherHandle};

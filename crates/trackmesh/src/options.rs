@@ -1,7 +1,7 @@
 //! Settings of a client.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use trackmesh_proto::limits::{MAX_NAME_BYTES, MAX_TOKEN_BYTES};
 use trackmesh_proto::{ClientConfig, Limits, Timers};
@@ -25,6 +25,8 @@ pub struct ClientOptions {
     pub tls: Option<TlsConfig>,
     /// The lag at which the relay skips to the newest group. `None` is just under retention.
     pub max_lag: Option<Duration>,
+    /// Of two live publishers of a path, subscribers get the higher; of equal ones, the later. `None` is 128.
+    pub source_priority: Option<u8>,
     /// Heartbeat, timeout and retention durations.
     pub timers: Timers,
     /// Resource limits, such as the size of a publisher's cache.
@@ -56,6 +58,12 @@ impl ClientOptions {
         Self { max_lag: Some(max_lag), ..self }
     }
 
+    /// Sets [`Self::source_priority`].
+    #[must_use]
+    pub fn with_source_priority(self, source_priority: u8) -> Self {
+        Self { source_priority: Some(source_priority), ..self }
+    }
+
     /// Sets [`Self::timers`].
     #[must_use]
     pub fn with_timers(self, timers: Timers) -> Self {
@@ -70,7 +78,7 @@ impl ClientOptions {
 
     /// Validates the options and returns the part that a state machine uses.
     pub(crate) fn build_config(&self, has_fallback: bool) -> Result<ClientConfig, Error> {
-        let Self { name, token, max_lag, timers, limits, tls: _ } = self.clone();
+        let Self { name, token, max_lag, source_priority, timers, limits, tls: _ } = self.clone();
         let token = token.unwrap_or_default();
         for (field, value, max_bytes) in [("name", &name, MAX_NAME_BYTES), ("token", &token, MAX_TOKEN_BYTES)]
         {
@@ -80,7 +88,11 @@ impl ClientOptions {
             }
         }
         timers.validate().map_err(|error| Error::InvalidOptions(error.to_string()))?;
-        Ok(ClientConfig { name, token, max_lag, has_fallback, timers, limits })
+        let source_priority = source_priority.unwrap_or(trackmesh_proto::DEFAULT_PRIORITY);
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let clock_offset =
+            unix_time.saturating_sub(Duration::from_micros(trackmesh_transport::read_clock().as_micros()));
+        Ok(ClientConfig { name, token, max_lag, has_fallback, source_priority, clock_offset, timers, limits })
     }
 }
 
@@ -92,6 +104,7 @@ impl fmt::Debug for ClientOptions {
             .field("token", &self.token.as_ref().map(|_| "<redacted>"))
             .field("tls", &self.tls)
             .field("max_lag", &self.max_lag)
+            .field("source_priority", &self.source_priority)
             .field("timers", &self.timers)
             .field("limits", &self.limits)
             .finish()

@@ -118,6 +118,7 @@ impl Egress {
             | Event::TrackStarted { .. }
             | Event::Synced { .. }
             | Event::TrackSkipped { .. }
+            | Event::PrefixGap { .. }
             | Event::TrackInterrupted { .. } => {}
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }

@@ -26,6 +26,23 @@ impl TrackHandle {
     }
 }
 
+/// Settings of one track.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, getset::WithSetters)]
+#[getset(set_with = "pub")]
+#[non_exhaustive]
+pub struct TrackOptions {
+    /// The priority among the tracks of a link.
+    pub priority: u8,
+    /// `None` is the publisher's default source.
+    pub source: Option<crate::Source>,
+}
+
+impl Default for TrackOptions {
+    fn default() -> Self {
+        Self { priority: crate::DEFAULT_PRIORITY, source: None }
+    }
+}
+
 /// A refused call of a publisher. It changes nothing.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 #[non_exhaustive]

@@ -59,6 +59,7 @@ impl Delivery {
             track: track.path.clone(),
             epoch: track.epoch,
             group: start.group,
+            frame: 0,
         });
         Self {
             cursor: start.seq,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::{Epoch, GapReason, Path, Prefix, PrefixSet};
 
-/// One event of a subscriber. Exactly-once delivery holds from `TrackStarted` to `TrackEnded`.
+/// One event of a subscriber. While a path stays covered, no frame arrives twice.
 #[derive(Clone, Debug, Eq, PartialEq)]
 #[non_exhaustive]
 pub enum Event {
@@ -22,15 +22,23 @@ pub enum Event {
     Synced {
         prefix: Prefix,
     },
-    /// Delivery begins with frame 0 of `group`, or with a `Gap` whose `first_group` is `group`.
+    /// Delivery begins at index `frame` of `group`, or with a `Gap` whose `first_group` is `group`. `frame` is 0,
+    /// unless an epoch that ended as lost or superseded continues inside a group.
     #[non_exhaustive]
     TrackStarted {
         track: Path,
         epoch: Epoch,
         group: u64,
+        frame: u64,
     },
     Frame(Frame),
     Gap(Gap),
+    /// Tracks below `prefix` may have begun and ended during a break, and cannot be named.
+    #[non_exhaustive]
+    PrefixGap {
+        prefix: Prefix,
+        reason: PrefixGapReason,
+    },
     /// There is no path to the publisher. Delivery continues without loss if one returns in time.
     #[non_exhaustive]
     TrackInterrupted {
@@ -43,9 +51,8 @@ pub enum Event {
         epoch: Epoch,
         reason: EndReason,
     },
-    /// An epoch that began while its path was covered is not delivered: another epoch preempts it, or
-    /// it lost its route before its turn (D10). It does not affect the epoch that is being delivered.
-    /// If `epoch` gets a turn later, `TrackStarted` names its first delivered group.
+    /// An epoch that began while its path was covered has stopped, and is never delivered: another source
+    /// was selected, a later epoch has started, or it expired during a break.
     #[non_exhaustive]
     TrackSkipped {
         track: Path,
@@ -98,6 +105,18 @@ pub enum EndReason {
     Superseded,
     /// The track was interrupted for longer than retention.
     Lost,
+}
+
+/// Why the tracks of a break cannot be named.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, strum::Display, strum::FromRepr, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+#[repr(u8)]
+pub enum PrefixGapReason {
+    /// An origin has not returned from the break.
+    OriginLost = 0,
+    /// An origin no longer has all its tombstones of the break.
+    Expired = 1,
 }
 
 /// One event of a watcher, which lists live paths and pulls no frames (E8).

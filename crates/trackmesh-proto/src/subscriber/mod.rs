@@ -12,7 +12,7 @@ mod subscriptions;
 mod tombstones;
 mod watcher;
 
-pub use self::event::{EndReason, Event, Frame, Gap, ListingEvent};
+pub use self::event::{EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason};
 use self::role::Receiver;
 use self::subscriptions::Subscriber;
 pub use self::watcher::WatcherCore;

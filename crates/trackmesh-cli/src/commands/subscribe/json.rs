@@ -20,7 +20,8 @@ use crate::stdout_buffer::StdoutBuffer;
 enum Record<'a> {
     EditApplied { prefixes: Vec<&'a str>, edit_id: Option<u64> },
     Synced { prefix: &'a str },
-    TrackStarted { track: &'a str, epoch: String, group: u64 },
+    TrackStarted { track: &'a str, epoch: String, group: u64, frame: u64 },
+    PrefixGap { prefix: &'a str, reason: &'a str },
     Gap { track: &'a str, epoch: String, first_group: u64, last_group: u64, reason: &'a str },
     TrackInterrupted { track: &'a str, epoch: String },
     TrackSkipped { track: &'a str, epoch: String },
@@ -68,8 +69,14 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
             Record::EditApplied { prefixes, edit_id: *edit_id }
         }
         Event::Synced { prefix, .. } => Record::Synced { prefix: prefix.as_str() },
-        Event::TrackStarted { track, epoch, group, .. } => {
-            Record::TrackStarted { track: track.as_str(), epoch: epoch.to_string(), group: *group }
+        Event::TrackStarted { track, epoch, group, frame, .. } => Record::TrackStarted {
+            track: track.as_str(),
+            epoch: epoch.to_string(),
+            group: *group,
+            frame: *frame,
+        },
+        Event::PrefixGap { prefix, reason, .. } => {
+            Record::PrefixGap { prefix: prefix.as_str(), reason: reason.into() }
         }
         Event::Gap(gap) => Record::Gap {
             track: gap.track.as_str(),

@@ -60,6 +60,7 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
             Event::Gap(Gap { track, first_group, last_group, reason, .. }) => {
                 ("gap", format!("{track} groups {first_group} to {last_group}: {reason}"))
             }
+            Event::PrefixGap { prefix, reason, .. } => ("gap", format!("tracks below {prefix}: {reason}")),
             Event::TrackInterrupted { track, .. } => ("interrupted", track.to_string()),
             Event::TrackSkipped { track, epoch, .. } => ("skipped", format!("epoch {epoch} of {track}")),
             Event::TrackEnded { track, reason, .. } => {
