@@ -69,7 +69,7 @@ pub(crate) async fn get_readiness(State(relay): RelayState) -> (StatusCode, &'st
     if relay.read_core(|core, _| core.is_ready()) {
         (StatusCode::OK, "ready\n")
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready: starting or draining\n")
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready: starting, draining or isolated\n")
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use trackmesh_proto::status::{DirectionStatus, OriginStatus, RouteStatus, SessionStatus, TrackStatus};
-use trackmesh_proto::{OriginFilter, Path, Prefix};
+use trackmesh_proto::{Path, Prefix, Scope};
 
 use crate::client::{AdminAddress, AdminClient, AdminError};
 
@@ -215,7 +215,7 @@ fn diagnose_delivery(hops: &[Hop], publisher: String, max_delay: Duration) -> Di
 }
 
 fn is_any_origin(origin: &str) -> bool {
-    origin == OriginFilter::ANY.to_string()
+    origin == Scope::ANY.to_string()
 }
 
 fn covers(prefix: &str, path: &Path) -> bool {

@@ -1,6 +1,7 @@
 //! The output of one session for one write.
 
-use crate::wire::{PlaneKind, PlaneMessage, SessionMessage};
+use crate::wire::Chunk;
+use crate::wire::{SessionMessage, TrackMessage};
 
 /// Writers test [`Batch::has_capacity`] before each message, so the last one may exceed the limit.
 pub(crate) struct Batch<'a> {
@@ -44,17 +45,25 @@ impl<'a> Batch<'a> {
         result
     }
 
-    pub fn write_message(&mut self, plane: PlaneKind, message: PlaneMessage) {
-        message.encode(plane, self.bytes);
+    pub fn write_message(&mut self, message: TrackMessage) {
+        message.encode(self.bytes);
     }
 
     pub fn write_session_message(&mut self, message: SessionMessage<'_>) {
         message.encode(self.bytes);
     }
 
+    /// Returns the bytes written.
     #[inline]
-    pub fn write_records(&mut self, encoded_records: &[u8]) {
-        self.bytes.extend_from_slice(encoded_records);
-        self.record_bytes += encoded_records.len();
+    pub fn write_chunk(&mut self, chunk: &Chunk<'_>) -> usize {
+        let byte_count = chunk.encode(self.bytes);
+        self.record_bytes += byte_count;
+        byte_count
+    }
+
+    #[inline]
+    pub fn write_encoded_chunks(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+        self.record_bytes += bytes.len();
     }
 }

@@ -54,13 +54,17 @@ pub enum CloseCode {
     DuplicateSession = 19,
     /// The relay dialled its own listener.
     SelfDial = 20,
-    /// The relay is shutting down; clients move to a fallback.
+    /// The relay is shutting down.
     Draining = 21,
     TooManySessions = 22,
     TooManyPrefixes = 23,
     TooManyRoutes = 24,
     TooManyFetches = 25,
     EditRateExceeded = 26,
+    /// The origin caches too many epochs of a path. The client redials.
+    TooManyEpochs = 27,
+    /// The peer sent a code that this version does not know.
+    Unknown = 28,
 }
 
 impl CloseCode {

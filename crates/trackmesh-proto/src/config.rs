@@ -93,6 +93,8 @@ pub struct RelayConfig {
     pub peer_count: usize,
     /// The address of this relay's admin API, which neighbouring relays report; may be empty.
     pub admin_address: String,
+    /// How long a relay that dials or has had a link may have none, and stay ready (L3). `None` is for ever.
+    pub isolation_timeout: Option<Duration>,
     pub timers: Timers,
     pub limits: Limits,
 }
@@ -100,7 +102,15 @@ pub struct RelayConfig {
 impl RelayConfig {
     pub fn new(id: RelayId) -> Self {
         let (timers, limits) = Default::default();
-        Self { id, transit_cost: 0, peer_count: 0, admin_address: String::new(), timers, limits }
+        Self {
+            id,
+            transit_cost: 0,
+            peer_count: 0,
+            admin_address: String::new(),
+            isolation_timeout: Some(Duration::from_secs(5)),
+            timers,
+            limits,
+        }
     }
 }
 
@@ -113,9 +123,6 @@ pub struct ClientConfig {
     pub token: String,
     /// The lag at which the relay skips to the newest group (D11). `None` is just under retention.
     pub max_lag: Option<Duration>,
-    /// Whether the driver has another relay to dial. The client then leaves a silent relay after
-    /// `unusable_timeout` instead of `close_timeout`, and a draining relay at once.
-    pub has_fallback: bool,
     /// The priority of a publisher's default [`crate::Source`].
     pub source_priority: u8,
     /// The time since the Unix epoch at [`crate::Timestamp::ZERO`]. It orders sources of equal priority.
@@ -126,17 +133,8 @@ pub struct ClientConfig {
 
 impl Default for ClientConfig {
     fn default() -> Self {
-        let (name, token, max_lag, has_fallback, clock_offset, timers, limits) = Default::default();
-        Self {
-            name,
-            token,
-            max_lag,
-            has_fallback,
-            source_priority: crate::DEFAULT_PRIORITY,
-            clock_offset,
-            timers,
-            limits,
-        }
+        let (name, token, max_lag, clock_offset, timers, limits) = Default::default();
+        Self { name, token, max_lag, source_priority: crate::DEFAULT_PRIORITY, clock_offset, timers, limits }
     }
 }
 

@@ -1,13 +1,18 @@
 //! What every component of one endpoint shares: the clock, the settings, and its schedules.
 
+use crate::wire::SessionMessage;
+use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
 use crate::timer::{Timer, TimerTable};
-use crate::wire::PlaneKind;
 use crate::{Limits, Timers, Timestamp};
+
+/// Bounds the memory that a peer can make a relay queue for another.
+const MAX_OUTBOX_LENGTH: usize = 4096;
 
 /// It holds no track and no session, so a component that has it cannot reach another's state.
 pub(crate) struct Context {
@@ -23,19 +28,41 @@ pub(crate) struct Context {
     pub urgent: SlotQueue,
     /// The sessions with output that waits for the flush timer.
     pub deferred: SlotQueue,
-}
-
-/// One plane of one session.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub(crate) struct Channel {
-    pub slot: Slot,
-    pub plane: PlaneKind,
+    /// The session messages that are not built from state. No queue is empty.
+    outboxes: BTreeMap<Slot, VecDeque<SessionMessage<'static>>>,
 }
 
 impl Context {
     pub fn new(now: Timestamp, timers: Timers, limits: Limits) -> Self {
-        let (statistics, timer_table, budget, garbage, urgent, deferred) = Default::default();
-        Self { now, timers, limits, statistics, timer_table, budget, garbage, urgent, deferred }
+        let (statistics, timer_table, budget, garbage, urgent, deferred, outboxes) = Default::default();
+        Self { now, timers, limits, statistics, timer_table, budget, garbage, urgent, deferred, outboxes }
+    }
+
+    /// Queues `message`, which the session in `slot` sends after its markers.
+    pub fn send_message(&mut self, slot: Slot, message: SessionMessage<'static>) {
+        self.outboxes.entry(slot).or_default().push_back(message);
+        self.urgent.push(slot);
+    }
+
+    /// Queues a message that is repeated if it is lost, unless the session has too many.
+    pub fn try_send_message(&mut self, slot: Slot, message: SessionMessage<'static>) {
+        if self.outboxes.get(&slot).is_none_or(|outbox| outbox.len() < MAX_OUTBOX_LENGTH) {
+            self.send_message(slot, message);
+        }
+    }
+
+    #[inline]
+    pub fn pop_message(&mut self, slot: Slot) -> Option<SessionMessage<'static>> {
+        let outbox = self.outboxes.get_mut(&slot)?;
+        let message = outbox.pop_front();
+        if outbox.is_empty() {
+            self.discard_messages(slot);
+        }
+        message
+    }
+
+    pub fn discard_messages(&mut self, slot: Slot) {
+        self.outboxes.remove(&slot);
     }
 
     /// Sets `timer` to expire after `timeout`.

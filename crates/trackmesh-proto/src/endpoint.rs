@@ -83,9 +83,6 @@ pub struct SessionOptions {
     pub link_cost: Option<u32>,
     /// The lag at which the peer should skip to the newest group (D11).
     pub max_lag: Option<Duration>,
-    /// Whether this relay has sent the client away as `draining`, and no other has accepted it since.
-    /// The client then declares no fallback, so that it is served until the drain ends.
-    pub is_last_resort: bool,
 }
 
 /// What the transport has proved about a peer.
@@ -126,6 +123,8 @@ pub enum SessionEvent {
         reason: CloseReason,
         /// Whether the peer sent `reason` in `CLOSE`.
         is_remote: bool,
+        /// Whether the client was not using the session (L5).
+        is_standby: bool,
         final_output: Vec<u8>,
     },
     /// Two live relay processes have the id `id`. The driver logs it.

@@ -11,7 +11,7 @@ use crate::limits::MAX_RELAY_ID_BYTES;
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct SessionId(pub u64);
 
-/// One publication of a path. The publisher picks it at random; it has no meaningful order (D10).
+/// One publication of a path. The publisher picks it at random; it has no meaningful order.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct Epoch(pub u64);
 
@@ -19,31 +19,9 @@ pub struct Epoch(pub u64);
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct OriginId(pub u64);
 
-/// The origins to which an interest or a route applies: one, or any. It holds the value on the wire.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub struct OriginFilter(pub u64);
-
-impl OriginFilter {
-    /// Selects every origin. A session with a client uses no other filter.
-    pub const ANY: Self = Self(0);
-
-    /// Returns the one selected origin, or `None` for [`Self::ANY`].
-    #[inline]
-    pub fn get_origin(self) -> Option<OriginId> {
-        (self != Self::ANY).then_some(OriginId(self.0))
-    }
-
-    #[inline]
-    pub(crate) fn matches(self, origin: OriginId) -> bool {
-        self.get_origin().is_none_or(|selected| selected == origin)
-    }
-}
-
-impl From<OriginId> for OriginFilter {
-    #[inline]
-    fn from(origin: OriginId) -> Self {
-        Self(origin.0)
-    }
+impl OriginId {
+    /// An origin has 56 bits, so that it shares a [`crate::Scope`] with a class.
+    pub const MAX: Self = Self((1 << 56) - 1);
 }
 
 /// Defines positions in a sequence: a count can be added to one, and two differ by a count.
@@ -97,7 +75,7 @@ define_counters! {
     Seq;
     /// The sender's number for a track, the same on all its sessions.
     Alias;
-    /// An edit's number in its plane and direction, from 1.
+    /// An edit's number in its direction, from 1.
     EditId;
     /// A fetch's number in its session and direction, from 1.
     FetchId;
@@ -179,15 +157,6 @@ impl fmt::Display for Epoch {
 impl fmt::Display for OriginId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
-    }
-}
-
-impl fmt::Display for OriginFilter {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.get_origin() {
-            Some(origin) => origin.fmt(formatter),
-            None => formatter.write_str("*"),
-        }
     }
 }
 

@@ -26,6 +26,7 @@ mod relay;
 mod requester;
 mod responder;
 pub mod routing;
+mod scope;
 mod session;
 mod slot;
 mod source;
@@ -42,13 +43,12 @@ pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
 pub use endpoint::{Credential, Endpoint, OutputStatus, PeerKind, SessionEvent, SessionOptions};
 pub use engine::SessionListing;
-pub use ids::{
-    Alias, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, RelayId, RelayIdError, Seq, SessionId,
-};
+pub use ids::{Alias, EditId, Epoch, FetchId, GapReason, OriginId, RelayId, RelayIdError, Seq, SessionId};
 pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
 pub use publisher::{PublishError, PublisherCore, TrackHandle, TrackOptions};
 pub use relay::{Authorizer, Grant, RelayCore};
+pub use scope::{InterestClass, Scope};
 pub use source::{DEFAULT_PRIORITY, Source};
 pub use subscriber::{
     EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason, SubscriberCore, WatcherCore,

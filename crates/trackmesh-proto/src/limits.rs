@@ -29,3 +29,9 @@ pub const MAX_EPOCHS_PER_PATH: usize = 1024;
 pub const MAX_CACHED_EPOCHS_PER_PATH: usize = 8 * MAX_EPOCHS_PER_PATH;
 /// A smaller `cache_bytes` is raised to this, because a cache must hold a record to forward it.
 pub const MIN_CACHE_BYTES: usize = 256 * 1024;
+
+/// Bounds the unknown parameters of an `EDIT` or `ANNOUNCE`, which every relay on the path stores.
+pub const MAX_PARAMETER_BYTES: usize = 256;
+
+/// Bounds the return path of a query, and so ends one that follows a transient loop.
+pub const MAX_QUERY_HOPS: usize = 1024;

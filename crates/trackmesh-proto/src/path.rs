@@ -8,7 +8,7 @@ use std::str::FromStr;
 use arcstr::ArcStr;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::OriginFilter;
+use crate::Scope;
 use crate::limits::{MAX_PATH_BYTES, MAX_PATH_DEPTH};
 
 /// `/`, or an absolute path of non-empty segments in Unicode NFC. Only parsing constructs one.
@@ -22,9 +22,9 @@ pub struct Path(ArcStr);
 pub type Prefix = Path;
 
 /// A range of paths under one origin.
-pub(crate) type OriginRange = Range<(OriginFilter, Path)>;
+pub(crate) type ScopeRange = Range<(Scope, Path)>;
 /// Ranges of paths, each under one origin.
-pub(crate) type PathRanges = rangemap::RangeSet<(OriginFilter, Path)>;
+pub(crate) type PathRanges = rangemap::RangeSet<(Scope, Path)>;
 
 /// Text that is not a valid path.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -81,6 +81,11 @@ impl Path {
         self.ancestor_keys().nth(depth).map_or_else(|| self.clone(), |key| Self(key.into()))
     }
 
+    /// Returns the longest prefix that contains both paths.
+    pub(crate) fn find_common_ancestor(&self, other: &Self) -> Self {
+        self.truncate(self.segments().zip(other.segments()).take_while(|(left, right)| left == right).count())
+    }
+
     /// Returns the text by which maps order and look up this path.
     pub(crate) fn as_key(&self) -> &str {
         &self.0
@@ -115,8 +120,8 @@ impl Path {
     }
 
     /// Returns [`Self::to_range`] under `origin`.
-    pub(crate) fn to_origin_range(&self, origin: OriginFilter) -> OriginRange {
-        (origin, self.clone())..(origin, self.to_upper_bound())
+    pub(crate) fn to_scope_range(&self, scope: Scope) -> ScopeRange {
+        (scope, self.clone())..(scope, self.to_upper_bound())
     }
 
     /// Iterates over the keys of `/`, each further ancestor, and this path.

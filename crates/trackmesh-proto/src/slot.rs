@@ -14,6 +14,9 @@ const SLOT_BITS: u32 = 22;
 pub(crate) struct Slot(pub u32);
 
 impl Slot {
+    /// Stands for the relay itself, as the owner of an interest.
+    pub const LOCAL: Self = Self(u32::MAX);
+
     #[inline]
     pub fn index(self) -> usize {
         self.0 as usize

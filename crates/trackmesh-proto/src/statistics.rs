@@ -42,9 +42,17 @@ pub(crate) enum Counter {
     PreviousUpstreamsPromoted,
     SessionsUnusable,
     LocalStalls,
+    SourcesStalled,
+    TracksHeld,
+    FlushesConfirmed,
+    SeeksReceived,
+    RefusalsSent,
+    StandbySessionsActivated,
+    /// Optional messages of a later version.
+    MessagesIgnored,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Statistics {
     counters: [u64; Counter::VARIANTS.len()],
     gaps: [u64; GapReason::VARIANTS.len()],
@@ -52,6 +60,13 @@ pub(crate) struct Statistics {
     pub join_time: Histogram,
     pub marker_time: Histogram,
     pub lag: Histogram,
+}
+
+impl Default for Statistics {
+    fn default() -> Self {
+        let (gaps, closes, join_time, marker_time, lag) = Default::default();
+        Self { counters: [0; _], gaps, closes, join_time, marker_time, lag }
+    }
 }
 
 impl Statistics {

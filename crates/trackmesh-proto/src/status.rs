@@ -73,6 +73,12 @@ define_snapshots! {
         pub epoch: String,
         pub age_ms: u64,
         pub is_ended: bool,
+        /// `live`, `held`, `stalled`, or `pending` during a failover.
+        pub state: String,
+        pub source_priority: u8,
+        pub priority: u8,
+        /// How long the newest records had waited at earlier hops, in steps of 50 ms.
+        pub queue_delay_ms: u64,
         /// The start of the newest group.
         pub join_seq: u64,
         /// One more than the newest record received.

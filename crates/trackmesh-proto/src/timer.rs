@@ -1,12 +1,11 @@
 //! The one table of an endpoint's deadlines.
 
+use crate::Scope;
 use std::collections::BTreeMap;
 
-use crate::context::Channel;
 use crate::slot::Slot;
 use crate::store::TrackId;
-use crate::wire::PlaneKind;
-use crate::{OriginId, SessionId, Timestamp};
+use crate::{SessionId, Timestamp};
 
 /// Unfinished work is a timer that is due at once, so it continues after the other due timers.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -19,7 +18,7 @@ pub(crate) enum Timer {
     Input(Slot),
     /// Large collections are being dropped.
     Free,
-    Sweep(PlaneKind),
+    Sweep,
     /// At a relay, the track's local state times out. At a subscriber, its path is examined.
     Track(TrackId),
 
@@ -29,24 +28,42 @@ pub(crate) enum Timer {
     Token(SessionId),
     /// The probes that block a subscriber's route changes time out (E9).
     RouteWindow(Slot),
-    Handover(PlaneKind, OriginId),
-    PreviousUpstream(Channel, OriginId),
+    Handover(Scope),
+    PreviousUpstream(Slot, Scope),
     /// The requester has uncovered routes to park.
-    Park(Channel),
-    Scan(PlaneKind),
+    Park(Slot),
+    Scan,
     /// The client has changes that are not yet in the demand.
-    ClientDemand(Channel),
+    ClientDemand(Slot),
     /// The clients' prefixes are being compared with the origin's new claims.
-    Claims(PlaneKind, OriginId),
+    Claims(Scope),
     /// Listings may no longer have to wait for an upstream.
-    Listings(PlaneKind),
-    /// An origin's tracks are being copied to, or removed from, the watch plane.
-    Mirror,
+    Listings,
+    /// A new upstream has taken too long to list its routes (E7).
+    Failover(Scope),
+    /// The upstream session has had no capacity for some prefixes (E10).
+    Refusal(Slot),
+    /// The publisher's source with this id may have stalled (S2).
+    Stall(Slot, u64),
+    /// A local track has had a greater live source for long enough to be held (S2).
+    Hold(TrackId),
+    /// The publisher's flush may be complete (D9).
+    Confirm(Slot),
+    /// The oldest tombstone expires (D12).
+    Tombstones,
+    /// Recalls are sent, and lost origins are reported (D12).
+    Recall,
+    /// A relay has had no link for long enough not to be ready (L3).
+    Isolation,
+    /// A client activates a standby session, or closes a redundant one (L5).
+    Standby,
     /// The state of the closed session is being removed.
     Close(Slot),
 
     /// A client without a session stops waiting for one.
     Reconnect,
+    /// A client visits the tracks that an edit has uncovered.
+    Cut,
     /// A publisher withdraws its ended tracks.
     Release,
     /// A subscriber starts the tracks that have just been announced.
@@ -64,7 +81,7 @@ impl Lane {
     pub const ALL: [Self; 2] = [Self::Sessions, Self::Tracks];
 
     fn from_timer(timer: Timer) -> Self {
-        if matches!(timer, Timer::Track(_)) { Self::Tracks } else { Self::Sessions }
+        if matches!(timer, Timer::Track(_) | Timer::Hold(_)) { Self::Tracks } else { Self::Sessions }
     }
 }
 

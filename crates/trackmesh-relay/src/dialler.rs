@@ -64,12 +64,13 @@ impl Dialler {
                     let session = self.open_session(connection, credential);
                     let reason;
                     (peer_id, reason) = self.supervise_session(session).await;
-                    connector.handle_session_closed(target, &reason, !peer_id.is_empty());
                     if !peer_id.is_empty() {
+                        connector.handle_established(target);
                         logged_error = None;
                     }
+                    connector.handle_session_closed(target, &reason, false);
                 }
-                DialEvent::RoundFailed => {
+                DialEvent::Failed => {
                     let error = connector.take_failures().pop().map(|(_, error)| error.to_string());
                     if error != logged_error {
                         log_limited!(warn, 20, address, error, "cannot connect to peer; redialling");

@@ -86,7 +86,7 @@ fn reload_config(relay: &Relay) {
 
 async fn drain_traffic(relay: &Relay) {
     let drain_timeout = relay.get_config().drain_timeout;
-    relay.driver.update_core(|core, now| core.start_drain(now));
+    relay.driver.update_core(|core, now| core.start_drain(now, drain_timeout));
     tracing::info!(?drain_timeout, "draining");
     let wait_until_drained = async {
         while !relay.driver.read_core(|core, _| core.is_drained()) {

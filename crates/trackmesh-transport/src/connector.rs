@@ -26,11 +26,9 @@ pub enum DialEvent<S> {
         target: usize,
         /// The result of `connect`.
         stream: S,
-        /// The value for `SessionOptions::is_last_resort`.
-        is_last_resort: bool,
     },
-    /// A round has ended without a session. [`Connector::take_failures`] has the causes.
-    RoundFailed,
+    /// An attempt has failed. [`Connector::take_failures`] has the causes.
+    Failed,
     /// Call [`Connector::handle_precondition_met`] once the condition holds.
     Await(Precondition),
     /// Dialling has ended.
@@ -60,31 +58,34 @@ impl<S> Connector<S> {
                 Some(DialAction::Connect { target }) => {
                     self.attempts.insert(target, Attempt::Pending(Box::pin(connect(target))));
                 }
-                Some(DialAction::Cancel { target }) => _ = self.attempts.remove(&target),
+
                 Some(DialAction::TimeOut { target, timeout }) => {
                     let error =
                         io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {timeout:?}"));
                     self.attempts.insert(target, Attempt::Failed(error));
                 }
-                Some(DialAction::OpenSession { target, is_last_resort }) => {
+                Some(DialAction::OpenSession { target }) => {
                     let Some(Attempt::Connected(stream)) = self.attempts.remove(&target) else {
                         unreachable!("`OpenSession` follows `handle_connected` for target {target}")
                     };
-                    return DialEvent::Connected { target, stream: *stream, is_last_resort };
+                    return DialEvent::Connected { target, stream: *stream };
                 }
-                Some(DialAction::ReportFailedRound) => return DialEvent::RoundFailed,
+                Some(DialAction::ReportFailure) => return DialEvent::Failed,
                 Some(DialAction::Await(precondition)) => return DialEvent::Await(precondition),
                 Some(DialAction::Stop(reason)) => return DialEvent::Stopped(reason),
             }
         }
     }
 
+    /// See [`DialPolicy::handle_established`].
+    pub fn handle_established(&mut self, target: usize) {
+        self.policy.handle_established(self.read_clock(), target);
+    }
+
     /// See [`DialPolicy::handle_session_closed`].
-    pub fn handle_session_closed(&mut self, target: usize, reason: &CloseReason, was_established: bool) {
-        if !was_established {
-            self.attempts.insert(target, Attempt::Failed(io::Error::other(reason.clone())));
-        }
-        self.policy.handle_session_closed(self.read_clock(), target, reason, was_established);
+    pub fn handle_session_closed(&mut self, target: usize, reason: &CloseReason, is_standby: bool) {
+        self.attempts.insert(target, Attempt::Failed(io::Error::other(reason.clone())));
+        self.policy.handle_session_closed(self.read_clock(), target, reason, is_standby);
     }
 
     /// See [`DialPolicy::handle_precondition_met`].

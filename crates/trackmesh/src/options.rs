@@ -77,7 +77,7 @@ impl ClientOptions {
     }
 
     /// Validates the options and returns the part that a state machine uses.
-    pub(crate) fn build_config(&self, has_fallback: bool) -> Result<ClientConfig, Error> {
+    pub(crate) fn build_config(&self) -> Result<ClientConfig, Error> {
         let Self { name, token, max_lag, source_priority, timers, limits, tls: _ } = self.clone();
         let token = token.unwrap_or_default();
         for (field, value, max_bytes) in [("name", &name, MAX_NAME_BYTES), ("token", &token, MAX_TOKEN_BYTES)]
@@ -92,7 +92,7 @@ impl ClientOptions {
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let clock_offset =
             unix_time.saturating_sub(Duration::from_micros(trackmesh_transport::read_clock().as_micros()));
-        Ok(ClientConfig { name, token, max_lag, has_fallback, source_priority, clock_offset, timers, limits })
+        Ok(ClientConfig { name, token, max_lag, source_priority, clock_offset, timers, limits })
     }
 }
 

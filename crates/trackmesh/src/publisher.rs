@@ -6,7 +6,9 @@ use trackmesh_proto::{Endpoint, PublisherCore, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Role, generate_seed};
-use crate::{ClientOptions, CloseReason, Error, Metrics, Path, SessionStatus, TrackHandle};
+use crate::{
+    ClientOptions, CloseReason, Error, Metrics, Path, SessionStatus, Source, TrackHandle, TrackOptions,
+};
 
 /// `wait_for_capacity` waits above this backlog: a few batches, which stay in the CPU cache.
 const MAX_UNSENT_BYTES: usize = 256 * 1024;
@@ -67,6 +69,17 @@ impl Publisher {
         self.write_batch(|writer| writer.create_track(path))
     }
 
+    /// Like [`create_track`](Self::create_track), with `options`.
+    pub fn create_track_with(&self, path: Path, options: TrackOptions) -> Result<TrackHandle, Error> {
+        self.write_batch(|writer| writer.create_track_with(path, options))
+    }
+
+    /// Returns a source for [`TrackOptions::source`]. A publisher that serves several encoders gives each its own,
+    /// so that each fails over alone.
+    pub fn create_source(&self, source_priority: u8) -> Source {
+        self.driver.shared.update(|state, now| state.role.core.create_source(now, source_priority))
+    }
+
     /// Appends a frame. A group decodes alone, and the first frame of a track must start one.
     pub fn write_frame(&self, track: TrackHandle, is_group_start: bool, payload: &[u8]) -> Result<(), Error> {
         self.write_batch(|writer| writer.write_frame(track, is_group_start, payload))
@@ -96,7 +109,8 @@ impl Publisher {
         shared.wait_until(|state| (state.role.core.get_unsent_bytes() < MAX_UNSENT_BYTES).then_some(())).await
     }
 
-    /// Waits until a relay has confirmed every record that has not expired, across reconnects. Cancel-safe.
+    /// Waits until the crash of its relay can no longer take the frames written so far from a subscriber on
+    /// another relay, or they have expired. Cancel-safe.
     pub async fn flush(&self) -> Result<(), Error> {
         self.driver.shared.update(|state, now| state.role.core.request_flush(now));
         self.driver.shared.wait_until(|state| state.role.core.is_flushed().then_some(())).await
@@ -141,6 +155,16 @@ impl BatchWriter<'_> {
     /// See [`Publisher::create_track`].
     pub fn create_track(&mut self, path: Path) -> Result<TrackHandle, Error> {
         Ok(self.core.create_track(self.now, path)?)
+    }
+
+    /// See [`Publisher::create_track_with`].
+    pub fn create_track_with(&mut self, path: Path, options: TrackOptions) -> Result<TrackHandle, Error> {
+        Ok(self.core.create_track_with(self.now, path, options)?)
+    }
+
+    /// See [`Publisher::create_source`].
+    pub fn create_source(&mut self, source_priority: u8) -> Source {
+        self.core.create_source(self.now, source_priority)
     }
 
     /// See [`Publisher::write_frame`].

@@ -46,15 +46,19 @@ impl Log {
             .filter(|hole| !hole.is_empty())
     }
 
-    /// Returns the first cached group start or end record above `missing_seq`.
-    pub fn find_next_boundary(&self, missing_seq: Seq) -> Option<JoinPoint> {
-        let ranges = self.segments.range(self.count_segments_through(missing_seq)..).map(Segment::seqs);
-        let mut seqs = ranges.flat_map(|seqs| seqs.start.0..seqs.end.0).map(Seq);
-        seqs.find_map(|seq| match self.get(seq)?.decode().kind {
-            RecordKind::Continuation => None,
-            RecordKind::GroupStart { group } | RecordKind::End { group_count: group } => {
-                Some(JoinPoint { seq, group })
-            }
+    /// Iterates over the cached group starts and the end record from `first_seq`, with their arrival times.
+    pub fn iter_boundaries(&self, first_seq: Seq) -> impl Iterator<Item = (JoinPoint, Timestamp)> {
+        let segments = self.segments.range(self.count_segments_through(first_seq).saturating_sub(1)..);
+        segments.flat_map(move |segment| {
+            (segment.seqs().start.max(first_seq).0..segment.seqs().end.0).map(Seq).filter_map(|seq| {
+                let record = segment.get(seq).filter(|record| record.is_boundary())?;
+                match record.decode().kind {
+                    RecordKind::Continuation => None,
+                    RecordKind::GroupStart { group } | RecordKind::End { group_count: group } => {
+                        Some((JoinPoint { seq, group }, record.get_arrival()))
+                    }
+                }
+            })
         })
     }
 

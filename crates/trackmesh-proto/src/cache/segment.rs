@@ -1,5 +1,7 @@
 //! A buffer of consecutive encoded records.
 
+use crate::Alias;
+use crate::wire::Chunk;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,6 +14,8 @@ pub(crate) const MAX_SEGMENT_BYTES: usize = 64 * 1024;
 const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// Bounds how far a record outlives retention, because a segment expires as a whole.
 const MAX_DURATION: Duration = Duration::from_secs(2);
+/// A receiver decodes a chunk once it is whole, so this bounds the wait of its first record.
+const CHUNK_QUOTA_BYTES: usize = 2048;
 const CACHE_LINE_BYTES: usize = 64;
 /// One small record. The processor prefetches a longer copy by itself.
 const PREFETCH_LINE_COUNT: usize = 4;
@@ -49,6 +53,13 @@ pub(crate) struct RecordRun<'a> {
     pub record_count: u64,
     pub frame_count: u64,
     pub payload_bytes: u64,
+}
+
+impl<'a> RecordRun<'a> {
+    #[inline]
+    pub fn to_chunk(&self, alias: Alias, queue_delay: u8) -> Chunk<'a> {
+        Chunk { queue_delay, ..Chunk::new(alias, self.record_count as u8, self.bytes) }
+    }
 }
 
 impl Segment {
@@ -159,11 +170,13 @@ impl<'a> CachedRecord<'a> {
         Timestamp::from_micros(self.segment.first_arrival.as_micros() + offset_micros)
     }
 
-    /// Returns this record and those after it in the same group and segment. The run ends after
+    /// Returns this record and those after it in the same group, segment and chunk. The run ends after
     /// `max_records`, or with the record that brings it to `byte_quota`.
     #[inline]
     pub fn get_run(self, max_records: u64, byte_quota: usize) -> RecordRun<'a> {
         let Segment { bytes, entries, .. } = self.segment;
+        let (max_records, byte_quota) =
+            (max_records.min(Chunk::MAX_RECORD_COUNT.into()), byte_quota.min(CHUNK_QUOTA_BYTES));
         let start = usize::from(entries[self.index].offset);
         let mut run = RecordRun { bytes: &bytes[start..], record_count: 0, frame_count: 0, payload_bytes: 0 };
         for entry in &entries[self.index..] {

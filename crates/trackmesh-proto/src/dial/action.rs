@@ -9,14 +9,12 @@ use crate::CloseReason;
 pub enum DialAction {
     /// Start an attempt: name resolution, the TCP handshake and any TLS handshake.
     Connect { target: usize },
-    /// Drop the attempt, because another has connected.
-    Cancel { target: usize },
     /// Drop the attempt, which has failed by having no result within `timeout`.
     TimeOut { target: usize, timeout: Duration },
-    /// Open a session on the attempt's connection, with this [`crate::SessionOptions::is_last_resort`].
-    OpenSession { target: usize, is_last_resort: bool },
-    /// Log that a round has ended without a session. Another follows.
-    ReportFailedRound,
+    /// Open a session on the attempt's connection.
+    OpenSession { target: usize },
+    /// Log that an attempt has failed. Another follows.
+    ReportFailure,
     /// Call `handle_precondition_met` once the condition holds, which may be at once.
     Await(Precondition),
     /// Stop dialling. No other action follows.
@@ -31,7 +29,7 @@ pub enum ConnectFailure {
     Other,
 }
 
-/// What must hold before the next round starts.
+/// What must hold before the next attempt starts.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Precondition {
     /// The client reads its input. A handshake cannot complete while input is paused.
@@ -43,7 +41,7 @@ pub enum Precondition {
 /// Why dialling has ended.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum StopReason {
-    /// Every target failed in the first round.
+    /// The first attempt on every target failed.
     Unreachable,
     /// Another session would close for the same reason: a client's refusal, or a relay's self-dial.
     Refused(CloseReason),

@@ -19,7 +19,6 @@ struct Driver {
     hosts: Vec<Host>,
     now: Timestamp,
     is_precondition_met: bool,
-    session_target: Option<usize>,
     /// The actions of the last `run_for`, with the milliseconds since its start.
     actions: Vec<(u128, DialAction)>,
 }
@@ -27,25 +26,24 @@ struct Driver {
 impl Driver {
     fn new(policy: DialPolicy, hosts: &[Host]) -> Self {
         let (hosts, now) = (hosts.to_vec(), Timestamp::ZERO);
-        Self { policy, hosts, now, is_precondition_met: true, session_target: None, actions: Vec::new() }
+        Self { policy, hosts, now, is_precondition_met: true, actions: Vec::new() }
     }
 
     fn for_client(hosts: &[Host]) -> Self {
         Self::new(DialPolicy::for_client(hosts.len(), &Timers::default(), 1), hosts)
     }
 
-    /// Returns a client whose established session with target 0 has just closed with `code`.
+    /// Returns a client whose established sessions have just closed with `code`.
     fn for_closed_client(code: CloseCode, hosts: &[Host]) -> Self {
         let mut driver = Self::for_client(&vec![Open; hosts.len()]);
         driver.run_for(1_000);
-        driver.close_session(code, true);
+        (0..hosts.len()).for_each(|target| driver.close_session(target, code));
         driver.hosts = hosts.to_vec();
         driver
     }
 
-    fn close_session(&mut self, code: CloseCode, was_established: bool) {
-        let (target, reason) = (self.session_target.take().unwrap(), CloseReason::new(code, ""));
-        self.policy.handle_session_closed(self.now, target, &reason, was_established);
+    fn close_session(&mut self, target: usize, code: CloseCode) {
+        self.policy.handle_session_closed(self.now, target, &CloseReason::new(code, ""), target > 0);
     }
 
     fn run_for(&mut self, duration_ms: u64) {
@@ -69,12 +67,10 @@ impl Driver {
                 Closed => self.policy.handle_connect_failure(self.now, target, ConnectFailure::ClosedPort),
                 Silent => {}
             },
-            DialAction::OpenSession { target, is_last_resort } => {
-                self.session_target = Some(target);
-                if let (Closing(code), false) = (self.hosts[target], is_last_resort) {
-                    self.close_session(code, false);
-                }
-            }
+            DialAction::OpenSession { target } => match self.hosts[target] {
+                Closing(code) => self.close_session(target, code),
+                _ => self.policy.handle_established(self.now, target),
+            },
             DialAction::Await(_) if self.is_precondition_met => self.policy.handle_precondition_met(self.now),
             _ => {}
         }
@@ -101,22 +97,12 @@ fn closed_port_costs_no_time_and_silence_costs_one_attempt_delay() {
             (0, DialAction::Connect { target: 0 }),
             (0, DialAction::Connect { target: 1 }),
             (delay_ms, DialAction::Connect { target: 2 }),
-            (delay_ms, DialAction::Cancel { target: 1 }),
-            (delay_ms, DialAction::OpenSession { target: 2, is_last_resort: false }),
+            (delay_ms, DialAction::OpenSession { target: 2 }),
+            (delay_ms, DialAction::Connect { target: 3 }),
+            (delay_ms, DialAction::OpenSession { target: 3 }),
         ];
         assert_eq!(driver.actions, expected);
     }
-}
-
-#[test]
-fn result_of_a_cancelled_attempt_is_ignored() {
-    let mut driver = Driver::for_client(&[Silent, Open]);
-    driver.run_for(1_000);
-
-    driver.policy.handle_connected(driver.now, 0);
-    driver.policy.handle_connect_failure(driver.now, 0, ConnectFailure::Other);
-
-    assert_eq!((driver.policy.poll_action(), driver.policy.poll_timeout()), (None, Timestamp::MAX));
 }
 
 #[test]
@@ -130,22 +116,6 @@ fn first_connect_stops_once_every_relay_has_failed() {
 }
 
 #[test]
-fn reconnect_starts_with_the_next_relay_and_staggers_less_after_a_timeout() {
-    for (code, delay_ms) in [(CloseCode::ConnectionLost, 750), (CloseCode::ReceiveTimeout, 250)] {
-        let mut driver = Driver::for_closed_client(code, &[Silent; 3]);
-
-        driver.run_for(4_000);
-
-        let start = driver.list_connect_times(1)[0];
-        assert!(start <= 20, "{start}");
-        assert_eq!(
-            [2, 0].map(|target| driver.list_connect_times(target)),
-            [[start + delay_ms], [start + 2 * delay_ms]]
-        );
-    }
-}
-
-#[test]
 fn closed_port_is_redialled_while_a_silent_attempt_is_pending() {
     let mut driver = Driver::for_closed_client(CloseCode::ConnectionLost, &[Closed, Silent]);
 
@@ -154,41 +124,6 @@ fn closed_port_is_redialled_while_a_silent_attempt_is_pending() {
     let times = driver.list_connect_times(0);
     assert!(times.len() > 20 && times.windows(2).all(|pair| pair[1] - pair[0] <= 200), "{times:?}");
     assert_eq!(driver.list_connect_times(1).len(), 1);
-}
-
-#[test]
-fn relay_that_rejects_sessions_does_not_cancel_a_slow_attempt() {
-    let hosts = [Silent, Closing(CloseCode::TooManySessions), Closed];
-    let mut driver = Driver::for_closed_client(CloseCode::ConnectionLost, &hosts);
-
-    driver.run_for(4_900);
-
-    assert_eq!([0, 1].map(|target| driver.list_connect_times(target).len()), [1, 1]);
-}
-
-#[test]
-fn overlapping_silent_attempts_do_not_exclude_a_relay_that_rejected_a_session() {
-    let hosts = [Silent, Closing(CloseCode::TooManySessions), Silent];
-    let mut driver = Driver::for_closed_client(CloseCode::ConnectionLost, &hosts);
-    driver.run_for(1_000);
-
-    driver.hosts[1] = Open;
-    driver.run_for(4_200);
-
-    assert_eq!(driver.session_target, Some(1));
-}
-
-#[test]
-fn draining_relay_is_a_last_resort_until_another_session_is_established() {
-    let mut driver = Driver::for_closed_client(CloseCode::Draining, &[Closing(CloseCode::Draining), Closed]);
-    driver.run_for(100);
-    assert_eq!(driver.session_target, Some(0));
-
-    let mut driver = Driver::for_closed_client(CloseCode::Draining, &[Open, Open]);
-    driver.run_for(100);
-    driver.close_session(CloseCode::ConnectionLost, true);
-    driver.run_for(100);
-    assert_eq!(driver.list_times(DialAction::OpenSession { target: 0, is_last_resort: false }).len(), 1);
 }
 
 #[test]
@@ -236,4 +171,12 @@ fn redial_waits_for_resumed_input_or_for_the_end_of_a_duplicate_link() {
 
         assert_eq!(driver.policy.poll_action(), Some(DialAction::Connect { target: 0 }));
     }
+}
+
+#[test]
+fn refused_standby_session_is_redialled() {
+    let mut driver = Driver::for_client(&[Open, Closing(CloseCode::Unauthenticated)]);
+    driver.run_for(3_000);
+    assert_eq!(driver.list_connect_times(0), [0]);
+    assert!(driver.list_connect_times(1).len() > 3 && !driver.policy.is_stopped(), "{:?}", driver.actions);
 }

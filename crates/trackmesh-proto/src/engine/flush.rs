@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use super::{Engine, Role};
-use crate::context::Channel;
 use crate::responder::Responder;
 use crate::timer::Timer;
-use crate::wire::PlaneKind;
 use crate::{Timers, Timestamp};
 
 /// A timer that fires this late shows that the process is short of CPU. Drivers round timers to 1 ms.
@@ -50,7 +48,7 @@ impl<R: Role> Engine<R> {
         let small_write_gap = self.flush_timer.get_small_write_gap(node.timers(), node.sessions.len());
         node.context.deferred.retain(|slot| {
             let Some(session) = node.sessions.get(slot) else { return false };
-            let responder = self.role.get_responder(Channel { slot, plane: PlaneKind::Data });
+            let responder = self.role.get_responder(slot);
             let is_due = quota > 0
                 && (now >= session.last_output_at + small_write_gap
                     || !responder.is_some_and(Responder::may_skip_flush));

@@ -2,11 +2,10 @@
 
 use super::{Engine, Role};
 use crate::budget::{Work, WorkBudget};
-use crate::context::Channel;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use crate::wire::{Hello, Message, PlaneKind, SessionMessage};
+use crate::wire::{Hello, Message, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
@@ -132,9 +131,9 @@ impl<R: Role> Engine<R> {
     #[inline]
     fn handle_message(&mut self, id: SessionId, message: Message<'_>, length: usize) -> Result<(), Close> {
         match message {
-            // Before `HELLO` there is no route, so the role rejects a record.
-            Message::Record(record) => {
-                self.role.handle_record(&mut self.node.context, id.into(), &record, length)?
+            // Before `HELLO` there is no route, so the role rejects a chunk.
+            Message::Chunk(chunk) => {
+                self.role.handle_chunk(&mut self.node.context, id.into(), &chunk, length)?
             }
             message => {
                 self.node.context.statistics.add(Counter::ControlBytesReceived, length as u64);
@@ -154,21 +153,22 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Close(reason)), _) => return Err(Close::Remote(reason)),
             (Message::Session(SessionMessage::Hello(hello)), false) => self.handle_hello(id, hello)?,
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
-                session.detector.handle_ack(now, bytes_read, self.node.context.timers.heartbeat_interval)?;
+                let interval = session.get_heartbeat_interval(&self.node.context.timers);
+                session.detector.handle_ack(now, bytes_read, interval)?;
                 self.role.handle_ack(&mut self.node.context, slot, bytes_read);
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;
                 self.node.context.urgent.push(slot);
             }
+            (Message::Session(SessionMessage::Unknown { .. }), true) => {
+                self.node.context.statistics.increment(Counter::MessagesIgnored)
+            }
             (Message::Session(message), true) => {
                 self.role.handle_session_message(&mut self.node, id, message)?
             }
-            (Message::Plane(PlaneKind::Watch, message), true) if message.concerns_records() => {
-                return Err(CloseReason::violation("a watch carries no records").into());
-            }
-            (Message::Plane(plane, message), true) => {
-                self.role.handle_plane_message(&mut self.node.context, Channel { slot, plane }, message)?
+            (Message::Track(message), true) => {
+                self.role.handle_track_message(&mut self.node.context, slot, message)?
             }
             _ => return Err(CloseReason::violation("the first message must be HELLO").into()),
         }

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use super::{Engine, Role};
-use crate::context::Channel;
 use crate::node::Node;
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use crate::wire::PlaneKind;
 use crate::{CloseCode, CloseReason, Timestamp};
 
 /// Bounds how often all sessions are scanned.
@@ -70,12 +68,8 @@ impl<R: Role> Engine<R> {
         for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
             session.is_ack_due = true;
             context.deferred.push(session.id.into());
-            for plane in PlaneKind::ALL {
-                if let Some(responder) =
-                    self.role.get_responder_mut(Channel { slot: session.id.into(), plane })
-                {
-                    responder.trim_memory(context);
-                }
+            if let Some(responder) = self.role.get_responder_mut(session.id.into()) {
+                responder.trim_memory(context);
             }
         }
         self.check_liveness();
@@ -88,12 +82,17 @@ impl<R: Role> Engine<R> {
         }
         let (mut next_check_at, mut changes) = (Timestamp::MAX, Vec::new());
         for session in self.node.sessions.iter_mut() {
+            let interval = session.get_heartbeat_interval(&timers);
+            // A peer with slower heartbeats may miss as many as one with this end's.
+            let extension = 3 * (interval - timers.heartbeat_interval);
+            let unusable_timeout = timers.unusable_timeout.saturating_add(extension);
             let (since, code) = match session.peer {
-                Some(_) => session.detector.get_last_progress(now, timers.heartbeat_interval),
+                Some(_) => session.detector.get_last_progress(now, interval),
                 None => (session.opened_at, CloseCode::HandshakeTimeout),
             };
-            let close_timeout = self.role.get_close_timeout(&self.node.context, session);
-            let is_usable = now < since + timers.unusable_timeout;
+            let close_timeout =
+                self.role.get_close_timeout(&self.node.context, session).saturating_add(extension);
+            let is_usable = now < since + unusable_timeout;
             if now >= since + close_timeout {
                 let detail = format!("the peer made no progress for {close_timeout:?}");
                 self.node.pending_closes.push((session.id, CloseReason::new(code, detail)));
@@ -103,7 +102,7 @@ impl<R: Role> Engine<R> {
                 changes.push((session.id, is_usable));
             }
             next_check_at =
-                next_check_at.min(since + if is_usable { timers.unusable_timeout } else { close_timeout });
+                next_check_at.min(since + if is_usable { unusable_timeout } else { close_timeout });
         }
         self.node.context.timer_table.set(Timer::Liveness, next_check_at.max(now + MIN_CHECK_INTERVAL));
         for (session, is_usable) in changes {

@@ -42,11 +42,12 @@ impl<R: Role> Engine<R> {
         result
     }
 
-    pub fn open_session(&mut self, now: Timestamp, mut options: SessionOptions) -> SessionId {
-        self.update(now, |role, node| role.prepare_session(node, &mut options));
+    pub fn open_session(&mut self, now: Timestamp, options: SessionOptions) -> SessionId {
+        self.advance_clock(now);
         self.session_count += 1;
         let slot = self.node.sessions.get_vacant_slot();
         let id = slot.to_session_id(self.session_count);
+        self.node.context.discard_messages(slot);
         if options.is_dialler {
             self.node.context.urgent.push(slot);
         }
@@ -124,6 +125,7 @@ impl<R: Role> Engine<R> {
         if !self.role.reserves_slot(slot) {
             self.node.sessions.release_slot(slot);
         }
+        self.node.context.discard_messages(slot);
         self.node.context.statistics.count_close(reason.code);
         let peer = session.peer.map(|peer| peer.name).unwrap_or_default();
         self.node.events.push_back(SessionEvent::Closed {
@@ -131,6 +133,7 @@ impl<R: Role> Engine<R> {
             peer,
             reason,
             is_remote,
+            is_standby: session.is_standby,
             final_output,
         });
     }

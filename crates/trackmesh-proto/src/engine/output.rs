@@ -4,10 +4,10 @@
 use super::{Engine, Role};
 use crate::batch::Batch;
 use crate::budget::WorkBudget;
-use crate::context::Channel;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::wire::{PlaneKind, SessionMessage};
+use crate::wire::Hello;
+use crate::wire::SessionMessage;
 use crate::{OutputStatus, SessionId, Timestamp};
 
 impl<R: Role> Engine<R> {
@@ -53,7 +53,7 @@ impl<R: Role> Engine<R> {
 
     /// Writes buffered records, then `HELLO`, `ACK` and markers, where they are due.
     pub(super) fn write_replies(&mut self, slot: Slot, batch: &mut Batch<'_>) {
-        if let Some(responder) = self.role.get_responder_mut(Channel { slot, plane: PlaneKind::Data }) {
+        if let Some(responder) = self.role.get_responder_mut(slot) {
             responder.write_buffered_records(&mut self.node.context, batch);
         }
         let session = &mut self.node.sessions[slot];
@@ -62,15 +62,20 @@ impl<R: Role> Engine<R> {
                 return;
             }
             session.has_sent_hello = true;
-            batch.write_session_message(SessionMessage::Hello(Box::new(self.role.build_hello(session))));
+            let heartbeat_interval = Some(self.node.context.timers.heartbeat_interval);
+            let hello = Hello { heartbeat_interval, ..self.role.build_hello(session) };
+            batch.write_session_message(SessionMessage::Hello(hello.into()));
         }
         if batch.has_capacity() && std::mem::take(&mut session.is_ack_due) {
             batch.write_session_message(SessionMessage::Ack { bytes_read: session.bytes_read });
         }
-        for plane in PlaneKind::ALL {
-            if let Some(responder) = self.role.get_responder_mut(Channel { slot, plane }) {
-                responder.write_markers(batch);
-            }
+        if let Some(responder) = self.role.get_responder_mut(slot) {
+            responder.write_markers(batch);
+        }
+        while batch.has_capacity()
+            && let Some(message) = self.node.context.pop_message(slot)
+        {
+            batch.write_session_message(message);
         }
     }
 }

@@ -1,9 +1,10 @@
 //! What distinguishes one kind of endpoint from another.
 
+use crate::wire::Chunk;
 use std::time::Duration;
 
 use crate::batch::Batch;
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::node::Node;
 use crate::requester::Requester;
 use crate::responder::Responder;
@@ -11,14 +12,11 @@ use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::TrackStore;
 use crate::timer::Timer;
-use crate::wire::{Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
-use crate::{CloseReason, SessionId, SessionOptions};
+use crate::wire::{Hello, SessionMessage, TrackMessage};
+use crate::{CloseReason, SessionId};
 
 /// Callbacks of an [`super::Engine`]. An error closes the session with that reason.
 pub(crate) trait Role {
-    /// Called before a session opens.
-    fn prepare_session(&mut self, _node: &mut Node, _options: &mut SessionOptions) {}
-
     fn handle_opened(&mut self, node: &mut Node, session: SessionId);
 
     fn build_hello(&self, session: &Session) -> Hello;
@@ -39,7 +37,9 @@ pub(crate) trait Role {
     fn handle_usability_change(&mut self, _node: &mut Node, _session: SessionId, _is_usable: bool) {}
 
     /// Returns how long the peer of `session` may be silent (L1).
-    fn get_close_timeout(&self, context: &Context, session: &Session) -> Duration;
+    fn get_close_timeout(&self, context: &Context, _session: &Session) -> Duration {
+        context.timers.close_timeout
+    }
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
 
@@ -56,19 +56,19 @@ pub(crate) trait Role {
         0
     }
 
-    fn handle_record(
+    fn handle_chunk(
         &mut self,
         context: &mut Context,
         slot: Slot,
-        record: &Record<'_>,
+        chunk: &Chunk<'_>,
         encoded_bytes: usize,
     ) -> Result<(), CloseReason>;
 
-    fn handle_plane_message(
+    fn handle_track_message(
         &mut self,
         context: &mut Context,
-        channel: Channel,
-        message: PlaneMessage,
+        slot: Slot,
+        message: TrackMessage,
     ) -> Result<(), CloseReason>;
 
     /// Handles a session message that the engine does not handle itself.
@@ -93,18 +93,17 @@ pub(crate) trait Role {
     /// Handles a timer that the role or one of its components has set.
     fn handle_timer(&mut self, node: &mut Node, timer: Timer);
 
-    fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore>;
+    fn get_store(&self) -> &TrackStore;
 
-    fn get_requester(&self, _channel: Channel) -> Option<&Requester> {
+    fn get_requester(&self, _slot: Slot) -> Option<&Requester> {
         None
     }
 
-    fn get_responder(&self, _channel: Channel) -> Option<&Responder> {
+    fn get_responder(&self, _slot: Slot) -> Option<&Responder> {
         None
     }
 
-    /// It may omit a responder that cannot have output.
-    fn get_responder_mut(&mut self, _channel: Channel) -> Option<&mut Responder> {
+    fn get_responder_mut(&mut self, _slot: Slot) -> Option<&mut Responder> {
         None
     }
 }

@@ -4,16 +4,13 @@ use std::time::Duration;
 
 use super::{Engine, Role};
 use crate::budget::{Work, WorkBudget};
-use crate::context::Channel;
 use crate::interest::DirectionState;
 use crate::requester::Requester;
 use crate::responder::Responder;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::status::{DirectionStatus, InterestStatus, Metrics, SessionStatus};
-use crate::store::TrackStore;
-use crate::wire::PlaneKind;
-use crate::{OriginFilter, PeerKind, Prefix, SessionId, Timestamp};
+use crate::{PeerKind, Prefix, Scope, SessionId, Timestamp};
 
 /// A list of an endpoint's established sessions, which is copied in slices. The interest sets beyond the
 /// first slice can therefore be newer than the other fields.
@@ -23,12 +20,13 @@ pub struct SessionListing {
     /// The number of directions whose interest is complete. A session has [`DIRECTION_COUNT`].
     direction_count: usize,
     /// The next entry of the direction after those.
-    start: Option<(OriginFilter, Prefix)>,
+    start: Option<(Scope, Prefix)>,
 }
 
-const DIRECTION_COUNT: usize = 4;
+const DIRECTION_COUNT: usize = 2;
 
-fn list_directions(session: &mut SessionStatus) -> [&mut DirectionStatus; DIRECTION_COUNT] {
+/// Returns the directions with records, and then those of routes-only interest.
+fn list_directions(session: &mut SessionStatus) -> [&mut DirectionStatus; 2 * DIRECTION_COUNT] {
     [&mut session.inbound, &mut session.outbound, &mut session.watch_inbound, &mut session.watch_outbound]
 }
 
@@ -57,6 +55,10 @@ impl<R: Role> Engine<R> {
         listing.into_sessions()
     }
 
+    pub fn find_session_status(&self, now: Timestamp, slot: Slot) -> Option<SessionStatus> {
+        self.list_sessions(now).into_iter().find(|session| Slot::from(SessionId(session.id)) == slot)
+    }
+
     pub fn start_session_listing(&self, now: Timestamp) -> SessionListing {
         let sessions =
             self.node.sessions.iter().filter_map(|session| self.get_session_status(now, session)).collect();
@@ -71,7 +73,7 @@ impl<R: Role> Engine<R> {
             let index = listing.direction_count % DIRECTION_COUNT;
             let state =
                 self.node.find_slot(SessionId(session.id)).and_then(|slot| self.list_states(slot)[index]);
-            let start = listing.start.take().unwrap_or((OriginFilter::ANY, Prefix::root()));
+            let start = listing.start.take().unwrap_or((Scope::ANY, Prefix::root()));
             for (origin, prefix) in state.into_iter().flat_map(|state| state.get_interest().iter_from(&start))
             {
                 if !budget.has_capacity() {
@@ -79,7 +81,7 @@ impl<R: Role> Engine<R> {
                     return;
                 }
                 budget.spend(Work::Visit, 1);
-                list_directions(session)[index]
+                list_directions(session)[index + if origin.has_records() { 0 } else { DIRECTION_COUNT }]
                     .interest
                     .push(InterestStatus { origin: origin.to_string(), prefix: prefix.as_str().into() });
             }
@@ -89,16 +91,16 @@ impl<R: Role> Engine<R> {
 
     /// Returns the states in the order of [`list_directions`].
     fn list_states(&self, slot: Slot) -> [Option<&DirectionState>; DIRECTION_COUNT] {
-        let [data, watch] = PlaneKind::ALL.map(|plane| Channel { slot, plane });
-        let get_inbound = |channel| self.role.get_requester(channel).map(Requester::get_state);
-        let get_outbound = |channel| self.role.get_responder(channel).map(Responder::get_state);
-        [get_inbound(data), get_outbound(data), get_inbound(watch), get_outbound(watch)]
+        [
+            self.role.get_requester(slot).map(Requester::get_state),
+            self.role.get_responder(slot).map(Responder::get_state),
+        ]
     }
 
     fn get_session_status(&self, now: Timestamp, session: &Session) -> Option<SessionStatus> {
         let peer = session.peer.as_ref()?;
         let empty_state = DirectionState::default();
-        let [inbound, outbound, watch_inbound, watch_outbound] =
+        let [inbound, outbound] =
             self.list_states(session.id.into()).map(|state| state.unwrap_or(&empty_state));
         Some(SessionStatus {
             id: session.id.0,
@@ -112,8 +114,8 @@ impl<R: Role> Engine<R> {
                 - session.detector.count_acknowledged_bytes(),
             inbound: inbound.to_status(session.control_bytes_read),
             outbound: outbound.to_status(session.control_bytes_sent),
-            watch_inbound: watch_inbound.to_status(0),
-            watch_outbound: watch_outbound.to_status(0),
+            watch_inbound: inbound.to_watch_status(),
+            watch_outbound: outbound.to_watch_status(),
         })
     }
 
@@ -121,29 +123,32 @@ impl<R: Role> Engine<R> {
         let mut metrics = self.node.context.statistics.to_metrics();
         let kinds = self.node.sessions.iter().filter_map(|session| Some(session.peer.as_ref()?.kind));
         let relay_count = kinds.clone().filter(|kind| *kind == PeerKind::Relay).count();
-        let gauges = self.count_entries(PlaneKind::Data).into_iter().chain([
-            ("relay_sessions", relay_count),
-            ("client_sessions", kinds.count() - relay_count),
-            ("watch_entries", self.count_entries(PlaneKind::Watch).iter().map(|(_, count)| count).sum()),
-        ]);
+        let gauges = self
+            .count_entries()
+            .into_iter()
+            .chain([("relay_sessions", relay_count), ("client_sessions", kinds.count() - relay_count)]);
         metrics.gauges.extend(gauges.map(|(name, count)| (name, count as u64)));
         metrics
     }
 
-    /// Returns the sizes of a plane's tables, by gauge name.
-    fn count_entries(&self, plane: PlaneKind) -> [(&'static str, usize); 9] {
-        let iter_channels =
-            || self.node.sessions.iter().map(|session| Channel { slot: session.id.into(), plane });
+    /// Returns the sizes of the tables, by gauge name.
+    fn count_entries(&self) -> [(&'static str, usize); 10] {
+        let iter_slots = || self.node.sessions.iter().map(|session| session.id.into());
         let sum_inbound = |count: fn(&Requester) -> usize| -> usize {
-            iter_channels().filter_map(|channel| self.role.get_requester(channel)).map(count).sum()
+            iter_slots().filter_map(|slot| self.role.get_requester(slot)).map(count).sum()
         };
         let sum_outbound = |count: fn(&Responder) -> usize| -> usize {
-            iter_channels().filter_map(|channel| self.role.get_responder(channel)).map(count).sum()
+            iter_slots().filter_map(|slot| self.role.get_responder(slot)).map(count).sum()
         };
-        let store = self.role.get_store(plane);
+        let store = self.role.get_store();
         [
-            ("tracks", store.map_or(0, TrackStore::len)),
-            ("cache_bytes", store.map_or(0, TrackStore::count_cache_bytes)),
+            ("tracks", store.len()),
+            ("cache_bytes", store.count_cache_bytes()),
+            (
+                "watch_entries",
+                sum_inbound(|requester| requester.get_state().count_watch_entries())
+                    + sum_outbound(|responder| responder.get_state().count_watch_entries()),
+            ),
             ("inbound_routes", sum_inbound(|requester| requester.get_state().count_active_routes())),
             ("outbound_routes", sum_outbound(|responder| responder.get_state().count_active_routes())),
             ("inbound_prefixes", sum_inbound(|requester| requester.get_state().get_interest().len())),

@@ -6,11 +6,11 @@ use std::vec;
 
 use super::InterestSet;
 use crate::wire::Edit;
-use crate::{EditError, OriginFilter, Path, Prefix};
+use crate::{EditError, Path, Prefix, Scope};
 
 #[derive(Debug)]
 pub(crate) struct Cut {
-    origin: OriginFilter,
+    scope: Scope,
     remove: vec::IntoIter<Prefix>,
     add: vec::IntoIter<Prefix>,
     stage: Stage,
@@ -49,12 +49,12 @@ pub(crate) enum CutStep {
 }
 
 impl Cut {
-    pub fn new(Edit { origin, remove, add }: Edit) -> Self {
-        Self { origin, remove: remove.into_iter(), add: add.into_iter(), stage: Stage::Remove { index: 0 } }
+    pub fn new(Edit { scope, remove, add, .. }: Edit) -> Self {
+        Self { scope, remove: remove.into_iter(), add: add.into_iter(), stage: Stage::Remove { index: 0 } }
     }
 
-    pub fn get_origin(&self) -> OriginFilter {
-        self.origin
+    pub fn get_scope(&self) -> Scope {
+        self.scope
     }
 
     /// After an error, the sets are partly edited, and the session must close (E4).
@@ -63,42 +63,40 @@ impl Cut {
         interest: &mut InterestSet,
         synced: &mut InterestSet,
     ) -> Result<Option<CutStep>, EditError> {
-        let origin = self.origin;
+        let scope = self.scope;
         match &mut self.stage {
             Stage::Remove { index } => match self.remove.as_slice().get(*index) {
                 Some(prefix) => {
-                    interest.update(origin, |interest| interest.remove_member(prefix))?;
+                    interest.update(scope, |interest| interest.remove_member(prefix))?;
                     *index += 1;
                 }
                 None => self.stage = Stage::Add { index: 0 },
             },
             Stage::Add { index } => match self.add.as_slice().get(*index) {
                 Some(prefix) => {
-                    interest.update(origin, |interest| interest.add_member(prefix))?;
+                    interest.update(scope, |interest| interest.add_member(prefix))?;
                     *index += 1;
                 }
                 None => self.stage = Stage::Compare { index: 0 },
             },
             &mut Stage::Compare { index } => {
                 self.stage = match self.remove.as_slice().get(index) {
-                    Some(prefix) if interest.get(origin).covers(prefix) => {
-                        Stage::Compare { index: index + 1 }
-                    }
+                    Some(prefix) if interest.get(scope).covers(prefix) => Stage::Compare { index: index + 1 },
                     Some(prefix) => Stage::Uncover { index, paths: prefix.to_range(), last_synced: None },
                     None => Stage::Report,
                 }
             }
             Stage::Uncover { index, paths, last_synced } => {
-                let member = interest.get(origin).iter_range(paths).next();
+                let member = interest.get(scope).iter_range(paths).next();
                 let uncovered = paths.start.clone()..member.unwrap_or(&paths.end).clone();
-                let first_synced = synced.get(origin).iter_range(&uncovered).next().cloned();
+                let first_synced = synced.get(scope).iter_range(&uncovered).next().cloned();
                 if let Some(prefix) = first_synced {
-                    synced.update(origin, |synced| synced.remove(last_synced.insert(prefix)));
+                    synced.update(scope, |synced| synced.remove(last_synced.insert(prefix)));
                     return Ok(None);
                 }
                 if let Some(member) = member {
                     if last_synced.as_ref().is_some_and(|prefix| prefix.contains(member)) {
-                        synced.update(origin, |synced| synced.insert(member.clone()));
+                        synced.update(scope, |synced| synced.insert(member.clone()));
                     }
                     paths.start = member.to_upper_bound();
                 } else {
@@ -116,7 +114,7 @@ impl Cut {
     }
 
     /// Abandons the cut, and returns a prefix whose removal it has not reported.
-    pub fn pop_removed_prefix(&mut self) -> Option<(OriginFilter, Prefix)> {
-        Some((self.origin, self.remove.next()?))
+    pub fn pop_removed_prefix(&mut self) -> Option<(Scope, Prefix)> {
+        Some((self.scope, self.remove.next()?))
     }
 }

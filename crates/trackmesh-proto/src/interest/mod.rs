@@ -12,4 +12,4 @@ pub(crate) use self::cut::{Cut, CutStep};
 pub(crate) use self::direction::DirectionState;
 pub(crate) use self::interest_set::InterestSet;
 pub use self::prefix_set::{EditError, PrefixSet};
-pub(crate) use self::routes::{Availability, RouteKey, RouteState, Routes};
+pub(crate) use self::routes::{Availability, RouteKey, Routes};

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 
-use crate::path::{OriginRange, PathRanges};
-use crate::{OriginFilter, Path, Prefix};
+use crate::path::{PathRanges, ScopeRange};
+use crate::{Path, Prefix, Scope};
 
 /// Most sets are this small, and scanning them is faster than building a range.
 const MAX_LINEAR_SEARCH_LENGTH: usize = 4;
@@ -47,6 +47,11 @@ impl PrefixSet {
     /// Iterates in the order of [`Path`].
     pub fn iter(&self) -> impl Iterator<Item = &Prefix> + Clone {
         self.0.iter()
+    }
+
+    /// Returns the longest prefix that contains every member, if there is one.
+    pub(crate) fn find_common_ancestor(&self) -> Option<Prefix> {
+        Some(self.0.first()?.find_common_ancestor(self.0.last()?))
     }
 
     /// Returns whether `prefix` itself is a member.
@@ -166,13 +171,13 @@ impl PrefixSet {
     /// Returns the ranges within `prefixes` that this set does not cover, and that `visited` lacks.
     pub(crate) fn list_unvisited_ranges(
         &self,
-        origin: OriginFilter,
+        scope: Scope,
         prefixes: &[Prefix],
         visited: &PathRanges,
-    ) -> Vec<OriginRange> {
+    ) -> Vec<ScopeRange> {
         let mut ranges = Vec::new();
         for range in prefixes.iter().flat_map(|prefix| self.list_uncovered_ranges(prefix)) {
-            ranges.extend(visited.gaps(&((origin, range.start)..(origin, range.end))));
+            ranges.extend(visited.gaps(&((scope, range.start)..(scope, range.end))));
         }
         ranges
     }

@@ -1,16 +1,20 @@
 //! The routes of one track in one direction of a session.
 
 use crate::collections::CompactList;
-use crate::{Alias, Epoch, OriginFilter};
+use crate::wire::RouteState;
+use crate::{Alias, Epoch, Scope};
 
 /// Whether a route can be offered downstream (E7).
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, strum::Display)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Availability {
     /// It is withdrawn wherever it is announced.
     Gone,
     /// It has no publisher. It is announced as such, for the readers that lack its last records.
     Detached,
-    /// It stays announced, and is not announced anew.
+    /// An upstream may yet list it. It stays announced, and is not announced anew.
+    Pending,
+    Stalled,
     Held,
     Live,
 }
@@ -20,33 +24,30 @@ impl Availability {
     pub fn to_announced_state(self) -> Option<RouteState> {
         match self {
             Self::Live => Some(RouteState::Live),
+            Self::Held => Some(RouteState::Held),
+            Self::Stalled => Some(RouteState::Stalled),
             Self::Detached => Some(RouteState::Detached),
-            Self::Gone | Self::Held => None,
+            Self::Gone | Self::Pending => None,
         }
     }
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum RouteState {
-    Live,
-    /// Its latest `ANNOUNCE` had `is_detached`.
-    Detached,
-    /// Dropped by a cut, with its cursor kept (E6).
-    Parked,
-}
-
-impl RouteState {
-    /// Returns whether the route carries records.
-    #[inline]
-    pub fn is_active(self) -> bool {
-        self != Self::Parked
+impl From<RouteState> for Availability {
+    fn from(state: RouteState) -> Self {
+        match state {
+            RouteState::Live => Self::Live,
+            RouteState::Held => Self::Held,
+            RouteState::Stalled => Self::Stalled,
+            RouteState::Detached => Self::Detached,
+            RouteState::Parked => Self::Gone,
+        }
     }
 }
 
 /// What identifies a route to both ends of a session.
 #[derive(Clone, Copy)]
 pub(crate) struct RouteKey {
-    pub origin: OriginFilter,
+    pub scope: Scope,
     pub alias: Alias,
     pub epoch: Epoch,
 }
@@ -54,7 +55,7 @@ pub(crate) struct RouteKey {
 impl RouteKey {
     /// Folds the fields through the SplitMix64 finaliser, as `docs/protocol.md` specifies.
     pub(super) fn compute_hash(self) -> u64 {
-        [self.origin.0, self.alias.0, self.epoch.0].into_iter().fold(0, |hash: u64, field| {
+        [self.scope.0, self.alias.0, self.epoch.0].into_iter().fold(0, |hash: u64, field| {
             let hash = (hash ^ field).wrapping_add(0x9e37_79b9_7f4a_7c15);
             let hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
             let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -63,9 +64,9 @@ impl RouteKey {
     }
 }
 
-/// A track has several routes on a session only while its publisher moves between origins (D9).
+/// A track has several routes on a session only if it has several origins (L5), or several classes cover it.
 #[derive(Debug, Default)]
-pub(crate) struct Routes(CompactList<(OriginFilter, RouteState)>);
+pub(crate) struct Routes(CompactList<(Scope, RouteState)>);
 
 impl Routes {
     pub fn is_empty(&self) -> bool {
@@ -73,13 +74,13 @@ impl Routes {
     }
 
     #[inline]
-    pub fn get(&self, origin: impl Into<OriginFilter>) -> Option<RouteState> {
-        let origin = origin.into();
-        self.0.iter().find(|route| route.0 == origin).map(|route| route.1)
+    pub fn get(&self, scope: impl Into<Scope>) -> Option<RouteState> {
+        let scope = scope.into();
+        self.0.iter().find(|route| route.0 == scope).map(|route| route.1)
     }
 
-    pub fn is_active(&self, origin: impl Into<OriginFilter>) -> bool {
-        self.get(origin).is_some_and(RouteState::is_active)
+    pub fn is_active(&self, scope: impl Into<Scope>) -> bool {
+        self.get(scope).is_some_and(RouteState::is_active)
     }
 
     #[inline]
@@ -87,20 +88,28 @@ impl Routes {
         self.0.iter().any(|route| route.1.is_active())
     }
 
+    /// Returns whether some route carries live records.
+    #[inline]
+    pub fn has_live_stream(&self) -> bool {
+        self.0
+            .iter()
+            .any(|(scope, state)| state.is_active() && *state != RouteState::Held && scope.has_records())
+    }
+
     pub fn has_parked(&self) -> bool {
         self.0.iter().any(|route| route.1 == RouteState::Parked)
     }
 
     /// Iterates over the active routes, the most recently announced last.
-    pub fn iter_active(&self) -> impl Iterator<Item = (OriginFilter, RouteState)> {
+    pub fn iter_active(&self) -> impl Iterator<Item = (Scope, RouteState)> {
         self.0.iter().copied().filter(|route| route.1.is_active())
     }
 
     /// Sets or removes the route of `origin`, and returns its previous state.
-    pub(super) fn replace(&mut self, origin: OriginFilter, state: Option<RouteState>) -> Option<RouteState> {
-        let previous = self.0.remove_first(|route| route.0 == origin);
+    pub(super) fn replace(&mut self, scope: Scope, state: Option<RouteState>) -> Option<RouteState> {
+        let previous = self.0.remove_first(|route| route.0 == scope);
         if let Some(state) = state {
-            self.0.push((origin, state));
+            self.0.push((scope, state));
         }
         previous.map(|route| route.1)
     }

@@ -4,9 +4,9 @@ use fastrand::Rng;
 
 use super::{Cut, CutStep, InterestSet};
 use crate::wire::Edit;
-use crate::{OriginFilter, Path, PrefixSet};
+use crate::{Path, PrefixSet, Scope};
 
-const ORIGIN: OriginFilter = OriginFilter::ANY;
+const ORIGIN: Scope = Scope::ANY;
 
 /// Lists every path of up to three segments. The segments sort on both sides of `a/`.
 pub(crate) fn list_paths() -> Vec<Path> {

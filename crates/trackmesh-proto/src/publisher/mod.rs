@@ -1,6 +1,7 @@
 //! The publisher: a responder with its own cache, which its relay has standing interest in (D9).
 
 mod confirmations;
+mod lifecycle;
 mod role;
 mod tracks;
 
@@ -11,7 +12,7 @@ use crate::limits::{MAX_EPOCHS_PER_PATH, MAX_FRAME_BYTES};
 use crate::status::{Metrics, SessionStatus};
 use crate::store::{TrackId, TrackStore};
 use crate::wire::RecordKind;
-use crate::{ClientConfig, Epoch, OriginFilter, Path, Seq, Timestamp};
+use crate::{ClientConfig, Epoch, Path, Scope, Seq, Timestamp};
 
 /// One live track of a [`PublisherCore`].
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -77,15 +78,30 @@ impl PublisherCore {
 
     /// Starts and announces a new epoch of `path`.
     pub fn create_track(&mut self, now: Timestamp, path: Path) -> Result<TrackHandle, PublishError> {
+        self.create_track_with(now, path, TrackOptions::default())
+    }
+
+    /// Returns a source that starts now, for a publisher that serves several encoders.
+    pub fn create_source(&mut self, now: Timestamp, priority: u8) -> crate::Source {
+        self.0.role.tracks.create_source(now, priority)
+    }
+
+    /// Like [`Self::create_track`], with `options`.
+    pub fn create_track_with(
+        &mut self,
+        now: Timestamp,
+        path: Path,
+        options: TrackOptions,
+    ) -> Result<TrackHandle, PublishError> {
         if path.is_root() {
             return Err(PublishError::RootPath);
         }
         if self.0.role.get_tracks().has_epochs(&path, MAX_EPOCHS_PER_PATH) {
             return Err(PublishError::TooManyEpochs { track: path });
         }
-        let (id, epoch) =
-            self.0.update(now, |publisher, node| publisher.create_track(&mut node.context, &path));
-        Ok(TrackHandle { id, epoch })
+        let id =
+            self.0.update(now, |publisher, node| publisher.create_track(&mut node.context, path, options));
+        Ok(TrackHandle { id, epoch: self.0.role.get_tracks()[id].epoch })
     }
 
     /// Appends a frame, in fragments if it is large.
@@ -121,7 +137,7 @@ impl PublisherCore {
         let tracks = self.0.role.get_tracks();
         let ids = tracks
             .get_index()
-            .iter_range(OriginFilter::ANY, Path::root().to_range())
+            .iter_range(Scope::ANY, Path::root().to_range())
             .filter(|id| !tracks[*id].is_ended);
         for track in ids.map(|id| TrackHandle { id, epoch: tracks[id].epoch }).collect::<Vec<_>>() {
             self.end_track(now, track).expect("the track has not ended");
@@ -133,30 +149,30 @@ impl PublisherCore {
         self.0.role.count_unsent_bytes(&self.0.node)
     }
 
-    /// Asks the relay to confirm receipt as soon as all records are sent, ahead of its heartbeat.
+    /// Asks the relay to confirm, once its own crash can no longer lose them, all records written so far (D9).
     pub fn request_flush(&mut self, now: Timestamp) {
         self.0.update(now, |publisher, node| publisher.request_flush(&mut node.context));
     }
 
     /// Returns whether records expired, or were skipped for lag, before any relay confirmed them.
     pub fn has_lost_records(&self) -> bool {
-        self.0.role.has_lost_records()
+        self.0.role.has_lost_records
     }
 
-    /// Returns whether a relay has confirmed every record that is not [lost](Self::has_lost_records).
+    /// Returns whether the latest requested flush is confirmed, or its records are [lost](Self::has_lost_records).
     pub fn is_flushed(&self) -> bool {
-        self.0.role.is_flushed(&self.0.node)
+        self.0.role.is_flushed(&self.0.node.context)
     }
 
     /// Presents a new token on the current session and on later ones.
     pub fn renew_token(&mut self, now: Timestamp, token: String) -> Result<(), TokenSizeError> {
         check_token(&token)?;
-        self.0.update(now, |publisher, node| publisher.renew_token(&mut node.context, token));
+        self.0.update(now, |publisher, node| publisher.client.renew_token(&mut node.context, token));
         Ok(())
     }
 
     pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {
-        self.0.list_sessions(now).pop()
+        self.0.find_session_status(now, self.0.role.client.get_primary()?)
     }
 
     pub fn get_metrics(&self) -> Metrics {

@@ -1,20 +1,28 @@
 //! A publisher's own tracks, as its responder reads them (D2, D9).
 
+use crate::Alias;
+use crate::ClientConfig;
+use crate::Source;
+use crate::TrackOptions;
+use crate::publisher::role::PublisherSession;
+use crate::slot::Slot;
+use crate::store::Readers;
+use crate::wire::Announce;
+use crate::wire::Parameters;
+use crate::wire::Predecessor;
+use crate::wire::TrackMetadata;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::cache::{GroupIndex, MAX_SEGMENT_BYTES};
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::responder::{MissingRecords, Responder, TrackProvider};
+use crate::responder::{MissingRecords, TrackProvider};
 use crate::statistics::Statistics;
 use crate::store::{Track, TrackColumn, TrackId, TrackStore};
-use crate::wire::{GapRange, JoinPoint, PlaneKind, Record, RecordKind};
-use crate::{Epoch, GapReason, OriginFilter, Path, Seq, Timestamp};
-
-/// A relay that dies may not have forwarded what it confirmed in this time, so the next relay gets it again.
-/// Anything older is fetched on demand, because a resend delays every newer record (`journal/catch-up.md`).
-const REPLAY_MARGIN: Duration = Duration::from_millis(100);
+use crate::wire::{GapRange, JoinPoint, Record, RecordKind};
+use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
 
 #[derive(Debug)]
 pub(super) struct PublishedTracks {
@@ -22,19 +30,77 @@ pub(super) struct PublishedTracks {
     is_offered: TrackColumn<bool>,
     /// The group starts of each track that has a frame.
     group_indexes: HashMap<TrackId, GroupIndex>,
-    /// The relay of an earlier session has confirmed the records written before this time.
-    confirmed_at: Timestamp,
+    rng: fastrand::Rng,
+    source_priority: u8,
+    clock_offset: Duration,
+    /// It is created with the first track that has no other.
+    default_source: Option<Source>,
+    /// The latest start time of a source or an epoch.
+    last_start_time: u64,
+}
+
+/// The tracks as one session offers them.
+pub(super) struct SessionTracks<'a> {
+    pub tracks: &'a PublishedTracks,
+    pub is_active: bool,
+    /// Some relay has read the records that were written before this time.
+    pub acknowledged_at: Timestamp,
 }
 
 impl PublishedTracks {
-    pub fn new(context: &Context) -> Self {
-        let (is_offered, group_indexes) = Default::default();
-        let store = TrackStore::new(context, PlaneKind::Data, MAX_SEGMENT_BYTES);
-        Self { store, is_offered, group_indexes, confirmed_at: context.now }
+    pub fn new(context: &Context, config: &ClientConfig, seed: u64) -> Self {
+        let ClientConfig { source_priority, clock_offset, .. } = *config;
+        let (is_offered, group_indexes, default_source, last_start_time) = Default::default();
+        let (store, rng) = (TrackStore::new(context, MAX_SEGMENT_BYTES), fastrand::Rng::with_seed(seed));
+        Self {
+            store,
+            is_offered,
+            group_indexes,
+            rng,
+            source_priority,
+            clock_offset,
+            default_source,
+            last_start_time,
+        }
     }
 
-    pub fn create_track(&mut self, context: &mut Context, path: &Path, epoch: Epoch) -> TrackId {
-        let id = self.store.insert(context, path, epoch, Duration::ZERO);
+    #[inline]
+    pub fn get_store(&self) -> &TrackStore {
+        &self.store
+    }
+
+    /// Returns the wall-clock time, which increases with each call.
+    fn take_start_time(&mut self, now: Timestamp) -> u64 {
+        self.last_start_time = (now + self.clock_offset).as_micros().max(self.last_start_time + 1);
+        self.last_start_time
+    }
+
+    pub fn create_source(&mut self, now: Timestamp, priority: u8) -> Source {
+        Source { priority, start_time: self.take_start_time(now), id: self.rng.u64(..) }
+    }
+
+    pub fn create_track(&mut self, context: &mut Context, path: Path, options: TrackOptions) -> TrackId {
+        let source = options.source.or(self.default_source).unwrap_or_else(|| {
+            let source = self.create_source(context.now, self.source_priority);
+            *self.default_source.insert(source)
+        });
+        let epochs = self.store.get_index().iter_epochs(&path).map(|id| &self.store[id]);
+        let previous =
+            epochs.filter(|track| track.metadata.source == source).max_by_key(|track| track.start_offset);
+        let predecessor = previous
+            .filter(|track| track.is_ended)
+            .map(|track| Predecessor { epoch: track.epoch, end: track.join });
+        let announce = Announce {
+            start_offset: self.take_start_time(context.now).saturating_sub(source.start_time),
+            metadata: TrackMetadata {
+                source,
+                priority: options.priority,
+                predecessor,
+                parameters: Parameters::default(),
+            },
+            ..Announce::new(Scope::ANY, Alias::default(), path, Epoch(self.rng.u64(..)))
+        };
+        let id = self.store.insert(context, &announce);
         self.is_offered[id] = true;
         id
     }
@@ -54,26 +120,20 @@ impl PublishedTracks {
         seq
     }
 
-    pub fn set_confirmed_time(&mut self, time: Timestamp) {
-        self.confirmed_at = time;
-    }
-
-    /// Returns whether a new session would start after records that no relay has confirmed.
-    pub fn has_evicted_unconfirmed_records(&self) -> bool {
-        self.store.has_evicted_since(self.confirmed_at)
-    }
-
     #[inline]
-    pub fn enforce_cache_limit(&mut self, context: &mut Context, responder: &Responder) {
-        self.store.enforce_cache_limit(context, responder);
+    pub fn enforce_cache_limit(&mut self, context: &mut Context, readers: &impl Readers) {
+        self.store.enforce_cache_limit(context, readers);
     }
 
-    pub fn advance_sweep(&mut self, context: &mut Context, responder: &mut Responder) {
+    pub fn advance_sweep(&mut self, context: &mut Context, sessions: &mut BTreeMap<Slot, PublisherSession>) {
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
-            let has_cursor =
-                responder.find_cursor(id).is_some_and(|entry| !responder.expire_cursor(context, entry));
-            self.store.expire_records(context, responder, id);
+            let mut has_cursor = false;
+            for PublisherSession { responder, .. } in sessions.values_mut() {
+                has_cursor |=
+                    responder.find_cursor(id).is_some_and(|entry| !responder.expire_cursor(context, entry));
+            }
+            self.store.expire_records(context, sessions, id);
             // A released track never returns, so it need not wait for another retention.
             if !self.is_offered[id] && !has_cursor {
                 self.store.remove_track(id);
@@ -83,25 +143,26 @@ impl PublishedTracks {
     }
 }
 
-impl TrackProvider for PublishedTracks {
+impl TrackProvider for SessionTracks<'_> {
     #[inline]
     fn get_store(&self) -> &TrackStore {
-        &self.store
+        &self.tracks.store
     }
 
-    fn get_availability(&self, id: TrackId, _origin: OriginFilter) -> Availability {
-        if self.is_offered[id] { Availability::Live } else { Availability::Gone }
+    fn get_availability(&self, id: TrackId, _origin: Scope) -> Availability {
+        if self.is_active && self.tracks.is_offered[id] { Availability::Live } else { Availability::Gone }
     }
 
     /// Nobody else has a record that the publisher has evicted.
     fn find_gap(&self, missing: &MissingRecords, _statistics: &mut Statistics) -> Option<GapRange> {
-        let (track, start) = (&self.store[missing.track], missing.seqs.start);
-        let index = self.group_indexes.get(&missing.track).filter(|_| start < track.head_seq)?;
+        let (track, start) = (&self.tracks.store[missing.track], missing.seqs.start);
+        let index = self.tracks.group_indexes.get(&missing.track).filter(|_| start < track.head_seq)?;
         let end = track.log.find_next_cached(start).unwrap_or(track.head_seq).min(missing.seqs.end);
         let (end, last_group) = match index.find_group(Seq(end.0 - 1)) {
             Some(last_group) => (end, last_group),
             None => {
-                let next = track.log.find_next_boundary(start).unwrap_or(index.get_oldest());
+                let next =
+                    track.log.iter_boundaries(start).next().map_or(index.get_oldest(), |(next, _)| next);
                 (next.seq, next.group - 1)
             }
         };
@@ -109,8 +170,8 @@ impl TrackProvider for PublishedTracks {
         Some(GapRange { seqs: start..end, first_group, last_group, reason: GapReason::Expired })
     }
 
-    fn get_start_seq(&self, track: &Track) -> Seq {
-        let replay_seq = track.log.find_first_written(self.confirmed_at.saturating_sub(REPLAY_MARGIN));
+    fn get_start_seq(&self, _context: &Context, track: &Track, _scope: Scope) -> Seq {
+        let replay_seq = track.log.find_first_written(self.acknowledged_at);
         replay_seq.map_or(track.join.seq, |seq| seq.min(track.join.seq))
     }
 }

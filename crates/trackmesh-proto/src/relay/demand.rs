@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
-use crate::{OriginId, Path, Prefix};
+use crate::{Path, Prefix, Scope};
 
 #[derive(Debug, Default)]
 pub(super) struct Demand {
-    by_origin: BTreeMap<OriginId, OriginDemand>,
+    by_scope: BTreeMap<Scope, OriginDemand>,
     entry_count: usize,
 }
 
@@ -28,13 +28,13 @@ impl Demand {
         self.entry_count
     }
 
-    pub fn get(&self, origin: OriginId) -> &OriginDemand {
-        self.by_origin.get(&origin).unwrap_or(OriginDemand::EMPTY)
+    pub fn get(&self, scope: Scope) -> &OriginDemand {
+        self.by_scope.get(&scope).unwrap_or(OriginDemand::EMPTY)
     }
 
     /// Changes the count of `prefix`. Returns whether it has entered or left the demand.
-    pub fn apply_change(&mut self, origin: OriginId, prefix: &Prefix, change: Change) -> bool {
-        let counts = &mut self.by_origin.entry(origin).or_default().0;
+    pub fn apply_change(&mut self, scope: Scope, prefix: &Prefix, change: Change) -> bool {
+        let counts = &mut self.by_scope.entry(scope).or_default().0;
         let old_length = counts.len();
         match (counts.entry(prefix.clone()), change) {
             (entry, Change::Add) => *entry.or_default() += 1,
@@ -45,7 +45,7 @@ impl Demand {
         let length = counts.len();
         self.entry_count = self.entry_count + length - old_length;
         if length == 0 {
-            self.by_origin.remove(&origin);
+            self.by_scope.remove(&scope);
         }
         length != old_length
     }
@@ -61,6 +61,10 @@ impl OriginDemand {
     /// Returns the shortest prefix that covers `path`.
     pub fn find_outermost(&self, path: &Path) -> Option<&Prefix> {
         path.ancestor_keys().find_map(|key| Some(self.0.get_key_value(key)?.0))
+    }
+
+    pub fn find_common_ancestor(&self) -> Option<Prefix> {
+        Some(self.0.first_key_value()?.0.find_common_ancestor(self.0.last_key_value()?.0))
     }
 
     pub fn has_within(&self, prefix: &Prefix) -> bool {

@@ -17,8 +17,8 @@ pub(super) enum Drain {
 
 impl Drain {
     /// Called periodically, from the end of the grace period.
-    pub fn advance(&mut self, node: &Node, data: &Forwarder) {
-        if has_only_copies(node, data) {
+    pub fn advance(&mut self, node: &Node, forwarder: &Forwarder) {
+        if has_only_copies(node, forwarder) {
             *self = Self::Serving;
         } else if let Self::Serving = self {
             *self = Self::Flushing(node.sessions.iter().map(|session| (session.id, None)).collect());
@@ -27,7 +27,7 @@ impl Drain {
         offsets.retain(|id, offset| {
             let Some(slot) = node.find_slot(*id) else { return false };
             let session = &node.sessions[slot];
-            if data.get_fan_out()[slot].is_caught_up() {
+            if forwarder.get_fan_out()[slot].is_caught_up() {
                 offset.get_or_insert(session.detector.count_sent_bytes());
             }
             session.is_usable
@@ -36,17 +36,17 @@ impl Drain {
     }
 
     /// Returns whether every peer has caught up, and no neighbour routes through this relay.
-    pub fn is_complete(&self, node: &Node, data: &Forwarder) -> bool {
-        let supply = data.get_supply();
+    pub fn is_complete(&self, node: &Node, forwarder: &Forwarder) -> bool {
+        let supply = forwarder.get_supply();
         let has_transit = node.sessions.iter().any(|session| {
-            let interest = data.get_fan_out()[session.id.into()].get_state().get_interest();
-            interest.iter().any(|(origin, _)| !origin.matches(supply.local_origin))
+            let interest = forwarder.get_fan_out()[session.id.into()].get_state().get_interest();
+            interest.iter().any(|(scope, _)| !scope.matches(supply.local_origin))
         });
         let is_flushed = matches!(self, Self::Flushing(offsets) if offsets.is_empty()) && !has_transit;
-        !has_only_copies(node, data) && (node.sessions.is_empty() || is_flushed)
+        !has_only_copies(node, forwarder) && (node.sessions.is_empty() || is_flushed)
     }
 }
 
-fn has_only_copies(node: &Node, data: &Forwarder) -> bool {
-    data.has_closing_publisher() || data.get_supply().local_tracks.has_only_copies(&node.context)
+fn has_only_copies(node: &Node, forwarder: &Forwarder) -> bool {
+    forwarder.has_closing_publisher() || forwarder.get_supply().local_tracks.has_only_copies(&node.context)
 }

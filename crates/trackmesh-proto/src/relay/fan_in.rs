@@ -1,9 +1,9 @@
-//! The requesters of one plane, indexed by track.
+//! The requesters of a relay, indexed by track.
 
+use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
 use crate::collections::CompactList;
-use crate::context::Channel;
 use crate::requester::{InboundTrack, Requester};
 use crate::slot::{Slot, SlotTable};
 use crate::store::{EntryId, TrackColumn, TrackId, TrackStore};
@@ -11,13 +11,38 @@ use crate::store::{EntryId, TrackColumn, TrackId, TrackStore};
 #[derive(Debug, Default)]
 pub(super) struct FanIn {
     requesters: SlotTable<Requester>,
+    publishers: BTreeSet<Slot>,
+    unusable_slots: BTreeSet<Slot>,
     /// The sessions that have a route of each track, in the order of their first announcements.
     suppliers: TrackColumn<CompactList<(Slot, EntryId)>>,
 }
 
 impl FanIn {
-    pub fn open_session(&mut self, channel: Channel) {
-        self.requesters.insert(channel.slot, Requester::new(channel));
+    pub fn open_session(&mut self, slot: Slot) {
+        self.requesters.insert(slot, Requester::new(slot));
+        self.publishers.remove(&slot);
+        self.unusable_slots.remove(&slot);
+    }
+
+    pub fn set_publisher(&mut self, slot: Slot) {
+        self.publishers.insert(slot);
+    }
+
+    #[inline]
+    pub fn is_publisher(&self, slot: Slot) -> bool {
+        self.publishers.contains(&slot)
+    }
+
+    pub fn set_usable(&mut self, slot: Slot, is_usable: bool) {
+        if is_usable {
+            self.unusable_slots.remove(&slot);
+        } else {
+            self.unusable_slots.insert(slot);
+        }
+    }
+
+    pub fn is_usable(&self, slot: Slot) -> bool {
+        !self.unusable_slots.contains(&slot)
     }
 
     /// Iterates over a track's state on each session that has a route of it.
@@ -30,10 +55,13 @@ impl FanIn {
         self.iter_suppliers(id).find(|supplier| supplier.0 == slot).map(|supplier| supplier.1)
     }
 
-    pub fn insert_supplier(&mut self, id: TrackId, slot: Slot, entry: EntryId) {
-        if !self.suppliers[id].contains(&(slot, entry)) {
+    /// Returns whether the session had no route of the track.
+    pub fn insert_supplier(&mut self, id: TrackId, slot: Slot, entry: EntryId) -> bool {
+        let is_new = !self.suppliers[id].contains(&(slot, entry));
+        if is_new {
             self.suppliers[id].push((slot, entry));
         }
+        is_new
     }
 
     pub fn remove_supplier(&mut self, store: &mut TrackStore, id: TrackId, slot: Slot) {

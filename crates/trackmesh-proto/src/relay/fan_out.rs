@@ -1,4 +1,4 @@
-//! The responders of one plane, indexed by prefix and by track.
+//! The responders of a relay, indexed by prefix and by track.
 
 use std::hint::black_box;
 use std::ops::{Index, IndexMut};
@@ -6,19 +6,19 @@ use std::ops::{Index, IndexMut};
 use smallvec::SmallVec;
 
 use crate::collections::{HashMap, ShardedMap, compute_growth};
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::PrefetchStage;
 use crate::responder::{Cursor, NewRecord, Responder};
 use crate::slot::{Slot, SlotTable};
 use crate::store::{EntryId, Readers, Track, TrackColumn, TrackId};
-use crate::{OriginFilter, Path, Prefix, Seq};
+use crate::{Path, Prefix, Scope, Seq};
 
 #[derive(Debug, Default)]
 pub(super) struct FanOut {
     responders: SlotTable<Responder>,
     /// The sorted sessions that have each prefix in their interest set.
-    interest: HashMap<OriginFilter, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
+    interest: HashMap<Scope, ShardedMap<Prefix, SmallVec<[Slot; 4]>>>,
     /// The sessions that have a cursor for each track, sorted by slot.
     readers: TrackColumn<SmallVec<[Reader; 2]>>,
     /// Whether a cursor of the track may be parked or without a route.
@@ -28,13 +28,13 @@ pub(super) struct FanOut {
 #[derive(Clone, Copy, Debug)]
 struct Reader {
     slot: Slot,
-    /// `None` while the cursor needs no records, so that a record does not load it into the CPU cache.
+    /// `None` while the cursor has no active route or fetch, so that a record does not load it into the CPU cache.
     entry: Option<EntryId>,
 }
 
 impl FanOut {
-    pub fn open_session(&mut self, channel: Channel) {
-        self.responders.insert(channel.slot, Responder::new(channel));
+    pub fn open_session(&mut self, slot: Slot) {
+        self.responders.insert(slot, Responder::new(slot));
     }
 
     pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
@@ -49,14 +49,14 @@ impl FanOut {
             .is_some()
     }
 
-    pub fn index_prefix(&mut self, slot: Slot, origin: OriginFilter, prefix: Prefix) {
-        let slots = self.interest.entry(origin).or_default().get_or_insert_default(prefix);
+    pub fn index_prefix(&mut self, slot: Slot, scope: Scope, prefix: Prefix) {
+        let slots = self.interest.entry(scope).or_default().get_or_insert_default(prefix);
         slots.insert(slots.partition_point(|other| *other < slot), slot);
     }
 
     /// Returns whether the session had `prefix`.
-    pub fn unindex_prefix(&mut self, slot: Slot, origin: OriginFilter, prefix: &Prefix) -> bool {
-        let Some(by_prefix) = self.interest.get_mut(&origin) else { return false };
+    pub fn unindex_prefix(&mut self, slot: Slot, scope: Scope, prefix: &Prefix) -> bool {
+        let Some(by_prefix) = self.interest.get_mut(&scope) else { return false };
         let Some(slots) = by_prefix.get_mut(prefix) else { return false };
         let Ok(index) = slots.binary_search(&slot) else { return false };
         slots.remove(index);
@@ -64,7 +64,7 @@ impl FanOut {
             by_prefix.remove(prefix);
         }
         if by_prefix.is_empty() {
-            self.interest.remove(&origin);
+            self.interest.remove(&scope);
         }
         true
     }
@@ -86,11 +86,18 @@ impl FanOut {
         }
     }
 
-    /// Returns whether some session's interest for `origin` covers `path`.
-    pub fn has_interest(&self, origin: OriginFilter, path: &Path) -> bool {
-        self.interest
-            .get(&origin)
-            .is_some_and(|by_prefix| path.ancestor_keys().any(|key| by_prefix.get_entry(key).is_some()))
+    /// Iterates over the sessions whose interest in `scope` covers `path`.
+    pub fn iter_covering_slots<'a>(
+        &'a self,
+        scope: Scope,
+        path: &'a Path,
+    ) -> impl Iterator<Item = Slot> + 'a {
+        let entries = self
+            .interest
+            .get(&scope)
+            .into_iter()
+            .flat_map(|by_prefix| path.ancestor_keys().filter_map(|key| by_prefix.get_entry(key)));
+        entries.flat_map(|(_, slots)| slots.iter().copied())
     }
 
     #[inline]
@@ -133,22 +140,22 @@ impl FanOut {
         context: &mut Context,
         id: TrackId,
         track: &Track,
-        origin: OriginFilter,
+        scope: Scope,
         availability: Availability,
     ) {
         if availability == Availability::Gone {
             for (slot, entry) in iter_entries(&self.readers[id]) {
-                self.responders[slot].schedule_withdrawal(context, entry, origin);
+                self.responders[slot].schedule_withdrawal(context, entry, scope);
             }
         } else if let Some(state) = availability.to_announced_state()
-            && let Some(by_prefix) = self.interest.get(&origin)
+            && let Some(by_prefix) = self.interest.get(&scope)
         {
             for (prefix, slots) in track.path.ancestor_keys().filter_map(|key| by_prefix.get_entry(key)) {
                 for slot in slots {
                     self.responders[*slot].schedule_announcement(
                         context,
                         (id, track),
-                        (origin, prefix),
+                        (scope, prefix),
                         state,
                     );
                 }

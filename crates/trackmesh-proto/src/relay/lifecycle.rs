@@ -1,13 +1,16 @@
 //! Starting, reconfiguring and draining a relay.
 
+use crate::SessionId;
+use crate::Timestamp;
+use crate::context::Context;
+use crate::wire::SessionMessage;
 use std::time::Duration;
 
 use super::drain::Drain;
 use super::role::Relay;
+use crate::RelayConfig;
 use crate::node::Node;
 use crate::timer::Timer;
-use crate::wire::PlaneKind;
-use crate::{CloseCode, CloseReason, RelayConfig};
 
 /// How often a draining relay checks what its sessions still lack.
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -19,7 +22,8 @@ pub(super) const START_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(super) enum Phase {
     Starting,
     Ready,
-    Draining(Drain),
+    /// The process exits at the latest at this time.
+    Draining(Drain, Timestamp),
 }
 
 impl Relay {
@@ -27,8 +31,8 @@ impl Relay {
         match &mut self.phase {
             Phase::Starting => self.finish_start(node),
             Phase::Ready => {}
-            Phase::Draining(drain) => {
-                drain.advance(node, &self.planes[PlaneKind::Data]);
+            Phase::Draining(drain, _) => {
+                drain.advance(node, &self.forwarder);
                 node.context.start_timer(Timer::Phase, DRAIN_CHECK_INTERVAL);
             }
         }
@@ -36,37 +40,74 @@ impl Relay {
 
     pub fn apply_config(&mut self, node: &mut Node) {
         (node.context.timers, node.context.limits) = (self.config.timers.clone(), self.config.limits.clone());
-        self.planes[PlaneKind::Data].enforce_cache_limit(&mut node.context);
+        self.schedule_isolation(&mut node.context);
+        self.forwarder.enforce_cache_limit(&mut node.context);
         for session in node.sessions.iter().filter(|session| session.peer.is_some()) {
             self.apply_policy(node, session.id);
         }
         let transit_cost =
-            if matches!(self.phase, Phase::Draining(_)) { u32::MAX } else { self.config.transit_cost };
+            if matches!(self.phase, Phase::Draining(..)) { u32::MAX } else { self.config.transit_cost };
         self.router.update_config(node.now(), &RelayConfig { transit_cost, ..self.config.clone() });
         self.apply_routing_events(node);
     }
 
-    pub fn start_drain(&mut self, node: &mut Node) {
+    pub fn start_drain(&mut self, node: &mut Node, timeout: Duration) {
         match self.phase {
-            Phase::Draining(_) => return,
+            Phase::Draining(..) => return,
             Phase::Starting => self.finish_start(node),
             Phase::Ready => {}
         }
-        self.phase = Phase::Draining(Drain::Serving);
+        self.phase = Phase::Draining(Drain::Serving, node.now() + timeout);
         node.context.start_timer(Timer::Phase, self.config.timers.grace_period);
         self.apply_config(node);
         for session in node.sessions.iter() {
-            if self.admission.is_client(session.id) && session.get_peer().has_fallback {
-                node.pending_closes.push((session.id, self.describe_drain()));
-            }
+            self.send_goaway(&mut node.context, session.id);
         }
     }
 
-    pub fn describe_drain(&self) -> CloseReason {
-        CloseReason::new(CloseCode::Draining, format!("relay {} is shutting down", self.config.id))
+    /// Tells a client that this relay drains, if it does.
+    pub fn send_goaway(&self, context: &mut Context, session: SessionId) {
+        if let Phase::Draining(_, deadline) = self.phase
+            && self.admission.is_client(session)
+        {
+            context.send_message(
+                session.into(),
+                SessionMessage::GoAway { deadline: deadline.duration_since(context.now) },
+            );
+        }
+    }
+
+    /// Must follow each change of the usable links.
+    pub fn update_isolation(&mut self, node: &mut Node) {
+        self.has_had_link = true;
+        if !self.iter_neighbours(node).any(|session| session.is_usable) {
+            self.isolated_at.get_or_insert(node.now());
+            self.schedule_isolation(&mut node.context);
+        } else if let Some(time) = self.isolated_at.take() {
+            self.recalls.handle_isolation_end(node, &self.forwarder, node.now().duration_since(time));
+        }
+    }
+
+    /// Sets a timer, so that the clock of an idle relay passes the isolation deadline.
+    pub fn schedule_isolation(&self, context: &mut Context) {
+        context.timer_table.set(Timer::Isolation, self.get_isolation_deadline());
+    }
+
+    fn get_isolation_deadline(&self) -> Timestamp {
+        let timeout = self.config.isolation_timeout.filter(|_| !self.is_standalone());
+        self.isolated_at.zip(timeout).map_or(Timestamp::MAX, |(time, timeout)| time + timeout)
+    }
+
+    pub fn is_isolated(&self, now: Timestamp) -> bool {
+        now >= self.get_isolation_deadline()
+    }
+
+    /// Returns whether this relay neither dials another nor has had a link.
+    pub fn is_standalone(&self) -> bool {
+        self.config.peer_count == 0 && !self.has_had_link
     }
 
     pub fn is_drained(&self, node: &Node) -> bool {
-        matches!(&self.phase, Phase::Draining(drain) if drain.is_complete(node, &self.planes[PlaneKind::Data]))
+        matches!(&self.phase, Phase::Draining(drain, _) if drain.is_complete(node, &self.forwarder))
     }
 }

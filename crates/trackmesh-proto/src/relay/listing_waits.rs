@@ -4,25 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use crate::slot::Slot;
-use crate::{OriginFilter, OriginId, Prefix};
+use crate::{Prefix, Scope};
 
 /// One prefix in one session's interest set.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) struct ListingKey {
     pub prefix: Prefix,
     pub slot: Slot,
-    pub origin: OriginFilter,
+    pub scope: Scope,
 }
 
-type Wait = (OriginId, ListingKey);
+type Wait = (Scope, ListingKey);
 
 /// Each unfinished listing waits for one origin at a time. While the relay is starting, a client's
 /// waits for the local origin (L3).
 #[derive(Debug, Default)]
 pub(super) struct ListingWaits {
     has_started: bool,
-    awaited_origins: BTreeMap<ListingKey, OriginId>,
-    by_awaited_origin: BTreeSet<Wait>,
+    awaited_scopes: BTreeMap<ListingKey, Scope>,
+    by_awaited_scope: BTreeSet<Wait>,
     /// The ranges of `by_awaited_origin` that are to be examined again.
     released: Vec<(Bound<Wait>, Bound<Wait>)>,
 }
@@ -36,24 +36,24 @@ impl ListingWaits {
         self.has_started = true;
     }
 
-    pub fn insert(&mut self, key: ListingKey, awaited_origin: OriginId) {
+    pub fn insert(&mut self, key: ListingKey, awaited_scope: Scope) {
         self.remove(&key);
-        self.awaited_origins.insert(key.clone(), awaited_origin);
-        self.by_awaited_origin.insert((awaited_origin, key));
+        self.awaited_scopes.insert(key.clone(), awaited_scope);
+        self.by_awaited_scope.insert((awaited_scope, key));
     }
 
     pub fn remove(&mut self, key: &ListingKey) {
-        if let Some((key, awaited_origin)) = self.awaited_origins.remove_entry(key) {
-            self.by_awaited_origin.remove(&(awaited_origin, key));
+        if let Some((key, awaited_scope)) = self.awaited_scopes.remove_entry(key) {
+            self.by_awaited_scope.remove(&(awaited_scope, key));
         }
     }
 
     /// Releases the listings within `prefix` that wait for `origin`. Returns whether there are any.
-    pub fn release(&mut self, origin: OriginId, prefix: &Prefix) -> bool {
-        let to_bound = |prefix| (origin, ListingKey { prefix, slot: Slot(0), origin: OriginFilter::ANY });
+    pub fn release(&mut self, scope: Scope, prefix: &Prefix) -> bool {
+        let to_bound = |prefix| (scope, ListingKey { prefix, slot: Slot(0), scope: Scope::ANY });
         let start = to_bound(prefix.clone());
-        let first = self.by_awaited_origin.range(&start..).next();
-        let has_listings = first.is_some_and(|first| first.0 == origin && prefix.contains(&first.1.prefix));
+        let first = self.by_awaited_scope.range(&start..).next();
+        let has_listings = first.is_some_and(|first| first.0 == scope && prefix.contains(&first.1.prefix));
         if has_listings {
             self.released.push((Bound::Included(start), Bound::Excluded(to_bound(prefix.to_upper_bound()))));
         }
@@ -68,7 +68,7 @@ impl ListingWaits {
     /// inserted again is not returned again.
     pub fn pop_released(&mut self) -> Option<ListingKey> {
         let (start, end) = self.released.pop()?;
-        let entry = self.by_awaited_origin.range((start.as_ref(), end.as_ref())).next()?.clone();
+        let entry = self.by_awaited_scope.range((start.as_ref(), end.as_ref())).next()?.clone();
         self.released.push((Bound::Excluded(entry.clone()), end));
         self.remove(&entry.1);
         Some(entry.1)
@@ -81,10 +81,10 @@ mod tests {
 
     #[test]
     fn each_exhausted_release_takes_its_own_step() {
-        let (mut waits, origin) = (ListingWaits::default(), OriginId(1));
-        let key = ListingKey { prefix: Prefix::root(), slot: Slot(0), origin: OriginFilter::ANY };
-        waits.insert(key.clone(), origin);
-        assert!((0..3).all(|_| waits.release(origin, &Prefix::root())));
+        let (mut waits, scope) = (ListingWaits::default(), Scope(1));
+        let key = ListingKey { prefix: Prefix::root(), slot: Slot(0), scope: Scope::ANY };
+        waits.insert(key.clone(), scope);
+        assert!((0..3).all(|_| waits.release(scope, &Prefix::root())));
         let steps = Vec::from_iter(std::iter::from_fn(|| waits.has_releases().then(|| waits.pop_released())));
         assert_eq!(steps, [Some(key), None, None, None]);
     }

@@ -1,13 +1,14 @@
-//! Tracks that a relay offers without an upstream session: an origin's after their publisher has
-//! gone, a neighbour's after their origin has gone, and an origin's entries in the watch plane.
+//! Tracks that a relay offers from its cache alone: an origin's after their publisher has gone, and a
+//! neighbour's after their origin has gone (D6).
 
-use std::time::Duration;
-
+use crate::Timers;
+use crate::Timestamp;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::store::{TrackColumn, TrackId};
+use crate::store::TrackColumn;
+use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::{Timers, Timestamp};
+use std::time::Duration;
 
 /// What this relay does for a track by itself.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -15,44 +16,30 @@ pub(super) enum LocalState {
     /// Nothing: only sessions supply the track.
     #[default]
     Absent,
-    /// It is an origin's entry in the watch plane.
-    Offered,
-    /// Its publisher left before its end, and has the grace period to return (E7).
+    /// Its publisher left before its end, and has the grace period to return.
     Interrupted,
-    /// Its publisher has not returned. It stays announced for the rest of one retention, or until a
-    /// reader needs a record that is not cached.
+    /// Its publisher has left. It stays announced for one retention.
     Detached,
-    /// Its publisher left after its end, and has one close timeout to reach another origin, from
-    /// which readers can fetch the records that this one lacks.
-    AwaitingPublisher,
-    /// It stays announced for the rest of one retention, and missing records are lost (D2, D6).
-    Retained,
-    /// It has ended, and its withdrawal waits for lagging readers, which need a gap up to its end.
-    Released,
     /// It has ended, and the session with its origin has closed. It stays announced under that origin
-    /// for one retention, or until a reader needs a record that is not cached (D6).
+    /// for one retention.
     Inherited,
 }
 
 impl LocalState {
     pub fn get_availability(self) -> Availability {
         match self {
-            Self::Absent | Self::Released => Availability::Gone,
-            Self::Detached => Availability::Detached,
-            Self::Interrupted => Availability::Held,
-            Self::Offered | Self::AwaitingPublisher | Self::Retained | Self::Inherited => Availability::Live,
+            Self::Absent => Availability::Gone,
+            Self::Interrupted => Availability::Stalled,
+            Self::Detached | Self::Inherited => Availability::Detached,
         }
     }
 
     /// Returns how long the state lasts and the state that follows, if it has a timeout.
     pub fn get_timeout(self, timers: &Timers) -> Option<(Duration, Self)> {
         match self {
-            Self::Absent | Self::Offered | Self::Released => None,
+            Self::Absent => None,
             Self::Interrupted => Some((timers.grace_period, Self::Detached)),
-            Self::Detached => Some((timers.retention.saturating_sub(timers.grace_period), Self::Absent)),
-            Self::Inherited => Some((timers.retention, Self::Absent)),
-            Self::AwaitingPublisher => Some((timers.close_timeout, Self::Retained)),
-            Self::Retained => Some((timers.retention.saturating_sub(timers.close_timeout), Self::Released)),
+            Self::Detached | Self::Inherited => Some((timers.retention, Self::Absent)),
         }
     }
 }
@@ -60,7 +47,7 @@ impl LocalState {
 #[derive(Debug, Default)]
 pub(super) struct LocalTracks {
     states: TrackColumn<LocalState>,
-    /// The number of states that have a timeout. The watch plane has none.
+    /// The number of states that have a timeout.
     timed_count: usize,
     /// Until when peers may need the tracks that have lost their publisher or origin.
     needed_until: Timestamp,
@@ -73,10 +60,7 @@ impl LocalTracks {
     }
 
     pub fn set_state(&mut self, context: &mut Context, id: TrackId, state: LocalState) {
-        if self.states[id] == LocalState::Absent && state == LocalState::Absent {
-            return;
-        }
-        if std::mem::replace(&mut self.states[id], state).get_timeout(&context.timers).is_some() {
+        if std::mem::replace(&mut self.states[id], state) != LocalState::Absent {
             self.timed_count -= 1;
             context.timer_table.stop(Timer::Track(id));
         }

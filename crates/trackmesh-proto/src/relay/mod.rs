@@ -1,4 +1,4 @@
-//! The relay: it connects the router to the planes, and admits peers.
+//! The relay: it connects the router to the forwarder, and admits peers.
 
 mod admission;
 mod client_demand;
@@ -10,18 +10,22 @@ mod forwarder;
 mod lifecycle;
 mod listing_waits;
 mod local_tracks;
-mod origin_tracks;
+mod origin;
 mod output;
 mod peers;
+mod queries;
 mod quotas;
+mod recalls;
 mod role;
 mod route_window;
 mod scans;
 mod snapshot;
+mod stall_detector;
 mod supply;
 mod upstream;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use self::admission::{Authorizer, Grant};
 use self::role::Relay;
@@ -38,7 +42,7 @@ implement_endpoint!(RelayCore);
 impl RelayCore {
     /// `seed` must be random for each process: it determines the incarnation.
     pub fn new(now: Timestamp, config: RelayConfig, seed: u64) -> Self {
-        let origin = OriginId(fastrand::Rng::with_seed(seed).u64(1..));
+        let origin = OriginId(fastrand::Rng::with_seed(seed).u64(1..=OriginId::MAX.0));
         let mut node = Node::new(Context::new(now, config.timers.clone(), config.limits.clone()));
         let relay = Relay::new(&mut node, config, origin);
         Self(Engine::new(node, relay))
@@ -67,14 +71,14 @@ impl RelayCore {
         self.0.role.iter_neighbours(&self.0.node).any(|session| session.get_peer().name == id)
     }
 
-    /// True once neighbours and publishers have had time to connect (L3), false while it drains.
+    /// True once neighbours and publishers have had time to connect (L3), false while it drains or is isolated.
     pub fn is_ready(&self) -> bool {
-        matches!(self.0.role.phase, lifecycle::Phase::Ready)
+        matches!(self.0.role.phase, lifecycle::Phase::Ready) && !self.0.role.is_isolated(self.0.node.now())
     }
 
-    /// Raises the transit cost, and sends the clients that have a fallback to it.
-    pub fn start_drain(&mut self, now: Timestamp) {
-        self.0.update(now, Relay::start_drain);
+    /// Raises the transit cost, and tells clients that the process exits within `timeout`.
+    pub fn start_drain(&mut self, now: Timestamp, timeout: Duration) {
+        self.0.update(now, |relay, node| relay.start_drain(node, timeout));
     }
 
     /// Returns whether every peer has caught up with this relay's records, and no neighbour routes

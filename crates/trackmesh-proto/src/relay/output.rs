@@ -9,7 +9,7 @@ use crate::node::Node;
 use crate::responder::RouteChanges;
 use crate::slot::Slot;
 use crate::timer::Timer;
-use crate::wire::{PlaneKind, SessionMessage};
+use crate::wire::SessionMessage;
 
 impl Relay {
     /// Writes session messages, routing messages, edits and fetches.
@@ -28,37 +28,25 @@ impl Relay {
                 context.timer_table.set(Timer::Routing, self.router.poll_timeout());
             }
         }
-        let [data, watch] = &mut self.planes;
-        data.write_edits(context, slot, batch);
-        if watch.has_had_request() {
-            watch.write_edits(context, slot, batch);
-        }
-        data.write_fetches(context, slot, batch);
+        self.forwarder.write_edits(context, slot, batch);
+        self.forwarder.write_fetches(context, slot, batch);
     }
 
     /// Writes route changes and records. Returns whether more is due.
     pub fn write_tracks(&mut self, node: &mut Node, slot: Slot, batch: &mut Batch<'_>) -> bool {
-        let (context, [data, watch], window) =
-            (&mut node.context, &mut self.planes, &mut self.route_windows[slot]);
-        // A watch listing gets a quarter of a batch, and whatever the data plane leaves.
-        let write_watch = |batch: &mut Batch<'_>| {
-            watch.has_had_request() && watch.poll_transmit(context, slot, batch, RouteChanges::Allowed)
-        };
-        let has_watch_output = batch.with_limit(batch.count_free_bytes() / 4, write_watch);
-        // Edits and watches must not starve joins.
+        let (context, window) = (&mut node.context, &mut self.route_windows[slot]);
+        // Edits must not starve joins.
         context.budget = WorkBudget::default();
         let window_deadline = window.as_ref().and_then(|window| window.get_blocking_deadline(context.now));
         let route_changes =
             if window_deadline.is_none() { RouteChanges::Allowed } else { RouteChanges::Blocked };
-        let mut has_more = data.poll_transmit(context, slot, batch, route_changes);
-        has_more |= has_watch_output && watch.poll_transmit(context, slot, batch, RouteChanges::Allowed);
-        has_more |= !batch.has_capacity();
-
-        let responder = &data.get_fan_out()[slot];
+        let has_more =
+            self.forwarder.poll_transmit(context, slot, batch, route_changes) || !batch.has_capacity();
+        let responder = &self.forwarder.get_fan_out()[slot];
         let stream_bytes = node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64;
         if let Some(window) = window
             // A full batch may end inside a buffered record.
-            && !responder.has_buffered_records()
+            && responder.count_buffered_bytes() == 0
             && window.try_probe(context.now, stream_bytes, responder.get_state().count_route_changes())
         {
             batch.write_session_message(SessionMessage::Ping);
@@ -74,7 +62,7 @@ impl Relay {
 
     /// Wakes a session whose route window may have opened (E9).
     pub fn wake_route_changes(&self, context: &mut Context, slot: Slot) {
-        if self.planes[PlaneKind::Data].get_fan_out()[slot].has_route_changes() {
+        if self.forwarder.get_fan_out()[slot].has_route_changes() {
             context.urgent.push(slot);
         }
     }

@@ -1,14 +1,13 @@
 //! Establishing a relay's sessions: their policies, duplicates, and token renewals.
 
 use super::admission::check_relay;
-use super::lifecycle::Phase;
 use super::role::Relay;
 use crate::node::Node;
 use crate::requester::RequesterPolicy;
 use crate::responder::ResponderPolicy;
 use crate::session::Session;
 use crate::slot::Slot;
-use crate::wire::{Hello, PlaneKind, SessionMessage};
+use crate::wire::{Hello, SessionMessage};
 use crate::{CloseCode, CloseReason, PeerKind, SessionId};
 
 /// Holds the resume cursors of about 20,000 tracks.
@@ -27,9 +26,6 @@ impl Relay {
         }
         if hello.kind == PeerKind::Relay {
             return check_relay(session, hello, self.origin);
-        }
-        if hello.has_fallback && matches!(self.phase, Phase::Draining { .. }) {
-            return Err(self.describe_drain());
         }
         self.admission.authorize_client(&mut node.context, session, &hello.token.0)
     }
@@ -54,13 +50,15 @@ impl Relay {
                 (limits.max_client_prefixes, limits.max_client_routes);
             outbound.max_edit_rate = Some(limits.max_client_edit_rate);
             if peer.kind == PeerKind::Publisher {
-                self.planes[PlaneKind::Data].set_publisher(slot, &grant.publish, &peer.name);
+                self.forwarder.set_publisher(slot, &grant.publish, &peer.name);
             }
         }
-        for plane in &mut self.planes {
-            plane.get_requester_mut(slot).set_policy(inbound.clone());
-            plane.get_responder_mut(slot).set_policy(outbound.clone());
+        if let Some(max_entries) = peer.max_entries.filter(|_| peer.kind == PeerKind::Relay) {
+            outbound.max_routes = max_entries as usize;
+            self.forwarder.set_max_prefixes(slot, max_entries as usize);
         }
+        self.forwarder.get_requester_mut(slot).set_policy(inbound);
+        self.forwarder.get_responder_mut(slot).set_policy(outbound);
     }
 
     /// Hands an established session to the router, unless a better one links the same two processes.
@@ -81,6 +79,13 @@ impl Relay {
         self.neighbours.insert(origin, id);
         let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
         self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
+        self.origin_tracks.confirmations.add_neighbour(
+            &mut node.context,
+            self.forwarder.get_supply(),
+            &peer.name,
+        );
+        self.recalls.handle_new_path(&mut node.context);
+        self.update_isolation(node);
         self.apply_routing_events(node);
         Ok(())
     }
@@ -97,11 +102,11 @@ impl Relay {
     /// Replaces a client's grant, and cuts its interest to it. `GRANT` is the marker of that cut.
     pub fn renew_token(&mut self, node: &mut Node, id: SessionId, token: &str) -> Result<(), CloseReason> {
         let slot = Slot::from(id);
-        self.planes[PlaneKind::Data].get_responder_mut(slot).check_edit_rate(node.now())?;
+        self.forwarder.get_responder_mut(slot).check_edit_rate(node.now())?;
         self.admission.authorize_client(&mut node.context, &node.sessions[slot], token)?;
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
-        let supply = self.planes[PlaneKind::Data].get_supply();
+        let supply = self.forwarder.get_supply();
         let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
         if let Some(path) = tracks
             .filter(|track| !track.is_ended && !grant.publish.covers(&track.path))
@@ -113,9 +118,7 @@ impl Relay {
                 format!("track {path} is outside the renewed publish grant"),
             ));
         }
-        for plane in &mut self.planes {
-            plane.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
-        }
+        self.forwarder.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
         self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! How many of an origin's cached tracks each publisher has created. A track outlives its session, so
 //! the limit of a session does not bound a publisher that reconnects.
 
+use crate::wire::RouteState;
 use std::sync::Arc;
 
 use crate::collections::HashMap;
@@ -16,7 +17,7 @@ const MAX_EPOCH_ALLOWANCE: usize = 128;
 
 /// Identifies a publisher across its sessions. A client chooses its name, but not its grant.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
-enum Scope {
+enum QuotaScope {
     /// A keyed hash of the grant and the name, so that no client can choose to share another's quota.
     Publisher(u64),
     Grant(u64),
@@ -27,10 +28,10 @@ enum Scope {
 pub(super) struct Quotas {
     hasher: std::hash::RandomState,
     /// For each publisher's session: the scopes in which its tracks count.
-    publishers: HashMap<Slot, Arc<[Scope; 3]>>,
+    publishers: HashMap<Slot, Arc<[QuotaScope; 3]>>,
     /// The scopes of the publisher that first announced each track.
-    creators: TrackColumn<Option<Arc<[Scope; 3]>>>,
-    track_counts: HashMap<Scope, usize>,
+    creators: TrackColumn<Option<Arc<[QuotaScope; 3]>>>,
+    track_counts: HashMap<QuotaScope, usize>,
     /// For paths with many epochs: how many more each publisher may announce before they are counted again.
     epoch_allowances: HashMap<Slot, HashMap<Path, usize>>,
 }
@@ -40,21 +41,16 @@ impl Quotas {
         use std::hash::BuildHasher;
         let grant_hash = self.hasher.hash_one(Vec::<&Prefix>::from_iter(publish_grant.iter()));
         let scopes = [
-            Scope::Publisher(self.hasher.hash_one((grant_hash, name))),
-            Scope::Grant(grant_hash),
-            Scope::Relay,
+            QuotaScope::Publisher(self.hasher.hash_one((grant_hash, name))),
+            QuotaScope::Grant(grant_hash),
+            QuotaScope::Relay,
         ];
         self.publishers.insert(slot, scopes.into());
     }
 
-    /// Returns whether the session was a publisher's.
-    pub fn remove_session(&mut self, slot: Slot) -> bool {
+    pub fn remove_session(&mut self, slot: Slot) {
         self.epoch_allowances.remove(&slot);
-        self.publishers.remove(&slot).is_some()
-    }
-
-    pub fn is_publisher(&self, slot: Slot) -> bool {
-        self.publishers.contains_key(&slot)
+        self.publishers.remove(&slot);
     }
 
     /// Refuses a publisher's new track beyond a limit. One that reconnects keeps its cached tracks (D9).
@@ -66,8 +62,11 @@ impl Quotas {
         announce: &Announce,
     ) -> Result<(), CloseReason> {
         let (Some(scopes), path) = (self.publishers.get(&slot), &announce.path) else { return Ok(()) };
-        if announce.is_detached {
-            return Err(CloseReason::violation(format!("a publisher announces track {path} as detached")));
+        if announce.state != RouteState::Live {
+            return Err(CloseReason::violation(format!(
+                "a publisher announces track {path} as {:?}",
+                announce.state
+            )));
         }
         let Limits { max_client_routes, max_relay_entries, .. } = *limits;
         let max_grant_routes = max_client_routes.max(max_relay_entries / 2);
@@ -110,8 +109,7 @@ impl Quotas {
         let (code, limit, scope) = if route_count >= MAX_EPOCHS_PER_PATH {
             (CloseCode::TooManyRoutes, MAX_EPOCHS_PER_PATH, "epochs on one session")
         } else if cached_count >= MAX_CACHED_EPOCHS_PER_PATH {
-            // The one code for a lack of capacity after which a client redials.
-            (CloseCode::TooManySessions, MAX_CACHED_EPOCHS_PER_PATH, "cached epochs of all sessions")
+            (CloseCode::TooManyEpochs, MAX_CACHED_EPOCHS_PER_PATH, "cached epochs of all sessions")
         } else {
             let allowance =
                 (MAX_EPOCHS_PER_PATH - route_count).min(MAX_CACHED_EPOCHS_PER_PATH - cached_count);

@@ -1,16 +1,19 @@
-//! The relay's state, and its reactions to session, plane and routing events.
+//! The relay's state, and its reactions to session, forwarder and routing events.
 
+use crate::Scope;
+use crate::relay::queries::SeekAllowance;
+use crate::relay::recalls::Recalls;
+use crate::wire::Chunk;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::admission::Admission;
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
-use super::listing_waits::ListingKey;
-use super::origin_tracks::OriginTracks;
+use super::origin::OriginTracks;
 use super::route_window::RouteWindow;
 use crate::batch::Batch;
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::engine::Role;
 use crate::node::Node;
 use crate::requester::Requester;
@@ -20,7 +23,7 @@ use crate::session::Session;
 use crate::slot::{Slot, SlotTable};
 use crate::store::TrackStore;
 use crate::timer::Timer;
-use crate::wire::{Edit, Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
+use crate::wire::{Edit, Hello, SessionMessage, TrackMessage};
 use crate::{
     CloseCode, CloseReason, OriginId, PeerKind, PrefixSet, RelayConfig, SessionEvent, SessionId, Timestamp,
 };
@@ -38,8 +41,15 @@ pub(super) struct Relay {
     hold_down_deadlines: BTreeMap<OriginId, Timestamp>,
     /// For each session, the `GRANT` or `LINK_COST` that is still to be sent.
     pub unsent_messages: BTreeMap<SessionId, SessionMessage<'static>>,
-    pub planes: [Forwarder; 2],
-    origin_tracks: OriginTracks,
+    pub forwarder: Forwarder,
+    pub origin_tracks: OriginTracks,
+    pub recalls: Recalls,
+    pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
+    /// The value that clients have been sent (L5).
+    partition: Option<OriginId>,
+    /// Since when the relay has had no usable link.
+    pub isolated_at: Option<Timestamp>,
+    pub has_had_link: bool,
     /// Only a subscriber's session has one.
     pub route_windows: SlotTable<Option<RouteWindow>>,
 }
@@ -56,11 +66,17 @@ impl Relay {
             neighbours: BTreeMap::new(),
             hold_down_deadlines: BTreeMap::default(),
             unsent_messages: BTreeMap::new(),
-            planes: PlaneKind::ALL.map(|plane| Forwarder::new(&node.context, plane, origin)),
+            forwarder: Forwarder::new(&node.context, origin),
+            recalls: Recalls::new(node.now()),
+            seek_allowances: BTreeMap::new(),
+            partition: None,
+            isolated_at: Some(node.now()),
+            has_had_link: false,
             origin_tracks: OriginTracks::default(),
             route_windows: SlotTable::default(),
         };
         node.context.start_timer(Timer::Phase, START_TIMEOUT);
+        relay.schedule_isolation(&mut node.context);
         relay.apply_routing_events(node);
         relay
     }
@@ -92,7 +108,7 @@ impl Relay {
         }
     }
 
-    /// Carries the router's decisions over to the planes. It follows every call that changes the router.
+    /// Carries the router's decisions over to the forwarder. It follows every call that changes the router.
     pub fn apply_routing_events(&mut self, node: &mut Node) {
         while let Some(event) = self.router.poll_event() {
             let (origin, has_new_claims) = match event {
@@ -105,8 +121,20 @@ impl Relay {
                     continue;
                 }
             };
-            for plane in self.planes.iter_mut().filter(|_| origin != self.origin) {
-                plane.follow_router(&mut node.context, &self.router, origin, has_new_claims);
+            if origin != self.origin {
+                self.forwarder.follow_router(&mut node.context, &self.router, origin, has_new_claims);
+                self.recalls.follow_router(
+                    &mut node.context,
+                    &self.router,
+                    self.forwarder.get_supply(),
+                    origin,
+                );
+            }
+        }
+        let partition = self.router.get_partition();
+        if std::mem::replace(&mut self.partition, partition) != partition {
+            for session in node.sessions.iter().filter(|session| self.admission.is_client(session.id)) {
+                node.context.send_message(session.id.into(), SessionMessage::Partition(partition));
             }
         }
         while let Some(session) = self.router.poll_writable() {
@@ -128,56 +156,44 @@ impl Relay {
     /// Lets clients' listings finish, and paths through this relay be advertised (L3).
     pub fn finish_start(&mut self, node: &mut Node) {
         self.phase = Phase::Ready;
-        self.planes.iter_mut().for_each(|plane| plane.enable_client_listings(&mut node.context));
+        self.forwarder.enable_client_listings(&mut node.context);
         self.enable_transit(node);
     }
 
-    fn handle_forwarder_event(&mut self, node: &mut Node, plane: PlaneKind, event: ForwarderEvent) {
+    fn handle_forwarder_event(&mut self, node: &mut Node, event: ForwarderEvent) {
         let context = &mut node.context;
-        let has_listing = |key: &ListingKey| {
-            self.planes[plane].get_fan_out()[key.slot].has_listing(key.origin, &key.prefix)
-        };
-        let is_local_watch = |key: &ListingKey| plane == PlaneKind::Watch && key.origin.matches(self.origin);
         match event {
-            // A prefix that needs no listing was covered before, and one that keeps its listing was added again.
-            ForwarderEvent::PrefixAdded(key) if has_listing(&key) => match is_local_watch(&key) {
-                true => self.origin_tracks.start_mirror(context, key),
-                false => self.planes[plane].examine_listing(context, key),
-            },
-            ForwarderEvent::PrefixRemoved(key) if is_local_watch(&key) && !has_listing(&key) => {
-                self.origin_tracks.stop_mirror(context, &key, self.origin)
-            }
             ForwarderEvent::ClientRefused(slot) => {
-                let detail = format!(
-                    "the prefixes of this relay's peers, counted once for each origin, exceed `max_relay_entries` of {}",
-                    context.limits.max_relay_entries
-                );
+                let detail = "the prefixes or routes of all peers, counted once for each origin, exceed `max_relay_entries` of a relay on the path";
                 let reason = CloseReason::new(CloseCode::TooManyPrefixes, detail);
                 node.pending_closes.extend(node.sessions.get(slot).map(|session| (session.id, reason)));
             }
-            ForwarderEvent::TrackChanged(id) if plane == PlaneKind::Data => {
-                if self.origin_tracks.update_track(node, &mut self.planes, &mut self.router, id) {
+            ForwarderEvent::TrackChanged(id) => {
+                if self.origin_tracks.update_track(context, &mut self.forwarder, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }
             }
-            ForwarderEvent::PrefixAdded(_)
-            | ForwarderEvent::PrefixRemoved(_)
-            | ForwarderEvent::TrackChanged(_) => {}
+            ForwarderEvent::TrackFreed(id) => self.origin_tracks.holds.remove_track(context, id),
+            ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
+            ForwarderEvent::ClaimsExpanded(origin, prefix) => {
+                self.recalls.start(context, (origin, None), prefix, None)
+            }
+            ForwarderEvent::ListingDelayed(origin, duration) => {
+                self.recalls.recall_origin(context, self.forwarder.get_supply(), origin, duration)
+            }
         }
     }
 
     /// Continues the work for a session that outlasts its input: expanding its changes, and its close.
     fn advance_session(&mut self, context: &mut Context, slot: Slot) {
-        for plane in &mut self.planes {
-            plane.expand_changes(context, &self.router, slot);
-            plane.advance_close(context, &self.router, slot);
-        }
+        self.forwarder.expand_changes(context, &self.router, slot);
+        self.forwarder.advance_close(context, &self.router, slot);
     }
 }
 
 impl Role for Relay {
     fn handle_opened(&mut self, _node: &mut Node, session: SessionId) {
-        self.planes.iter_mut().for_each(|plane| plane.open_session(session.into()));
+        self.forwarder.open_session(session.into());
         self.route_windows.insert(session.into(), None);
     }
 
@@ -188,6 +204,8 @@ impl Role for Relay {
             session_number: session.id.0,
             link_cost: session.options.link_cost,
             max_lag: session.options.max_lag,
+            max_entries: Some(self.config.limits.max_relay_entries as u64),
+            partition: self.partition,
             admin_address: if is_for_client { String::new() } else { self.config.admin_address.clone() },
             ..Hello::new(PeerKind::Relay, self.config.id.as_str())
         }
@@ -204,11 +222,15 @@ impl Role for Relay {
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
         self.apply_policy(node, session);
+        self.send_goaway(&mut node.context, session);
         match node.sessions[Slot::from(session)].get_peer().kind {
             PeerKind::Relay => return self.add_neighbour(node, session),
             PeerKind::Publisher => {
-                let requester = self.planes[PlaneKind::Data].get_requester_mut(session.into());
-                requester.request_edit(&mut node.context, Edit::between(&PrefixSet::new(), &PrefixSet::all()))
+                let requester = self.forwarder.get_requester_mut(session.into());
+                requester.request_edit(
+                    &mut node.context,
+                    Edit::between(Scope::ANY, &PrefixSet::new(), &PrefixSet::all()),
+                )
             }
             PeerKind::Subscriber => self.route_windows[session.into()] = Some(RouteWindow::default()),
         }
@@ -229,6 +251,16 @@ impl Role for Relay {
                 self.apply_routing_events(node);
                 return result;
             }
+            (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
+            (SessionMessage::Refuse { scope, path }, true) => {
+                self.forwarder.handle_refusal(&mut node.context, id.into(), scope, &path)
+            }
+            (SessionMessage::Flush { flush_id }, false) => self.origin_tracks.confirmations.handle_flush(
+                &mut node.context,
+                &mut self.forwarder,
+                id.into(),
+                flush_id,
+            ),
             (SessionMessage::LinkCost(cost), true) => {
                 session.peer.as_mut().expect("a neighbour is established").link_cost = cost;
                 self.router.set_link_cost(now, id, session.get_link_cost());
@@ -241,27 +273,27 @@ impl Role for Relay {
 
     #[inline]
     fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
-        self.planes[PlaneKind::Data].prefetch_records(slot, input)
+        self.forwarder.prefetch_records(slot, input)
     }
 
     #[inline]
-    fn handle_record(
+    fn handle_chunk(
         &mut self,
         context: &mut Context,
         slot: Slot,
-        record: &Record<'_>,
+        chunk: &Chunk<'_>,
         encoded_bytes: usize,
     ) -> Result<(), CloseReason> {
-        self.planes[PlaneKind::Data].handle_record(context, slot, record, encoded_bytes)
+        self.forwarder.handle_chunk(context, slot, chunk, encoded_bytes)
     }
 
-    fn handle_plane_message(
+    fn handle_track_message(
         &mut self,
         context: &mut Context,
-        channel: Channel,
-        message: PlaneMessage,
+        slot: Slot,
+        message: TrackMessage,
     ) -> Result<(), CloseReason> {
-        self.planes[channel.plane].handle_message(context, channel.slot, message)
+        self.forwarder.handle_message(context, slot, message)
     }
 
     fn handle_ack(&mut self, context: &mut Context, slot: Slot, bytes_read: u64) {
@@ -272,24 +304,22 @@ impl Role for Relay {
     }
 
     fn reserves_slot(&self, slot: Slot) -> bool {
-        self.planes.iter().any(|plane| plane.is_closing(slot))
+        self.forwarder.is_closing(slot)
     }
 
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
-        self.planes.iter_mut().try_for_each(|plane| plane.advance_cuts(context, slot))
+        self.forwarder.advance_cuts(context, slot)
     }
 
     fn finish_input(&mut self, context: &mut Context, slot: Slot) {
-        self.planes.iter_mut().for_each(|plane| plane.expand_changes(context, &self.router, slot));
-        self.planes[PlaneKind::Data].enforce_cache_limit(context);
+        self.forwarder.expand_changes(context, &self.router, slot);
+        self.forwarder.enforce_cache_limit(context);
     }
 
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
-        while let Some((plane, event)) =
-            PlaneKind::ALL.into_iter().find_map(|plane| Some((plane, self.planes[plane].poll_event()?)))
-        {
-            self.handle_forwarder_event(node, plane, event);
+        while let Some(event) = self.forwarder.poll_event() {
+            self.handle_forwarder_event(node, event);
         }
     }
 
@@ -297,15 +327,24 @@ impl Role for Relay {
         if self.is_neighbour(&node.sessions[Slot::from(session)]) {
             self.router.set_neighbour_usable(node.now(), session, is_usable);
             self.apply_routing_events(node);
+            self.update_isolation(node);
         }
+        self.forwarder.set_usable(&mut node.context, session.into(), is_usable);
     }
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.admission.remove_session(&mut node.context, session.id);
+        self.seek_allowances.remove(&session.id);
+        self.recalls.remove_session(session.id);
+        self.origin_tracks.confirmations.remove_session(session.id.into());
         let neighbour = self.get_neighbour(session);
         if let Some(origin) = neighbour {
             self.neighbours.remove(&origin);
+            self.update_isolation(node);
+            if !self.iter_neighbours(node).any(|other| other.get_peer().name == session.get_peer().name) {
+                self.origin_tracks.confirmations.remove_neighbour(&node.context, &self.forwarder, session);
+            }
             if reason.code.is_timeout() {
                 self.hold_down_deadlines.retain(|_, deadline| node.now() < *deadline);
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
@@ -314,9 +353,7 @@ impl Role for Relay {
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
-        self.planes
-            .iter_mut()
-            .for_each(|plane| plane.start_close(&mut node.context, session.id.into(), neighbour));
+        self.forwarder.start_close(&mut node.context, session.id.into(), neighbour);
         self.advance_session(&mut node.context, session.id.into());
     }
 
@@ -331,18 +368,32 @@ impl Role for Relay {
     fn handle_timer(&mut self, node: &mut Node, timer: Timer) {
         let context = &mut node.context;
         match timer {
-            Timer::Sweep(plane) => self.planes[plane].advance_sweep(context),
-            Timer::Track(id) => self.planes[PlaneKind::Data].expire_local_state(context, id),
-            Timer::Handover(plane, origin) => self.planes[plane].finish_handover(context, origin),
-            Timer::PreviousUpstream(channel, origin) => {
-                self.planes[channel.plane].check_previous_upstream(context, origin, channel.slot)
+            Timer::Sweep => self.forwarder.advance_sweep(context),
+            Timer::Track(id) => self.forwarder.expire_local_state(context, id),
+            Timer::Handover(scope) => self.forwarder.finish_handover(context, scope),
+            Timer::PreviousUpstream(slot, scope) => {
+                self.forwarder.check_previous_upstream(context, scope, slot)
             }
-            Timer::Park(channel) => self.planes[channel.plane].park_routes(context, channel),
-            Timer::Scan(plane) => self.planes[plane].advance_scans(context),
-            Timer::Claims(plane, origin) => self.planes[plane].expand_claims(context, origin),
-            Timer::Listings(plane) => self.planes[plane].examine_released_listings(context),
-            Timer::Mirror => self.origin_tracks.advance_mirrors(context, &mut self.planes),
-            Timer::ClientDemand(Channel { slot, .. }) | Timer::Close(slot) => {
+            Timer::Park(slot) => self.forwarder.park_routes(context, slot),
+            Timer::Scan => self.forwarder.advance_scans(context),
+            Timer::Claims(scope) => self.forwarder.expand_claims(context, scope),
+            Timer::Listings => self.forwarder.examine_released_listings(context),
+            Timer::Failover(scope) => self.forwarder.check_failover(context, scope),
+            Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
+            Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
+            Timer::Hold(id) => self.forwarder.set_held(context, id, true),
+            Timer::Confirm(slot) => {
+                // Neighbours that dial a starting relay may not have arrived yet.
+                let is_standalone = self.is_standalone() && !matches!(self.phase, Phase::Starting);
+                self.origin_tracks.confirmations.advance(node, &self.forwarder, slot, is_standalone);
+            }
+            Timer::Tombstones => {
+                self.origin_tracks.tombstones.expire(context, &mut self.router);
+                self.apply_routing_events(node);
+            }
+            Timer::Recall => self.recalls.advance(node, &self.forwarder, &self.router, &self.origin_tracks),
+            Timer::Isolation => {}
+            Timer::ClientDemand(slot) | Timer::Close(slot) => {
                 let was_closing = self.reserves_slot(slot);
                 self.advance_session(context, slot);
                 if was_closing && !self.reserves_slot(slot) {
@@ -364,8 +415,8 @@ impl Role for Relay {
     }
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
-        // `GRANT` is the marker of a cut in each plane.
-        if self.planes.iter().any(|plane| plane.get_fan_out()[session.into()].is_cutting())
+        // `GRANT` is the marker of a cut in each class.
+        if self.forwarder.get_fan_out()[session.into()].is_cutting()
             && matches!(self.unsent_messages.get(&session), Some(SessionMessage::Grant(_)))
         {
             return !batch.has_capacity();
@@ -374,20 +425,19 @@ impl Role for Relay {
         self.write_tracks(node, session.into(), batch)
     }
 
-    fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore> {
-        Some(&self.planes[plane].get_supply().store)
+    fn get_store(&self) -> &TrackStore {
+        &self.forwarder.get_supply().store
     }
 
-    fn get_requester(&self, channel: Channel) -> Option<&Requester> {
-        Some(&self.planes[channel.plane].get_supply().fan_in[channel.slot])
+    fn get_requester(&self, slot: Slot) -> Option<&Requester> {
+        Some(&self.forwarder.get_supply().fan_in[slot])
     }
 
-    fn get_responder(&self, channel: Channel) -> Option<&Responder> {
-        Some(&self.planes[channel.plane].get_fan_out()[channel.slot])
+    fn get_responder(&self, slot: Slot) -> Option<&Responder> {
+        Some(&self.forwarder.get_fan_out()[slot])
     }
 
-    fn get_responder_mut(&mut self, channel: Channel) -> Option<&mut Responder> {
-        let plane = &mut self.planes[channel.plane];
-        plane.has_had_request().then(|| plane.get_responder_mut(channel.slot))
+    fn get_responder_mut(&mut self, slot: Slot) -> Option<&mut Responder> {
+        Some(self.forwarder.get_responder_mut(slot))
     }
 }

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::path::PathRanges;
 use crate::store::{TrackId, TrackIndex, TrackStore};
 use crate::timer::Timer;
-use crate::{OriginId, Path, Prefix};
+use crate::{Path, Prefix, Scope};
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) enum Scan {
@@ -31,25 +31,25 @@ impl Scans {
         context: &mut Context,
         store: &TrackStore,
         scan: Scan,
-        origin: OriginId,
+        scope: Scope,
         paths: Range<Path>,
     ) {
-        let origin = origin.into();
-        if store.get_index().has_tracks(origin, &paths) {
-            context.schedule_work(Timer::Scan(store.get_plane()));
-            self.pending.entry(scan).or_default().insert((origin, paths.start)..(origin, paths.end));
+        let scope = scope;
+        if store.get_index().has_tracks(scope, &paths) {
+            context.schedule_work(Timer::Scan);
+            self.pending.entry(scan).or_default().insert((scope, paths.start)..(scope, paths.end));
         }
     }
 
     /// Returns whether `scan` has yet to visit tracks of `origin` within `prefix`.
-    pub fn is_pending(&self, scan: Scan, origin: OriginId, prefix: &Prefix) -> bool {
-        self.pending.get(&scan).is_some_and(|paths| paths.overlaps(&prefix.to_origin_range(origin.into())))
+    pub fn is_pending(&self, scan: Scan, scope: Scope, prefix: &Prefix) -> bool {
+        self.pending.get(&scan).is_some_and(|paths| paths.overlaps(&prefix.to_scope_range(scope)))
     }
 
-    pub fn take_slice(&mut self, index: &TrackIndex) -> Option<(Scan, OriginId, Vec<TrackId>)> {
+    pub fn take_slice(&mut self, index: &TrackIndex) -> Option<(Scan, Scope, Vec<TrackId>)> {
         let mut entry = self.pending.first_entry()?;
-        let (origin, ids) = index.take_slice(entry.get_mut()).expect("no set in `pending` is empty");
+        let (scope, ids) = index.take_slice(entry.get_mut()).expect("no set in `pending` is empty");
         let scan = if entry.get().is_empty() { entry.remove_entry().0 } else { *entry.key() };
-        Some((scan, origin.get_origin().expect("a scan names its origin"), ids))
+        Some((scan, scope, ids))
     }
 }

@@ -2,11 +2,12 @@
 
 use super::RelayCore;
 use crate::interest::Routes;
+use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::status::{Metrics, OriginStatus, RouteStatus, SessionStatus, TrackStatus};
 use crate::store::TrackId;
-use crate::wire::PlaneKind;
-use crate::{OriginFilter, Prefix, Seq, SessionListing, Timestamp};
+use crate::wire::Chunk;
+use crate::{Prefix, Scope, Seq, SessionListing, Timestamp};
 
 impl RelayCore {
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
@@ -25,8 +26,8 @@ impl RelayCore {
 
     /// Lists, in path order, up to `max_count` carried tracks within `prefix`.
     pub fn list_tracks(&self, now: Timestamp, prefix: &Prefix, max_count: usize) -> Vec<TrackStatus> {
-        let supply = self.0.role.planes[PlaneKind::Data].get_supply();
-        let ids = supply.store.get_index().iter_range(OriginFilter::ANY, prefix.to_range());
+        let supply = self.0.role.forwarder.get_supply();
+        let ids = supply.store.get_index().iter_range(Scope::ANY, prefix.to_range());
         ids.filter(|id| supply.is_available(*id))
             .take(max_count)
             .map(|id| self.get_track_status(now, id))
@@ -45,26 +46,31 @@ impl RelayCore {
 
     pub fn get_metrics(&self) -> Metrics {
         let mut metrics = self.0.get_metrics();
-        self.0.role.router.add_metrics(&mut metrics);
+        let relay = &self.0.role;
+        relay.router.add_metrics(&mut metrics);
+        metrics.gauges.extend([
+            ("tombstones", relay.origin_tracks.tombstones.len() as u64),
+            ("recalls", relay.recalls.len() as u64),
+        ]);
         metrics
     }
 
     fn get_track_status(&self, now: Timestamp, id: TrackId) -> TrackStatus {
-        let plane = &self.0.role.planes[PlaneKind::Data];
-        let track = &plane.get_supply().store[id];
+        let forwarder = &self.0.role.forwarder;
+        let track = &forwarder.get_supply().store[id];
         let (suppliers, readers) =
-            (plane.get_supply().fan_in.iter_suppliers(id), plane.get_fan_out().iter_readers(id));
+            (forwarder.get_supply().fan_in.iter_suppliers(id), forwarder.get_fan_out().iter_readers(id));
         let elapsed_ms = |since: Timestamp| now.duration_since(since).as_millis() as u64;
         let list_routes = |slot: Slot, routes: &Routes, cursor: Seq| -> Vec<RouteStatus> {
-            let session = &self.0.node.sessions[slot];
-            let to_status = |(origin, _): (OriginFilter, _)| RouteStatus {
+            let Some(session) = self.0.node.sessions.get(slot) else { return Vec::new() };
+            let to_status = |(origin, _): (Scope, _)| RouteStatus {
                 session: session.id.0,
                 peer: session.get_peer().name.clone(),
                 origin: origin.to_string(),
                 cursor: cursor.0,
                 lag_ms: track.log.get(cursor).map_or(0, |record| elapsed_ms(record.get_arrival())),
             };
-            routes.iter_active().map(to_status).collect()
+            routes.iter_active().filter(|(scope, _)| scope.has_records()).map(to_status).collect()
         };
         let age_ms = track.get_age(now).as_millis() as u64;
         TrackStatus {
@@ -72,6 +78,10 @@ impl RelayCore {
             epoch: track.epoch.to_string(),
             age_ms,
             is_ended: track.is_ended,
+            state: forwarder.get_supply().get_availability(id, Scope::ANY).to_string(),
+            source_priority: track.metadata.source.priority,
+            priority: track.metadata.priority,
+            queue_delay_ms: (Chunk::DELAY_UNIT * track.queue_delay.into()).as_millis() as u64,
             join_seq: track.join.seq.0,
             head_seq: track.head_seq.0,
             idle_ms: track.log.get_last_write().map_or(age_ms, elapsed_ms),

@@ -1,4 +1,4 @@
-//! What a relay can offer: whether each route is live, held, detached or gone, and who can supply a
+//! What a relay can offer: the state of each route, and who can supply a
 //! missing record (E5, E7, D2).
 
 use super::demand::{Change, Demand};
@@ -6,19 +6,28 @@ use super::fan_in::FanIn;
 use super::local_tracks::{LocalState, LocalTracks};
 use super::scans::{Scan, Scans};
 use super::upstream::UpstreamSelector;
+use crate::InterestClass;
+use crate::Timestamp;
+use crate::budget::SLICE_LENGTH;
 use crate::budget::Work;
 use crate::context::Context;
-use crate::interest::{Availability, RouteState};
+use crate::interest::Availability;
+use crate::relay::stall_detector::StallDetector;
 use crate::requester::InboundTrack;
 use crate::responder::{MissingRecords, TrackProvider};
 use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::statistics::{Counter, Statistics};
+use crate::store::Eviction;
+use crate::store::Track;
+use crate::store::TrackColumn;
 use crate::store::{TrackId, TrackStore};
 use crate::wire::GapRange;
-use crate::{GapReason, OriginFilter, OriginId, Prefix, Seq};
+use crate::wire::RouteState;
+use crate::{GapReason, OriginId, Prefix, Scope, Seq};
+use std::collections::BTreeMap;
 
-/// The components of one plane that its responders read.
+/// The components of a relay that its responders read.
 #[derive(Debug)]
 pub(super) struct Supply {
     /// The origin of local tracks and of publishers' routes.
@@ -29,37 +38,36 @@ pub(super) struct Supply {
     pub upstreams: UpstreamSelector,
     pub local_tracks: LocalTracks,
     pub scans: Scans,
+    pub stall_detector: StallDetector,
+    /// Whether a greater source than that of a local track is live (S2).
+    pub is_held: TrackColumn<bool>,
+    /// Since when each scope's failover has taken too long for its routes to stay pending (E7).
+    pub overdue_scopes: BTreeMap<Scope, Timestamp>,
 }
 
 /// An active route from a publisher, or from its origin's upstream.
 #[derive(Clone, Copy)]
 pub(super) struct SelectedRoute {
     pub slot: Slot,
-    /// The origin as the session names it.
-    pub filter: OriginFilter,
+    /// The scope as the session names it.
+    pub scope: Scope,
     pub origin: OriginId,
     pub state: RouteState,
     pub next_seq: Seq,
 }
 
 impl Supply {
-    pub fn change_demand(
-        &mut self,
-        context: &mut Context,
-        origin: OriginId,
-        prefix: &Prefix,
-        change: Change,
-    ) {
+    pub fn change_demand(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix, change: Change) {
         context.budget.spend(Work::Visit, 2);
-        if self.demand.apply_change(origin, prefix, change) {
-            self.upstreams.mark_changed(context, &self.demand, origin, prefix);
+        if self.demand.apply_change(scope, prefix, change) {
+            self.upstreams.mark_changed(context, &self.demand, scope, prefix);
         }
     }
 
     /// Returns whether a bulk `change` must wait. An addition also waits for `SYNCED`, which reflects the
     /// queues of the whole path to the origin.
-    pub fn is_upstream_congested(&self, origin: OriginId, change: Change) -> bool {
-        self.upstreams.get_slot(origin).is_some_and(|slot| {
+    pub fn is_upstream_congested(&self, scope: Scope, change: Change) -> bool {
+        self.upstreams.get_slot(scope).is_some_and(|slot| {
             let (requester, state) = (&self.fan_in[slot], self.fan_in[slot].get_state());
             let unsynced_count = match change {
                 Change::Add => state.get_interest().len().saturating_sub(state.get_synced().len()),
@@ -71,73 +79,126 @@ impl Supply {
         })
     }
 
-    /// The previous upstreams of an unreachable origin count as its upstream.
-    pub fn iter_selected_routes(&self, id: TrackId) -> impl Iterator<Item = SelectedRoute> {
+    /// Returns whether the routes of `scope` on the session in `slot` count (E7).
+    #[inline]
+    fn is_selected(&self, scope: Scope, slot: Slot) -> bool {
+        match self.upstreams.get_upstream(scope) {
+            Upstream::Session(session) => Slot::from(session) == slot,
+            Upstream::Unreachable => self.upstreams.is_previous(scope, slot) && self.fan_in.is_usable(slot),
+            Upstream::Local | Upstream::Pending => false,
+        }
+    }
+
+    /// A publisher's route serves every class.
+    pub fn iter_selected_routes(
+        &self,
+        id: TrackId,
+        class: InterestClass,
+    ) -> impl Iterator<Item = SelectedRoute> {
         self.fan_in.iter_suppliers(id).flat_map(move |(slot, inbound)| {
-            let routes = inbound.routes.iter_active();
-            routes
-                .filter(move |route| {
-                    route.0.get_origin().is_none_or(|origin| self.upstreams.is_selected(origin, slot))
-                })
-                .map(move |(filter, state)| {
-                    let origin = filter.get_origin().unwrap_or(self.local_origin);
-                    SelectedRoute { slot, filter, origin, state, next_seq: inbound.next_seq }
-                })
+            inbound.routes.iter_active().filter_map(move |(scope, state)| {
+                let (origin, state) = match scope.get_origin() {
+                    Some(origin) if scope.get_class() == class && self.is_selected(scope, slot) => {
+                        (origin, state)
+                    }
+                    Some(_) => return None,
+                    None => (self.local_origin, self.get_publisher_state(id, slot)),
+                };
+                Some(SelectedRoute { slot, scope, origin, state, next_seq: inbound.next_seq })
+            })
         })
     }
 
+    /// Iterates over the selected routes that a reader with routes in `scopes` may use.
+    pub fn iter_accepted_routes<'a>(
+        &'a self,
+        id: TrackId,
+        scopes: &'a [Scope],
+    ) -> impl Iterator<Item = SelectedRoute> + 'a {
+        scopes.iter().flat_map(move |scope| {
+            self.iter_selected_routes(id, scope.get_class()).filter(|route| scope.matches(route.origin))
+        })
+    }
+
+    fn get_publisher_state(&self, id: TrackId, slot: Slot) -> RouteState {
+        let track = &self.store[id];
+        if track.is_ended {
+            RouteState::Live
+        } else if self.is_held[id] {
+            RouteState::Held
+        } else if self.stall_detector.is_stalled(slot, track) || !self.fan_in.is_usable(slot) {
+            RouteState::Stalled
+        } else {
+            RouteState::Live
+        }
+    }
+
+    /// Returns the session of a publisher that has a route of the track.
+    pub fn find_publisher(&self, id: TrackId) -> Option<Slot> {
+        self.fan_in.iter_suppliers(id).map(|(slot, _)| slot).find(|slot| self.fan_in.is_publisher(*slot))
+    }
+
+    /// Returns whether this relay announces the track as its origin.
+    pub fn is_local(&self, id: TrackId) -> bool {
+        self.store[id].origins.contains(&self.local_origin)
+            && self.get_availability(id, self.local_origin.into()) != Availability::Gone
+    }
+
     /// Returns the upstream of `origin` and a track's state there, if its route is active.
-    pub fn get_upstream_track(&self, id: TrackId, origin: OriginId) -> Option<(Slot, &InboundTrack)> {
-        let Upstream::Session(session) = self.upstreams.get_upstream(origin) else { return None };
+    pub fn get_upstream_track(&self, id: TrackId, scope: Scope) -> Option<(Slot, &InboundTrack)> {
+        let Upstream::Session(session) = self.upstreams.get_upstream(scope) else { return None };
         self.fan_in
             .iter_suppliers(id)
-            .find(|(slot, inbound)| *slot == session.into() && inbound.routes.is_active(origin))
+            .find(|(slot, inbound)| *slot == session.into() && inbound.routes.is_active(scope))
     }
 
     /// Returns the route on which to fetch the `missing` records (D5).
     pub fn select_repair_route(&self, missing: &MissingRecords) -> Option<SelectedRoute> {
-        let routes = self.iter_selected_routes(missing.track).filter(|route| missing.accepts(route.origin));
-        routes.max_by_key(|route| (route.state == RouteState::Live, route.next_seq))
+        let routes = self.iter_accepted_routes(missing.track, &missing.scopes);
+        routes
+            .filter(|route| self.find_cache_miss(route, missing).is_none())
+            .max_by_key(|route| (route.state, route.next_seq))
     }
 
-    /// Returns whether the track is live or held for any origin.
+    fn find_cache_miss(&self, route: &SelectedRoute, missing: &MissingRecords) -> Option<&GapRange> {
+        self.fan_in[route.slot].find_cache_miss(missing.track, route.scope, missing.seqs.start)
+    }
+
+    /// Returns whether the upstream is synced for the first slice of the demand for `scope`.
+    pub fn has_listed_demand(&self, context: &mut Context, scope: Scope) -> bool {
+        self.demand.get(scope).iter_range(&Prefix::root().to_range()).take(SLICE_LENGTH).all(|prefix| {
+            context.budget.spend(Work::Visit, 1);
+            self.has_upstream_listing(scope, prefix)
+        })
+    }
+
+    /// Returns whether the track has a publisher, or is pending, at any origin.
     pub fn is_available(&self, id: TrackId) -> bool {
-        self.get_availability(id, OriginFilter::ANY) >= Availability::Held
+        self.get_availability(id, Scope::ANY) >= Availability::Pending
     }
 
-    fn has_upstream_listing(&self, origin: OriginId, prefix: &Prefix) -> bool {
-        match self.upstreams.get_upstream(origin) {
+    fn has_upstream_listing(&self, scope: Scope, prefix: &Prefix) -> bool {
+        match self.upstreams.get_upstream(scope) {
             Upstream::Session(session) => {
-                self.fan_in[session.into()].get_state().get_synced().get(origin).covers(prefix)
+                self.fan_in[session.into()].get_state().get_synced().get(scope).covers(prefix)
             }
             Upstream::Pending => false,
             Upstream::Local | Upstream::Unreachable => true,
         }
     }
 
-    /// Returns whether the route from `origin` is in demand, and an upstream may yet supply it.
-    fn is_route_held(&self, id: TrackId, origin: OriginId) -> bool {
+    /// Returns whether the route in `scope` is in demand, and an upstream may yet supply it.
+    fn is_route_pending(&self, id: TrackId, scope: Scope) -> bool {
         let path = &self.store[id].path;
         let is_previous = |(slot, inbound): (Slot, &InboundTrack)| {
-            inbound.routes.is_active(origin) && self.upstreams.is_previous(origin, slot)
+            inbound.routes.is_active(scope)
+                && self.upstreams.is_previous(scope, slot)
+                && self.fan_in.is_usable(slot)
         };
-        self.demand.get(origin).find_outermost(path).is_some()
-            && (!self.has_upstream_listing(origin, path) || self.fan_in.iter_suppliers(id).any(is_previous))
-            && self.iter_selected_routes(id).all(|route| route.origin != origin)
-    }
-
-    /// Returns the gap for missing records whose publisher has gone for good.
-    fn declare_lost(&self, id: TrackId, start: Seq) -> Option<GapRange> {
-        let track = &self.store[id];
-        let has_last_copy = match self.local_tracks.get_state(id) {
-            LocalState::Retained => true,
-            LocalState::Released => track.origins[..] == [self.local_origin],
-            _ => false,
-        };
-        // An origin knows group numbers only from the records that it has.
-        let next = has_last_copy.then(|| track.log.find_next_boundary(start))??;
-        let last_group = next.group.saturating_sub(1);
-        Some(GapRange { seqs: start..next.seq, first_group: 0, last_group, reason: GapReason::PublisherLost })
+        self.demand.get(scope).find_outermost(path).is_some()
+            && !self.overdue_scopes.contains_key(&scope)
+            && (!self.has_upstream_listing(scope, path) || self.fan_in.iter_suppliers(id).any(is_previous))
+            && self.iter_accepted_routes(id, &[scope]).next().is_none()
     }
 }
 
@@ -147,49 +208,78 @@ impl TrackProvider for Supply {
         &self.store
     }
 
-    fn get_availability(&self, id: TrackId, origin: OriginFilter) -> Availability {
-        let (mut has_publisher, mut is_detached) = (false, false);
-        for route in self.iter_selected_routes(id) {
-            match (route.state, origin.matches(route.origin)) {
+    fn get_availability(&self, id: TrackId, scope: Scope) -> Availability {
+        let (track, class) = (&self.store[id], scope.get_class());
+        if track.is_ended && !class.has_records() {
+            return Availability::Gone;
+        }
+        let (mut best, mut has_other_publisher) = (Availability::Gone, false);
+        for route in self.iter_selected_routes(id, class) {
+            match (route.state, scope.matches(route.origin)) {
                 (RouteState::Live, true) => return Availability::Live,
-                (RouteState::Live, false) => has_publisher = true,
-                (_, is_match) => is_detached |= is_match,
+                (state, true) => best = best.max(state.into()),
+                (state, false) => has_other_publisher |= state >= RouteState::Held,
             }
         }
         let state = self.local_tracks.get_state(id);
         let has_local_state = match state {
-            LocalState::Inherited => origin != self.local_origin.into(),
-            _ => origin.matches(self.local_origin),
+            LocalState::Inherited => scope.get_origin() != Some(self.local_origin),
+            _ => scope.matches(self.local_origin),
         };
-        let local = if has_local_state { state.get_availability() } else { Availability::Gone };
-        if local >= Availability::Held {
-            local
-        } else if self.store[id]
-            .origins
-            .iter()
-            .any(|other| origin.matches(*other) && self.is_route_held(id, *other))
-        {
-            Availability::Held
-        } else if (is_detached || local == Availability::Detached) && !has_publisher {
-            Availability::Detached
-        } else {
+        if has_local_state && !has_other_publisher {
+            best = best.max(state.get_availability());
+        }
+        let is_pending = |origin: &OriginId| {
+            scope.matches(*origin) && self.is_route_pending(id, Scope::new(*origin, class))
+        };
+        if best > Availability::Pending {
+            best
+        } else if track.origins.iter().any(is_pending) {
+            Availability::Pending
+        } else if has_other_publisher || !class.has_records() {
+            // A detached route would forward the other origin's records a second time (P6).
             Availability::Gone
+        } else {
+            best
         }
     }
 
     fn find_gap(&self, missing: &MissingRecords, statistics: &mut Statistics) -> Option<GapRange> {
         let (id, start) = (missing.track, missing.seqs.start);
-        let iter_routes = || self.iter_selected_routes(id).filter(|route| missing.accepts(route.origin));
+        let iter_routes = || self.iter_accepted_routes(id, &missing.scopes);
         let stored_gap = iter_routes()
             .filter_map(|route| self.fan_in[route.slot].get_gaps(id))
             .chain(self.store.get_withdrawn_gaps(id).filter(|_| !self.is_available(id)))
             .find_map(|gaps| gaps.find(start, missing.is_joining));
         statistics.add(Counter::GapsForwarded, stored_gap.is_some().into());
-        let is_last_supplier = || iter_routes().next().is_none() && missing.accepts(self.local_origin);
-        stored_gap.or_else(|| is_last_supplier().then(|| self.declare_lost(id, start))?)
+        if stored_gap.is_some() || self.select_repair_route(missing).is_some() {
+            return stored_gap;
+        }
+        if let Some(route) = iter_routes().next() {
+            return self.find_cache_miss(&route, missing).cloned();
+        }
+        let track = &self.store[id];
+        let has_expired = track.eviction == Some(Eviction::Retention)
+            && self.local_tracks.get_state(id) == LocalState::Detached
+            && track.log.iter_holes().next().is_some_and(|hole| hole.contains(&start));
+        let has_no_supplier =
+            missing.scopes.iter().all(|scope| self.get_availability(id, *scope) <= Availability::Detached);
+        has_no_supplier.then(|| {
+            track
+                .describe_hole(start, if has_expired { GapReason::Expired } else { GapReason::PublisherLost })
+        })
     }
 
-    fn is_synced(&self, origin: OriginId, prefix: &Prefix) -> bool {
-        self.has_upstream_listing(origin, prefix) && !self.scans.is_pending(Scan::Refresh, origin, prefix)
+    /// A neighbour gets a new local track whole, so that no fetch is in flight when its publisher exits (D9).
+    fn get_start_seq(&self, context: &Context, track: &Track, scope: Scope) -> Seq {
+        let is_whole = scope.get_origin() == Some(self.local_origin)
+            && scope.has_records()
+            && track.get_age(context.now) < context.timers.unusable_timeout
+            && track.log.get(Seq::ZERO).is_some();
+        if is_whole { Seq::ZERO } else { track.join.seq }
+    }
+
+    fn is_synced(&self, scope: Scope, prefix: &Prefix) -> bool {
+        self.has_upstream_listing(scope, prefix) && !self.scans.is_pending(Scan::Refresh, scope, prefix)
     }
 }

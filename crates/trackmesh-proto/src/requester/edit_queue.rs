@@ -1,17 +1,18 @@
 //! Edits from their request to their marker (E1, D4).
 
+use crate::slot::Slot;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
 use crate::path::PathRanges;
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore};
-use crate::wire::{Edit, PlaneMessage};
-use crate::{EditId, OriginFilter, Path, Timestamp};
+use crate::wire::{Edit, TrackMessage};
+use crate::{EditId, Path, Scope, Timestamp};
 
 /// Bounds the edits that await markers.
 const MAX_SENT_EDITS: usize = 65_536;
@@ -48,7 +49,7 @@ impl OutgoingEdit {
     /// Returns paths that include those which the next added prefix newly covers. Their cache may be ahead
     /// of the peer's cursor.
     fn take_new_paths(&mut self) -> Option<Vec<Range<Path>>> {
-        let prefix = self.edit.add.get(self.searched_count)?;
+        let prefix = self.edit.add.get(self.searched_count).filter(|_| self.edit.scope.has_records())?;
         self.searched_count += 1;
         let (before, after) =
             self.edit.remove.split_at(self.edit.remove.partition_point(|removed| removed <= prefix));
@@ -62,8 +63,8 @@ impl OutgoingEdit {
 
     /// Returns the next part, and whether it is the last.
     fn take_part(&mut self) -> (Edit, bool) {
-        let Edit { origin, remove, add } = &self.edit;
-        let (mut part, mut byte_count) = (Edit::new(*origin), 0);
+        let Edit { scope, remove, add, parameters } = &self.edit;
+        let (mut part, mut byte_count) = (Edit { parameters: parameters.clone(), ..Edit::new(*scope) }, 0);
         while self.written_count < remove.len() + add.len() && byte_count < EDIT_PART_BYTES {
             let (prefixes, prefix) = match remove.get(self.written_count) {
                 Some(prefix) => (&mut part.remove, prefix),
@@ -92,10 +93,10 @@ impl EditQueue {
         self.sent_edits.len()
     }
 
-    pub fn awaits_marker(&self, origin: OriginFilter) -> bool {
-        self.unsent_edits.iter().any(|edit| edit.origin == origin)
-            || self.outgoing.as_ref().is_some_and(|outgoing| outgoing.edit.origin == origin)
-            || self.sent_edits.iter().any(|(edit, _)| edit.origin == origin)
+    pub fn awaits_marker(&self, scope: Scope) -> bool {
+        self.unsent_edits.iter().any(|edit| edit.scope == scope)
+            || self.outgoing.as_ref().is_some_and(|outgoing| outgoing.edit.scope == scope)
+            || self.sent_edits.iter().any(|(edit, _)| edit.scope == scope)
     }
 
     /// Removes the oldest edit that awaits its marker. Returns it with the time at which it was sent.
@@ -108,7 +109,7 @@ impl EditQueue {
     pub fn write(
         &mut self,
         context: &mut Context,
-        channel: Channel,
+        slot: Slot,
         store: &TrackStore,
         is_resumed: Option<impl Fn(TrackId) -> bool>,
         batch: &mut Batch<'_>,
@@ -118,14 +119,14 @@ impl EditQueue {
                 self.outgoing = self.prepare_edit();
             }
             if !context.budget.has_capacity() {
-                context.urgent.push(channel.slot);
+                context.urgent.push(slot);
                 break;
             }
             let Some(outgoing) = &mut self.outgoing else { return self.unsent_edits.is_empty() };
             if let Some(id) = outgoing.resumed_tracks.pop() {
                 if let Some(track) = store.get(id) {
                     let (path, epoch, seq) = (track.path.clone(), track.epoch, track.head_seq);
-                    batch.write_message(channel.plane, PlaneMessage::Resume { path, epoch, seq });
+                    batch.write_message(TrackMessage::Resume { path, epoch, seq });
                     context.statistics.increment(Counter::ResumeCursorsSent);
                 }
             } else if let Some(is_resumed) = &is_resumed
@@ -137,9 +138,9 @@ impl EditQueue {
                 outgoing.resumed_tracks = ids;
             } else if let Some(ranges) = outgoing.take_new_paths() {
                 context.budget.spend(Work::Visit, 1 + ranges.len());
-                let origin = outgoing.edit.origin;
-                for paths in ranges.into_iter().filter(|paths| store.get_index().has_tracks(origin, paths)) {
-                    let paths = (origin, paths.start)..(origin, paths.end);
+                let scope = outgoing.edit.scope;
+                for paths in ranges.into_iter().filter(|paths| store.get_index().has_tracks(scope, paths)) {
+                    let paths = (scope, paths.start)..(scope, paths.end);
                     outgoing.unvisited_paths.extend(self.resumed_paths.gaps(&paths));
                     self.resumed_paths.extend((!self.unsent_edits.is_empty()).then_some(paths));
                 }
@@ -148,7 +149,7 @@ impl EditQueue {
                     self.resumed_paths.clear();
                 }
                 let ((edit, is_last), edit_id) = (outgoing.take_part(), self.last_sent_id + 1);
-                batch.write_message(channel.plane, PlaneMessage::Edit { edit_id, is_last, edit });
+                batch.write_message(TrackMessage::Edit { edit_id, is_last, edit });
                 if let Some(outgoing) = self.outgoing.take_if(|_| is_last) {
                     self.last_sent_id = edit_id;
                     self.sent_edits.push_back((outgoing.edit, context.now));

@@ -1,5 +1,6 @@
 //! The fetches that a requester has issued, and the gaps that it has received (D2, D5).
 
+use crate::limits::MAX_FETCHES_PER_TRACK;
 use std::ops::Range;
 
 use crate::batch::Batch;
@@ -7,8 +8,8 @@ use crate::collections::ShardedMap;
 use crate::context::Context;
 use crate::statistics::Counter;
 use crate::store::{Gaps, TrackId, TrackStore};
-use crate::wire::{Fetch, FetchRange, GapRange, PlaneKind, PlaneMessage};
-use crate::{CloseReason, FetchId, OriginFilter, Seq, Timestamp};
+use crate::wire::{Fetch, FetchRange, GapRange, TrackMessage};
+use crate::{CloseReason, FetchId, Scope, Seq, Timestamp};
 
 /// Further holes of a track wait for one of these to end. Far below `limits::MAX_FETCHES_PER_TRACK`.
 const MAX_OUTSTANDING_FETCHES: usize = 32;
@@ -31,6 +32,8 @@ struct Repairs {
     /// The unanswered part of each fetch.
     fetches: Vec<FetchRange>,
     gaps: Gaps,
+    /// The `NOT_CACHED` answers since the track was last announced, each with its route.
+    cache_misses: Vec<(Scope, GapRange)>,
 }
 
 /// The records that a `REPAIR` message has promised and that have not yet arrived.
@@ -58,17 +61,38 @@ impl Fetches {
         self.by_track.get_or_insert_default(id).gaps.push(now, gap);
     }
 
+    pub fn insert_cache_miss(&mut self, fetch_id: FetchId, gap: GapRange) {
+        let Some((id, fetches, index)) = self.find_fetch(fetch_id) else { return };
+        let scope = fetches[index].scope;
+        let cache_misses = &mut self.by_track.get_or_insert_default(id).cache_misses;
+        if cache_misses.len() == MAX_FETCHES_PER_TRACK {
+            cache_misses.remove(0);
+        }
+        cache_misses.push((scope, gap));
+    }
+
+    pub fn find_cache_miss(&self, id: TrackId, scope: Scope, seq: Seq) -> Option<&GapRange> {
+        let mut cache_misses = self.by_track.get(&id)?.cache_misses.iter();
+        cache_misses.find(|miss| miss.0 == scope && miss.1.seqs.start == seq).map(|miss| &miss.1)
+    }
+
+    pub fn clear_cache_misses(&mut self, id: TrackId) {
+        if let Some(repairs) = self.by_track.get_mut(&id) {
+            repairs.cache_misses.clear();
+        }
+    }
+
     pub fn expire_gaps(&mut self, context: &Context, id: TrackId, is_awaited: impl Fn(Seq) -> bool) {
         let Some(repairs) = self.by_track.get_mut(&id) else { return };
         repairs.gaps.expire(context, is_awaited);
-        if repairs.gaps.is_empty() && repairs.fetches.is_empty() {
+        if repairs.gaps.is_empty() && repairs.cache_misses.is_empty() && repairs.fetches.is_empty() {
             self.remove_track(id);
         }
     }
 
     /// Forgets the fetches of a track, and returns its gaps.
     pub fn remove_track(&mut self, id: TrackId) -> Gaps {
-        let Some(Repairs { fetches, gaps }) = self.by_track.remove(&id) else { return Gaps::default() };
+        let Some(Repairs { fetches, gaps, .. }) = self.by_track.remove(&id) else { return Gaps::default() };
         for fetch in fetches {
             self.tracks.remove(&fetch.fetch_id);
         }
@@ -80,7 +104,7 @@ impl Fetches {
     pub fn request(
         &mut self,
         id: TrackId,
-        origin: OriginFilter,
+        scope: Scope,
         mut seqs: Range<Seq>,
         is_under_pressure: bool,
     ) -> bool {
@@ -91,14 +115,14 @@ impl Fetches {
             seqs.end = seqs.end.min(seqs.start + MAX_FETCH_RECORDS_UNDER_PRESSURE);
         }
         let fetches = &mut self.by_track.get_or_insert_default(id).fetches;
-        for fetch in fetches.iter().filter(|fetch| fetch.origin == origin && fetch.seqs.end > seqs.start) {
+        for fetch in fetches.iter().filter(|fetch| fetch.scope == scope && fetch.seqs.end > seqs.start) {
             seqs.end = seqs.end.min(fetch.seqs.start);
         }
         let is_new = !seqs.is_empty() && fetches.len() < MAX_OUTSTANDING_FETCHES;
         if is_new {
             self.last_id += 1;
             self.tracks.insert(self.last_id, id);
-            fetches.push(FetchRange { fetch_id: self.last_id, origin, seqs });
+            fetches.push(FetchRange { fetch_id: self.last_id, scope, seqs });
         }
         is_new
     }
@@ -109,7 +133,7 @@ impl Fetches {
             let Some((id, fetches, index)) = self.find_fetch(self.last_sent_id) else { continue };
             let fetch =
                 Fetch { path: store[id].path.clone(), epoch: store[id].epoch, range: fetches[index].clone() };
-            batch.write_message(PlaneKind::Data, PlaneMessage::Fetch(fetch));
+            batch.write_message(TrackMessage::Fetch(fetch));
             context.statistics.increment(Counter::FetchesSent);
         }
     }

@@ -1,15 +1,16 @@
 //! `MARKER` and `SYNCED`, and the requester's side of the cut (E2, E3, E5).
 
+use crate::wire::RouteState;
 use std::ops::Range;
 
 use super::{Requester, RequesterEvent};
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
-use crate::interest::{Cut, CutStep, RouteState};
+use crate::interest::{Cut, CutStep};
 use crate::store::TrackStore;
 use crate::timer::Timer;
 use crate::wire::Edit;
-use crate::{CloseCode, CloseReason, EditId, OriginFilter, Path, Prefix};
+use crate::{CloseCode, CloseReason, EditId, Path, Prefix, Scope};
 
 /// An edit whose marker has arrived, and that is partly applied.
 #[derive(Debug)]
@@ -33,7 +34,7 @@ impl Requester {
             );
             return Err(CloseReason::new(CloseCode::MarkerOutOfOrder, detail));
         };
-        self.state.last_edit_id = edit_id;
+        self.state.count_edit(edit.scope, edit_id);
         context.statistics.marker_time.record(context.now.duration_since(sent_at));
         self.start_cut(context, store, edit)
     }
@@ -50,30 +51,30 @@ impl Requester {
     }
 
     /// Returns the origin of a partly applied edit. [`Self::advance_cut`] must then precede further input.
-    pub fn get_cut_origin(&self) -> Option<OriginFilter> {
-        self.cut.as_ref().map(|inbound| inbound.cut.get_origin())
+    pub fn get_cut_scope(&self) -> Option<Scope> {
+        self.cut.as_ref().map(|inbound| inbound.cut.get_scope())
     }
 
     /// Applies the current edit, until it is finished or the work budget is spent.
     pub fn advance_cut(&mut self, context: &mut Context, store: &TrackStore) -> Result<(), CloseReason> {
         while let Some(InboundCut { cut, awaits_parking }) = self.cut.as_deref_mut() {
             if !context.budget.has_capacity() {
-                context.schedule_work(Timer::Input(self.channel.slot));
+                context.schedule_work(Timer::Input(self.slot));
                 break;
             }
-            let origin = cut.get_origin();
+            let scope = cut.get_scope();
             context.budget.spend(Work::Visit, 1);
             match self.state.advance_cut(cut)? {
                 None | Some(CutStep::Removed(_)) => {}
-                Some(CutStep::Uncovered(paths)) => self.uncover_paths(store, origin, paths),
+                Some(CutStep::Uncovered(paths)) => self.uncover_paths(store, scope, paths),
                 Some(CutStep::Added(prefix)) => {
                     *awaits_parking |= !self.uncovered_paths.is_empty()
-                        && self.uncovered_paths.overlaps(&prefix.to_origin_range(origin))
+                        && self.uncovered_paths.overlaps(&prefix.to_scope_range(scope))
                 }
                 Some(CutStep::Finished) => {
                     if !*awaits_parking || self.park_uncovered_routes(context, store) {
                         self.cut = None;
-                        self.events.push_back(RequesterEvent::EditApplied { origin });
+                        self.events.push_back(RequesterEvent::EditApplied { scope });
                     }
                 }
             }
@@ -81,9 +82,9 @@ impl Requester {
         Ok(())
     }
 
-    fn uncover_paths(&mut self, store: &TrackStore, origin: OriginFilter, paths: Range<Path>) {
-        let track_count = store.get_index().iter_range(origin, paths.clone()).take(SLICE_LENGTH).count();
-        let paths = (origin, paths.start)..(origin, paths.end);
+    fn uncover_paths(&mut self, store: &TrackStore, scope: Scope, paths: Range<Path>) {
+        let track_count = store.get_index().iter_range(scope, paths.clone()).take(SLICE_LENGTH).count();
+        let paths = (scope, paths.start)..(scope, paths.end);
         if track_count > 0 {
             self.uncovered_paths.extend(self.parked_paths.gaps(&paths));
         }
@@ -95,13 +96,13 @@ impl Requester {
 
     /// Parks uncovered routes until the work budget is spent. Returns whether all are parked.
     pub fn park_uncovered_routes(&mut self, context: &mut Context, store: &TrackStore) -> bool {
-        while let Some((origin, ids)) = store.get_index().take_slice(&mut self.uncovered_paths) {
+        while let Some((scope, ids)) = store.get_index().take_slice(&mut self.uncovered_paths) {
             store.prefetch_tracks(&ids);
             for id in &ids {
                 if let Some(entry) =
-                    self.tracks.find(*id).filter(|entry| self.tracks[*entry].routes.is_active(origin))
+                    self.tracks.find(*id).filter(|entry| self.tracks[*entry].routes.is_active(scope))
                 {
-                    self.set_route(store, entry, origin, Some(RouteState::Parked));
+                    self.set_route(store, entry, scope, Some(RouteState::Parked));
                 }
             }
             context.budget.spend(Work::Visit, 1 + ids.len());
@@ -115,18 +116,18 @@ impl Requester {
     pub(super) fn handle_synced(
         &mut self,
         context: &mut Context,
-        origin: OriginFilter,
+        scope: Scope,
         prefix: Prefix,
     ) -> Result<(), CloseReason> {
-        if !self.state.get_interest().get(origin).contains(&prefix) {
+        if !self.state.get_interest().get(scope).contains(&prefix) {
             return Err(CloseReason::violation(format!(
                 "SYNCED names prefix {prefix}, which is not in the interest set"
             )));
         }
-        let synced = self.state.get_synced().get(origin);
+        let synced = self.state.get_synced().get(scope);
         let listed_paths = prefix.subtract_prefixes(synced.iter_within(&prefix).take(SLICE_LENGTH));
-        self.state.mark_synced(context, origin, prefix.clone());
-        self.events.push_back(RequesterEvent::Synced { origin, prefix, listed_paths });
+        self.state.mark_synced(context, scope, prefix.clone());
+        self.events.push_back(RequesterEvent::Synced { scope, prefix, listed_paths });
         Ok(())
     }
 }

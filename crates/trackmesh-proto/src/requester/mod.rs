@@ -7,6 +7,8 @@ mod markers;
 mod records;
 mod routes;
 
+use crate::slot::Slot;
+use crate::wire::GapRange;
 use std::collections::VecDeque;
 use std::ops::{Index, Range};
 
@@ -17,16 +19,16 @@ pub(crate) use self::records::{PrefetchStage, ReceivedRecord};
 pub(crate) use self::routes::InboundTrack;
 use crate::batch::Batch;
 use crate::collections::ShardedMap;
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::interest::DirectionState;
 use crate::path::PathRanges;
 use crate::store::{EntryId, Gaps, Readers, TrackId, TrackMap, TrackStore};
-use crate::wire::{Edit, PlaneMessage};
-use crate::{Alias, CloseReason, Limits, OriginFilter, Path, Prefix, PrefixSet, Seq};
+use crate::wire::{Edit, TrackMessage};
+use crate::{Alias, CloseReason, Limits, Path, Prefix, PrefixSet, Scope, Seq};
 
 #[derive(Debug)]
 pub(crate) struct Requester {
-    channel: Channel,
+    slot: Slot,
     policy: RequesterPolicy,
     state: DirectionState,
     edits: EditQueue,
@@ -62,11 +64,11 @@ impl RequesterPolicy {
 #[derive(Debug)]
 pub(crate) enum RequesterEvent {
     /// An edit is in force. [`Requester::park_uncovered_routes`] must follow.
-    EditApplied { origin: OriginFilter },
+    EditApplied { scope: Scope },
     /// The listing of `prefix` is complete. `listed_paths` include those that were not yet synced.
-    Synced { origin: OriginFilter, prefix: Prefix, listed_paths: Vec<Range<Path>> },
-    /// A route became active, or changed between live and detached.
-    RouteActivated { track: TrackId, entry: EntryId, origin: OriginFilter },
+    Synced { scope: Scope, prefix: Prefix, listed_paths: Vec<Range<Path>> },
+    /// A route became active, changed its state, or has an ended track.
+    RouteActivated { track: TrackId, entry: EntryId, scope: Scope },
     /// If `is_last`, the session has no other route of the track.
     RouteWithdrawn { track: TrackId, was_active: bool, is_last: bool },
     /// A gap of the track arrived, or a fetch for it ended.
@@ -74,11 +76,11 @@ pub(crate) enum RequesterEvent {
 }
 
 impl Requester {
-    pub fn new(channel: Channel) -> Self {
+    pub fn new(slot: Slot) -> Self {
         let (policy, state, edits, cut, uncovered_paths, parked_paths, tracks, aliases, fetches, events) =
             Default::default();
         Self {
-            channel,
+            slot,
             policy,
             state,
             edits,
@@ -129,7 +131,7 @@ impl Requester {
     /// Queues an edit without validating it.
     pub fn request_edit(&mut self, context: &mut Context, edit: Edit) {
         self.edits.push_edit(edit);
-        context.urgent.push(self.channel.slot);
+        context.urgent.push(self.slot);
     }
 
     /// Returns the number of prefixes in the edits that no marker has answered.
@@ -138,8 +140,8 @@ impl Requester {
     }
 
     /// Returns whether an edit for `origin` has been requested, and no marker has answered it yet.
-    pub fn awaits_marker(&self, origin: OriginFilter) -> bool {
-        self.edits.awaits_marker(origin)
+    pub fn awaits_marker(&self, scope: Scope) -> bool {
+        self.edits.awaits_marker(scope)
     }
 
     pub fn has_edits_in_flight(&self) -> bool {
@@ -152,13 +154,13 @@ impl Requester {
         context: &mut Context,
         store: &TrackStore,
         id: TrackId,
-        origin: OriginFilter,
+        scope: Scope,
         seqs: Range<Seq>,
     ) {
         let next_seq = self.get_track(id).expect("the caller found a route").next_seq;
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
-        if self.fetches.request(id, origin, seqs.start..end, store.has_evicted_unread_records()) {
-            context.urgent.push(self.channel.slot);
+        if self.fetches.request(id, scope, seqs.start..end, store.has_evicted_unread_records()) {
+            context.urgent.push(self.slot);
         }
     }
 
@@ -174,6 +176,16 @@ impl Requester {
         self.fetches.get_gaps(id)
     }
 
+    /// Returns the `NOT_CACHED` with which the route in `scope` has answered a fetch from `seq`.
+    pub fn find_cache_miss(&self, id: TrackId, scope: Scope, seq: Seq) -> Option<&GapRange> {
+        self.fetches.find_cache_miss(id, scope, seq)
+    }
+
+    /// Returns whether the peer may announce `path`.
+    pub fn may_publish(&self, path: &Path) -> bool {
+        self.policy.publish.covers(path)
+    }
+
     pub fn expire_gaps(&mut self, context: &Context, readers: &impl Readers, id: TrackId) {
         self.fetches.expire_gaps(context, id, |seq| readers.is_awaited(id, seq));
     }
@@ -183,24 +195,26 @@ impl Requester {
         &mut self,
         context: &mut Context,
         store: &mut TrackStore,
-        message: PlaneMessage,
+        message: TrackMessage,
     ) -> Result<(), CloseReason> {
         self.fetches.check_no_repair()?;
         match message {
-            PlaneMessage::Marker { edit_id } => self.handle_marker(context, store, edit_id),
-            PlaneMessage::Synced { origin, prefix } => self.handle_synced(context, origin, prefix),
-            PlaneMessage::Announce(announce) => self.handle_announce(context, store, &announce),
-            PlaneMessage::Unpark { origin, runs } => self.handle_unpark(store, origin, &runs),
-            PlaneMessage::Withdraw { origin, alias } => self.handle_withdraw(store, origin, alias),
-            PlaneMessage::Repair { fetch_id, alias, seqs } => self.handle_repair(fetch_id, alias, seqs),
-            PlaneMessage::Gap { fetch_id, alias, gap } => {
+            TrackMessage::Marker { edit_id } => self.handle_marker(context, store, edit_id),
+            TrackMessage::Synced { scope, prefix } => self.handle_synced(context, scope, prefix),
+            TrackMessage::Announce(announce) => self.handle_announce(context, store, &announce),
+            TrackMessage::Unpark { scope, state, runs } => {
+                self.handle_unpark(context.now, store, scope, state, &runs)
+            }
+            TrackMessage::Withdraw { scope, alias } => self.handle_withdraw(store, scope, alias),
+            TrackMessage::Repair { fetch_id, alias, seqs } => self.handle_repair(fetch_id, alias, seqs),
+            TrackMessage::Gap { fetch_id, alias, gap } => {
                 self.handle_gap(context, store, fetch_id, alias, gap)
             }
-            PlaneMessage::Cancelled { fetch_id } => {
+            TrackMessage::Cancelled { fetch_id } => {
                 self.advance_fetch(fetch_id, Seq::MAX);
                 Ok(())
             }
-            PlaneMessage::Edit { .. } | PlaneMessage::Resume { .. } | PlaneMessage::Fetch(_) => {
+            TrackMessage::Edit { .. } | TrackMessage::Resume { .. } | TrackMessage::Fetch(_) => {
                 Err(CloseReason::unexpected_message(&message))
             }
         }
@@ -223,7 +237,7 @@ impl Requester {
                 && self.tracks.get(id).is_none_or(|inbound| track.head_seq > inbound.next_seq)
         };
         let is_resumed = (!self.policy.omits_resume_cursors).then_some(is_resumed);
-        while self.edits.write(context, self.channel, store, is_resumed, batch)
+        while self.edits.write(context, self.slot, store, is_resumed, batch)
             && let Some(edit) = build_edit(context, self.edits.count_prefixes())
         {
             if edit.count_prefixes() > 0 {

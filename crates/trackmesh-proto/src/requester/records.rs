@@ -1,5 +1,8 @@
 //! Inbound records, `REPAIR` and `GAP` (D2, D5).
 
+use crate::GapReason;
+use crate::requester::InboundTrack;
+use crate::wire::Chunk;
 use std::hint::black_box;
 use std::ops::Range;
 
@@ -41,17 +44,41 @@ impl Requester {
         }
     }
 
-    /// Stores a record of `encoded_bytes`, from the live stream or from the current repair.
+    /// Handles the header of a chunk of `encoded_bytes`. [`Self::handle_record`] follows for each record.
+    #[inline]
+    pub fn start_chunk(
+        &mut self,
+        store: &mut TrackStore,
+        chunk: &Chunk<'_>,
+        encoded_bytes: usize,
+    ) -> Result<EntryId, CloseReason> {
+        let (id, entry) = self.resolve_alias(chunk.alias)?;
+        if let Some(seq) = chunk.first_seq {
+            let next_seq = std::mem::replace(&mut self.tracks[entry].next_seq, seq);
+            if seq < next_seq || self.fetches.is_repairing() {
+                return Err(CloseReason::violation(format!(
+                    "a chunk has `first_seq` {seq}, expected a live one from {next_seq}"
+                )));
+            }
+        }
+        if !self.fetches.is_repairing() {
+            store.set_queue_delay(id, chunk.queue_delay);
+        }
+        self.state.totals.header_bytes += encoded_bytes as u64;
+        Ok(entry)
+    }
+
+    /// Stores a record from the live stream or from the current repair.
     #[inline]
     pub fn handle_record(
         &mut self,
         context: &mut Context,
         store: &mut TrackStore,
+        entry: EntryId,
         record: &Record<'_>,
-        encoded_bytes: usize,
     ) -> Result<ReceivedRecord, CloseReason> {
-        let (id, entry) = self.resolve_alias(record.alias)?;
-        let (is_repair, next_seq) = (self.fetches.is_repairing(), &mut self.tracks[entry].next_seq);
+        let InboundTrack { id, ref mut next_seq, .. } = self.tracks[entry];
+        let is_repair = self.fetches.is_repairing();
         let seq = if is_repair {
             self.take_repair_seq(store, id)?
         } else if next_seq.0 < MAX_SEQ {
@@ -64,7 +91,7 @@ impl Requester {
         let totals = &mut self.state.totals;
         totals.frame_count += frame_count;
         totals.payload_bytes += payload_bytes;
-        totals.header_bytes += encoded_bytes as u64 - payload_bytes;
+        totals.header_bytes -= payload_bytes;
         context.statistics.add(Counter::FramesReceived, frame_count);
         context.statistics.add(Counter::PayloadBytesReceived, payload_bytes);
         if !is_new {
@@ -117,6 +144,9 @@ impl Requester {
         let next_seq = &mut self.tracks[entry].next_seq;
         if let Some(fetch_id) = fetch_id {
             self.fetches.check_id(fetch_id)?;
+            if gap.reason == GapReason::PublisherLost {
+                self.fetches.insert_cache_miss(fetch_id, gap.clone());
+            }
             self.advance_fetch(fetch_id, gap.seqs.end);
         } else if gap.seqs.start == *next_seq {
             *next_seq = gap.seqs.end;
@@ -127,12 +157,14 @@ impl Requester {
                 gap.seqs.start
             )));
         }
-        self.fetches.insert_gap(context.now, id, gap);
+        if gap.reason != GapReason::PublisherLost {
+            self.fetches.insert_gap(context.now, id, gap);
+        }
         self.events.push_back(RequesterEvent::RepairProgressed(id));
         Ok(())
     }
 
-    /// Loads the state for the records at the start of `input` into the CPU cache, and returns how many.
+    /// Loads the state for the chunks at the start of `input` into the CPU cache, and returns how many.
     /// It calls `prefetch_readers` for each track, so that the owner's cache misses overlap its own.
     #[inline]
     pub fn prefetch_records(
@@ -141,19 +173,19 @@ impl Requester {
         input: &[u8],
         prefetch_readers: impl Fn(TrackId, PrefetchStage),
     ) -> usize {
-        let (mut reader, mut aliases, mut record_count) =
+        let (mut reader, mut aliases, mut chunk_count) =
             (Reader::new(input), [Alias::default(); PREFETCH_LENGTH], 0);
-        while record_count < PREFETCH_LENGTH
-            && let Ok(record) = Record::decode(&mut reader)
+        while chunk_count < PREFETCH_LENGTH
+            && let Ok(chunk) = Chunk::decode(&mut reader)
         {
-            aliases[record_count] = record.alias;
-            record_count += 1;
+            aliases[chunk_count] = chunk.alias;
+            chunk_count += 1;
         }
         let mut ids = [None; PREFETCH_LENGTH];
-        for (id, alias) in ids.iter_mut().zip(&aliases[..record_count]) {
+        for (id, alias) in ids.iter_mut().zip(&aliases[..chunk_count]) {
             *id = self.aliases.get(alias).copied();
         }
-        for &(id, entry) in ids[..record_count].iter().flatten() {
+        for &(id, entry) in ids[..chunk_count].iter().flatten() {
             let track = &store[id];
             black_box((
                 track.alias,
@@ -164,13 +196,13 @@ impl Requester {
             ));
             prefetch_readers(id, PrefetchStage::Entries);
         }
-        for &(id, _) in ids[..record_count].iter().flatten() {
+        for &(id, _) in ids[..chunk_count].iter().flatten() {
             black_box(store[id].log.get_last_write());
             prefetch_readers(id, PrefetchStage::Targets);
         }
-        for &(id, _) in ids[..record_count].iter().flatten() {
+        for &(id, _) in ids[..chunk_count].iter().flatten() {
             store[id].log.prefetch_tail();
         }
-        record_count
+        chunk_count
     }
 }

@@ -1,12 +1,14 @@
 //! Inbound routes: `ANNOUNCE`, `UNPARK` and `WITHDRAW`.
 
 use super::{Requester, RequesterEvent};
+use crate::Timestamp;
 use crate::budget::SLICE_LENGTH;
 use crate::context::Context;
-use crate::interest::{RouteKey, RouteState, Routes};
+use crate::interest::{RouteKey, Routes};
 use crate::store::{EntryId, TrackEntry, TrackId, TrackStore};
+use crate::wire::RouteState;
 use crate::wire::{Announce, UnparkRun};
-use crate::{Alias, CloseCode, CloseReason, OriginFilter, Seq};
+use crate::{Alias, CloseCode, CloseReason, Scope, Seq};
 
 /// A track's inbound state on one session. It exists while it has a route, and is read-only outside
 /// its requester.
@@ -35,20 +37,17 @@ impl Requester {
         announce: &Announce,
     ) -> Result<(), CloseReason> {
         self.check_announce(announce)?;
-        let Announce { origin, alias, ref path, epoch, next_seq, is_detached, .. } = *announce;
-        let state = if is_detached { RouteState::Detached } else { RouteState::Live };
+        let Announce { scope, alias, ref path, epoch, next_seq, state, .. } = *announce;
+
         let entry = match self.aliases.get(&alias).copied() {
             Some((id, entry)) => {
                 let (track, inbound) = (&store[id], &self.tracks[entry]);
                 let is_same_track = track.epoch == epoch && track.path == *path;
-                (is_same_track && inbound.routes.get(origin) != Some(state) && inbound.next_seq <= next_seq)
-                    .then(|| {
-                        store.observe_announce(context.now, id, announce);
-                        entry
-                    })
+                let is_change = inbound.routes.get(scope) != Some(state) || announce.is_ended;
+                (is_same_track && is_change && inbound.next_seq <= next_seq).then_some(entry)
             }
             None => {
-                let id = store.insert_announced(context, announce);
+                let id = store.insert(context, announce);
                 self.tracks.find(id).is_none().then(|| {
                     let entry =
                         self.tracks.insert(InboundTrack { id, alias, next_seq, routes: Routes::default() });
@@ -62,18 +61,21 @@ impl Requester {
                 format!("ANNOUNCE of track {path} with `alias` {alias} conflicts with an earlier one");
             return Err(CloseReason::violation(detail));
         };
-        self.activate_route(store, entry, origin, next_seq, state);
+        store.observe_announce(context.now, self.tracks[entry].id, announce);
+        self.activate_route(store, entry, scope, next_seq, state);
         Ok(())
     }
 
-    fn check_announce(&self, Announce { origin, path, .. }: &Announce) -> Result<(), CloseReason> {
+    fn check_announce(&self, Announce { scope, path, alias, .. }: &Announce) -> Result<(), CloseReason> {
         let (code, detail) = if path.is_root() {
             (CloseCode::MalformedPath, "`/` is not a track path".into())
-        } else if !self.state.get_interest().get(*origin).covers(path) {
+        } else if !self.state.get_interest().get(*scope).covers(path) {
             (CloseCode::ProtocolViolation, format!("ANNOUNCE of track {path} is outside the interest set"))
         } else if !self.policy.publish.covers(path) {
             (CloseCode::Unauthorized, format!("track {path} is outside the publish grant"))
-        } else if self.state.count_routes() >= self.policy.max_routes {
+        } else if self.state.count_routes() >= self.policy.max_routes
+            && self.find_route(*scope, *alias).is_err()
+        {
             (
                 CloseCode::TooManyRoutes,
                 format!("track {path} exceeds the limit of {} routes", self.policy.max_routes),
@@ -86,24 +88,26 @@ impl Requester {
 
     pub(super) fn handle_unpark(
         &mut self,
+        now: Timestamp,
         store: &mut TrackStore,
-        origin: OriginFilter,
+        scope: Scope,
+        new_state: RouteState,
         runs: &[UnparkRun],
     ) -> Result<(), CloseReason> {
         let aliases = runs.iter().flat_map(UnparkRun::iter_aliases).take(SLICE_LENGTH);
         store.prefetch_tracks(&Vec::from_iter(aliases.filter_map(|alias| Some(self.aliases.get(&alias)?.0))));
         for run in runs {
             for alias in run.iter_aliases() {
-                let (id, entry, state) = self.find_route(origin, alias)?;
+                let (id, entry, state) = self.find_route(scope, alias)?;
                 let path = &store[id].path;
-                if state.is_active() || !self.state.get_interest().get(origin).covers(path) {
+                if state.is_active() || !self.state.get_interest().get(scope).covers(path) {
                     return Err(CloseReason::violation(format!(
                         "UNPARK of track {path}, which is active or uncovered"
                     )));
                 }
                 let join = run.join.unwrap_or_default();
-                store.observe_join_point(id, join);
-                self.activate_route(store, entry, origin, join.seq, RouteState::Live);
+                store.observe_join_point(id, join, now);
+                self.activate_route(store, entry, scope, join.seq, new_state);
             }
         }
         Ok(())
@@ -113,26 +117,27 @@ impl Requester {
         &mut self,
         store: &mut TrackStore,
         entry: EntryId,
-        origin: OriginFilter,
+        scope: Scope,
         min_next_seq: Seq,
         state: RouteState,
     ) {
-        self.set_route(store, entry, origin, Some(state));
+        self.set_route(store, entry, scope, Some(state));
         let InboundTrack { id, next_seq, .. } = &mut self.tracks[entry];
         *next_seq = min_next_seq.max(*next_seq);
         store.observe_inbound_route(*id, *next_seq);
+        self.fetches.clear_cache_misses(*id);
         self.parked_paths.clear();
-        self.events.push_back(RequesterEvent::RouteActivated { track: *id, entry, origin });
+        self.events.push_back(RequesterEvent::RouteActivated { track: *id, entry, scope });
     }
 
     pub(super) fn handle_withdraw(
         &mut self,
         store: &mut TrackStore,
-        origin: OriginFilter,
+        scope: Scope,
         alias: Alias,
     ) -> Result<(), CloseReason> {
-        let (id, entry, state) = self.find_route(origin, alias)?;
-        self.set_route(store, entry, origin, None);
+        let (id, entry, state) = self.find_route(scope, alias)?;
+        self.set_route(store, entry, scope, None);
         let is_last = self.tracks[entry].routes.is_empty();
         if is_last {
             self.tracks.remove(entry);
@@ -147,15 +152,11 @@ impl Requester {
         Ok(())
     }
 
-    fn find_route(
-        &self,
-        origin: OriginFilter,
-        alias: Alias,
-    ) -> Result<(TrackId, EntryId, RouteState), CloseReason> {
+    fn find_route(&self, scope: Scope, alias: Alias) -> Result<(TrackId, EntryId, RouteState), CloseReason> {
         let ids = self.aliases.get(&alias);
-        let route = ids.and_then(|&(id, entry)| Some((id, entry, self.tracks[entry].routes.get(origin)?)));
+        let route = ids.and_then(|&(id, entry)| Some((id, entry, self.tracks[entry].routes.get(scope)?)));
         route.ok_or_else(|| {
-            CloseReason::violation(format!("no route has `origin` {origin} and `alias` {alias}"))
+            CloseReason::violation(format!("no route has `scope` {scope} and `alias` {alias}"))
         })
     }
 
@@ -163,10 +164,10 @@ impl Requester {
         &mut self,
         store: &TrackStore,
         entry: EntryId,
-        origin: OriginFilter,
+        scope: Scope,
         state: Option<RouteState>,
     ) {
         let InboundTrack { id, alias, routes, .. } = &mut self.tracks[entry];
-        self.state.set_route(routes, RouteKey { origin, alias: *alias, epoch: store[*id].epoch }, state);
+        self.state.set_route(routes, RouteKey { scope, alias: *alias, epoch: store[*id].epoch }, state);
     }
 }

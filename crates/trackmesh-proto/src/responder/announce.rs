@@ -1,6 +1,7 @@
 //! Outbound routes: announcements, unparking, withdrawals and `SYNCED` (E5 to E7, D3).
 
-use smallvec::{SmallVec, smallvec};
+use crate::wire::RouteState;
+use smallvec::SmallVec;
 
 use super::cursor::{CursorState, QueueState};
 use super::scheduler::Class;
@@ -8,11 +9,11 @@ use super::{Cursor, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
-use crate::interest::{Availability, RouteState};
+use crate::interest::Availability;
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
-use crate::wire::{Announce, PlaneKind, PlaneMessage, UnparkRun};
-use crate::{OriginFilter, OriginId, Prefix, Seq};
+use crate::wire::{TrackMessage, UnparkRun};
+use crate::{Prefix, Scope, Seq};
 
 /// The epochs of its paths can extend a slice without limit. `UNPARK` takes at most 39 bytes for a
 /// track, so this bounds both the work of a call and the excess of its batch.
@@ -21,12 +22,12 @@ const MAX_VISIT_COUNT: usize = 2 * SLICE_LENGTH;
 /// The output for one slice of tracks. `UNPARK` comes last, so that consecutive aliases form runs.
 struct RouteOutput<'a, 'b> {
     batch: &'a mut Batch<'b>,
-    unparked: Vec<(OriginFilter, UnparkRun)>,
+    unparked: Vec<((Scope, RouteState), UnparkRun)>,
 }
 
 impl RouteOutput<'_, '_> {
-    fn finish(mut self, plane: PlaneKind) {
-        self.unparked.sort_unstable_by_key(|(origin, run)| (*origin, run.alias));
+    fn finish(mut self) {
+        self.unparked.sort_unstable_by_key(|(key, run)| (*key, run.alias));
         for routes in self.unparked.chunk_by(|left, right| left.0 == right.0) {
             let mut runs: Vec<UnparkRun> = Vec::new();
             for (_, run) in routes {
@@ -39,55 +40,50 @@ impl RouteOutput<'_, '_> {
                     _ => runs.push(*run),
                 }
             }
-            self.batch.write_message(plane, PlaneMessage::Unpark { origin: routes[0].0, runs });
+            let (scope, state) = routes[0].0;
+            self.batch.write_message(TrackMessage::Unpark { scope, state, runs });
         }
     }
 }
 
 impl Responder {
     /// Returns whether the peer's `prefix` still awaits `SYNCED`.
-    pub fn has_listing(&self, origin: OriginFilter, prefix: &Prefix) -> bool {
-        self.listings.contains(&(origin, prefix.clone()))
+    pub fn has_listing(&self, scope: Scope, prefix: &Prefix) -> bool {
+        self.listings.contains(&(scope, prefix.clone()))
     }
 
     /// Lets the listing of the peer's `prefix` end with `SYNCED`, because `origins` are all synced.
-    pub fn allow_synced(
-        &mut self,
-        context: &mut Context,
-        origin: OriginFilter,
-        prefix: Prefix,
-        origins: &[OriginId],
-    ) {
-        if self.listings.allow_synced((origin, prefix), origins) {
-            context.urgent.push(self.channel.slot);
+    pub fn allow_synced(&mut self, context: &mut Context, scope: Scope, prefix: Prefix, scopes: &[Scope]) {
+        if self.listings.allow_synced((scope, prefix), scopes) {
+            context.urgent.push(self.slot);
         }
     }
 
-    /// Schedules an announcement of `track`, which the peer's `prefix` covers, unless its route has `state`.
+    /// Schedules an announcement of `track`, which the peer's `prefix` covers, unless the peer has its `state`.
     pub fn schedule_announcement(
         &mut self,
         context: &mut Context,
         (id, track): (TrackId, &Track),
-        (origin, prefix): (OriginFilter, &Prefix),
+        (scope, prefix): (Scope, &Prefix),
         state: RouteState,
     ) {
-        if self.cursors.get(id).is_some_and(|cursor| cursor.routes.get(origin) == Some(state)) {
+        if self.cursors.get(id).is_some_and(|cursor| !cursor.needs_announcement(track, scope, state)) {
             return;
         }
         self.scheduled_epochs.extend(track.path_id.map(|path_id| (path_id, id)));
-        if self.state.get_synced().get(origin).covers(&track.path) {
+        if self.state.get_synced().get(scope).covers(&track.path) {
             self.listings.insert_changed_track(id);
         } else {
-            self.listings.insert_listed_track((origin, prefix.clone()), id);
+            self.listings.insert_listed_track((scope, prefix.clone()), id);
         }
-        context.urgent.push(self.channel.slot);
+        context.urgent.push(self.slot);
     }
 
     /// Schedules the withdrawal of a cursor's route from `origin`, if that is active.
-    pub fn schedule_withdrawal(&mut self, context: &mut Context, entry: EntryId, origin: OriginFilter) {
-        if self.cursors[entry].routes.is_active(origin) {
+    pub fn schedule_withdrawal(&mut self, context: &mut Context, entry: EntryId, scope: Scope) {
+        if self.cursors[entry].routes.is_active(scope) {
             self.listings.insert_changed_track(self.cursors[entry].track);
-            context.urgent.push(self.channel.slot);
+            context.urgent.push(self.slot);
         }
     }
 
@@ -108,7 +104,7 @@ impl Responder {
             self.reconcile_routes(context, provider, id, is_sorted, &mut output);
             visit_count += 1;
         }
-        output.finish(self.channel.plane);
+        output.finish();
         self.write_synced(context, provider, batch);
         if !self.listings.has_output() {
             self.scheduled_epochs.clear();
@@ -120,15 +116,15 @@ impl Responder {
     }
 
     fn write_synced(&mut self, context: &mut Context, provider: &impl TrackProvider, batch: &mut Batch<'_>) {
-        let Some((scope, origins)) = self.listings.finish_slice() else { return };
+        let Some((key, scopes)) = self.listings.finish_slice() else { return };
         // A marker or a path change may have unsynced an upstream while the listing waited for the socket.
-        if origins.iter().all(|origin| provider.is_synced(*origin, &scope.1)) {
-            self.listings.remove(&scope);
-            let (origin, prefix) = scope;
-            self.state.mark_synced(context, origin, prefix.clone());
-            batch.write_message(self.channel.plane, PlaneMessage::Synced { origin, prefix });
+        if scopes.iter().all(|scope| provider.is_synced(*scope, &key.1)) {
+            self.listings.remove(&key);
+            let (scope, prefix) = key;
+            self.state.mark_synced(context, scope, prefix.clone());
+            batch.write_message(TrackMessage::Synced { scope, prefix });
         } else {
-            self.events.push_back(ResponderEvent::ListingUnsynced { origin: scope.0, prefix: scope.1 });
+            self.events.push_back(ResponderEvent::ListingUnsynced { scope: key.0, prefix: key.1 });
         }
     }
 
@@ -142,69 +138,75 @@ impl Responder {
         output: &mut RouteOutput<'_, '_>,
     ) {
         let Some(track) = provider.get_store().get(id) else { return };
-        let origins: SmallVec<[OriginFilter; 2]> = match self.policy.names_origins {
-            true => track.origins.iter().copied().map(OriginFilter::from).collect(),
-            false => smallvec![OriginFilter::ANY],
-        };
+        let mut scopes = SmallVec::<[Scope; 2]>::new();
+        for class in self.classes.iter() {
+            match self.policy.names_origins {
+                true => scopes.extend(track.origins.iter().map(|origin| Scope::new(*origin, class))),
+                false => scopes.push(Scope::ANY.with_class(class)),
+            }
+        }
         let mut entry = self.cursors.find(id);
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
-        let mut remaining: SmallVec<[(OriginFilter, Availability); 2]> = SmallVec::new();
-        for origin in origins.iter().copied() {
-            let availability = provider.get_availability(id, origin);
-            let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(origin));
+        let mut remaining: SmallVec<[(Scope, Availability); 2]> = SmallVec::new();
+        for scope in scopes.iter().copied() {
+            let availability = provider.get_availability(id, scope);
+            let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
             let Some(state) = availability.to_announced_state().filter(|state| {
-                old_state != Some(*state) && self.state.get_interest().get(origin).covers(&track.path)
+                entry.is_none_or(|entry| self.cursors[entry].needs_announcement(track, scope, *state))
+                    && self.state.get_interest().get(scope).covers(&track.path)
             }) else {
-                remaining.push((origin, availability));
+                remaining.push((scope, availability));
                 continue;
             };
-            if entry.is_none() && !is_sorted && self.schedule_older_epochs(provider.get_store(), id, origin) {
+            if old_state.is_none() && self.state.count_routes() >= self.policy.max_routes {
+                self.events.push_back(ResponderEvent::RouteRefused { scope, path: track.path.clone() });
+                continue;
+            }
+            if entry.is_none() && !is_sorted && self.schedule_older_epochs(provider.get_store(), id, scope) {
                 return;
             }
             let entry =
                 *entry.get_or_insert_with(|| self.cursors.insert(Cursor { track: id, ..Cursor::default() }));
-            let is_detached = state == RouteState::Detached;
-            if is_detached && self.defer_route_change(context, entry, origin) {
-                continue;
-            }
             // `UNPARK` is written later, so it must be the track's only message in this slice.
-            let may_unpark = old_state == Some(RouteState::Parked) && origins.len() == 1 && !is_detached;
-            let unpark_run = self.position_cursor(context, provider, track, entry).filter(|_| may_unpark);
+            let is_unused = |other: &Scope| {
+                self.cursors[entry].routes.get(*other).is_none()
+                    && !self.state.get_interest().get(*other).covers(&track.path)
+            };
+            let may_unpark = old_state == Some(RouteState::Parked)
+                && scopes.iter().all(|other| *other == scope || is_unused(other));
+            let unpark_run =
+                self.position_cursor(context, provider, track, entry, scope).filter(|_| may_unpark);
             let next_seq = self.cursors[entry].next_seq;
             if let Some(run) = unpark_run {
-                output.unparked.push((origin, run));
+                output.unparked.push(((scope, state), run));
                 context.statistics.increment(Counter::RoutesUnparked);
             } else {
-                let Track { alias, epoch, join, is_ended, .. } = *track;
-                let (path, age) = (track.path.clone(), track.get_age(context.now));
-                let announce =
-                    Announce { origin, alias, path, epoch, age, join, is_ended, is_detached, next_seq };
-                output.batch.write_message(self.channel.plane, PlaneMessage::Announce(announce));
+                self.cursors[entry].is_end_announced = track.is_ended;
+                let announce = track.to_announce(context.now, scope, state, next_seq);
+                output.batch.write_message(TrackMessage::Announce(announce));
                 context.statistics.increment(Counter::RoutesAnnounced);
             }
             if next_seq < track.known_end {
                 self.enqueue_cursor(context, entry, Class::Join);
             }
-            self.set_route(context.now, track, entry, origin, Some(state));
+            self.set_route(context.now, track, entry, scope, Some(state));
         }
         let Some(entry) = entry else { return };
-        for (origin, availability) in remaining {
-            if self.try_withdraw_route(context, provider, entry, origin, availability) {
-                output
-                    .batch
-                    .write_message(self.channel.plane, PlaneMessage::Withdraw { origin, alias: track.alias });
+        for (scope, availability) in remaining {
+            if self.try_withdraw_route(context, provider, entry, scope, availability) {
+                output.batch.write_message(TrackMessage::Withdraw { scope, alias: track.alias });
             }
         }
     }
 
     /// If other epochs of the path of the new track `id` have no active route, queues them all, oldest
-    /// first, and returns true. A subscriber that has started one epoch would pass over an older one (D10).
-    fn schedule_older_epochs(&mut self, store: &TrackStore, id: TrackId, origin: OriginFilter) -> bool {
+    /// first, and returns true. A subscriber that has started one epoch would pass over an older one (S3).
+    fn schedule_older_epochs(&mut self, store: &TrackStore, id: TrackId, scope: Scope) -> bool {
         let (path, Some(path_id)) = (&store[id].path, store[id].path_id) else { return false };
         let keys = (path_id, TrackId::default())..=(path_id, TrackId::MAX);
         let scheduled = Vec::from_iter(self.scheduled_epochs.extract_if(keys, |_| true).map(|key| key.1));
         // Once the path is listed, an epoch needs an announcement only if one has been scheduled.
-        let mut ids = match self.state.get_synced().get(origin).covers(path) {
+        let mut ids = match self.state.get_synced().get(scope).covers(path) {
             true => Vec::from_iter(scheduled.into_iter().chain(store.get_initial_track(path_id))),
             false => Vec::from_iter(store.get_index().iter_epochs(path)),
         };
@@ -217,7 +219,7 @@ impl Responder {
             return false;
         }
         ids.push(id);
-        ids.sort_unstable_by_key(|other| store[*other].get_epoch_order());
+        ids.sort_unstable_by_key(|other| (store[*other].get_start_time(), store[*other].alias));
         ids.dedup();
         self.listings.prepend_epochs(&ids);
         true
@@ -231,12 +233,17 @@ impl Responder {
         provider: &impl TrackProvider,
         track: &Track,
         entry: EntryId,
+        scope: Scope,
     ) -> Option<UnparkRun> {
         let resume_seq = self.resume_cursors.remove(track).unwrap_or_default();
         let cursor = &mut self.cursors[entry];
         let (old_seq, join) = (cursor.next_seq, track.join);
-        if !cursor.routes.has_active() {
-            let start_seq = old_seq.max(provider.get_start_seq(track));
+        if !cursor.routes.has_live_stream() {
+            let start_seq = old_seq.max(if cursor.routes.get(scope).is_none() {
+                provider.get_start_seq(context, track, scope)
+            } else {
+                join.seq
+            });
             context.statistics.add(Counter::ResumeCursorsUsed, (resume_seq > start_seq).into());
             cursor.next_seq = start_seq.max(resume_seq);
             cursor.state = if cursor.next_seq == join.seq { CursorState::Joining } else { CursorState::Live };
@@ -252,12 +259,12 @@ impl Responder {
     }
 
     /// Returns whether an active route has records queued, and if so examines it again after them.
-    /// They may exist nowhere else, so they go before any message that interrupts the track.
-    fn defer_route_change(&mut self, context: &mut Context, entry: EntryId, origin: OriginFilter) -> bool {
+    /// They may exist nowhere else, so they go before the withdrawal.
+    fn defer_withdrawal(&mut self, context: &mut Context, entry: EntryId, scope: Scope) -> bool {
         let cursor = &mut self.cursors[entry];
-        let is_deferred = cursor.queue_state != QueueState::Idle && cursor.routes.is_active(origin);
+        let is_deferred = cursor.queue_state != QueueState::Idle && cursor.routes.is_active(scope);
         if is_deferred {
-            cursor.queue_state = QueueState::BeforeRouteChange;
+            cursor.queue_state = QueueState::BeforeWithdrawal;
             context.statistics.increment(Counter::WithdrawalsDeferred);
         }
         is_deferred
@@ -269,17 +276,18 @@ impl Responder {
         context: &mut Context,
         provider: &impl TrackProvider,
         entry: EntryId,
-        origin: OriginFilter,
+        scope: Scope,
         availability: Availability,
     ) -> bool {
         let Cursor { track: id, ref routes, changed_at, .. } = self.cursors[entry];
-        let counter = match routes.get(origin) {
+        let counter = match routes.get(scope) {
             Some(RouteState::Parked) if context.now >= changed_at + context.timers.park_duration => {
                 Counter::RoutesForgotten
             }
-            Some(RouteState::Live | RouteState::Detached) if availability == Availability::Gone => {
-                if provider.get_availability(id, OriginFilter::ANY) != Availability::Live
-                    && self.defer_route_change(context, entry, origin)
+            Some(state) if state.is_active() && availability == Availability::Gone => {
+                if provider.get_availability(id, Scope::ANY.with_class(scope.get_class()))
+                    != Availability::Live
+                    && self.defer_withdrawal(context, entry, scope)
                 {
                     return false;
                 }
@@ -288,7 +296,7 @@ impl Responder {
             _ => return false,
         };
         context.statistics.increment(counter);
-        self.deactivate_route(context, &provider.get_store()[id], entry, origin, None);
+        self.deactivate_route(context, &provider.get_store()[id], entry, scope, None);
         true
     }
 }

@@ -3,9 +3,10 @@
 use super::scheduler::Class;
 use super::{Responder, ResponderEvent};
 use crate::context::Context;
-use crate::interest::{RouteKey, RouteState, Routes};
+use crate::interest::{RouteKey, Routes};
 use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId};
-use crate::{OriginFilter, Seq, Timestamp};
+use crate::wire::RouteState;
+use crate::{Scope, Seq, Timestamp};
 
 /// It outlives its routes by `park_duration`, so that an edit that crosses a withdrawal causes no
 /// duplicate. It is read-only outside its responder.
@@ -20,6 +21,8 @@ pub(crate) struct Cursor {
     pub(super) state: CursorState,
     pub(super) queue_state: QueueState,
     pub has_fetches: bool,
+    /// Whether an `ANNOUNCE` has said that the track has ended.
+    pub(super) is_end_announced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -37,8 +40,8 @@ pub(super) enum QueueState {
     Idle,
     /// The cursor is in one of the scheduler's queues.
     Queued,
-    /// It is queued, and a withdrawal or the announcement of a detached route waits for its records.
-    BeforeRouteChange,
+    /// It is queued, and a withdrawal waits for its records.
+    BeforeWithdrawal,
 }
 
 impl TrackEntry for Cursor {
@@ -49,10 +52,10 @@ impl TrackEntry for Cursor {
 }
 
 impl Cursor {
-    /// Returns whether the cursor has a fetch, or an active route that is behind `end`.
+    /// Returns whether the cursor has a fetch, or a live stream that is behind `end`.
     #[inline]
     pub(super) fn needs_records_below(&self, end: Seq) -> bool {
-        self.has_fetches || (self.next_seq < end && self.routes.has_active())
+        self.has_fetches || (self.next_seq < end && self.routes.has_live_stream())
     }
 
     /// Returns the class of records that have become available, by a repair if `is_repair`.
@@ -63,6 +66,12 @@ impl Cursor {
             CursorState::Live if is_repair || self.has_fetches => Class::Backlog,
             CursorState::Live => Class::Live,
         }
+    }
+
+    /// Returns whether the peer lacks the `state` of its route in `scope`, or the end of `track` (S3).
+    pub(super) fn needs_announcement(&self, track: &Track, scope: Scope, state: RouteState) -> bool {
+        self.routes.get(scope) != Some(state)
+            || (track.is_ended && !self.is_end_announced && self.next_seq <= track.join.seq)
     }
 
     /// Returns whether [`Responder::expire_cursor`] will at some time change the cursor.
@@ -77,14 +86,14 @@ impl Responder {
         now: Timestamp,
         track: &Track,
         entry: EntryId,
-        origin: OriginFilter,
+        scope: Scope,
         state: Option<RouteState>,
     ) {
         let cursor = &mut self.cursors[entry];
         cursor.changed_at = now;
         self.state.set_route(
             &mut cursor.routes,
-            RouteKey { origin, alias: track.alias, epoch: track.epoch },
+            RouteKey { scope, alias: track.alias, epoch: track.epoch },
             state,
         );
         self.report_cursor(entry);
@@ -96,24 +105,24 @@ impl Responder {
         context: &mut Context,
         track: &Track,
         entry: EntryId,
-        origin: OriginFilter,
+        scope: Scope,
         state: Option<RouteState>,
     ) {
         if self.cursors[entry].has_fetches {
             self.enqueue_cursor(context, entry, Class::Backlog);
         }
-        self.set_route(context.now, track, entry, origin, state);
+        self.set_route(context.now, track, entry, scope, state);
     }
 
     pub(super) fn report_cursor(&mut self, entry: EntryId) {
         let cursor = &self.cursors[entry];
-        let reader = cursor.needs_records_below(Seq::MAX).then_some(entry);
+        let reader = (cursor.has_fetches || cursor.routes.has_active()).then_some(entry);
         self.events.push_back(ResponderEvent::CursorChanged { track: cursor.track, reader });
     }
 
     pub(super) fn enqueue_cursor(&mut self, context: &mut Context, entry: EntryId, class: Class) {
         self.scheduler.push(class, entry, &mut self.cursors[entry]);
-        context.urgent.push(self.channel.slot);
+        context.urgent.push(self.slot);
     }
 
     /// Queues a cursor that waits for a missing record of `track`, so that it looks for it again (D5).
@@ -132,7 +141,7 @@ impl Responder {
         }
         if cursor.routes.has_parked() {
             self.listings.insert_changed_track(cursor.track);
-            context.deferred.push(self.channel.slot);
+            context.deferred.push(self.slot);
         }
         let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle;
         if is_unused {
@@ -144,7 +153,7 @@ impl Responder {
     /// See [`Readers::list_read_seqs`].
     pub fn list_cursor_seqs(&self, track: &Track, entry: EntryId, seqs: &mut Vec<Seq>) {
         let cursor = &self.cursors[entry];
-        if cursor.next_seq < track.head_seq && cursor.routes.has_active() {
+        if cursor.next_seq < track.head_seq && cursor.routes.has_live_stream() {
             seqs.push(cursor.next_seq);
         }
         if cursor.has_fetches {

@@ -1,17 +1,19 @@
 //! The responder's side of the cut, and its markers (E2, E3).
 
+use crate::PrefixSet;
+use crate::wire::RouteState;
 use std::ops::Range;
 
 use super::{Responder, ResponderEvent};
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
-use crate::interest::{Cut, CutStep, RouteState};
+use crate::interest::{Cut, CutStep};
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore};
 use crate::timer::Timer;
-use crate::wire::{Edit, PlaneMessage};
-use crate::{CloseReason, EditId, OriginFilter, Path, Timestamp};
+use crate::wire::{Edit, TrackMessage};
+use crate::{CloseReason, EditId, Path, Scope, Timestamp};
 
 /// A listing is served up to twice, each time at about the cost of its prefix's cut, and a driver may
 /// decode two slices of input for each batch.
@@ -41,15 +43,23 @@ impl Responder {
             self.edit_validator.push_part(&self.policy, &self.state, edit_id, is_last, part)?
         {
             self.check_edit_rate(context.now)?;
+            self.classes.insert(edit.scope.get_class());
+            self.edit_parameters = edit.parameters.clone();
             (self.cut, self.last_edit_at) = (Some((Cut::new(edit), edit_id).into()), context.now);
             context.statistics.increment(Counter::EditsReceived);
         }
         self.advance_cut(context, store)
     }
 
-    /// Starts to apply an edit that gets no `MARKER`. [`Self::advance_cut`] must follow.
-    pub fn start_cut(&mut self, edit: Edit) {
-        self.cut = Some((Cut::new(edit), self.state.last_edit_id).into());
+    /// Starts to cut each interest set to `grant`, with no `MARKER`. [`Self::advance_cut`] must follow.
+    pub fn restrict_interest(&mut self, grant: &PrefixSet) {
+        self.grant_edits = self
+            .state
+            .get_interest()
+            .iter()
+            .map(|(scope, prefixes)| Edit::restrict(scope, prefixes, grant))
+            .collect();
+        self.cut = Some((Cut::new(Edit::new(Scope::ANY)), self.state.last_edit_id).into());
     }
 
     /// Returns whether an edit is partly applied. [`Self::advance_cut`] must then precede further input.
@@ -80,30 +90,31 @@ impl Responder {
     pub fn advance_cut(&mut self, context: &mut Context, store: &TrackStore) -> Result<(), CloseReason> {
         while let Some((cut, edit_id)) = self.cut.as_deref_mut() {
             if !context.budget.has_capacity() {
-                context.schedule_work(Timer::Input(self.channel.slot));
+                context.schedule_work(Timer::Input(self.slot));
                 break;
             }
-            let origin = cut.get_origin();
+            let scope = cut.get_scope();
             context.budget.spend(Work::Visit, 1);
             match self.state.advance_cut(cut)? {
                 None => {}
-                Some(CutStep::Uncovered(paths)) => self.uncover_paths(context, store, origin, paths),
+                Some(CutStep::Uncovered(paths)) => self.uncover_paths(context, store, scope, paths),
                 Some(CutStep::Added(prefix)) => {
-                    self.listings.insert((origin, prefix.clone()), self.state.get_synced().get(origin));
-                    self.events.push_back(ResponderEvent::PrefixAdded { origin, prefix });
+                    self.listings.insert((scope, prefix.clone()), self.state.get_synced().get(scope));
+                    self.events.push_back(ResponderEvent::PrefixAdded { scope, prefix });
                     context.budget.spend(Work::Change, 1);
                 }
                 Some(CutStep::Removed(prefix)) => {
-                    if !self.state.get_interest().get(origin).contains(&prefix) {
-                        self.listings.remove(&(origin, prefix.clone()));
+                    if !self.state.get_interest().get(scope).contains(&prefix) {
+                        self.listings.remove(&(scope, prefix.clone()));
                     }
-                    self.events.push_back(ResponderEvent::PrefixRemoved { origin, prefix });
+                    self.events.push_back(ResponderEvent::PrefixRemoved { scope, prefix });
                     context.budget.spend(Work::Change, 1);
                 }
                 Some(CutStep::Finished) => {
-                    self.state.last_edit_id = *edit_id;
-                    self.cut = None;
-                    context.urgent.push(self.channel.slot);
+                    self.state.count_edit(scope, *edit_id);
+                    self.cut =
+                        self.grant_edits.pop().map(|edit| (Cut::new(edit), self.state.last_edit_id).into());
+                    context.urgent.push(self.slot);
                 }
             }
         }
@@ -111,46 +122,34 @@ impl Responder {
     }
 
     /// Parks a few routes at once. The marker does not wait for more.
-    fn uncover_paths(
-        &mut self,
-        context: &mut Context,
-        store: &TrackStore,
-        origin: OriginFilter,
-        paths: Range<Path>,
-    ) {
-        let ids = Vec::from_iter(store.get_index().iter_range(origin, paths.clone()).take(SLICE_LENGTH));
+    fn uncover_paths(&mut self, context: &mut Context, store: &TrackStore, scope: Scope, paths: Range<Path>) {
+        let ids = Vec::from_iter(store.get_index().iter_range(scope, paths.clone()).take(SLICE_LENGTH));
         if ids.len() < SLICE_LENGTH {
-            return self.park_routes(context, store, origin, &ids);
+            return self.park_routes(context, store, scope, &ids);
         }
         self.send_buffer.set_open(false);
-        self.uncovered_paths.insert((origin, paths.start)..(origin, paths.end));
+        self.uncovered_paths.insert((scope, paths.start)..(scope, paths.end));
     }
 
     /// Parks uncovered routes. Returns whether all are parked, before which the session gets no record.
     #[inline]
     pub(super) fn park_uncovered_routes(&mut self, context: &mut Context, store: &TrackStore) -> bool {
         while context.budget.has_capacity()
-            && let Some((origin, ids)) = store.get_index().take_slice(&mut self.uncovered_paths)
+            && let Some((scope, ids)) = store.get_index().take_slice(&mut self.uncovered_paths)
         {
-            self.park_routes(context, store, origin, &ids);
+            self.park_routes(context, store, scope, &ids);
         }
         self.uncovered_paths.is_empty()
     }
 
-    fn park_routes(
-        &mut self,
-        context: &mut Context,
-        store: &TrackStore,
-        origin: OriginFilter,
-        ids: &[TrackId],
-    ) {
+    fn park_routes(&mut self, context: &mut Context, store: &TrackStore, scope: Scope, ids: &[TrackId]) {
         context.budget.spend(Work::Visit, ids.len());
         store.prefetch_tracks(ids);
         for id in ids {
             let Some(entry) = self.cursors.find(*id) else { continue };
-            match self.cursors[entry].routes.get(origin) {
-                Some(RouteState::Live | RouteState::Detached) => {
-                    self.deactivate_route(context, &store[*id], entry, origin, Some(RouteState::Parked));
+            match self.cursors[entry].routes.get(scope) {
+                Some(state) if state.is_active() => {
+                    self.deactivate_route(context, &store[*id], entry, scope, Some(RouteState::Parked));
                     context.statistics.increment(Counter::RoutesParked);
                 }
                 // The park duration runs from the last coverage, even one too brief to unpark the route.
@@ -158,7 +157,7 @@ impl Responder {
                 Some(RouteState::Parked) if store[*id].has_inbound_route => {
                     self.cursors[entry].changed_at = context.now
                 }
-                Some(RouteState::Parked) | None => {}
+                _ => {}
             }
         }
     }
@@ -166,7 +165,7 @@ impl Responder {
     pub fn write_markers(&mut self, batch: &mut Batch<'_>) {
         while self.last_marker_id < self.state.last_edit_id && batch.has_capacity() {
             self.last_marker_id += 1;
-            batch.write_message(self.channel.plane, PlaneMessage::Marker { edit_id: self.last_marker_id });
+            batch.write_message(TrackMessage::Marker { edit_id: self.last_marker_id });
         }
     }
 }

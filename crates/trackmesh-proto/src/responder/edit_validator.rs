@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::ResponderPolicy;
 use crate::interest::DirectionState;
 use crate::wire::Edit;
-use crate::{CloseCode, CloseReason, EditId, OriginFilter, Timestamp};
+use crate::{CloseCode, CloseReason, EditId, Timestamp};
 
 /// A burst of edits may use this much of the rate's allowance.
 const EDIT_BURST_DURATION: Duration = Duration::from_secs(10);
@@ -45,11 +45,11 @@ impl EditValidator {
                 format!("`edit_id` is {edit_id}, expected {expected}"),
             ));
         }
-        let edit = self.partial_edit.get_or_insert(Edit::new(part.origin));
-        if (part.origin == OriginFilter::ANY) == policy.names_origins || edit.origin != part.origin {
+        let edit = self.partial_edit.get_or_insert(Edit::new(part.scope));
+        if part.scope.get_origin().is_none() == policy.names_origins || edit.scope != part.scope {
             return Err(CloseReason::violation(format!(
-                "EDIT has `origin` {}, which is invalid here",
-                part.origin
+                "EDIT has `scope` {}, which is invalid here",
+                part.scope
             )));
         }
         if let Some(prefix) = part.add.iter().find(|prefix| !policy.subscribe.covers(prefix)) {
@@ -58,6 +58,7 @@ impl EditValidator {
         }
         edit.remove.append(&mut part.remove);
         edit.add.append(&mut part.add);
+        edit.parameters = part.parameters;
         let old_count = state.get_interest().len();
         let prefix_count =
             (old_count.saturating_sub(edit.remove.len()) + edit.add.len()).max(edit.remove.len());

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::limits::MAX_FETCHES_PER_TRACK;
 use crate::statistics::Counter;
 use crate::store::{EntryId, TrackId, TrackStore};
-use crate::wire::{Fetch, FetchRange, PlaneMessage};
+use crate::wire::{Fetch, FetchRange, TrackMessage};
 use crate::{CloseCode, CloseReason, FetchId};
 
 #[derive(Debug, Default)]
@@ -66,7 +66,7 @@ impl Responder {
 
     fn cancel_fetch(&mut self, context: &mut Context, fetch_id: FetchId) {
         self.fetches.cancelled_ids.push(fetch_id);
-        context.urgent.push(self.channel.slot);
+        context.urgent.push(self.slot);
     }
 
     pub fn write_cancellations(&mut self, context: &mut Context, batch: &mut Batch<'_>) {
@@ -74,7 +74,7 @@ impl Responder {
             && let Some(fetch_id) = self.fetches.cancelled_ids.pop()
         {
             self.fetches.count -= 1;
-            batch.write_message(self.channel.plane, PlaneMessage::Cancelled { fetch_id });
+            batch.write_message(TrackMessage::Cancelled { fetch_id });
             context.statistics.increment(Counter::FetchesCancelled);
         }
     }
@@ -90,7 +90,7 @@ impl Responder {
         let id = self.cursors[entry].track;
         let mut jobs = self.fetches.by_track.remove(&id).unwrap_or_default();
         jobs.retain_mut(|job| {
-            if !self.cursors[entry].routes.is_active(job.origin) {
+            if !(self.cursors[entry].routes.is_active(job.scope) && job.scope.has_records()) {
                 self.cancel_fetch(context, job.fetch_id);
                 return false;
             }
@@ -118,16 +118,17 @@ impl Responder {
                 let run = record.get_run(job.seqs.end - job.seqs.start, batch.count_free_bytes());
                 let seqs = job.seqs.start..job.seqs.start + run.record_count;
                 job.seqs.start = seqs.end;
-                batch.write_message(
-                    self.channel.plane,
-                    PlaneMessage::Repair { fetch_id, alias: track.alias, seqs },
+                batch.write_message(TrackMessage::Repair { fetch_id, alias: track.alias, seqs });
+                count_run(
+                    &run,
+                    batch.write_chunk(&run.to_chunk(track.alias, 0)),
+                    &mut self.state,
+                    &mut context.statistics,
                 );
-                batch.write_records(run.bytes);
-                count_run(&run, &mut self.state, &mut context.statistics);
             } else {
                 let missing = MissingRecords {
                     track: id,
-                    origins: smallvec![job.origin],
+                    scopes: smallvec![job.scope],
                     seqs: job.seqs.clone(),
                     is_joining: false,
                 };

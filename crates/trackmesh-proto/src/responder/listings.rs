@@ -8,18 +8,18 @@ use smallvec::SmallVec;
 use crate::budget::SLICE_LENGTH;
 use crate::interest::InterestSet;
 use crate::store::{TrackId, TrackKey, TrackStore, to_key_range};
-use crate::{OriginFilter, OriginId, Prefix, PrefixSet};
+use crate::{Prefix, PrefixSet, Scope};
 
-pub(super) type Scope = (OriginFilter, Prefix);
+pub(super) type ScopedPrefix = (Scope, Prefix);
 
 /// The pending route changes of one session. Each prefix that awaits `SYNCED` has a listing. They
 /// are served in round-robin order, so that a small listing does not wait behind a large one.
 #[derive(Debug, Default)]
 pub(super) struct Listings {
-    by_scope: BTreeMap<Scope, Listing>,
+    by_prefix: BTreeMap<ScopedPrefix, Listing>,
     /// The listings that have output.
-    runnable: BTreeSet<Scope>,
-    last_served: Option<Scope>,
+    runnable: BTreeSet<ScopedPrefix>,
+    last_served: Option<ScopedPrefix>,
     /// Tracks that may need a withdrawal, or an announcement within a synced prefix.
     changed_tracks: BTreeSet<TrackId>,
     /// The tracks that are being examined.
@@ -37,43 +37,43 @@ struct Listing {
     /// Whether part of the prefix was already synced, and so uses `Listings::changed_tracks`.
     is_partly_synced: bool,
     /// The prefix's origins, once they have all been found synced.
-    synced_origins: Option<SmallVec<[OriginId; 2]>>,
+    synced_scopes: Option<SmallVec<[Scope; 2]>>,
 }
 
 impl Listings {
     pub fn len(&self) -> usize {
-        self.by_scope.len()
+        self.by_prefix.len()
     }
 
-    pub fn contains(&self, scope: &Scope) -> bool {
-        self.by_scope.contains_key(scope)
+    pub fn contains(&self, key: &ScopedPrefix) -> bool {
+        self.by_prefix.contains_key(key)
     }
 
-    pub fn remove(&mut self, scope: &Scope) {
-        self.by_scope.remove(scope);
-        self.runnable.remove(scope);
+    pub fn remove(&mut self, key: &ScopedPrefix) {
+        self.by_prefix.remove(key);
+        self.runnable.remove(key);
     }
 
     /// Starts the listing of an added prefix, unless it has one or `synced` covers it.
-    pub fn insert(&mut self, scope: Scope, synced: &PrefixSet) {
-        if !synced.covers(&scope.1) {
+    pub fn insert(&mut self, key: ScopedPrefix, synced: &PrefixSet) {
+        if !synced.covers(&key.1) {
             let (keys, is_partly_synced) =
-                (Some(to_key_range(scope.1.to_range())), synced.iter_within(&scope.1).next().is_some());
-            self.runnable.insert(scope.clone());
-            self.by_scope.entry(scope).or_insert(Listing {
+                (Some(to_key_range(key.1.to_range())), synced.iter_within(&key.1).next().is_some());
+            self.runnable.insert(key.clone());
+            self.by_prefix.entry(key).or_insert(Listing {
                 keys,
                 new_tracks: BTreeSet::new(),
                 is_partly_synced,
-                synced_origins: None,
+                synced_scopes: None,
             });
         }
     }
 
     /// Lets the listing of `scope` finish. Returns whether there is one.
-    pub fn allow_synced(&mut self, scope: Scope, origins: &[OriginId]) -> bool {
-        let Some(listing) = self.by_scope.get_mut(&scope) else { return false };
-        listing.synced_origins = Some(origins.into());
-        self.runnable.insert(scope);
+    pub fn allow_synced(&mut self, key: ScopedPrefix, scopes: &[Scope]) -> bool {
+        let Some(listing) = self.by_prefix.get_mut(&key) else { return false };
+        listing.synced_scopes = Some(scopes.into());
+        self.runnable.insert(key);
         true
     }
 
@@ -87,11 +87,11 @@ impl Listings {
     }
 
     /// Adds a newly live track to the listing of the unsynced `scope`.
-    pub fn insert_listed_track(&mut self, scope: Scope, id: TrackId) {
+    pub fn insert_listed_track(&mut self, key: ScopedPrefix, id: TrackId) {
         // A prefix that a partly applied edit removes may be unsynced without a listing.
-        let Some(listing) = self.by_scope.get_mut(&scope) else { return self.insert_changed_track(id) };
+        let Some(listing) = self.by_prefix.get_mut(&key) else { return self.insert_changed_track(id) };
         listing.new_tracks.insert(id);
-        self.runnable.insert(scope);
+        self.runnable.insert(key);
     }
 
     /// Starts a slice unless one is in progress: some changed tracks, and some of the next listing.
@@ -104,19 +104,19 @@ impl Listings {
         let start = self.last_served.take().map_or(Bound::Unbounded, Bound::Excluded);
         self.last_served =
             self.runnable.range((start, Bound::Unbounded)).next().or(self.runnable.first()).cloned();
-        if let Some(scope) = &self.last_served {
-            let listing = self.by_scope.get_mut(scope).expect("a runnable listing exists");
+        if let Some(key) = &self.last_served {
+            let listing = self.by_prefix.get_mut(key).expect("a runnable listing exists");
             // New tracks are known to be live, whereas the index may hold thousands that are not.
             let new_count = SLICE_LENGTH / if listing.keys.is_none() { 1 } else { 2 };
             slice.extend(std::iter::from_fn(|| listing.new_tracks.pop_first()).take(new_count));
             while skipped_count < SLICE_LENGTH
                 && let Some(Range { start, end }) = listing.keys.take()
             {
-                let next_synced = synced.get(scope.0).iter_range(&(start.0.clone()..end.0.clone())).next();
+                let next_synced = synced.get(key.0).iter_range(&(start.0.clone()..end.0.clone())).next();
                 let synced_keys = next_synced.map(|prefix| to_key_range(prefix.to_range()));
                 let unsynced_end = synced_keys.as_ref().map_or(&end, |keys| &keys.start).clone();
-                let mut keys = store.get_index().iter_keys(scope.0, start..unsynced_end);
-                slice.extend(keys.by_ref().take(SLICE_LENGTH - slice.len()).map(|key| key.1));
+                let mut keys = store.get_index().iter_keys(key.0, start..unsynced_end);
+                slice.extend(keys.by_ref().take(SLICE_LENGTH - slice.len()).map(|track| track.1));
                 if let Some(next_key) = keys.next() {
                     listing.keys = Some(next_key.clone()..end);
                     break;
@@ -144,14 +144,14 @@ impl Listings {
     }
 
     /// Ends the slice if it is empty. Returns the listing's scope and `synced_origins` if it has no more tracks.
-    pub fn finish_slice(&mut self) -> Option<(Scope, SmallVec<[OriginId; 2]>)> {
-        let scope = self.last_served.as_ref().filter(|_| self.slice.is_empty())?;
-        let listing = self.by_scope.get_mut(scope)?;
+    pub fn finish_slice(&mut self) -> Option<(ScopedPrefix, SmallVec<[Scope; 2]>)> {
+        let key = self.last_served.as_ref().filter(|_| self.slice.is_empty())?;
+        let listing = self.by_prefix.get_mut(key)?;
         let awaits_changes = listing.is_partly_synced && !self.changed_tracks.is_empty();
         if awaits_changes || listing.keys.is_some() || !listing.new_tracks.is_empty() {
             return None;
         }
-        self.runnable.remove(scope);
-        Some((scope.clone(), listing.synced_origins.take()?))
+        self.runnable.remove(key);
+        Some((key.clone(), listing.synced_scopes.take()?))
     }
 }

@@ -15,6 +15,11 @@ mod send;
 mod send_buffer;
 mod transmit;
 
+use crate::Path;
+use crate::scope::ClassSet;
+use crate::slot::Slot;
+use crate::wire::Edit;
+use crate::wire::Parameters;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, Range};
 use std::time::Duration;
@@ -30,25 +35,30 @@ use self::scheduler::Scheduler;
 pub(crate) use self::send_buffer::NewRecord;
 use self::send_buffer::SendBuffer;
 pub(crate) use self::transmit::RouteChanges;
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::interest::{Availability, Cut, DirectionState};
 use crate::path::PathRanges;
 use crate::statistics::Statistics;
 use crate::store::{EntryId, PathId, Track, TrackId, TrackMap, TrackStore};
-use crate::wire::{GapRange, PlaneMessage};
-use crate::{CloseReason, EditId, GapReason, OriginFilter, OriginId, Prefix, PrefixSet, Seq, Timestamp};
+use crate::wire::{GapRange, TrackMessage};
+use crate::{CloseReason, EditId, GapReason, Prefix, PrefixSet, Scope, Seq, Timestamp};
 
 /// Holds the resume cursors of about 600,000 tracks.
 const MAX_RELAY_RESUME_BYTES: usize = 64 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Responder {
-    channel: Channel,
+    slot: Slot,
     policy: ResponderPolicy,
     state: DirectionState,
     edit_validator: EditValidator,
+    classes: ClassSet,
+    /// Those of the latest edit.
+    edit_parameters: Parameters,
     /// The edit that is partly applied, with the `edit_id` that is in force after it.
     cut: Option<Box<(Cut, EditId)>>,
+    /// The further cuts of a renewed grant.
+    grant_edits: Vec<Edit>,
     /// The slices of input that are still to yield to route changes which a cut has blocked.
     input_yield_count: usize,
     /// Paths that have lost coverage, and whose routes are still to be parked.
@@ -70,11 +80,13 @@ pub(crate) struct Responder {
 /// What the peer may request, and how it is served. The default permits nothing.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ResponderPolicy {
-    /// Whether interest and routes name origins. Otherwise they use [`OriginFilter::ANY`].
+    /// Whether interest and routes name origins. Otherwise they use [`Scope::ANY`].
     pub names_origins: bool,
     /// The prefixes within which the peer may have interest.
     pub subscribe: PrefixSet,
     pub max_prefixes: usize,
+    /// The routes that the peer accepts (E10).
+    pub max_routes: usize,
     pub max_fetches: usize,
     pub max_resume_bytes: usize,
     pub max_edit_rate: Option<u32>,
@@ -93,6 +105,7 @@ impl ResponderPolicy {
             subscribe: PrefixSet::all(),
             max_prefixes: context.limits.max_relay_entries,
             max_fetches: context.limits.max_relay_entries,
+            max_routes: usize::MAX,
             max_resume_bytes: MAX_RELAY_RESUME_BYTES,
             // A lagging session skips whole groups before their records expire.
             max_lag: requested_max_lag.unwrap_or(Duration::MAX).min(context.timers.retention / 10 * 9),
@@ -107,18 +120,18 @@ pub(crate) trait TrackProvider {
     fn get_store(&self) -> &TrackStore;
 
     /// Returns the best availability of a track among the origins that `origin` selects.
-    fn get_availability(&self, id: TrackId, origin: OriginFilter) -> Availability;
+    fn get_availability(&self, id: TrackId, scope: Scope) -> Availability;
 
     /// Returns the gap that starts at the first missing record, if that record cannot be obtained (D2).
     fn find_gap(&self, missing: &MissingRecords, statistics: &mut Statistics) -> Option<GapRange>;
 
     /// Returns whether every live route of `origin` within `prefix` is known, and scheduled where it is due (E5).
-    fn is_synced(&self, _origin: OriginId, _prefix: &Prefix) -> bool {
+    fn is_synced(&self, _scope: Scope, _prefix: &Prefix) -> bool {
         true
     }
 
     /// Returns the `seq` at which a new route of `track` starts (D3).
-    fn get_start_seq(&self, track: &Track) -> Seq {
+    fn get_start_seq(&self, _context: &Context, track: &Track, _scope: Scope) -> Seq {
         track.join.seq
     }
 }
@@ -127,46 +140,44 @@ pub(crate) trait TrackProvider {
 #[derive(Debug)]
 pub(crate) struct MissingRecords {
     pub track: TrackId,
-    pub origins: SmallVec<[OriginFilter; 2]>,
+    pub scopes: SmallVec<[Scope; 2]>,
     pub seqs: Range<Seq>,
     /// Whether the reader has yet to get its first frame.
     pub is_joining: bool,
 }
 
-impl MissingRecords {
-    /// Returns whether the reader takes records from `origin`.
-    pub fn accepts(&self, origin: OriginId) -> bool {
-        self.origins.iter().any(|filter| filter.matches(origin))
-    }
-}
-
 #[derive(Debug)]
 pub(crate) enum ResponderEvent {
     /// The prefix gets `SYNCED` only after [`Responder::allow_synced`].
-    PrefixAdded { origin: OriginFilter, prefix: Prefix },
+    PrefixAdded { scope: Scope, prefix: Prefix },
     /// It follows the additions of its edit.
-    PrefixRemoved { origin: OriginFilter, prefix: Prefix },
+    PrefixRemoved { scope: Scope, prefix: Prefix },
     /// The routes or fetches of a track's cursor changed. `reader` is set if it needs the track's records.
     CursorChanged { track: TrackId, reader: Option<EntryId> },
     /// The cursor waits for [`Responder::handle_record`] or [`Responder::wake_cursor`].
     RecordsMissing(MissingRecords),
+    /// The peer has no capacity for a route of `path` (E10).
+    RouteRefused { scope: Scope, path: Path },
     /// A gap replaced records of the live stream.
     RecordsSkipped(GapReason),
     /// A listing needs [`Responder::allow_synced`] again, because an origin lost its synced state first.
-    ListingUnsynced { origin: OriginFilter, prefix: Prefix },
+    ListingUnsynced { scope: Scope, prefix: Prefix },
 }
 
 impl Responder {
-    pub fn new(channel: Channel) -> Self {
+    pub fn new(slot: Slot) -> Self {
         let (policy, state, edit_validator, cut, uncovered_paths, last_marker_id, last_edit_at) =
             Default::default();
         let (resume_cursors, listings, cursors, send_buffer, scheduler, fetches, events) = Default::default();
         Self {
-            channel,
+            slot,
             policy,
             state,
             edit_validator,
             cut,
+            classes: ClassSet::default(),
+            edit_parameters: Parameters::default(),
+            grant_edits: Vec::new(),
             input_yield_count: 0,
             uncovered_paths,
             last_marker_id,
@@ -196,20 +207,31 @@ impl Responder {
     }
 
     /// Removes a prefix of a closed session. These include every one that was reported as added and not as removed.
-    pub fn pop_prefix(&mut self) -> Option<(OriginFilter, Prefix)> {
-        let scope = self
+    pub fn pop_prefix(&mut self) -> Option<(Scope, Prefix)> {
+        let key = self
             .cut
             .as_mut()
             .and_then(|cut| cut.0.pop_removed_prefix())
             .or_else(|| self.state.pop_prefix())?;
-        self.listings.remove(&scope);
-        Some(scope)
+        self.listings.remove(&key);
+        Some(key)
     }
 
     /// Removes a cursor of a closed session, and returns its track.
     pub fn pop_cursor(&mut self) -> Option<TrackId> {
         self.send_buffer.set_open(false);
         self.cursors.pop().map(|cursor| cursor.track)
+    }
+
+    pub fn get_edit_parameters(&self) -> &Parameters {
+        &self.edit_parameters
+    }
+
+    /// Returns whether track `id` is announced, and the peer lacks no record below `end` that it has asked for.
+    pub fn has_sent(&self, id: TrackId, end: Seq) -> bool {
+        self.cursors
+            .get(id)
+            .is_some_and(|cursor| cursor.routes.has_active() && !cursor.needs_records_below(end))
     }
 
     pub fn count_cursors(&self) -> usize {
@@ -244,14 +266,14 @@ impl Responder {
         &mut self,
         context: &mut Context,
         store: &TrackStore,
-        message: PlaneMessage,
+        message: TrackMessage,
     ) -> Result<(), CloseReason> {
         match message {
-            PlaneMessage::Edit { edit_id, is_last, edit } => {
+            TrackMessage::Edit { edit_id, is_last, edit } => {
                 self.handle_edit(context, store, edit_id, is_last, edit)
             }
-            PlaneMessage::Fetch(fetch) => self.handle_fetch(context, store, fetch),
-            PlaneMessage::Resume { path, epoch, seq } => {
+            TrackMessage::Fetch(fetch) => self.handle_fetch(context, store, fetch),
+            TrackMessage::Resume { path, epoch, seq } => {
                 if self.policy.subscribe.covers(&path) {
                     self.resume_cursors.insert(context, (epoch, path), seq, self.policy.max_resume_bytes);
                 }

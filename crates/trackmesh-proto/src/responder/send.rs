@@ -8,7 +8,8 @@ use crate::context::Context;
 use crate::interest::DirectionState;
 use crate::statistics::{Counter, Statistics};
 use crate::store::{EntryId, Track};
-use crate::wire::{GapRange, PlaneMessage, RecordKind};
+use crate::wire::Chunk;
+use crate::wire::{GapRange, RecordKind, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
 
 impl Responder {
@@ -27,7 +28,7 @@ impl Responder {
                 return true;
             }
         }
-        if !self.cursors[entry].routes.has_active() {
+        if !self.cursors[entry].routes.has_live_stream() {
             return false;
         }
         let track = &provider.get_store()[self.cursors[entry].track];
@@ -47,7 +48,12 @@ impl Responder {
             } else {
                 let missing = MissingRecords {
                     track: cursor.track,
-                    origins: cursor.routes.iter_active().map(|(origin, _)| origin).collect(),
+                    scopes: cursor
+                        .routes
+                        .iter_active()
+                        .map(|(scope, _)| scope)
+                        .filter(|scope| scope.has_records())
+                        .collect(),
                     seqs: cursor.next_seq..Seq::MAX,
                     is_joining: cursor.state == CursorState::Joining,
                 };
@@ -70,9 +76,15 @@ impl Responder {
         batch: &mut Batch<'_>,
     ) {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
-        batch.write_records(run.bytes);
-        count_run(&run, &mut self.state, &mut context.statistics);
         let cursor = &mut self.cursors[entry];
+        let wait = context.now.duration_since(first_record.get_arrival().max(cursor.changed_at));
+        let queue_delay = track.queue_delay.saturating_add(wait.div_duration_f32(Chunk::DELAY_UNIT) as u8);
+        count_run(
+            &run,
+            batch.write_chunk(&run.to_chunk(track.alias, queue_delay)),
+            &mut self.state,
+            &mut context.statistics,
+        );
         cursor.next_seq += run.record_count;
         if cursor.state == CursorState::Joining && run.frame_count > 0 {
             cursor.state = CursorState::Live;
@@ -146,15 +158,20 @@ impl Responder {
     ) -> Seq {
         let end = gap.seqs.end;
         context.statistics.count_gap(gap.reason);
-        batch.write_message(self.channel.plane, PlaneMessage::Gap { fetch_id, alias: track.alias, gap });
+        batch.write_message(TrackMessage::Gap { fetch_id, alias: track.alias, gap });
         end
     }
 }
 
-/// Counts `run` as sent.
+/// Counts `run` as sent, in a chunk of `chunk_bytes`.
 #[inline]
-pub(super) fn count_run(run: &RecordRun<'_>, state: &mut DirectionState, statistics: &mut Statistics) {
-    let header_bytes = run.bytes.len() as u64 - run.payload_bytes;
+pub(super) fn count_run(
+    run: &RecordRun<'_>,
+    chunk_bytes: usize,
+    state: &mut DirectionState,
+    statistics: &mut Statistics,
+) {
+    let header_bytes = chunk_bytes as u64 - run.payload_bytes;
     state.totals.frame_count += run.frame_count;
     state.totals.payload_bytes += run.payload_bytes;
     state.totals.header_bytes += header_bytes;

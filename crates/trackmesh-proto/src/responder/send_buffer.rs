@@ -4,11 +4,13 @@
 use super::Responder;
 use super::scheduler::Class;
 use super::send::count_run;
+use crate::Alias;
 use crate::batch::Batch;
 use crate::cache::RecordRun;
 use crate::context::Context;
 use crate::limits::MAX_BATCH_BYTES;
 use crate::store::{EntryId, Track};
+use crate::wire::Chunk;
 use crate::wire::{Record, RecordKind};
 use crate::{Seq, Timestamp};
 
@@ -18,6 +20,8 @@ const MAX_BUFFERED_PAYLOAD_BYTES: usize = 1024;
 /// A record that has just been stored, prepared once for all the responders of its track.
 pub(crate) struct NewRecord<'a> {
     seq: Seq,
+    alias: Alias,
+    queue_delay: u8,
     payload_bytes: usize,
     is_group_start: bool,
     is_repair: bool,
@@ -33,6 +37,8 @@ impl<'a> NewRecord<'a> {
             .then(|| track.log.get(seq).expect("the record has just been stored").get_run(1, 0));
         Self {
             seq,
+            alias: track.alias,
+            queue_delay: track.queue_delay,
             payload_bytes,
             is_group_start: matches!(record.kind, RecordKind::GroupStart { .. }),
             is_repair,
@@ -68,11 +74,11 @@ impl SendBuffer {
     }
 
     #[inline]
-    fn push(&mut self, now: Timestamp, encoded_records: &[u8]) {
+    fn push(&mut self, now: Timestamp, chunk: &Chunk<'_>) -> usize {
         if self.bytes.is_empty() {
             self.first_arrival = now;
         }
-        self.bytes.extend_from_slice(encoded_records);
+        chunk.encode(&mut self.bytes)
     }
 
     /// Frees capacity that recent traffic has not needed.
@@ -99,17 +105,18 @@ impl Responder {
                     && cursor.next_seq == record.seq
                     && self.send_buffer.has_capacity() =>
             {
-                self.send_buffer.push(context.now, run.bytes);
-                count_run(run, &mut self.state, &mut context.statistics);
+                let chunk_bytes =
+                    self.send_buffer.push(context.now, &run.to_chunk(record.alias, record.queue_delay));
+                count_run(run, chunk_bytes, &mut self.state, &mut context.statistics);
                 cursor.next_seq += 1;
             }
             _ => self.scheduler.push(class, entry, cursor),
         }
         let waiting_bytes = self.scheduler.add_waiting_record(record.payload_bytes, record.is_group_start);
         if class == Class::Live && waiting_bytes < MAX_BATCH_BYTES {
-            context.deferred.push(self.channel.slot);
+            context.deferred.push(self.slot);
         } else {
-            context.urgent.push(self.channel.slot);
+            context.urgent.push(self.slot);
         }
     }
 
@@ -122,10 +129,10 @@ impl Responder {
         context.statistics.lag.record(context.now.duration_since(buffer.first_arrival));
         let byte_count = buffer.bytes.len().min(batch.count_free_bytes());
         buffer.peak_bytes = buffer.peak_bytes.max(buffer.bytes.len());
-        batch.write_records(buffer.bytes.drain(..byte_count).as_slice());
+        batch.write_encoded_chunks(buffer.bytes.drain(..byte_count).as_slice());
     }
 
-    pub fn has_buffered_records(&self) -> bool {
-        !self.send_buffer.bytes.is_empty()
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.send_buffer.bytes.len()
     }
 }

@@ -91,7 +91,7 @@ impl Responder {
             if has_more {
                 let has_joined = class == Class::Join && cursor.state == CursorState::Live;
                 self.scheduler.requeue(if has_joined { Class::Backlog } else { class }, entry);
-            } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeRouteChange {
+            } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeWithdrawal {
                 self.listings.insert_changed_track(cursor.track);
             }
             // The size of the batch bounds only the cursors that write to it.

@@ -115,7 +115,7 @@ impl Cover {
 }
 
 /// Returns the claim that covers `path` while no limit applies.
-fn compute_exact_claim(path: &Path) -> Prefix {
+pub(crate) fn compute_exact_claim(path: &Path) -> Prefix {
     match path.segments().count() {
         ..=MIN_CLAIM_DEPTH => path.clone(),
         depth => path.truncate((depth - OMITTED_SEGMENT_COUNT).max(MIN_CLAIM_DEPTH)),

@@ -43,6 +43,7 @@ impl Router {
         defined_hops: &mut Vec<DefinedHops>,
     ) -> Result<(), CloseReason> {
         match Entry::decode(reader)? {
+            Entry::Unknown { .. } => {}
             Entry::Hops(list) => {
                 self.check_hop_ids(now, &list);
                 let contains_receiver = list.tags.contains(&self.tag);

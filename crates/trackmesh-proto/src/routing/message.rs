@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use super::claims::MAX_CLAIM_BYTES;
 use super::hops::{HopList, HopTag, MAX_LISTED_HOPS};
+use crate::OriginId;
 use crate::limits::MAX_RELAY_ID_BYTES;
 use crate::wire::{Reader, WireError, Writer};
-use crate::{OriginFilter, OriginId};
 
 /// Costs saturate here, which takes 2^23 hops at the highest link and transit costs.
 pub const MAX_COST: u64 = (1 << 56) - 1;
@@ -63,6 +63,10 @@ pub enum Entry<'a> {
     Pong {
         nonce: u64,
     },
+    /// An entry of a later version, which is ignored.
+    Unknown {
+        entry_type: u8,
+    },
 }
 
 /// An origin's claim list from `start_index` to its end.
@@ -85,7 +89,9 @@ impl ClaimSuffix<'_> {
 impl<'a> Entry<'a> {
     #[inline]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, WireError> {
-        Ok(match reader.read_u8()? {
+        // A later version may append fields to an entry.
+        let (entry_type, reader) = (reader.read_u8()?, &mut reader.read_body()?);
+        Ok(match entry_type {
             HOPS => {
                 let link_count = read_u16(reader, "link_count")?;
                 let tag_count = reader.read_bounded("tag_count", MAX_LISTED_HOPS as u64)?;
@@ -120,21 +126,27 @@ impl<'a> Entry<'a> {
             TABLE_END => Self::TableEnd,
             PING => Self::Ping { nonce: reader.read_varint()? },
             PONG => Self::Pong { nonce: reader.read_varint()? },
-            value => return Err(WireError::InvalidValue { field: "entry type", value: value.into() }),
+            _ => Self::Unknown { entry_type },
         })
     }
 
     #[inline]
-    pub fn encode(&self, body: &mut Vec<u8>) {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.write_framed(|body| self.encode_body(body));
+    }
+
+    #[inline]
+    fn encode_body(&self, body: &mut Vec<u8>) -> u8 {
         match self {
+            &Self::Unknown { entry_type } => entry_type,
             Self::Hops(list) => {
-                body.push(HOPS);
                 body.write_varint(list.link_count.into());
                 body.write_varint(list.tags.len() as u64);
                 list.tags.iter().for_each(|tag| body.write_u64(tag.0));
+                HOPS
             }
             &Self::Path { origin, seqno, cost, hops_index, claims_version } => {
-                write_fields(body, PATH, origin, &[seqno.into(), cost, hops_index, claims_version]);
+                write_fields(body, PATH, origin, &[seqno.into(), cost, hops_index, claims_version])
             }
             &Self::Retract { origin } => write_fields(body, RETRACT, origin, &[]),
             &Self::SeqnoRequest { origin, seqno } => {
@@ -148,25 +160,26 @@ impl<'a> Entry<'a> {
                 body.write_varint(suffix.prefix_count.into());
                 body.write_varint(suffix.encoded_prefixes.len() as u64);
                 body.extend_from_slice(&suffix.encoded_prefixes);
+                CLAIMS
             }
             &Self::ClaimsRequest { origin, claims_version } => {
-                write_fields(body, CLAIMS_REQUEST, origin, &[claims_version]);
+                write_fields(body, CLAIMS_REQUEST, origin, &[claims_version])
             }
-            Self::TableEnd => body.push(TABLE_END),
+            Self::TableEnd => TABLE_END,
             &Self::Ping { nonce } => {
-                body.push(PING);
                 body.write_varint(nonce);
+                PING
             }
             &Self::Pong { nonce } => {
-                body.push(PONG);
                 body.write_varint(nonce);
+                PONG
             }
         }
     }
 }
 
 fn read_origin(reader: &mut Reader<'_>) -> Result<OriginId, WireError> {
-    OriginFilter(reader.read_u64()?).get_origin().ok_or(WireError::InvalidValue { field: "origin", value: 0 })
+    reader.read_origin()?.ok_or(WireError::InvalidValue { field: "origin", value: 0 })
 }
 
 fn read_seqno(reader: &mut Reader<'_>) -> Result<u32, WireError> {
@@ -178,8 +191,8 @@ fn read_u16(reader: &mut Reader<'_>, field: &'static str) -> Result<u16, WireErr
 }
 
 #[inline]
-fn write_fields(body: &mut Vec<u8>, entry_type: u8, origin: OriginId, varints: &[u64]) {
-    body.push(entry_type);
+fn write_fields(body: &mut Vec<u8>, entry_type: u8, origin: OriginId, varints: &[u64]) -> u8 {
     body.write_u64(origin.0);
     varints.iter().for_each(|value| body.write_varint(*value));
+    entry_type
 }

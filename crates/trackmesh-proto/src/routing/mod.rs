@@ -22,6 +22,9 @@ mod selection;
 mod tests;
 mod upstream;
 
+pub(crate) use self::cover::compute_exact_claim;
+
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
 
 use self::claims::ClaimIndex;
@@ -74,6 +77,8 @@ pub struct Router {
     is_transit_enabled: bool,
     neighbours: NeighbourTable,
     origins: OriginTable,
+    /// The remote origins that have a next hop.
+    reachable_origins: BTreeSet<OriginId>,
     hop_table: HopTable,
     cover: Cover,
     claim_index: ClaimIndex,
@@ -101,6 +106,7 @@ impl Router {
             is_transit_enabled: false,
             neighbours: NeighbourTable::default(),
             origins: OriginTable::new(origin, config.id.clone()),
+            reachable_origins: BTreeSet::new(),
             hop_table: HopTable::default(),
             cover: Cover::new(),
             claim_index: ClaimIndex::default(),
@@ -193,11 +199,10 @@ impl Router {
         self.neighbours.count_synced()
     }
 
-    /// Adds one occurrence of `path` to the tracks that the local claims cover (R5).
-    pub fn add_local_track(&mut self, now: Timestamp, path: &Path) {
-        if let Some(change) = self.cover.add_track(path, &self.origins[OriginIndex::LOCAL].claims) {
-            self.change_local_claims(now, change);
-        }
+    /// Adds one occurrence of `path` to the tracks that the local claims cover (R5). Returns whether they change.
+    pub fn add_local_track(&mut self, now: Timestamp, path: &Path) -> bool {
+        let change = self.cover.add_track(path, &self.origins[OriginIndex::LOCAL].claims);
+        change.map(|change| self.change_local_claims(now, change)).is_some()
     }
 
     /// Removes one occurrence of `path`. Its claim expires later.
@@ -245,6 +250,18 @@ impl Router {
             Some(UpstreamState::Pending) => Upstream::Pending,
             Some(UpstreamState::Unreachable) | None => Upstream::Unreachable,
         }
+    }
+
+    /// Returns the lowest reachable origin. Two relays that can reach each other converge on the same one (L5).
+    pub fn get_partition(&self) -> Option<OriginId> {
+        let local = &self.origins[OriginIndex::LOCAL];
+        let local = (!local.claims.get_prefixes().is_empty()).then_some(local.id);
+        self.reachable_origins.first().copied().into_iter().chain(local).min()
+    }
+
+    /// Returns the id of the relay that is the known `origin`.
+    pub fn get_relay_id(&self, origin: OriginId) -> Option<&RelayId> {
+        self.origins[self.origins.find(origin)?].relay_id.as_ref()
     }
 
     /// Returns whether the neighbour on `session` is usable and has a path to `origin`.

@@ -66,6 +66,11 @@ impl Router {
         let (previous_next_hop, previous_seqno) = (state.next_hop, state.seqno);
         let previous_distance = state.next_hop.map(|_| state.distance);
         state.next_hop = selected.map(|candidate| candidate.neighbour);
+        match (previous_next_hop, state.next_hop) {
+            (None, Some(_)) => _ = self.reachable_origins.insert(state.id),
+            (Some(_), None) => _ = self.reachable_origins.remove(&state.id),
+            _ => {}
+        }
         if state.next_hop.is_some() != previous_next_hop.is_some() && state.feasible_cost != u64::MAX {
             self.last_outage_at = Some(now);
         }

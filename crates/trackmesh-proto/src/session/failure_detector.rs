@@ -16,6 +16,9 @@ pub(crate) struct FailureDetector {
     /// When `bytes_acknowledged` last grew, or last fell behind `bytes_sent`.
     last_progress_at: Timestamp,
     last_ack_at: Timestamp,
+    /// A value of `bytes_sent`, and when it had that value.
+    probe: (u64, Timestamp),
+    last_round_trip_at: Timestamp,
 }
 
 impl FailureDetector {
@@ -26,6 +29,8 @@ impl FailureDetector {
             last_input_at: now,
             last_progress_at: now,
             last_ack_at: now,
+            probe: (0, now),
+            last_round_trip_at: now,
         }
     }
 
@@ -36,6 +41,11 @@ impl FailureDetector {
     /// Returns how many of the sent bytes the peer has reported as read.
     pub fn count_acknowledged_bytes(&self) -> u64 {
         self.bytes_acknowledged
+    }
+
+    /// Returns a time such that all that the peer wrote before it has been read. Stale input does not advance it.
+    pub fn get_last_round_trip(&self) -> Timestamp {
+        self.last_round_trip_at
     }
 
     pub fn handle_input(&mut self, now: Timestamp) {
@@ -66,6 +76,9 @@ impl FailureDetector {
         } else {
             self.get_send_progress(now, heartbeat_interval)
         };
+        if bytes_read > self.probe.0 {
+            self.last_round_trip_at = std::mem::replace(&mut self.probe, (self.bytes_sent, now)).1;
+        }
         (self.bytes_acknowledged, self.last_ack_at) = (bytes_read, now);
         Ok(())
     }

@@ -7,11 +7,15 @@ mod table;
 use self::backlog::Backlog;
 pub(crate) use self::failure_detector::FailureDetector;
 pub(crate) use self::table::SessionTable;
+use crate::Timers;
 use crate::wire::Hello;
 use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp};
+use std::time::Duration;
 
 /// The cost of a link that neither end has configured.
 const DEFAULT_LINK_COST: u32 = 10;
+/// Bounds how long a silent peer can keep its session.
+const MAX_PEER_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Session {
@@ -35,6 +39,8 @@ pub(crate) struct Session {
     pub last_output_at: Timestamp,
     pub detector: FailureDetector,
     pub is_usable: bool,
+    /// Whether a client keeps it only in case its other sessions fail (L5).
+    pub is_standby: bool,
     pub is_ack_due: bool,
     /// Whether the driver has been told that there is output.
     pub is_writable: bool,
@@ -58,6 +64,7 @@ impl Session {
             last_output_at: now,
             detector: FailureDetector::new(now),
             is_usable: true,
+            is_standby: false,
             is_ack_due: false,
             is_writable: false,
         }
@@ -66,6 +73,17 @@ impl Session {
     /// Returns the `HELLO` of a session that is known to be established.
     pub fn get_peer(&self) -> &Hello {
         self.peer.as_ref().expect("the session is established")
+    }
+
+    /// Returns the longer of the two ends' heartbeat intervals (L1).
+    pub fn get_heartbeat_interval(&self, timers: &Timers) -> Duration {
+        let peer_interval = self.peer.as_ref().and_then(|peer| peer.heartbeat_interval).unwrap_or_default();
+        peer_interval.min(MAX_PEER_HEARTBEAT_INTERVAL).max(timers.heartbeat_interval)
+    }
+
+    /// Returns whether it is established and usable.
+    pub fn is_working(&self) -> bool {
+        self.peer.is_some() && self.is_usable
     }
 
     pub fn has_relay_peer(&self) -> bool {

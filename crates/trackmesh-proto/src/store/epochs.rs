@@ -1,16 +1,11 @@
-//! The epochs of each path that has several, by number and by age (D10). Other paths have no entry.
+//! The epochs of each path that has several. Other paths have no entry.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
-use std::time::Duration;
 
-use super::track::compute_start_micros;
 use super::{TrackId, TrackStore};
 use crate::collections::HashMap;
-use crate::{Alias, Epoch, Path, Timestamp};
-
-/// Exceeds the time for which relays hold an announcement before they write it.
-const AGE_TOLERANCE_MICROS: i64 = 50_000;
+use crate::{Epoch, Path};
 
 /// Names a path for as long as it has several epochs. It is never reused.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -20,7 +15,6 @@ pub(crate) struct PathId(NonZeroU64);
 pub(super) struct EpochIndex {
     paths: HashMap<PathId, PathEntry>,
     by_epoch: BTreeMap<(PathId, Epoch), TrackId>,
-    by_age: BTreeMap<(PathId, (i64, Alias)), TrackId>,
 }
 
 #[derive(Debug)]
@@ -71,7 +65,6 @@ impl TrackStore {
         let (track, epochs) = (&mut self.tracks[id.index()], &mut self.epochs);
         track.path_id = Some(path_id);
         epochs.by_epoch.insert((path_id, track.epoch), id);
-        epochs.by_age.insert((path_id, track.get_epoch_order()), id);
         let new_entry = PathEntry { epoch_count: 0, initial_track: Some(id) };
         epochs.paths.entry(path_id).or_insert(new_entry).epoch_count += 1;
     }
@@ -81,7 +74,6 @@ impl TrackStore {
         let (track, epochs) = (&mut self.tracks[id.index()], &mut self.epochs);
         track.path_id = None;
         epochs.by_epoch.remove(&(path_id, track.epoch));
-        epochs.by_age.remove(&(path_id, track.get_epoch_order()));
         let entry = epochs.paths.get_mut(&path_id).expect("each `PathId` in use has an entry");
         entry.epoch_count -= 1;
         entry.initial_track.take_if(|initial| *initial == id);
@@ -90,32 +82,6 @@ impl TrackStore {
         } else if entry.epoch_count == 1 {
             let (_, &last) = epochs.by_epoch.range((path_id, Epoch(0))..).next().expect("one epoch remains");
             self.remove_epoch(last);
-        }
-    }
-
-    /// Transit delay only ever shortens a reported age, so the earliest start is the best estimate.
-    pub(super) fn observe_age(&mut self, now: Timestamp, id: TrackId, age: Duration) {
-        self.set_start(id, self[id].start_micros.min(compute_start_micros(now, age)));
-    }
-
-    /// Makes the new track `id` younger than the known epochs of about its age. Announcements that
-    /// have waited in a stalled link arrive together, so only their order is reliable (D10).
-    pub(super) fn order_new_epoch(&mut self, id: TrackId) {
-        let Some(path_id) = self[id].path_id else { return };
-        let to_key = |offset| (path_id, (self[id].start_micros + offset, Alias(0)));
-        let mut epochs = self.epochs.by_age.range(to_key(0)..to_key(AGE_TOLERANCE_MICROS));
-        if let Some((_, &youngest)) = epochs.rfind(|(_, other)| **other != id) {
-            self.set_start(id, self[youngest].start_micros + 1);
-        }
-    }
-
-    fn set_start(&mut self, id: TrackId, start_micros: i64) {
-        let old_order = self[id].get_epoch_order();
-        if std::mem::replace(&mut self.tracks[id.index()].start_micros, start_micros) != start_micros
-            && let Some(path_id) = self[id].path_id
-        {
-            self.epochs.by_age.remove(&(path_id, old_order));
-            self.epochs.by_age.insert((path_id, self[id].get_epoch_order()), id);
         }
     }
 }

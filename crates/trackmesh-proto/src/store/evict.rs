@@ -1,5 +1,6 @@
 //! Which cached records to drop, at retention and when the cache is over budget (D1).
 
+use crate::store::Eviction;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -121,7 +122,7 @@ impl TrackStore {
     /// Makes the sweep due while the cache is above a lowered `cache_bytes`.
     pub(super) fn schedule_eviction(&self, context: &mut Context) {
         if self.evictor.max_bytes.min(self.cache_bytes) > get_max_bytes(&context.limits) {
-            context.schedule_work(Timer::Sweep(self.plane));
+            context.schedule_work(Timer::Sweep);
         }
     }
 
@@ -195,6 +196,7 @@ impl TrackStore {
                 step.protected_count += 1;
             } else {
                 sample_age_limit = Some(age_limit);
+                self.tracks[id.index()].eviction = Some(Eviction::Budget);
                 self.evictor.next_indexes[step.protection as usize] = id.0 + 1;
             }
             if self.cache_bytes

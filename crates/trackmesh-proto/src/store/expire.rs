@@ -1,5 +1,6 @@
 //! The sweep, which visits every track once a second, and expires records and unused tracks (D1).
 
+use crate::store::Eviction;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use super::{Readers, TrackId, TrackStore};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::{OriginFilter, Timestamp};
+use crate::{Scope, Timestamp};
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds one step of the sweep to about half a millisecond.
@@ -43,7 +44,7 @@ impl TrackStore {
     pub(super) fn schedule_sweep(&self, context: &mut Context) {
         let step_count = self.tracks.capacity().div_ceil(SWEEP_STEP_TRACK_COUNT);
         if let Some(interval) = SWEEP_PERIOD.checked_div(step_count as u32) {
-            context.start_timer(Timer::Sweep(self.plane), interval);
+            context.start_timer(Timer::Sweep, interval);
         }
     }
 
@@ -65,7 +66,10 @@ impl TrackStore {
     pub fn expire_records(&mut self, context: &mut Context, readers: &impl Readers, id: TrackId) {
         self.approach_lowered_limit(context, readers);
         self.update_tier(id);
-        self.evict_segments(context, readers, id, context.timers.retention, Protection::OpenAndCurrentGroups);
+        let retention = context.timers.retention;
+        if self.evict_segments(context, readers, id, retention, Protection::OpenAndCurrentGroups) > 0 {
+            self.tracks[id.index()].eviction.get_or_insert(Eviction::Retention);
+        }
         if let Some(gaps) = self.withdrawn_gaps.get_mut(&id) {
             gaps.expire(context, |seq| readers.is_awaited(id, seq));
             if gaps.is_empty() {
@@ -103,10 +107,10 @@ impl TrackStore {
         self.evictor.candidates.move_track(id, track.tier, None);
         self.cache_bytes -= track.log.count_allocated_bytes();
         self.withdrawn_gaps.remove(&id);
-        self.index.remove_key(OriginFilter::ANY, &(track.path, id));
+        self.index.remove_key(Scope::ANY, &(track.path, id));
         if self.tracks.is_empty() {
             (self.tracks, self.index, self.epochs, self.sweep_index) = Default::default();
-            self.evictor.candidates = Default::default();
+            (self.evictor.candidates, self.recent_metadata) = Default::default();
         }
     }
 }

@@ -1,13 +1,14 @@
 //! The tracks of a store in path order, for each origin. An edit visits only those whose coverage changes.
 
+use crate::InterestClass;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::TrackId;
 use crate::budget::SLICE_LENGTH;
 use crate::collections::HashMap;
-use crate::path::{OriginRange, PathRanges};
-use crate::{OriginFilter, Path, Prefix, PrefixSet};
+use crate::path::{PathRanges, ScopeRange};
+use crate::{Path, Prefix, PrefixSet, Scope};
 
 /// A position in the path order of one origin's tracks.
 pub(crate) type TrackKey = (Path, TrackId);
@@ -19,14 +20,14 @@ pub(crate) fn to_key_range(paths: Range<Path>) -> Range<TrackKey> {
 
 #[derive(Debug, Default)]
 pub(crate) struct TrackIndex {
-    /// The set of [`OriginFilter::ANY`] has every track.
-    keys: HashMap<OriginFilter, BTreeSet<TrackKey>>,
+    /// The set of [`Scope::ANY`] has every track.
+    keys: HashMap<Scope, BTreeSet<TrackKey>>,
 }
 
 impl TrackIndex {
     /// Iterates over the tracks whose path is exactly `path`.
     pub fn iter_epochs<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = TrackId> + 'a {
-        let keys = self.keys.get(&OriginFilter::ANY).into_iter();
+        let keys = self.keys.get(&Scope::ANY).into_iter();
         let keys = keys.flat_map(|keys| keys.range((path.clone(), TrackId(0))..));
         keys.take_while(move |key| key.0 == *path).map(|key| key.1)
     }
@@ -35,28 +36,25 @@ impl TrackIndex {
         self.iter_epochs(path).next()
     }
 
-    pub fn iter_keys(&self, origin: OriginFilter, range: Range<TrackKey>) -> impl Iterator<Item = &TrackKey> {
-        self.keys.get(&origin).map(|keys| keys.range(range)).into_iter().flatten()
+    pub fn iter_keys(&self, scope: Scope, range: Range<TrackKey>) -> impl Iterator<Item = &TrackKey> {
+        let keys = self.keys.get(&scope.with_class(InterestClass::ALL_RECORDS));
+        keys.map(|keys| keys.range(range)).into_iter().flatten()
     }
 
     /// Iterates, in path order, over the tracks of `origin` in `paths`.
-    pub fn iter_range(
-        &self,
-        origin: OriginFilter,
-        paths: Range<Path>,
-    ) -> impl Iterator<Item = TrackId> + use<'_> {
-        self.iter_keys(origin, to_key_range(paths)).map(|key| key.1)
+    pub fn iter_range(&self, scope: Scope, paths: Range<Path>) -> impl Iterator<Item = TrackId> + use<'_> {
+        self.iter_keys(scope, to_key_range(paths)).map(|key| key.1)
     }
 
-    pub fn has_tracks(&self, origin: OriginFilter, paths: &Range<Path>) -> bool {
-        self.iter_range(origin, paths.clone()).next().is_some()
+    pub fn has_tracks(&self, scope: Scope, paths: &Range<Path>) -> bool {
+        self.iter_range(scope, paths.clone()).next().is_some()
     }
 
     /// Lists about one slice of the tracks of `origin` in `paths`. Returns them with the path before
     /// which the list is complete.
-    pub fn list_slice(&self, origin: OriginFilter, paths: Range<Path>) -> (Vec<TrackId>, Path) {
+    pub fn list_slice(&self, scope: Scope, paths: Range<Path>) -> (Vec<TrackId>, Path) {
         let (mut ids, mut last_path) = (Vec::new(), None);
-        for (path, id) in self.iter_keys(origin, to_key_range(paths.clone())) {
+        for (path, id) in self.iter_keys(scope, to_key_range(paths.clone())) {
             if ids.len() >= SLICE_LENGTH && last_path != Some(path) {
                 return (ids, path.clone());
             }
@@ -67,11 +65,11 @@ impl TrackIndex {
     }
 
     /// Removes the first slice from `pending`. Returns its origin and its tracks.
-    pub fn take_slice(&self, pending: &mut PathRanges) -> Option<(OriginFilter, Vec<TrackId>)> {
-        let Range { start: (origin, start), end: (_, end) } = pending.first()?.clone();
-        let (ids, slice_end) = self.list_slice(origin, start.clone()..end);
-        pending.remove((origin, start)..(origin, slice_end));
-        Some((origin, ids))
+    pub fn take_slice(&self, pending: &mut PathRanges) -> Option<(Scope, Vec<TrackId>)> {
+        let Range { start: (scope, start), end: (_, end) } = pending.first()?.clone();
+        let (ids, slice_end) = self.list_slice(scope, start.clone()..end);
+        pending.remove((scope, start)..(scope, slice_end));
+        Some((scope, ids))
     }
 
     /// Lists the tracks that `prefixes` cover and `excluded` does not. It visits no other track, so an
@@ -85,10 +83,9 @@ impl TrackIndex {
         excluded: &PrefixSet,
         visited: &mut PathRanges,
     ) -> Vec<TrackId> {
-        let ranges = excluded.list_unvisited_ranges(OriginFilter::ANY, prefixes, visited);
-        let iter_tracks = |range: &OriginRange| {
-            self.iter_range(OriginFilter::ANY, range.start.1.clone()..range.end.1.clone())
-        };
+        let ranges = excluded.list_unvisited_ranges(Scope::ANY, prefixes, visited);
+        let iter_tracks =
+            |range: &ScopeRange| self.iter_range(Scope::ANY, range.start.1.clone()..range.end.1.clone());
         let ids = Vec::from_iter(ranges.iter().flat_map(iter_tracks));
         if ids.len() > SLICE_LENGTH {
             visited.extend(ranges);
@@ -96,13 +93,13 @@ impl TrackIndex {
         ids
     }
 
-    pub(super) fn insert_key(&mut self, origin: OriginFilter, key: TrackKey) {
-        self.keys.entry(origin).or_default().insert(key);
+    pub(super) fn insert_key(&mut self, scope: Scope, key: TrackKey) {
+        self.keys.entry(scope).or_default().insert(key);
     }
 
-    pub(super) fn remove_key(&mut self, origin: OriginFilter, key: &TrackKey) {
-        if self.keys.get_mut(&origin).is_some_and(|keys| keys.remove(key) && keys.is_empty()) {
-            self.keys.remove(&origin);
+    pub(super) fn remove_key(&mut self, scope: Scope, key: &TrackKey) {
+        if self.keys.get_mut(&scope).is_some_and(|keys| keys.remove(key) && keys.is_empty()) {
+            self.keys.remove(&scope);
         }
     }
 }

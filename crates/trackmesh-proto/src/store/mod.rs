@@ -1,4 +1,4 @@
-//! The tracks of one plane and their cached records (D1). No session appears here.
+//! The tracks of one endpoint and their cached records (D1). No session appears here.
 
 mod candidates;
 mod epochs;
@@ -9,10 +9,12 @@ mod index;
 mod side_tables;
 mod track;
 
+use crate::wire::RouteState;
+use crate::wire::TrackMetadata;
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::ops::Index;
-use std::time::Duration;
+use std::sync::Arc;
 
 use slab::Slab;
 
@@ -25,24 +27,26 @@ pub(crate) use self::expire::Usage;
 pub(crate) use self::gaps::Gaps;
 pub(crate) use self::index::{TrackIndex, TrackKey, to_key_range};
 pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
-pub(crate) use self::track::{Track, TrackId};
+pub(crate) use self::track::{Eviction, Rank, Track, TrackId};
 use crate::collections::compute_growth;
 use crate::context::Context;
-use crate::wire::{Announce, JoinPoint, PlaneKind, Record};
-use crate::{Alias, Epoch, OriginFilter, OriginId, Path, Seq, Timestamp};
+use crate::wire::{Announce, JoinPoint, Record};
+use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
 /// One record follows several dependent pointers, each a cache miss. Taking one step for this many
 /// records at a time lets the processor overlap those misses.
 pub(crate) const PREFETCH_LENGTH: usize = 32;
+/// The sources whose tracks can be announced in any order, and still share their metadata.
+const MAX_RECENT_METADATA: usize = 4096;
 /// With fewer tracks, their state stays in the CPU cache.
 const MIN_PREFETCH_TRACK_COUNT: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct TrackStore {
-    plane: PlaneKind,
     tracks: Slab<Track>,
     index: TrackIndex,
     epochs: EpochIndex,
+    recent_metadata: foldhash::HashSet<Arc<TrackMetadata>>,
     next_alias: Alias,
     max_segment_bytes: usize,
     cache_bytes: usize,
@@ -54,11 +58,11 @@ pub(crate) struct TrackStore {
 }
 
 impl TrackStore {
-    pub fn new(context: &Context, plane: PlaneKind, max_segment_bytes: usize) -> Self {
+    pub fn new(context: &Context, max_segment_bytes: usize) -> Self {
         let (tracks, index, next_alias, cache_bytes, withdrawn_gaps, sweep_index) = Default::default();
         let evictor = Evictor::new(&context.limits);
         Self {
-            plane,
+            recent_metadata: Default::default(),
             tracks,
             index,
             epochs: EpochIndex::default(),
@@ -69,10 +73,6 @@ impl TrackStore {
             evictor,
             sweep_index,
         }
-    }
-
-    pub fn get_plane(&self) -> PlaneKind {
-        self.plane
     }
 
     pub fn len(&self) -> usize {
@@ -92,12 +92,11 @@ impl TrackStore {
         &self.index
     }
 
-    /// Returns the track, which is created if it is new. It began at least `age` ago.
-    pub fn insert(&mut self, context: &mut Context, path: &Path, epoch: Epoch, age: Duration) -> TrackId {
-        let now = context.now;
+    /// Returns the track of `announce`, which is created if it is new.
+    pub fn insert(&mut self, context: &mut Context, announce: &Announce) -> TrackId {
+        let Announce { ref path, epoch, .. } = *announce;
         let other_epoch = self.index.find_any_epoch(path);
         if let Some(id) = other_epoch.and_then(|other| self.find_epoch_of(other, epoch)) {
-            self.observe_age(now, id, age);
             return id;
         }
         // Epochs share the text of their path, which saves memory, and cache misses in the index.
@@ -105,10 +104,11 @@ impl TrackStore {
         if self.tracks.len() == self.tracks.capacity() {
             self.tracks.reserve_exact(compute_growth(self.tracks.len()));
         }
-        let id =
-            TrackId(self.tracks.insert(Track::new(path.clone(), epoch, self.next_alias, now, age)) as u32);
+        let metadata = self.intern_metadata(&announce.metadata);
+        let track = Track::new(context.now, path.clone(), self.next_alias, announce, metadata);
+        let id = TrackId(self.tracks.insert(track) as u32);
         self.next_alias += 1;
-        self.index.insert_key(OriginFilter::ANY, (path, id));
+        self.index.insert_key(Scope::ANY, (path, id));
         if let Some(other) = other_epoch {
             self.insert_epoch(id, other);
         }
@@ -118,28 +118,41 @@ impl TrackStore {
         id
     }
 
-    /// Inserts the track of `announce`, and records what that says of it.
-    pub fn insert_announced(&mut self, context: &mut Context, announce: &Announce) -> TrackId {
-        let old_length = self.len();
-        let id = self.insert(context, &announce.path, announce.epoch, announce.age);
-        self.observe_announce(context.now, id, announce);
-        if self.len() > old_length {
-            self.order_new_epoch(id);
+    /// Returns a shared copy of `metadata`, if a recent track has the same.
+    fn intern_metadata(&mut self, metadata: &TrackMetadata) -> Arc<TrackMetadata> {
+        if let Some(shared) = self.recent_metadata.get(metadata) {
+            return shared.clone();
         }
-        id
+        if self.recent_metadata.len() == MAX_RECENT_METADATA {
+            self.recent_metadata.clear();
+        }
+        let shared = Arc::new(metadata.clone());
+        self.recent_metadata.extend(metadata.predecessor.is_none().then(|| shared.clone()));
+        shared
     }
 
     /// Records what `announce` says of track `id`.
     pub fn observe_announce(&mut self, now: Timestamp, id: TrackId, announce: &Announce) {
-        self.observe_age(now, id, announce.age);
         let track = &mut self.tracks[id.index()];
-        track.observe_join_point(announce.join);
+        // Transit delay only ever shortens a reported age, so the earliest start is the best estimate.
+        track.start_micros = track.start_micros.min(track::compute_start_micros(now, announce.age));
         track.is_ended |= announce.is_ended;
-        self.update_tier(id);
+        // The live stream of a running track brings these records anyway, so no reader need wait for them.
+        if announce.scope.has_records() && (announce.is_ended || announce.state <= RouteState::Stalled) {
+            track.known_end = track.known_end.max(announce.end_seq);
+        }
+        self.observe_join_point(id, announce.join, now.saturating_sub(announce.join_age));
     }
 
-    pub fn observe_join_point(&mut self, id: TrackId, join: JoinPoint) {
-        self.tracks[id.index()].observe_join_point(join);
+    /// Records that track `id` has ended at `end`.
+    pub fn observe_end(&mut self, now: Timestamp, id: TrackId, end: JoinPoint) {
+        let track = &mut self.tracks[id.index()];
+        (track.is_ended, track.known_end) = (true, track.known_end.max(end.seq + 1));
+        self.observe_join_point(id, end, now);
+    }
+
+    pub fn observe_join_point(&mut self, id: TrackId, join: JoinPoint, time: Timestamp) {
+        self.tracks[id.index()].observe_join_point(join, time);
         self.update_tier(id);
     }
 
@@ -152,7 +165,8 @@ impl TrackStore {
     /// Undoes [`Self::observe_inbound_route`].
     pub fn clear_inbound_routes(&mut self, id: TrackId) {
         let track = &mut self.tracks[id.index()];
-        (track.has_inbound_route, track.known_end) = (false, track.head_seq);
+        track.has_inbound_route = false;
+        track.known_end = if track.is_ended { track.known_end } else { track.head_seq };
     }
 
     /// Records that `origin` offers the track.
@@ -170,7 +184,7 @@ impl TrackStore {
         self.index.remove_key(origin.into(), &(track.path.clone(), id));
     }
 
-    /// Encodes `record` once, with this endpoint's alias. Returns false if it was already cached.
+    /// Encodes `record` once. Returns false if it was already cached.
     #[inline]
     pub fn insert_record(&mut self, now: Timestamp, id: TrackId, seq: Seq, record: &Record<'_>) -> bool {
         let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, self.max_segment_bytes);
@@ -179,6 +193,11 @@ impl TrackStore {
             self.update_tier(id);
         }
         allocated_bytes.is_some()
+    }
+
+    #[inline]
+    pub fn set_queue_delay(&mut self, id: TrackId, queue_delay: u8) {
+        self.tracks[id.index()].queue_delay = queue_delay;
     }
 
     /// Keeps the gaps of a withdrawn route, without which readers could not reach the records after them.

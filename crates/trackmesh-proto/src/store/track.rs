@@ -1,5 +1,15 @@
 //! One track and its cache.
 
+use crate::GapReason;
+use crate::Scope;
+use crate::Source;
+use crate::wire::Announce;
+use crate::wire::GapRange;
+use crate::wire::QueryBody;
+use crate::wire::RouteState;
+use crate::wire::SeekTarget;
+use crate::wire::TrackMetadata;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::PathId;
@@ -22,6 +32,17 @@ impl TrackId {
     }
 }
 
+/// Of two live epochs of a path, the greater is delivered (S1).
+pub(crate) type Rank = (Source, u64);
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Eviction {
+    /// They were older than retention, so no other cache has them.
+    Retention,
+    /// Some were dropped for `cache_bytes`.
+    Budget,
+}
+
 /// The store returns only shared references, so the fields are read-only outside it.
 #[derive(Debug)]
 pub(crate) struct Track {
@@ -29,9 +50,14 @@ pub(crate) struct Track {
     pub epoch: Epoch,
     /// This endpoint's number for the track, on all its sessions.
     pub alias: Alias,
+    pub metadata: Arc<TrackMetadata>,
+    /// See [`Announce::start_offset`].
+    pub start_offset: u64,
     /// When the publication began, in microseconds on the local clock; negative if before its zero.
     pub start_micros: i64,
     pub join: JoinPoint,
+    /// When the record at `join` was published, or a later time.
+    pub join_time: Timestamp,
     pub is_ended: bool,
     /// One more than the highest `seq` ever cached.
     pub head_seq: Seq,
@@ -39,6 +65,10 @@ pub(crate) struct Track {
     pub known_end: Seq,
     /// Whether some peer has an active or parked route of the track.
     pub has_inbound_route: bool,
+    /// That of the latest live chunk.
+    pub queue_delay: u8,
+    /// Why records have left the cache, if any have.
+    pub eviction: Option<Eviction>,
     /// Set while the store has another track with this path.
     pub path_id: Option<PathId>,
     pub log: Log,
@@ -53,26 +83,58 @@ pub(crate) struct Track {
 }
 
 impl Track {
-    pub(super) fn new(path: Path, epoch: Epoch, alias: Alias, now: Timestamp, age: Duration) -> Self {
+    pub(super) fn new(
+        now: Timestamp,
+        path: Path,
+        alias: Alias,
+        announce: &Announce,
+        metadata: Arc<TrackMetadata>,
+    ) -> Self {
         let (join, is_ended, head_seq, known_end, has_inbound_route, log, origins, open_group_bytes) =
             Default::default();
-        let (start_micros, expires_at) = (compute_start_micros(now, age), Timestamp::MAX);
         Self {
             path,
-            epoch,
+            epoch: announce.epoch,
             alias,
-            start_micros,
+            metadata,
+            start_offset: announce.start_offset,
+            start_micros: compute_start_micros(now, announce.age),
             join,
+            join_time: Timestamp::ZERO,
             is_ended,
             head_seq,
             known_end,
             has_inbound_route,
+            queue_delay: 0,
+            eviction: None,
             path_id: None,
             log,
             origins,
             open_group_bytes,
             tier: None,
-            expires_at,
+            expires_at: Timestamp::MAX,
+        }
+    }
+
+    /// Returns the announcement of a route of the track.
+    pub fn to_announce(&self, now: Timestamp, scope: Scope, state: RouteState, next_seq: Seq) -> Announce {
+        let Self { alias, epoch, is_ended, start_offset, join, known_end: end_seq, .. } = *self;
+        let (path, metadata) = (self.path.clone(), TrackMetadata::clone(&self.metadata));
+        let (age, join_age) = (self.get_age(now), now.duration_since(self.join_time));
+        Announce {
+            scope,
+            alias,
+            path,
+            epoch,
+            state,
+            is_ended,
+            start_offset,
+            age,
+            join,
+            join_age: join_age.min(age),
+            next_seq,
+            end_seq,
+            metadata,
         }
     }
 
@@ -80,9 +142,40 @@ impl Track {
         Duration::from_micros((now.as_micros() as i64).saturating_sub(self.start_micros).max(0) as u64)
     }
 
-    /// Returns a key that sorts the epochs of a path, oldest first (D10).
-    pub fn get_epoch_order(&self) -> (i64, Alias) {
-        (self.start_micros, self.alias)
+    /// Returns when the epoch began, in microseconds on its publisher's clock (S1).
+    pub fn get_start_time(&self) -> u64 {
+        self.metadata.source.start_time.saturating_add(self.start_offset)
+    }
+
+    pub fn get_rank(&self) -> Rank {
+        (self.metadata.source, self.start_offset)
+    }
+
+    /// Returns the `POSITION` of `target` in the cache (D10).
+    pub fn answer_seek(&self, now: Timestamp, target: SeekTarget) -> QueryBody {
+        let boundaries = || self.log.iter_boundaries(Seq::ZERO);
+        let found = match target {
+            SeekTarget::Age(age) => boundaries().take_while(|(_, arrival)| *arrival + age <= now).last(),
+            SeekTarget::Group(group) => boundaries().find(|(start, _)| start.group == group),
+        };
+        let start = found.or_else(|| boundaries().next()).map_or(self.join, |(start, _)| start);
+        QueryBody::Position {
+            path: self.path.clone(),
+            epoch: self.epoch,
+            start,
+            is_retained: found.is_some(),
+        }
+    }
+
+    /// Returns the gap from the missing record `start` to the next group that is cached, or else known.
+    pub fn describe_hole(&self, start: Seq, reason: GapReason) -> GapRange {
+        let next = self.log.iter_boundaries(start).next().map_or(self.join, |(next, _)| next);
+        let (end, last_group) = match next.seq > start {
+            true => (next.seq, next.group.saturating_sub(1)),
+            false => (self.log.find_next_cached(start).unwrap_or(self.known_end).max(start + 1), next.group),
+        };
+        // Only a publisher knows the groups of the records that it lacks.
+        GapRange { seqs: start..end, first_group: 0, last_group, reason }
     }
 
     pub fn has_end_record(&self) -> bool {
@@ -95,9 +188,9 @@ impl Track {
     }
 
     #[inline]
-    pub(super) fn observe_join_point(&mut self, join: JoinPoint) {
+    pub(super) fn observe_join_point(&mut self, join: JoinPoint, time: Timestamp) {
         if join.seq > self.join.seq {
-            self.join = join;
+            (self.join, self.join_time) = (join, time);
             self.open_group_bytes = 0;
         }
     }
@@ -111,13 +204,12 @@ impl Track {
         record: &Record<'_>,
         max_segment_bytes: usize,
     ) -> Option<usize> {
-        let allocated_bytes =
-            self.log.insert(now, seq, &Record { alias: self.alias, ..*record }, max_segment_bytes)?;
+        let allocated_bytes = self.log.insert(now, seq, record, max_segment_bytes)?;
         match record.kind {
             RecordKind::Continuation => {}
-            RecordKind::GroupStart { group } => self.observe_join_point(JoinPoint { seq, group }),
+            RecordKind::GroupStart { group } => self.observe_join_point(JoinPoint { seq, group }, now),
             RecordKind::End { group_count } => {
-                self.observe_join_point(JoinPoint { seq, group: group_count });
+                self.observe_join_point(JoinPoint { seq, group: group_count }, now);
                 self.is_ended = true;
             }
         }

@@ -14,6 +14,11 @@ impl Coverage {
         path.ancestor_keys().filter_map(|key| self.0.get(key)).min().copied()
     }
 
+    /// Returns since when some path within `prefix` has been covered.
+    pub fn get_earliest_start(&self, prefix: &Prefix) -> Option<Timestamp> {
+        self.0.range(prefix.to_range()).map(|(_, start)| *start).chain(self.get_start(prefix)).min()
+    }
+
     /// `interest` is the set after `edit`.
     pub fn apply_edit(&mut self, edit: &Edit, requested_at: Timestamp, interest: &PrefixSet) {
         for prefix in &edit.add {

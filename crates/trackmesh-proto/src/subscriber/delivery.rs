@@ -1,5 +1,6 @@
 //! One track's cursor in a subscriber: it turns records and gaps into events (D7, D8).
 
+use crate::Timestamp;
 use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
@@ -36,8 +37,21 @@ impl EventQueue {
     }
 }
 
+/// Which missing records are given up, apart from those in a final gap.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum HolePolicy {
+    #[default]
+    Wait,
+    /// Those for which every route has answered `NOT_CACHED`.
+    SkipCacheMisses,
+    SkipAll,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Delivery {
+    is_start_due: bool,
+    last_progress_at: Timestamp,
+    hole_policy: HolePolicy,
     cursor: Seq,
     /// The `seq` at which a running track was joined. No later group may be skipped for its size (D1).
     join_seq: Option<Seq>,
@@ -52,53 +66,94 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    /// Reports the start of delivery at `join`, or at record 0 without one.
-    pub fn start(track: &Track, join: Option<JoinPoint>, queue: &mut EventQueue) -> Self {
-        let start = join.unwrap_or_default();
-        queue.events.push_back(Event::TrackStarted {
-            track: track.path.clone(),
-            epoch: track.epoch,
-            group: start.group,
-            frame: 0,
-        });
-        Self {
-            cursor: start.seq,
-            join_seq: join.map(|join| join.seq),
-            next_group: start.group,
-            ..Self::default()
+    /// Reports the start of delivery at `start`.
+    pub fn start(now: Timestamp, track: &Track, start: JoinPoint, queue: &mut EventQueue) -> Self {
+        let mut delivery = Self { cursor: start.seq, next_group: start.group, ..Self::default() }.resume(now);
+        delivery.report_start(track, (start.group, 0), queue);
+        delivery
+    }
+
+    /// Reports the start of delivery at the newest group.
+    pub fn join(now: Timestamp, track: &Track, queue: &mut EventQueue) -> Self {
+        Self { join_seq: Some(track.join.seq), ..Self::start(now, track, track.join, queue) }
+    }
+
+    /// Continues at the cursor. The start is reported with the next event, which shows where it is.
+    pub fn resume(self, now: Timestamp) -> Self {
+        Self { is_start_due: true, last_progress_at: now, hole_policy: HolePolicy::Wait, ..self }
+    }
+
+    #[inline]
+    fn report_start(&mut self, track: &Track, (group, frame): (u64, u64), queue: &mut EventQueue) {
+        if std::mem::take(&mut self.is_start_due) {
+            queue.events.push_back(Event::TrackStarted {
+                track: track.path.clone(),
+                epoch: track.epoch,
+                group,
+                frame,
+            });
         }
     }
 
-    /// Starts the track again at its newest group, or after it if it was already reported as lost.
-    pub fn rejoin(&self, track: &Track, queue: &mut EventQueue) -> Self {
-        let is_reported = track.join.group < self.get_first_lost_group(false);
-        let join =
-            if is_reported { JoinPoint { seq: self.cursor, group: self.next_group } } else { track.join };
-        Self::start(track, Some(join), queue)
+    /// Reports a start that is still due, at the cursor.
+    pub fn report_idle_start(&mut self, track: &Track, queue: &mut EventQueue) {
+        self.report_start(
+            track,
+            self.frame_index.map_or((self.next_group, 0), |index| (self.next_group - 1, index)),
+            queue,
+        );
     }
 
-    /// Starts a lost track again, with a gap up to its newest group. Returns `None` while the record
-    /// at the old cursor is being fetched: it tells whether the last delivered group was complete.
-    pub fn restart(
-        &self,
-        context: &mut Context,
-        feed: &mut Feed,
-        id: TrackId,
-        queue: &mut EventQueue,
-    ) -> Option<Self> {
-        let join = feed[id].join;
-        let first_group = match feed[id].log.get(self.cursor) {
-            _ if join.seq <= self.cursor => return Some(self.rejoin(&feed[id], queue)),
-            Some(record) => self.get_first_lost_group(record.is_boundary()),
-            None => {
-                let gap = feed.resolve_missing(context, id, self.cursor..self.cursor + 1, false)?;
-                self.get_first_lost_group(gap.first_group >= self.next_group)
+    pub fn is_start_due(&self) -> bool {
+        self.is_start_due
+    }
+
+    /// A track that has not started again is already known to be interrupted.
+    pub fn report_interruption(&mut self, track: &Track, queue: &mut EventQueue) {
+        self.report_gap(track, queue);
+        if !self.is_start_due {
+            queue.events.push_back(Event::TrackInterrupted { track: track.path.clone(), epoch: track.epoch });
+        }
+    }
+
+    /// Returns whether the group at `join` has begun, or has been reported as lost.
+    pub fn has_passed(&self, join: JoinPoint) -> bool {
+        self.next_group > join.group
+    }
+
+    pub fn get_last_progress(&self) -> Timestamp {
+        self.last_progress_at
+    }
+
+    pub fn set_hole_policy(&mut self, policy: HolePolicy) {
+        self.hole_policy = policy;
+    }
+
+    /// Returns the gap that replaces the missing record at the cursor, or else requests it.
+    #[cold]
+    fn resolve_hole(&self, context: &mut Context, feed: &mut Feed, id: TrackId) -> Option<GapRange> {
+        let gap =
+            feed.resolve_missing(context, id, self.cursor..Seq::MAX, self.join_seq == Some(self.cursor));
+        match (gap, self.hole_policy) {
+            (Some(gap), HolePolicy::Wait) if gap.reason == GapReason::PublisherLost => {
+                // The records after it are fetched while they last.
+                feed.resolve_missing(
+                    context,
+                    id,
+                    gap.seqs.end..if feed[id].log.get(gap.seqs.end).is_some() {
+                        gap.seqs.end
+                    } else {
+                        Seq::MAX
+                    },
+                    false,
+                );
+                None
             }
-        };
-        let start = JoinPoint { seq: join.seq, group: first_group.min(join.group) };
-        let mut delivery = Self::start(&feed[id], Some(start), queue);
-        delivery.skip_groups(start.group, join.group, GapReason::Expired);
-        Some(delivery)
+            (None, HolePolicy::SkipAll) if self.cursor < feed[id].join.seq => {
+                Some(feed[id].describe_hole(self.cursor, GapReason::Expired))
+            }
+            (gap, _) => gap,
+        }
     }
 
     /// Delivers all that is contiguous with the cursor. Returns true at the end of the track.
@@ -125,13 +180,12 @@ impl Delivery {
                 }
                 self.cursor += 1;
                 self.deliver_record(track, record, queue);
-            } else if let Some(gap) =
-                feed.resolve_missing(context, id, self.cursor..Seq::MAX, self.join_seq == Some(self.cursor))
-            {
+            } else if let Some(gap) = self.resolve_hole(context, feed, id) {
                 self.skip_records(&gap);
             } else {
                 break;
             }
+            self.last_progress_at = context.now;
         }
         if let Some(seq) = group_start {
             feed.evict_before(id, seq);
@@ -162,6 +216,7 @@ impl Delivery {
             }
             std::mem::take(&mut self.fragments).into()
         };
+        self.report_start(track, (self.next_group - 1, index), queue);
         self.frame_index = Some(index + 1);
         let frame = Frame {
             track: track.path.clone(),
@@ -214,6 +269,7 @@ impl Delivery {
 
     pub fn report_gap(&mut self, track: &Track, queue: &mut EventQueue) {
         if let Some((first_group, reason)) = self.pending_gap.take() {
+            self.report_start(track, (first_group, 0), queue);
             let gap = Gap {
                 track: track.path.clone(),
                 epoch: track.epoch,

@@ -1,69 +1,107 @@
-//! A subscriber's state for each covered track, and its timeouts (D10).
-
-use std::time::Duration;
+//! A subscriber's state for each covered epoch (S3).
 
 use super::delivery::Delivery;
-use super::feed::Feed;
+use crate::Timers;
+use crate::Timestamp;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::store::{Track, TrackId};
-use crate::{Seq, Timestamp};
-
-/// How long the tail of a running epoch may take to arrive once a younger epoch is available.
-pub(super) const TAIL_TIMEOUT: Duration = Duration::from_millis(500);
+use crate::source::OVERLAP_TIMEOUT;
+use crate::store::Track;
+use crate::wire::JoinPoint;
+use std::time::Duration;
 
 #[derive(Debug)]
 pub(super) enum Progress {
-    /// Not started, and covered since before its first record: it starts at record 0 (D7).
-    FromStart,
-    /// Not started. It starts at its newest group.
-    Joinable,
+    /// Not started. It was announced long after the edit that covers it, and its start is being sought (D10).
+    Seeking {
+        retry_at: Timestamp,
+    },
+    /// Not started, and due from this group (D7).
+    Due(JoinPoint),
+    /// Not started. It starts at its newest group. If it `was_due`, it is reported if it never starts.
+    Joinable {
+        was_due: bool,
+    },
     Delivering(Delivery),
     /// Ended as lost, at this cursor.
     Lost(Delivery),
     /// Ended as superseded, at this cursor.
     Superseded(Delivery),
     Finished,
+    Skipped,
+}
+
+impl Progress {
+    /// Returns whether records that have already been published are to be delivered.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self, Self::Seeking { .. } | Self::Due(_) | Self::Lost(_))
+    }
+
+    pub fn has_started(&self) -> bool {
+        matches!(self, Self::Delivering(_) | Self::Lost(_) | Self::Superseded(_) | Self::Finished)
+    }
+
+    /// Returns whether P4 requires an event that it has not had.
+    pub fn is_unreported(&self) -> bool {
+        matches!(self, Self::Seeking { .. } | Self::Due(_) | Self::Joinable { was_due: true })
+    }
+
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Finished | Self::Skipped)
+    }
+
+    /// Gives up the records that it waits for, because another source is selected.
+    pub fn pass_over(&mut self) {
+        *self = match std::mem::replace(self, Self::Skipped) {
+            Self::Lost(delivery) => Self::Superseded(delivery),
+            Self::Seeking { .. } | Self::Due(_) => Self::Joinable { was_due: true },
+            progress => progress,
+        }
+    }
+}
+
+/// When an epoch began, on its publisher's clock and on the local one. The first orders epochs.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) struct EpochStart(u64, i64);
+
+impl EpochStart {
+    pub fn from_track(track: &Track) -> Self {
+        Self(track.get_start_time(), track.start_micros)
+    }
+
+    /// Returns whether this is certain to be before `other`. No delay in transit explains clocks that differ by a retention.
+    pub fn precedes(self, other: Self, timers: &Timers) -> bool {
+        let skew = (i128::from(other.0) - i128::from(other.1)) - (i128::from(self.0) - i128::from(self.1));
+        if skew.unsigned_abs() > timers.retention.as_micros() { self.1 < other.1 } else { self.0 < other.0 }
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Subscription {
     pub progress: Progress,
     pub announced_at: Timestamp,
-    /// Since when the delivered track has had no route.
+    /// The latest availability other than [`Availability::Pending`].
+    pub state: Availability,
+    /// Since when it has been in `state`.
+    pub state_changed_at: Timestamp,
+    /// Since when the delivered track has been pending, or has lacked a record that is known to exist.
+    pub blocked_at: Option<Timestamp>,
+    /// When `TrackInterrupted` was reported, unless delivery has continued since.
     pub interrupted_at: Option<Timestamp>,
-    /// Since when an ended track has had no route, if it lost that route before it started.
-    pub withdrawn_at: Option<Timestamp>,
     /// Since when another epoch has been preferable to this delivered one.
     pub preempted_at: Option<Timestamp>,
-    activity: Activity,
-}
-
-/// Samples of a track's progress, taken while its path has several epochs.
-#[derive(Debug, Default)]
-struct Activity {
-    head_seq: Seq,
-    last_record_at: Timestamp,
-    group: u64,
-    /// When the last two groups were completed, the earlier first.
-    group_completions: [Timestamp; 2],
 }
 
 impl Subscription {
-    pub fn new(now: Timestamp, track: &Track, progress: Progress) -> Self {
-        let activity = Activity {
-            head_seq: track.head_seq,
-            last_record_at: now,
-            group: track.join.group,
-            ..Activity::default()
-        };
+    pub fn new(now: Timestamp, progress: Progress, state: Availability) -> Self {
         Self {
             progress,
             announced_at: now,
+            state,
+            state_changed_at: now,
+            blocked_at: None,
             interrupted_at: None,
-            withdrawn_at: None,
             preempted_at: None,
-            activity,
         }
     }
 
@@ -71,86 +109,46 @@ impl Subscription {
         matches!(self.progress, Progress::Delivering(_))
     }
 
-    pub fn is_from_start(&self) -> bool {
-        matches!(self.progress, Progress::FromStart)
+    /// Returns whether its source is sending, or would be if it were not held.
+    pub fn is_running(&self, track: &Track) -> bool {
+        !track.is_ended && self.state >= Availability::Held
     }
 
-    pub fn get_last_record_time(&self) -> Timestamp {
-        self.activity.last_record_at
-    }
-
-    /// Returns the time since which two groups have been completed.
-    pub fn get_completion_time(&self) -> Timestamp {
-        self.activity.group_completions[0]
-    }
-
-    /// The minimum lets a failover finish, and a slow track coexist with one of short groups.
-    pub fn get_silence_deadline(&self, context: &Context) -> Timestamp {
-        self.activity.last_record_at + 2 * context.timers.unusable_timeout
-    }
-
-    /// The epoch before a withdrawn one may wait one retention for its tail, and another for a route.
-    pub fn get_turn_deadline(&self, context: &Context) -> Option<Timestamp> {
-        self.withdrawn_at.map(|time| time + 2 * context.timers.retention)
-    }
-
-    /// Returns when time alone next changes how this epoch compares with the others of its path.
-    pub fn get_next_deadline(&self, context: &Context, track: &Track) -> Option<Timestamp> {
-        let deadlines = [
-            self.is_from_start().then(|| self.announced_at + TAIL_TIMEOUT),
-            self.is_from_start().then(|| self.announced_at + context.timers.retention / 2),
-            (!track.is_ended).then(|| self.get_silence_deadline(context)),
-            self.get_turn_deadline(context),
-        ];
-        deadlines.into_iter().flatten().filter(|deadline| *deadline > context.now).min()
-    }
-
-    /// Returns whether the track has known records that are still to be delivered.
     pub fn has_undelivered_records(&self, track: &Track) -> bool {
-        match &self.progress {
-            Progress::Delivering(delivery) => delivery.get_cursor() < track.known_end,
-            progress => matches!(progress, Progress::FromStart),
-        }
+        matches!(&self.progress, Progress::Delivering(delivery) | Progress::Lost(delivery) if delivery.get_cursor() < track.known_end)
     }
 
-    /// Returns whether the track has a new record.
-    pub fn sample_activity(&mut self, now: Timestamp, track: &Track) -> bool {
-        let activity = &mut self.activity;
-        let has_new_record = std::mem::replace(&mut activity.head_seq, track.head_seq) != track.head_seq;
-        if has_new_record {
-            activity.last_record_at = now;
-        }
-        for _ in (std::mem::replace(&mut activity.group, track.join.group)..track.join.group).take(2) {
-            activity.group_completions = [activity.group_completions[1], now];
-        }
-        has_new_record
+    /// Returns when this waiting epoch counts as concurrent with the delivered one, if that still receives records.
+    /// An origin has seen a held epoch beside a live one. Otherwise the records may come from a link that was silent.
+    pub fn get_overlap_deadline(&self, context: &Context, track: &Track) -> Timestamp {
+        let is_certain = !track.is_ended && self.state == Availability::Held;
+        self.announced_at + if is_certain { OVERLAP_TIMEOUT } else { context.timers.retention / 2 }
     }
 
-    /// Returns whether this delivered epoch, preempted since `preempted_at`, must now give way.
-    pub fn has_tail_timed_out(
+    /// Returns for how long this delivered epoch continues once another is preferable.
+    pub fn get_tail_timeout(
         &self,
         context: &Context,
-        feed: &Feed,
-        id: TrackId,
-        preempted_at: Timestamp,
-        is_other_epoch_running: bool,
-    ) -> bool {
-        let (track, retention) = (&feed[id], context.timers.retention);
-        // An epoch that is announced after a long break may lose its route because it has expired.
-        let has_expired =
-            track.get_age(self.announced_at) >= retention / 2 && track.get_age(context.now) >= retention;
-        let is_detached = feed.get_availability(id) == Availability::Detached;
-        let deadline = match (track.is_ended, self.interrupted_at) {
-            // An ended track is certain to finish, so its repairs get as long as they can succeed.
-            (true, None) => preempted_at + retention,
-            // No live picture waits, so the route may take as long to return.
-            (true, Some(_)) if !is_other_epoch_running && !has_expired => preempted_at + retention,
-            // Routes change one at a time, so the successor may be about to go too.
-            (true, Some(interrupted_at)) => preempted_at.max(interrupted_at) + TAIL_TIMEOUT,
-            // Its end may be behind a break that its successor has passed.
-            (false, _) if !is_other_epoch_running && !is_detached => preempted_at + retention / 2,
-            (false, _) => preempted_at + TAIL_TIMEOUT,
-        };
-        context.now >= deadline
+        track: &Track,
+        (next, next_track): (&Self, &Track),
+    ) -> Duration {
+        let retention = context.timers.retention;
+        match self.state {
+            // Its end may be in flight, unless the other epoch is older than the interest or has returned.
+            _ if self.is_running(track) => {
+                if matches!(next.progress, Progress::Due(_)) {
+                    OVERLAP_TIMEOUT
+                } else {
+                    Duration::ZERO
+                }
+            }
+            state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
+            Availability::Detached => Duration::ZERO,
+            // No live picture waits, so its route or its publisher may return.
+            _ if !next.is_running(next_track) => retention / 2,
+            // Routes change one at a time, so the other epoch may be about to go too.
+            Availability::Gone if track.is_ended => OVERLAP_TIMEOUT,
+            _ => Duration::ZERO,
+        }
     }
 }

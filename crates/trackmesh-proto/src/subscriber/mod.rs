@@ -20,7 +20,7 @@ use crate::client::{TokenSizeError, check_token};
 use crate::engine::{Engine, implement_endpoint};
 use crate::status::{Metrics, SessionStatus};
 use crate::wire::Edit;
-use crate::{ClientConfig, OriginFilter, Prefix, PrefixSet, Timestamp};
+use crate::{ClientConfig, Prefix, PrefixSet, Scope, Timestamp};
 
 /// The state machine of a subscriber.
 pub struct SubscriberCore(Engine<Receiver<Subscriber>>);
@@ -40,7 +40,7 @@ impl SubscriberCore {
     /// Sends an edit to the relay unchecked. Returns the `edit_id` of the matching `EditApplied`.
     pub fn request_raw_edit(&mut self, now: Timestamp, remove: Vec<Prefix>, add: Vec<Prefix>) -> u64 {
         self.0.update(now, |client, node| {
-            client.request_edit(&mut node.context, Edit { origin: OriginFilter::ANY, remove, add })
+            client.request_edit(&mut node.context, Edit { remove, add, ..Edit::new(Scope::ANY) })
         })
     }
 
@@ -69,7 +69,7 @@ impl SubscriberCore {
     }
 
     pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {
-        self.0.list_sessions(now).pop()
+        self.0.find_session_status(now, self.0.role.client.get_primary()?)
     }
 
     pub fn get_metrics(&self) -> Metrics {

@@ -1,14 +1,18 @@
 //! The role of a client that has an interest set: a subscriber or a watcher.
 
+use crate::InterestClass;
+use crate::Scope;
+use crate::wire::Chunk;
+use crate::wire::Query;
+use crate::wire::QueryBody;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use super::feed::{Connection, Feed, FeedEvent};
+use super::feed::{Feed, FeedEvent};
 use super::interest::{Interest, Request};
 use crate::batch::Batch;
 use crate::budget::Work;
 use crate::client::Client;
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::node::Node;
 use crate::requester::Requester;
@@ -16,13 +20,13 @@ use crate::session::Session;
 use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
 use crate::timer::Timer;
-use crate::wire::{Edit, Hello, PlaneKind, PlaneMessage, Record, SessionMessage};
-use crate::{ClientConfig, CloseReason, PeerKind, Prefix, PrefixSet, SessionId, SessionOptions, Timestamp};
+use crate::wire::{Edit, Hello, SessionMessage, TrackMessage};
+use crate::{ClientConfig, CloseReason, PeerKind, Prefix, PrefixSet, SessionId, Timestamp};
 
 /// What turns a [`Feed`] into the events of an application.
 pub(super) trait Consumer: Default {
-    /// The plane of the interest set.
-    const PLANE: PlaneKind;
+    /// The class of the interest set.
+    const CLASS: InterestClass;
 
     /// `request` is in force, and `interest` is the resulting set.
     fn handle_applied(
@@ -50,6 +54,20 @@ pub(super) trait Consumer: Default {
         interest: &PrefixSet,
     );
     fn handle_track_readable(&mut self, _context: &mut Context, _feed: &mut Feed, _id: TrackId) {}
+    fn handle_message(
+        &mut self,
+        _context: &mut Context,
+        _feed: &mut Feed,
+        _message: SessionMessage<'_>,
+        _interest: &PrefixSet,
+    ) {
+    }
+
+    /// Returns whether the cached records of the track are still to be delivered, however old they are.
+    fn needs_records(&self, _id: TrackId) -> bool {
+        false
+    }
+
     /// Returns whether it holds `id`, which keeps the track from being freed.
     fn refers_to(&self, _id: TrackId) -> bool {
         false
@@ -58,7 +76,7 @@ pub(super) trait Consumer: Default {
 }
 
 pub(super) struct Receiver<C> {
-    client: Client,
+    pub client: Client,
     feed: Feed,
     interest: Interest,
     consumer: C,
@@ -66,15 +84,22 @@ pub(super) struct Receiver<C> {
     unfinished_cut: Option<Request>,
     /// Added prefixes whose `Synced` event is still due.
     unsynced: BTreeSet<Prefix>,
+    /// Since when tracks may have been missed, because a session has closed (D12).
+    absent_since: Option<Timestamp>,
+    /// Whether a relay has just refused a request, which must then not be applied.
+    is_refused: bool,
 }
 
 impl<C: Consumer> Receiver<C> {
     pub fn build_engine(now: Timestamp, config: ClientConfig) -> Engine<Self> {
         let client = Client::new(config);
         let node = client.build_node(now);
-        let feed = Feed::new(&node.context, C::PLANE);
-        let (interest, consumer, unfinished_cut, unsynced) = Default::default();
-        Engine::new(node, Self { client, feed, interest, consumer, unfinished_cut, unsynced })
+        let feed = Feed::new(&node.context, Scope::ANY.with_class(C::CLASS));
+        let (interest, consumer, unfinished_cut, unsynced, absent_since, is_refused) = Default::default();
+        Engine::new(
+            node,
+            Self { client, feed, interest, consumer, unfinished_cut, unsynced, absent_since, is_refused },
+        )
     }
 
     #[inline]
@@ -95,7 +120,7 @@ impl<C: Consumer> Receiver<C> {
     }
 
     pub fn set_interest(&mut self, context: &mut Context, prefixes: &PrefixSet) -> u64 {
-        self.request_edit(context, Edit::between(&self.interest.requested, prefixes))
+        self.request_edit(context, Edit::between(Scope::ANY, &self.interest.requested, prefixes))
     }
 
     pub fn renew_token(&mut self, context: &mut Context, token: String) {
@@ -104,25 +129,50 @@ impl<C: Consumer> Receiver<C> {
 
     /// Sends the queued requests or, without a session, applies them locally.
     fn advance_requests(&mut self, context: &mut Context) {
-        if !self.client.has_session() {
+        if self.client.get_primary().is_none() {
             while let Some(request) = self.interest.apply_oldest_request() {
                 self.start_cut(context, request);
                 self.finish_cut(context);
             }
         } else if self.client.is_renewing() {
-            self.client.wake_session(context);
+            self.client.wake_sessions(context);
         } else {
-            self.interest.send_requests(|edit| self.feed.request_edit(context, edit));
+            for slot in self.client.iter_active_slots() {
+                self.interest.send_edits(slot, |edit| self.feed.request_edit(context, slot, edit));
+            }
+        }
+    }
+
+    /// Once the primary session has listed all that is live, asks for what has expired since the last one (D12).
+    fn recall_missed_tracks(&mut self, context: &mut Context) {
+        let Some((absent_since, slot)) = self.absent_since.zip(self.client.get_primary()) else { return };
+        let state = self.feed.get_requester(slot).expect("the primary session is active").get_state();
+        let (interest, synced) = (state.get_interest().get(Scope::ANY), state.get_synced().get(Scope::ANY));
+        let Some(prefix) = (interest == synced).then(|| interest.find_common_ancestor()).flatten() else {
+            return;
+        };
+        self.absent_since = None;
+        // A track stays announced for one retention after its end.
+        if context.now >= absent_since + context.timers.retention / 2 {
+            let body =
+                QueryBody::Recall { prefix, max_age: context.now.duration_since(absent_since), cursor: 0 };
+            context.send_message(
+                slot,
+                SessionMessage::Query(
+                    Query { query_id: 0, scope: Scope::ANY, return_path: Vec::new(), body }.into(),
+                ),
+            );
         }
     }
 
     fn start_cut(&mut self, context: &mut Context, request: Request) {
         self.consumer.handle_applied(context, &mut self.feed, &request, &self.interest.applied);
         self.unfinished_cut = Some(request);
-        context.schedule_work(Timer::Park(Client::get_channel(C::PLANE)));
+        context.schedule_work(Timer::Cut);
     }
 
     /// Parks and ends the uncovered tracks. It precedes further input, timers and a close.
+    #[inline]
     fn finish_cut(&mut self, context: &mut Context) {
         let Some(Request { edit, .. }) = self.unfinished_cut.take() else { return };
         self.feed.park_routes(context);
@@ -141,91 +191,96 @@ impl<C: Consumer> Receiver<C> {
 }
 
 impl<C: Consumer> Role for Receiver<C> {
-    fn prepare_session(&mut self, node: &mut Node, options: &mut SessionOptions) {
-        self.client.prepare_session(node, options);
-    }
-
     fn handle_opened(&mut self, node: &mut Node, session: SessionId) {
-        self.client.handle_opened(session);
-        self.advance_requests(&mut node.context);
+        self.client.handle_opened(node, session.into());
     }
 
-    fn build_hello(&self, session: &Session) -> Hello {
-        self.client.build_hello(PeerKind::Subscriber, session)
+    fn build_hello(&self, _session: &Session) -> Hello {
+        self.client.build_hello(PeerKind::Subscriber)
     }
 
-    fn handle_established(&mut self, node: &mut Node, _session: SessionId) -> Result<(), CloseReason> {
-        node.context.timer_table.stop(Timer::Reconnect);
-        self.feed.set_connection(&node.context, Connection::Established);
+    fn handle_established(&mut self, _node: &mut Node, _session: SessionId) -> Result<(), CloseReason> {
+        self.client.mark_changed();
         Ok(())
     }
 
-    fn get_close_timeout(&self, context: &Context, _session: &Session) -> Duration {
-        self.client.get_close_timeout(context)
+    fn handle_usability_change(&mut self, _node: &mut Node, _session: SessionId, _is_usable: bool) {
+        self.client.mark_changed();
     }
 
-    fn handle_closed(&mut self, node: &mut Node, _session: &Session, reason: &CloseReason) {
-        let context = &mut node.context;
+    fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
+        let (context, slot) = (&mut node.context, session.id.into());
         self.finish_cut(context);
-        self.client.handle_closed(context, reason.code);
-        self.interest.handle_closed();
-        self.feed.remove_routes();
-        if self.feed.get_connection() == Connection::Established {
-            context.start_timer(Timer::Reconnect, context.timers.grace_period);
-            self.feed.set_connection(context, Connection::Reconnecting);
+        if !session.is_standby && C::CLASS.has_records() {
+            let last_round_trip = session.detector.get_last_round_trip();
+            self.absent_since =
+                Some(self.absent_since.map_or(last_round_trip, |time| time.min(last_round_trip)));
         }
-        if !reason.code.is_refusal() {
-            self.advance_requests(context);
-        }
+        self.is_refused = !session.is_standby && reason.code.is_refusal();
+        self.client.handle_closed(context, slot);
+        self.interest.handle_closed(slot);
+        self.feed.remove_link(context, slot);
     }
 
-    fn prepare_input(&mut self, context: &mut Context, _slot: Slot) -> Result<(), CloseReason> {
+    fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
         self.finish_cut(context);
-        self.feed.advance_cut(context)
+        self.feed.advance_cut(context, slot)
     }
 
     #[inline]
-    fn prefetch_records(&self, _slot: Slot, input: &[u8]) -> usize {
-        self.feed.prefetch_records(input)
+    fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
+        self.feed.prefetch_records(slot, input)
     }
 
     #[inline]
-    fn handle_record(
+    fn handle_chunk(
         &mut self,
         context: &mut Context,
-        _slot: Slot,
-        record: &Record<'_>,
+        slot: Slot,
+        chunk: &Chunk<'_>,
         encoded_bytes: usize,
     ) -> Result<(), CloseReason> {
-        match C::PLANE {
-            PlaneKind::Data => self.feed.handle_record(context, record, encoded_bytes),
-            PlaneKind::Watch => Err(CloseReason::unexpected_message("a record")),
-        }
+        // The cut may be that of another session.
+        self.finish_cut(context);
+        self.feed.handle_chunk(context, slot, chunk, encoded_bytes)
     }
 
-    fn handle_plane_message(
+    fn handle_track_message(
         &mut self,
         context: &mut Context,
-        channel: Channel,
-        message: PlaneMessage,
+        slot: Slot,
+        message: TrackMessage,
     ) -> Result<(), CloseReason> {
-        self.feed.handle_message(context, channel.plane, message)
+        self.finish_cut(context);
+        self.feed.handle_message(context, slot, message)
     }
 
     fn handle_session_message(
         &mut self,
         node: &mut Node,
-        _session: SessionId,
+        session: SessionId,
         message: SessionMessage<'_>,
     ) -> Result<(), CloseReason> {
-        let context = &mut node.context;
-        let grant = self.client.handle_grant(context, message)?;
-        self.feed.apply_grant(context, &grant)?;
-        if let Some(request) = self.interest.restrict(context.now, &grant) {
-            self.start_cut(context, request);
-            self.finish_cut(context);
+        self.finish_cut(&mut node.context);
+        match message {
+            SessionMessage::Grant(grant) => {
+                self.client.handle_grant(node, session)?;
+                let context = &mut node.context;
+                self.feed.apply_grant(context, session.into(), &grant)?;
+                if let Some(request) = self.interest.restrict(context.now, &grant) {
+                    self.start_cut(context, request);
+                    self.finish_cut(context);
+                }
+                self.advance_requests(context);
+            }
+            SessionMessage::Query(_) | SessionMessage::PrefixGap { .. } => self.consumer.handle_message(
+                &mut node.context,
+                &mut self.feed,
+                message,
+                &self.interest.applied,
+            ),
+            message => self.client.handle_message(node, session.into(), message)?,
         }
-        self.advance_requests(context);
         Ok(())
     }
 
@@ -235,6 +290,17 @@ impl<C: Consumer> Role for Receiver<C> {
 
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
+        if self.client.select_sessions(node) {
+            self.finish_cut(&mut node.context);
+            for slot in self.client.iter_active_slots() {
+                self.feed.update_link(&mut node.context, slot, node.sessions[slot].is_working());
+            }
+            self.interest.set_primary(self.client.get_primary());
+            if !std::mem::take(&mut self.is_refused) {
+                self.advance_requests(&mut node.context);
+            }
+            self.recall_missed_tracks(&mut node.context);
+        }
         let context = &mut node.context;
         while let Some(event) = self.feed.poll_event() {
             match event {
@@ -245,11 +311,12 @@ impl<C: Consumer> Role for Receiver<C> {
                     context.budget.spend(Work::Change, 1);
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
                 }
-                FeedEvent::EditApplied => {
+                FeedEvent::EditApplied(slot) => {
                     // The application learns of the edit before the client visits the tracks that it uncovers.
                     context.budget.exhaust();
-                    if let Some(request) = self.interest.handle_marker() {
-                        self.start_cut(context, request);
+                    match self.interest.handle_marker(slot) {
+                        Some(request) => self.start_cut(context, request),
+                        None => self.feed.park_routes(context),
                     }
                     self.advance_requests(context);
                 }
@@ -257,16 +324,17 @@ impl<C: Consumer> Role for Receiver<C> {
                     if self.unsynced.remove(&prefix) {
                         self.consumer.handle_synced(context, &mut self.feed, prefix);
                     }
+                    self.recall_missed_tracks(context);
                 }
             }
         }
     }
 
-    fn write_output(&mut self, node: &mut Node, _session: SessionId, batch: &mut Batch<'_>) -> bool {
-        if !self.interest.has_edits_in_flight() {
-            self.client.write_token(batch);
+    fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
+        if !self.interest.has_edits_in_flight(session.into()) {
+            self.client.write_token(session.into(), batch);
         }
-        self.feed.write_requests(&mut node.context, batch);
+        self.feed.write_requests(&mut node.context, session.into(), batch);
         !batch.has_capacity()
     }
 
@@ -274,18 +342,19 @@ impl<C: Consumer> Role for Receiver<C> {
         let context = &mut node.context;
         self.finish_cut(context);
         match timer {
-            Timer::Park(_) => {}
-            Timer::Sweep(_) => self.feed.advance_sweep(context, |id| self.consumer.refers_to(id)),
-            Timer::Reconnect => self.feed.set_connection(context, Connection::Lost),
+            Timer::Cut => {}
+            Timer::Sweep => self.feed.advance_sweep(context, &self.consumer),
+            Timer::Reconnect => self.feed.set_disconnected(),
+            Timer::Standby => self.client.mark_changed(),
             _ => self.consumer.handle_timer(context, &mut self.feed, timer),
         }
     }
 
-    fn get_store(&self, plane: PlaneKind) -> Option<&TrackStore> {
-        (plane == C::PLANE).then_some(self.feed.get_store())
+    fn get_store(&self) -> &TrackStore {
+        self.feed.get_store()
     }
 
-    fn get_requester(&self, channel: Channel) -> Option<&Requester> {
-        (channel.plane == C::PLANE).then_some(self.feed.get_requester())
+    fn get_requester(&self, slot: Slot) -> Option<&Requester> {
+        self.feed.get_requester(slot)
     }
 }

@@ -1,244 +1,182 @@
-//! The choice between the epochs of a path (D10). It reads the ends of sorted lists, so its cost does
+//! The choice between the epochs of a path (S3). It reads the ends of sorted lists, so its cost does
 //! not grow with the epochs that have not changed.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
-
-use smallvec::SmallVec;
-
-use super::epochs::{Progress, Subscription, TAIL_TIMEOUT};
+use super::epochs::{EpochStart, Progress, Subscription};
 use super::feed::Feed;
+use crate::Seq;
+use crate::Source;
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::store::{PathId, TrackId};
-use crate::{Alias, Timestamp};
+use crate::store::PathId;
+use crate::store::Rank;
+use crate::store::TrackId;
+use smallvec::SmallVec;
+use std::collections::BTreeSet;
 
-/// A list of some epochs of one path, sorted by their start unless it names another key.
+/// A list of some epochs of one path.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum List {
     Delivering,
-    /// It has a live route, and has not ended.
-    Running,
-    /// It has a live route, and has ended with records to deliver.
-    Ended,
-    /// It starts at record 0, and has ended and lost its route.
-    Withdrawn,
-    /// It starts at record 0, and its publisher has left.
-    Detached,
-    /// Every live or held epoch. Those that have not ended come last.
-    Available,
-    FromStart,
-    FromStartByAnnouncement,
-    RunningByLastRecord,
-    /// Sorted by when the last group but one was completed.
-    ByGroupCompletion,
+    /// By rank: it is live and has not ended.
+    Live,
+    /// By rank: it is stalled, and has not been delivered.
+    Stalled,
+    /// By start time: it waits with records that can be obtained.
+    Queued,
+    /// By start time: it has been started.
+    Started,
+    /// By overlap deadline: it waits.
+    Waiting,
 }
 
-type ListKey = (List, i64);
-type Keys = SmallVec<[ListKey; 6]>;
+type Keys = SmallVec<[(List, Rank); 4]>;
 
 /// The lists of the paths that have several epochs.
 #[derive(Debug, Default)]
 pub(super) struct SourceSelector {
-    lists: BTreeMap<(PathId, List, i64, Alias), TrackId>,
-    keys: HashMap<TrackId, (PathId, Box<[ListKey]>)>,
+    lists: BTreeSet<(PathId, List, Rank, TrackId)>,
+    keys: HashMap<TrackId, (PathId, Keys)>,
 }
 
 impl SourceSelector {
     /// Must follow each change of a subscription or of its track. `None` removes the track.
-    pub fn update_track(&mut self, feed: &Feed, id: TrackId, subscription: Option<&Subscription>) {
-        let new = feed[id].path_id.zip(subscription);
-        let new = new.map(|(path_id, subscription)| (path_id, list_keys(feed, id, subscription)));
-        let [old_keys, new_keys] = [
-            self.keys.get(&id).map(|(path_id, keys)| (*path_id, &keys[..])),
-            new.as_ref().map(|(path_id, keys)| (*path_id, &keys[..])),
-        ];
-        if old_keys == new_keys {
+    pub fn update_track(
+        &mut self,
+        context: &Context,
+        feed: &Feed,
+        id: TrackId,
+        subscription: Option<&Subscription>,
+    ) {
+        let new = feed[id]
+            .path_id
+            .zip(subscription)
+            .map(|(path_id, subscription)| (path_id, list_keys(context, feed, id, subscription)));
+        if self.keys.get(&id) == new.as_ref() {
             return;
         }
-        let [old_keys, new_keys] = [old_keys, new_keys].map(|keys| {
-            keys.into_iter().flat_map(|(path_id, keys)| {
-                keys.iter().map(move |(list, key)| (path_id, *list, *key, feed[id].alias))
-            })
-        });
-        for key in old_keys.clone().filter(|key| new_keys.clone().all(|other| other != *key)) {
-            self.lists.remove(&key);
+        if let Some((path_id, keys)) = self.keys.remove(&id) {
+            keys.into_iter().for_each(|(list, key)| _ = self.lists.remove(&(path_id, list, key, id)));
         }
-        for key in new_keys.filter(|key| old_keys.clone().all(|other| other != *key)) {
-            self.lists.insert(key, id);
+        if let Some((path_id, keys)) = new {
+            self.lists.extend(keys.iter().map(|(list, key)| (path_id, *list, *key, id)));
+            self.keys.insert(id, (path_id, keys));
         }
-        match new {
-            Some((path_id, keys)) => self.keys.insert(id, (path_id, keys[..].into())),
-            None => self.keys.remove(&id),
-        };
     }
 }
 
-fn to_key(time: Timestamp) -> i64 {
-    time.as_micros() as i64
-}
-
-/// Returns the list from which the epoch may be selected, which is one of the first five.
-fn classify_epoch(feed: &Feed, id: TrackId, subscription: &Subscription) -> Option<List> {
-    match subscription.progress {
-        Progress::Finished => None,
-        Progress::Joinable | Progress::Superseded(_) if feed[id].is_ended => None,
-        Progress::Delivering(_) => Some(List::Delivering),
-        Progress::FromStart if subscription.withdrawn_at.is_some() => Some(List::Withdrawn),
-        Progress::FromStart if feed.is_detached(id) => Some(List::Detached),
-        _ if feed.get_availability(id) != Availability::Live => None,
-        _ => Some(if feed[id].is_ended { List::Ended } else { List::Running }),
-    }
-}
-
-fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
-    let (start, list) = (feed[id].start_micros, classify_epoch(feed, id, subscription));
-    let mut keys = Keys::from_iter(list.map(|list| (list, start)));
-    if list == Some(List::Running) {
-        keys.push((List::RunningByLastRecord, to_key(subscription.get_last_record_time())));
-    }
-    if list.is_some() && subscription.get_completion_time() > Timestamp::ZERO {
-        keys.push((List::ByGroupCompletion, to_key(subscription.get_completion_time())));
-    }
-    if feed.is_available(id) {
-        keys.push((List::Available, if feed[id].is_ended { start } else { i64::MAX }));
-    }
-    if subscription.is_from_start() {
-        keys.push((List::FromStart, start));
-        keys.push((List::FromStartByAnnouncement, to_key(subscription.announced_at)));
-    }
-    keys
+fn list_keys(context: &Context, feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
+    let (track, progress, availability) = (&feed[id], &subscription.progress, feed.get_availability(id));
+    let (by_rank, by_start) = (track.get_rank(), (Source::default(), track.get_start_time()));
+    let may_join = !track.is_ended && !matches!(progress, Progress::Delivering(_) | Progress::Finished);
+    let has_records = match availability {
+        Availability::Gone | Availability::Pending => {
+            track.has_end_record() && track.log.iter_holes().next().is_none()
+        }
+        Availability::Held => false,
+        _ if matches!(progress, Progress::Lost(_)) => subscription.has_undelivered_records(track),
+        Availability::Live => true,
+        Availability::Detached | Availability::Stalled => track.known_end > Seq::ZERO,
+    };
+    let lists = [
+        (subscription.is_delivering(), List::Delivering, by_rank),
+        (may_join && availability == Availability::Live, List::Live, by_rank),
+        (
+            may_join
+                && availability == Availability::Stalled
+                && !progress.has_started()
+                && !progress.is_final(),
+            List::Stalled,
+            by_rank,
+        ),
+        (progress.is_waiting() && has_records, List::Queued, by_start),
+        (progress.has_started(), List::Started, by_start),
+        (
+            progress.is_waiting(),
+            List::Waiting,
+            (Source::default(), subscription.get_overlap_deadline(context, track).as_micros()),
+        ),
+    ];
+    lists.into_iter().filter(|entry| entry.0).map(|(_, list, key)| (list, key)).collect()
 }
 
 /// The subscriptions of the path of `track`, at one instant.
 pub(super) struct PathEpochs<'a> {
-    pub context: &'a Context,
-    pub feed: &'a Feed,
-    pub subscriptions: &'a HashMap<TrackId, Subscription>,
-    pub selector: &'a SourceSelector,
-    pub track: TrackId,
-    pub path_id: Option<PathId>,
+    feed: &'a Feed,
+    subscriptions: &'a HashMap<TrackId, Subscription>,
+    selector: &'a SourceSelector,
+    track: TrackId,
+    /// The lists of `track`, if it is the only epoch.
+    keys: Keys,
 }
 
-impl PathEpochs<'_> {
-    fn iter_range(&self, list: List, keys: RangeInclusive<i64>) -> impl DoubleEndedIterator<Item = TrackId> {
-        let entries = self.path_id.map(|path_id| {
-            let (start, end) = keys.into_inner();
-            self.selector.lists.range((path_id, list, start, Alias(0))..(path_id, list, end, Alias(u64::MAX)))
-        });
-        entries.unwrap_or_default().map(|(_, id)| *id)
+impl<'a> PathEpochs<'a> {
+    pub fn new(
+        context: &Context,
+        feed: &'a Feed,
+        subscriptions: &'a HashMap<TrackId, Subscription>,
+        selector: &'a SourceSelector,
+        track: TrackId,
+    ) -> Self {
+        let subscription = subscriptions.get(&track).filter(|_| feed[track].path_id.is_none());
+        let keys = subscription
+            .map(|subscription| list_keys(context, feed, track, subscription))
+            .unwrap_or_default();
+        Self { feed, subscriptions, selector, track, keys }
     }
 
     fn iter_list(&self, list: List) -> impl DoubleEndedIterator<Item = TrackId> {
-        self.iter_range(list, i64::MIN..=i64::MAX)
-    }
-
-    /// Iterates, with repeats, over the epochs that start at record 0, began no later than track `id`
-    /// and were announced within `times`. Each of two lists has them all, so the shorter ends the search.
-    fn iter_older_epochs(
-        &self,
-        id: TrackId,
-        times: RangeInclusive<Timestamp>,
-    ) -> impl Iterator<Item = TrackId> {
-        let start = self.feed[id].start_micros;
-        let announced =
-            self.iter_range(List::FromStartByAnnouncement, to_key(*times.start())..=to_key(*times.end()));
-        let pairs = self.iter_range(List::FromStart, i64::MIN..=start).rev().zip(announced);
-        pairs.flat_map(<[_; 2]>::from).filter(move |other| {
-            self.feed[*other].start_micros <= start && times.contains(&self.subscriptions[other].announced_at)
-        })
+        let entries = self.feed[self.track].path_id.map(|path_id| {
+            self.selector.lists.range(
+                (path_id, list, Rank::default(), TrackId::default())
+                    ..=(path_id, list, (Source::MAX, u64::MAX), TrackId::MAX),
+            )
+        });
+        entries
+            .unwrap_or_default()
+            .map(|entry| entry.3)
+            .chain(self.keys.iter().any(|key| key.0 == list).then_some(self.track))
     }
 
     /// Returns the epoch that is being delivered.
     pub fn find_current(&self) -> Option<TrackId> {
-        match self.path_id {
-            Some(_) => self.iter_list(List::Delivering).next(),
-            None => self.subscriptions.get(&self.track)?.is_delivering().then_some(self.track),
-        }
+        self.iter_list(List::Delivering).next()
     }
 
-    /// Returns whether an epoch that is not being delivered is live and has not ended.
-    pub fn is_other_epoch_running(&self) -> bool {
-        self.iter_list(List::Running).next().is_some()
+    pub fn find_latest_start(&self) -> Option<EpochStart> {
+        self.iter_list(List::Started).next_back().map(|id| EpochStart::from_track(&self.feed[id]))
     }
 
-    /// Returns an epoch that has waited for half a retention to start at record 0, behind `current`.
-    pub fn find_skipped_epoch(&self, current: TrackId) -> Option<TrackId> {
-        // A delayed `ANNOUNCE` makes `current` look younger until its end arrives, so
-        // the time counts from the announcement and not from the start of the epoch.
-        let (now, timeout) = (self.context.now, self.context.timers.retention / 2);
-        self.path_id.filter(|_| !self.feed[current].is_ended)?;
-        self.iter_older_epochs(current, Timestamp::ZERO..=now.saturating_sub(timeout))
-            .find(|id| now >= self.subscriptions[id].announced_at + timeout)
+    /// Returns a waiting epoch whose overlap deadline has passed.
+    pub fn find_concurrent_epoch(&self, context: &Context) -> Option<TrackId> {
+        self.iter_list(List::Waiting)
+            .next()
+            .filter(|id| context.now >= self.subscriptions[id].get_overlap_deadline(context, &self.feed[*id]))
     }
 
-    /// Returns the epoch that should be delivered. `current` is the one that is.
-    pub fn select_epoch(&self, current: Option<TrackId>) -> Option<TrackId> {
-        let Self { context, feed, subscriptions, .. } = *self;
-        // The tail of a detached epoch never displaces a running epoch, or follows a younger one.
-        let min_detached_start = match self.iter_list(List::Available).next_back() {
-            Some(id) if feed[id].is_ended => feed[id].start_micros + 1,
-            Some(_) => i64::MAX,
-            None => i64::MIN,
-        };
-        let is_deliverable = |id: &TrackId| {
-            subscriptions.get(id).is_some_and(|subscription| match classify_epoch(feed, *id, subscription) {
-                Some(List::Delivering) => subscription.interrupted_at.is_none(),
-                // A withdrawn epoch preempts none, but gets its turn, so that its loss is reported.
-                Some(List::Withdrawn) => current.is_none(),
-                Some(List::Detached) => feed[*id].start_micros >= min_detached_start,
-                list => list.is_some(),
-            })
-        };
-        if self.path_id.is_none() {
-            return Some(self.track).filter(is_deliverable);
-        }
+    /// Returns the live epoch of the greatest rank, apart from the one that is being delivered.
+    fn find_greatest_live(&self) -> Option<TrackId> {
+        self.iter_list(List::Live).next_back()
+    }
 
-        // An epoch is compared with the most active other one, which is among these.
-        let most_active = self.iter_list(List::ByGroupCompletion).rev().filter(is_deliverable).take(2);
-        let most_active: SmallVec<[_; 3]> = most_active.chain(current.filter(is_deliverable)).collect();
-        let is_silent = |id: &TrackId| {
-            let last_record_at = subscriptions[id].get_last_record_time();
-            !feed[*id].is_ended
-                && context.now >= subscriptions[id].get_silence_deadline(context)
-                && most_active
-                    .iter()
-                    .any(|other| other != id && subscriptions[other].get_completion_time() > last_record_at)
-        };
-        let is_candidate = |id: &TrackId| is_deliverable(id) && !is_silent(id);
+    /// Returns an epoch that is preferable to `current`.
+    pub fn find_successor(&self, current: TrackId) -> Option<TrackId> {
+        let (track, subscription) = (&self.feed[current], &self.subscriptions[&current]);
+        if subscription.is_running(track) {
+            return self.find_greatest_live().filter(|id| {
+                self.feed[*id].get_rank() > track.get_rank() || subscription.state == Availability::Held
+            });
+        }
+        let has_stopped = track.is_ended || subscription.state != Availability::Stalled;
+        let find_stalled = || self.iter_list(List::Stalled).next_back().filter(|_| has_stopped);
+        self.find_greatest_live().or_else(|| self.iter_list(List::Queued).next()).or_else(find_stalled)
+    }
 
-        // These include the youngest candidate, and the oldest that has ended.
-        let mut candidates = SmallVec::<[TrackId; 16]>::from_slice(&most_active);
-        for list in [List::Ended, List::Withdrawn] {
-            let mut ids = self.iter_list(list);
-            candidates.extend(ids.next().into_iter().chain(ids.next_back()));
-        }
-        candidates.extend(self.iter_range(List::Detached, min_detached_start..=i64::MAX));
-        let recent = self.iter_list(List::RunningByLastRecord).rev().take_while(|id| !is_silent(id));
-        for (young, recent) in self.iter_list(List::Running).rev().zip(recent) {
-            candidates.extend([young, recent]);
-            if !is_silent(&young) {
-                break;
-            }
-        }
-        candidates.retain(|id| is_candidate(id));
-
-        let get_order = |id: &TrackId| feed[*id].get_epoch_order();
-        let youngest = candidates.iter().copied().max_by_key(get_order)?;
-        if current.is_some_and(|id| candidates.contains(&id)) {
-            return Some(youngest);
-        }
-        // Ended epochs that start at record 0 take no time to wait for, so they go first, oldest first.
-        let ended = candidates.into_iter().filter(|id| feed[*id].is_ended);
-        let next = ended.min_by_key(get_order).unwrap_or(youngest);
-        // A relay interleaves the backlogs of several epochs, so the end of an older one may be about to arrive.
-        let may_precede = |id: TrackId| {
-            get_order(&id) < get_order(&next)
-                && context.now < subscriptions[&id].announced_at + TAIL_TIMEOUT
-                && is_candidate(&id)
-        };
-        let times = context.now.saturating_sub(TAIL_TIMEOUT)..=context.now;
-        (current.is_some() || !self.iter_older_epochs(next, times).any(may_precede)).then_some(next)
+    /// Returns the epoch to start if none is being delivered. Earlier ones go before the live one.
+    pub fn select_next(&self) -> Option<TrackId> {
+        let candidates = self.find_greatest_live().into_iter().chain(self.iter_list(List::Queued).next());
+        candidates
+            .min_by_key(|id| self.feed[*id].get_start_time())
+            .or_else(|| self.iter_list(List::Stalled).next_back())
     }
 }

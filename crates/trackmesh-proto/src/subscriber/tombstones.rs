@@ -1,56 +1,69 @@
 //! What a subscriber remembers of covered tracks that no longer have a route.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
 use super::epochs::Progress;
-use crate::{Epoch, Path, Timestamp};
+use crate::Epoch;
+use crate::Path;
+use crate::Timestamp;
+use crate::context::Context;
+use crate::subscriber::epochs::EpochStart;
+use std::collections::BTreeMap;
 
-/// Beyond this many tombstones, those older than the minimum lifetime are dropped.
+/// Beyond this many tombstones, those that no origin can still name are dropped.
 const MAX_OLD_TOMBSTONES: usize = 16_384;
 
-/// Keeps a track that returns from being delivered twice, or without notice of the gap (D8).
+/// Keeps a track that returns from being delivered or reported twice (D7).
 #[derive(Debug, Default)]
 pub(super) struct Tombstones {
     by_track: BTreeMap<(Epoch, Path), (Timestamp, Progress)>,
     by_age: BTreeMap<(Timestamp, Epoch), Path>,
-    /// When the latest tombstone of a lost track was created.
-    last_lost_at: Option<Timestamp>,
+    /// For each path: the latest of its started epochs that have a tombstone.
+    latest_starts: BTreeMap<Path, (Epoch, EpochStart)>,
 }
 
 impl Tombstones {
+    /// `start` is that of an epoch that has been started.
     pub fn insert(
         &mut self,
-        now: Timestamp,
-        min_lifetime: Duration,
-        path: &Path,
-        epoch: Epoch,
+        context: &Context,
+        (path, epoch): (&Path, Epoch),
         progress: Progress,
+        start: Option<EpochStart>,
     ) {
-        if matches!(progress, Progress::Lost(_)) {
-            self.last_lost_at = Some(now);
+        let now = context.now;
+        if let Some((created_at, _)) = self.by_track.insert((epoch, path.clone()), (now, progress)) {
+            self.by_age.remove(&(created_at, epoch));
         }
-        self.by_track.insert((epoch, path.clone()), (now, progress));
         self.by_age.insert((now, epoch), path.clone());
+        if let Some(start) = start.filter(|_| start > self.get_latest_start(path)) {
+            self.latest_starts.insert(path.clone(), (epoch, start));
+        }
+        // A publisher, and then its origin, each announce an ended track for one retention.
+        let min_lifetime =
+            context.timers.tombstone_duration.saturating_add(context.timers.retention.saturating_mul(3));
         while self.by_age.len() > MAX_OLD_TOMBSTONES
             && let Some(oldest) =
                 self.by_age.first_entry().filter(|entry| now >= entry.key().0 + min_lifetime)
         {
             let ((_, epoch), path) = oldest.remove_entry();
+            if self.latest_starts.get(&path).is_some_and(|latest| latest.0 == epoch) {
+                self.latest_starts.remove(&path);
+            }
             self.by_track.remove(&(epoch, path));
         }
     }
 
-    /// Returns whether a track was lost while its path has been covered.
-    pub fn is_lost(&self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> bool {
-        Some(covered_since) <= self.last_lost_at
-            && matches!(self.by_track.get(&(epoch, path.clone())), Some((time, Progress::Lost(_))) if covered_since <= *time)
+    pub fn contains(&self, path: &Path, epoch: Epoch) -> bool {
+        self.by_track.contains_key(&(epoch, path.clone()))
+    }
+
+    pub fn get_latest_start(&self, path: &Path) -> Option<EpochStart> {
+        self.latest_starts.get(path).map(|latest| latest.1)
     }
 
     /// Removes a track's tombstone. That of an unfinished track counts only if the path has been covered ever since.
     pub fn remove(&mut self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> Option<Progress> {
         let (created_at, progress) = self.by_track.remove(&(epoch, path.clone()))?;
         self.by_age.remove(&(created_at, epoch));
-        (covered_since <= created_at || matches!(progress, Progress::Finished)).then_some(progress)
+        (covered_since <= created_at || progress.is_final()).then_some(progress)
     }
 }

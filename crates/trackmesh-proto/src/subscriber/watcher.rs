@@ -1,5 +1,6 @@
 //! The watcher, which follows the live paths within its prefixes (E8).
 
+use crate::InterestClass;
 use std::collections::{BTreeSet, VecDeque};
 
 use super::event::ListingEvent;
@@ -10,7 +11,6 @@ use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::interest::Availability;
 use crate::store::{TrackColumn, TrackId, TrackKey, to_key_range};
-use crate::wire::PlaneKind;
 use crate::{ClientConfig, Prefix, PrefixSet, Timestamp};
 
 /// The state machine of a watcher.
@@ -48,7 +48,7 @@ impl WatcherCore {
 
 #[derive(Debug, Default)]
 struct Watcher {
-    /// The live or held epochs of the paths that the application has been told are live.
+    /// The available epochs of the paths that the application has been told are live.
     tracks: BTreeSet<TrackKey>,
     is_listed: TrackColumn<bool>,
     events: VecDeque<ListingEvent>,
@@ -64,7 +64,7 @@ impl Watcher {
 }
 
 impl Consumer for Watcher {
-    const PLANE: PlaneKind = PlaneKind::Watch;
+    const CLASS: InterestClass = InterestClass::ROUTES_ONLY;
 
     fn handle_removed(
         &mut self,
@@ -96,7 +96,7 @@ impl Consumer for Watcher {
         interest: &PrefixSet,
     ) {
         let path = &feed[id].path;
-        if feed.get_availability(id) == Availability::Live {
+        if feed.get_availability(id) > Availability::Pending {
             if !self.is_listed[id] && interest.covers(path) {
                 if !self.is_path_listed(feed, id) {
                     self.events.push_back(ListingEvent::Added { track: path.clone() });

@@ -1,8 +1,15 @@
 //! Primitive encodings: LEB128 integers, fixed 64-bit integers, text and paths.
 
 use super::VERSION;
+use crate::InterestClass;
+use crate::OriginId;
+use crate::Scope;
+use crate::Seq;
 use crate::limits::MAX_MESSAGE_BYTES;
+use crate::limits::MAX_SEQ;
+use crate::wire::JoinPoint;
 use crate::{Path, PathError};
+use std::time::Duration;
 
 /// Bytes that do not decode.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -16,7 +23,7 @@ pub enum WireError {
     IntegerOverflow,
     #[error("message declares {byte_count} bytes, the limit is {max_bytes}")]
     MessageTooLarge { byte_count: u64, max_bytes: usize },
-    #[error("protocol `version` is {version}, expected {VERSION}")]
+    #[error("the peer's protocol versions start at {version}, and do not include {VERSION}")]
     UnsupportedVersion { version: u64 },
     #[error("`{field}` has the invalid value {value}")]
     InvalidValue { field: &'static str, value: u64 },
@@ -113,6 +120,61 @@ impl<'a> Reader<'a> {
         }
     }
 
+    pub(super) fn read_enum<T>(
+        &mut self,
+        field: &'static str,
+        from_repr: fn(u8) -> Option<T>,
+    ) -> Result<T, WireError> {
+        let value = self.read_u8()?;
+        from_repr(value).ok_or(WireError::InvalidValue { field, value: value.into() })
+    }
+
+    pub(super) fn read_bool(&mut self, field: &'static str) -> Result<bool, WireError> {
+        self.read_enum(field, |value| (value <= 1).then_some(value == 1))
+    }
+
+    pub(super) fn read_duration(&mut self, field: &'static str) -> Result<Duration, WireError> {
+        self.read_bounded(field, MAX_SEQ).map(Duration::from_micros)
+    }
+
+    pub(super) fn read_seq(&mut self, field: &'static str) -> Result<Seq, WireError> {
+        self.read_bounded(field, MAX_SEQ).map(Seq)
+    }
+
+    pub(super) fn read_join_point(&mut self) -> Result<JoinPoint, WireError> {
+        Ok(JoinPoint { seq: self.read_seq("join_seq")?, group: self.read_bounded("join_group", MAX_SEQ)? })
+    }
+
+    /// Reads an origin, or 0 for none.
+    pub fn read_origin(&mut self) -> Result<Option<OriginId>, WireError> {
+        match self.read_u64()? {
+            value if value > OriginId::MAX.0 => Err(WireError::InvalidValue { field: "origin", value }),
+            value => Ok(Scope(value).get_origin()),
+        }
+    }
+
+    pub(super) fn read_scope(&mut self) -> Result<Scope, WireError> {
+        let value = self.read_u64()?;
+        Some(Scope(value))
+            .filter(|scope| scope.get_class() <= InterestClass::MAX)
+            .ok_or(WireError::InvalidValue { field: "scope", value })
+    }
+
+    /// Reads a count, then that many items.
+    pub(super) fn read_list<T, C: FromIterator<T>>(
+        &mut self,
+        read_item: fn(&mut Self) -> Result<T, WireError>,
+    ) -> Result<C, WireError> {
+        let mut indexes = 0..self.read_varint()?;
+        std::iter::from_fn(|| indexes.next().map(|_| read_item(self))).collect()
+    }
+
+    /// Reads a length, and returns a reader of that many bytes.
+    pub fn read_body(&mut self) -> Result<Self, WireError> {
+        let byte_count = self.read_length(MAX_MESSAGE_BYTES)?;
+        self.read_bytes(byte_count).map(Self)
+    }
+
     /// Rejects trailing bytes.
     pub fn finish(self) -> Result<(), WireError> {
         if self.is_empty() { Ok(()) } else { Err(WireError::TrailingBytes { byte_count: self.len() }) }
@@ -125,9 +187,39 @@ pub trait Writer {
     /// Writes `value`, which must be below 2^63.
     fn write_varint(&mut self, value: u64);
     fn write_text(&mut self, text: &str);
+    /// Writes the type byte that `encode_body` returns, a length, and the body that it appends.
+    fn write_framed(&mut self, encode_body: impl FnOnce(&mut Self) -> u8);
+
+    fn write_duration(&mut self, duration: Duration) {
+        self.write_varint(crate::time::to_micros(duration).min(MAX_SEQ));
+    }
+
+    fn write_join_point(&mut self, join: JoinPoint) {
+        self.write_varint(join.seq.0);
+        self.write_varint(join.group);
+    }
 }
 
 impl Writer for Vec<u8> {
+    fn write_framed(&mut self, encode_body: impl FnOnce(&mut Self) -> u8) {
+        let start = self.len();
+        self.extend_from_slice(&[0, 0]);
+        self[start] = encode_body(self);
+        let body_length = self.len() - start - 2;
+        if body_length < 0x80 {
+            self[start + 1] = body_length as u8;
+        } else {
+            assert!(
+                body_length <= MAX_MESSAGE_BYTES,
+                "message of type {:#04x} has {body_length} bytes, the limit is {MAX_MESSAGE_BYTES}",
+                self[start]
+            );
+            let mut length_bytes = Vec::new();
+            length_bytes.write_varint(body_length as u64);
+            self.splice(start + 1..start + 2, length_bytes);
+        }
+    }
+
     fn write_u64(&mut self, value: u64) {
         self.extend_from_slice(&value.to_le_bytes());
     }

@@ -1,40 +1,39 @@
 //! Message encoding. No body exceeds [`MAX_MESSAGE_BYTES`]: `EDIT` and `UNPARK` are split, and text is
-//! truncated. `GRANT` and `ROUTING` cannot be, so their senders bound them.
+//! truncated. The senders of other messages bound them.
 
+use crate::GapReason;
 use std::ops::Range;
-use std::time::Duration;
 
-use super::message::{MessageType, WATCH_FLAG};
-use super::{Edit, JoinPoint, Message, PlaneKind, PlaneMessage, SessionMessage, UnparkRun, VERSION, Writer};
-use crate::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
-use crate::time::to_micros;
-use crate::{Alias, OriginFilter, Prefix, Seq};
+use super::message::MessageType;
+use super::{Edit, Message, SessionMessage, TrackMessage, UnparkRun, Writer};
+use crate::limits::{MAX_MESSAGE_BYTES, MAX_TOKEN_BYTES};
+use crate::{Alias, Prefix, Seq};
 
 /// Holds a close description that names two paths of the maximum length.
 pub(super) const MAX_DETAIL_BYTES: usize = 4096;
 /// A header, a zero count and a join point.
 const MAX_UNPARK_RUN_BYTES: usize = 9 + 1 + 2 * 9;
-/// `edit_id`, `is_last`, `origin` and two counts.
-const MAX_EDIT_FIELD_BYTES: usize = 9 + 1 + 8 + 2 * 3;
+/// `edit_id`, `is_last`, `scope`, two counts and the parameters.
+const MAX_EDIT_FIELD_BYTES: usize = 9 + 1 + 8 + 2 * 3 + crate::limits::MAX_PARAMETER_BYTES;
 
 impl Message<'_> {
     /// Appends the message to `output`, as several if it is too large for one.
     ///
     /// # Panics
     ///
-    /// If a `GRANT`, a `ROUTING` message or the payload of a record exceeds its limit.
+    /// If a message that cannot be split exceeds the limit.
     pub fn encode(&self, output: &mut Vec<u8>) {
         match self {
-            Self::Record(record) => record.encode(output),
+            Self::Chunk(chunk) => _ = chunk.encode(output),
             Self::Session(message) => message.encode(output),
-            Self::Plane(plane, message) => message.encode(*plane, output),
+            Self::Track(message) => message.encode(output),
         }
     }
 }
 
 impl SessionMessage<'_> {
     pub fn encode(&self, output: &mut Vec<u8>) {
-        write_framed(output, 0, |body| self.encode_body(body));
+        output.write_framed(|body| self.encode_body(body));
     }
 
     pub(crate) fn count_body_bytes(&self) -> usize {
@@ -43,22 +42,10 @@ impl SessionMessage<'_> {
         body.len()
     }
 
-    fn encode_body(&self, body: &mut Vec<u8>) -> MessageType {
-        match self {
+    fn encode_body(&self, body: &mut Vec<u8>) -> u8 {
+        let message_type = match self {
             Self::Hello(hello) => {
-                body.write_varint(VERSION);
-                body.push(hello.kind as u8);
-                write_truncated(body, &hello.name, MAX_NAME_BYTES);
-                body.write_u64(hello.origin.map_or(OriginFilter::ANY, OriginFilter::from).0);
-                body.write_u64(hello.session_number);
-                body.write_varint(hello.link_cost.map_or(0, u64::from));
-                write_duration(
-                    body,
-                    hello.max_lag.map_or(Duration::ZERO, |lag| lag.max(Duration::from_micros(1))),
-                );
-                body.push(hello.has_fallback.into());
-                write_truncated(body, &hello.admin_address, MAX_NAME_BYTES);
-                write_truncated(body, &hello.token.0, MAX_TOKEN_BYTES);
+                hello.encode(body);
                 MessageType::Hello
             }
             Self::Close(reason) => {
@@ -87,20 +74,53 @@ impl SessionMessage<'_> {
                 body.extend_from_slice(bytes);
                 MessageType::Routing
             }
-        }
+            Self::GoAway { deadline } => {
+                body.write_duration(*deadline);
+                MessageType::GoAway
+            }
+            Self::Flush { flush_id } => {
+                body.write_varint(*flush_id);
+                MessageType::Flush
+            }
+            Self::Confirm { flush_id, is_complete } => {
+                body.write_varint(*flush_id);
+                body.push((*is_complete).into());
+                MessageType::Confirm
+            }
+            Self::Partition(origin) => {
+                body.write_u64(origin.map_or(0, |origin| origin.0));
+                MessageType::Partition
+            }
+            Self::Refuse { scope, path } => {
+                body.write_u64(scope.0);
+                body.write_text(path.as_str());
+                MessageType::Refuse
+            }
+            Self::Query(query) => query.encode(body),
+            Self::PrefixGap { prefixes, age, reason } => {
+                write_prefixes(body, prefixes.len(), prefixes.iter());
+                body.write_duration(*age);
+                body.push(*reason as u8);
+                MessageType::PrefixGap
+            }
+            Self::Unknown { message_type, body: bytes } => {
+                body.extend_from_slice(bytes);
+                return *message_type;
+            }
+        };
+        message_type as u8
     }
 }
 
-impl PlaneMessage {
-    pub fn encode(&self, plane: PlaneKind, output: &mut Vec<u8>) {
-        let flags = if plane == PlaneKind::Watch { WATCH_FLAG } else { 0 };
+impl TrackMessage {
+    pub fn encode(&self, output: &mut Vec<u8>) {
         let mut items = match self {
             Self::Edit { edit, .. } => 0..edit.remove.len() + edit.add.len(),
             Self::Unpark { runs, .. } => 0..runs.len(),
             _ => 0..0,
         };
         loop {
-            write_framed(output, flags, |body| self.encode_body(body, &mut items));
+            output.write_framed(|body| self.encode_body(body, &mut items) as u8);
             if items.is_empty() {
                 return;
             }
@@ -114,16 +134,17 @@ impl PlaneMessage {
                 let lists = take_edit_part(edit, items);
                 body.write_varint(edit_id.0);
                 body.push((*is_last && items.start == items.end).into());
-                body.write_u64(edit.origin.0);
+                body.write_u64(edit.scope.0);
                 lists.iter().for_each(|prefixes| write_prefixes(body, prefixes.len(), prefixes.iter()));
+                edit.parameters.encode(body);
                 MessageType::Edit
             }
             Self::Marker { edit_id } => {
                 body.write_varint(edit_id.0);
                 MessageType::Marker
             }
-            Self::Synced { origin, prefix } => {
-                body.write_u64(origin.0);
+            Self::Synced { scope, prefix } => {
+                body.write_u64(scope.0);
                 body.write_text(prefix.as_str());
                 MessageType::Synced
             }
@@ -134,30 +155,24 @@ impl PlaneMessage {
                 MessageType::Resume
             }
             Self::Announce(announce) => {
-                body.write_u64(announce.origin.0);
-                body.write_varint(announce.alias.0);
-                body.write_text(announce.path.as_str());
-                body.write_u64(announce.epoch.0);
-                write_duration(body, announce.age);
-                write_join_point(body, announce.join);
-                body.push(u8::from(announce.is_ended) | u8::from(announce.is_detached) << 1);
-                body.write_varint(announce.next_seq.0);
+                announce.encode(body);
                 MessageType::Announce
             }
-            Self::Unpark { origin, runs } => {
+            Self::Unpark { scope, state, runs } => {
                 let max_length = body.len() + MAX_MESSAGE_BYTES;
-                body.write_u64(origin.0);
+                body.write_u64(scope.0);
+                body.push(*state as u8);
                 items.start += write_unpark_runs(body, &runs[items.clone()], max_length);
                 MessageType::Unpark
             }
-            Self::Withdraw { origin, alias } => {
-                body.write_u64(origin.0);
+            Self::Withdraw { scope, alias } => {
+                body.write_u64(scope.0);
                 body.write_varint(alias.0);
                 MessageType::Withdraw
             }
             Self::Fetch(fetch) => {
                 body.write_varint(fetch.range.fetch_id.0);
-                body.write_u64(fetch.range.origin.0);
+                body.write_u64(fetch.range.scope.0);
                 body.write_text(fetch.path.as_str());
                 body.write_u64(fetch.epoch.0);
                 write_seqs(body, &fetch.range.seqs);
@@ -175,6 +190,9 @@ impl PlaneMessage {
                 write_seqs(body, &gap.seqs);
                 body.write_varint(gap.first_group);
                 body.write_varint(gap.last_group);
+                if gap.reason == GapReason::PublisherLost {
+                    return MessageType::NotCached;
+                }
                 body.push(gap.reason as u8);
                 MessageType::Gap
             }
@@ -186,42 +204,13 @@ impl PlaneMessage {
     }
 }
 
-/// Writes a type byte, a length and the body that `encode_body` appends.
-fn write_framed(output: &mut Vec<u8>, flags: u8, encode_body: impl FnOnce(&mut Vec<u8>) -> MessageType) {
-    let start = output.len();
-    output.extend_from_slice(&[0, 0]);
-    output[start] = encode_body(output) as u8 | flags;
-    let body_length = output.len() - start - 2;
-    if body_length < 0x80 {
-        output[start + 1] = body_length as u8;
-    } else {
-        assert!(
-            body_length <= MAX_MESSAGE_BYTES,
-            "message of type {:#04x} has {body_length} bytes, the limit is {MAX_MESSAGE_BYTES}",
-            output[start]
-        );
-        let mut length_bytes = Vec::new();
-        length_bytes.write_varint(body_length as u64);
-        output.splice(start + 1..start + 2, length_bytes);
-    }
-}
-
-fn write_truncated(body: &mut Vec<u8>, text: &str, max_bytes: usize) {
+pub(super) fn write_truncated(body: &mut Vec<u8>, text: &str, max_bytes: usize) {
     body.write_text(&text[..text.floor_char_boundary(max_bytes)]);
-}
-
-fn write_duration(body: &mut Vec<u8>, duration: Duration) {
-    body.write_varint(to_micros(duration).min(MAX_SEQ));
 }
 
 fn write_prefixes<'a>(body: &mut Vec<u8>, count: usize, prefixes: impl Iterator<Item = &'a Prefix>) {
     body.write_varint(count as u64);
     prefixes.for_each(|prefix| body.write_text(prefix.as_str()));
-}
-
-fn write_join_point(body: &mut Vec<u8>, join: JoinPoint) {
-    body.write_varint(join.seq.0);
-    body.write_varint(join.group);
 }
 
 fn write_seqs(body: &mut Vec<u8>, seqs: &Range<Seq>) {
@@ -256,7 +245,7 @@ fn write_unpark_runs(body: &mut Vec<u8>, runs: &[UnparkRun], max_length: usize) 
         body.write_varint((run.alias - next_alias) << 1 | u64::from(!is_single));
         if let Some(join) = run.join {
             body.push(0);
-            write_join_point(body, join);
+            body.write_join_point(join);
         } else if !is_single {
             body.write_varint(run.count);
         }

@@ -1,19 +1,19 @@
 //! The messages of a session.
 
+use crate::PrefixGapReason;
 use std::fmt;
-use std::ops::{Index, IndexMut, Range};
+use std::ops::Range;
 use std::time::Duration;
 
-use super::Record;
+use super::{Announce, Chunk, Hello, Parameters, Query, RouteState};
 use crate::{
-    Alias, CloseReason, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, Path, PeerKind, Prefix,
-    PrefixSet, Seq,
+    Alias, CloseReason, EditId, Epoch, FetchId, GapReason, OriginId, Path, Prefix, PrefixSet, Scope, Seq,
 };
 
-/// Set in the type byte of a message of the watch plane.
-pub(super) const WATCH_FLAG: u8 = 0x40;
+/// A message of this type or above is ignored by a receiver that does not know it.
+pub const FIRST_OPTIONAL_TYPE: u8 = 0x40;
 
-/// The type byte of every message except a record.
+/// The type byte of every message except a chunk.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, strum::FromRepr)]
 #[repr(u8)]
 pub(super) enum MessageType {
@@ -25,6 +25,9 @@ pub(super) enum MessageType {
     Grant = 0x06,
     LinkCost = 0x07,
     Routing = 0x08,
+    GoAway = 0x09,
+    Flush = 0x0a,
+    Confirm = 0x0b,
     Edit = 0x20,
     Marker = 0x21,
     Synced = 0x22,
@@ -36,41 +39,21 @@ pub(super) enum MessageType {
     Repair = 0x28,
     Gap = 0x29,
     Cancelled = 0x2a,
+    NotCached = 0x2b,
+    Partition = 0x40,
+    Refuse = 0x41,
+    Seek = 0x42,
+    Position = 0x43,
+    Recall = 0x44,
+    Tombstones = 0x45,
+    PrefixGap = 0x46,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Message<'a> {
-    Record(Record<'a>),
+    Chunk(Chunk<'a>),
     Session(SessionMessage<'a>),
-    Plane(PlaneKind, PlaneMessage),
-}
-
-/// The two independent instances of interest sets and routes on a session.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub enum PlaneKind {
-    Data,
-    /// Routes without records (E8).
-    Watch,
-}
-
-impl PlaneKind {
-    pub const ALL: [Self; 2] = [Self::Data, Self::Watch];
-}
-
-impl<T> Index<PlaneKind> for [T; 2] {
-    type Output = T;
-
-    #[inline]
-    fn index(&self, plane: PlaneKind) -> &T {
-        &self[plane as usize]
-    }
-}
-
-impl<T> IndexMut<PlaneKind> for [T; 2] {
-    #[inline]
-    fn index_mut(&mut self, plane: PlaneKind) -> &mut T {
-        &mut self[plane as usize]
-    }
+    Track(TrackMessage),
 }
 
 /// A message about the session as a whole.
@@ -92,6 +75,38 @@ pub enum SessionMessage<'a> {
     LinkCost(Option<u32>),
     /// A message of [`crate::routing`].
     Routing(&'a [u8]),
+    /// The relay drains, and closes the session within `deadline` (L3).
+    GoAway {
+        deadline: Duration,
+    },
+    /// Asks the origin to confirm every earlier record (D9).
+    Flush {
+        flush_id: u64,
+    },
+    /// Answers `Flush`. Unless it `is_complete`, a neighbour that wanted the records is absent.
+    Confirm {
+        flush_id: u64,
+        is_complete: bool,
+    },
+    /// The lowest origin that the relay can reach, which names its partition of the mesh (L5).
+    Partition(Option<OriginId>),
+    /// A link on the way to the origin has no capacity for interest that covers `path` (E10).
+    Refuse {
+        scope: Scope,
+        path: Path,
+    },
+    Query(Box<Query>),
+    /// Tracks within `prefixes` that stopped more than `age` ago may have been missed (D12).
+    PrefixGap {
+        prefixes: Vec<Prefix>,
+        age: Duration,
+        reason: PrefixGapReason,
+    },
+    /// An optional message of a later version.
+    Unknown {
+        message_type: u8,
+        body: &'a [u8],
+    },
 }
 
 /// A client credential. `Debug` omits the text.
@@ -104,44 +119,10 @@ impl fmt::Debug for Token {
     }
 }
 
-/// The first message in each direction.
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Hello {
-    pub kind: PeerKind,
-    /// A relay's id or a client's name.
-    pub name: String,
-    /// A relay's incarnation; `None` for a client.
-    pub origin: Option<OriginId>,
-    /// Increases with each session of the sender. It decides between duplicate sessions.
-    pub session_number: u64,
-    pub link_cost: Option<u32>,
-    pub max_lag: Option<Duration>,
-    pub has_fallback: bool,
-    pub admin_address: String,
-    pub token: Token,
-}
-
-impl Hello {
-    /// Returns a `HELLO` whose optional fields are empty.
-    pub fn new(kind: PeerKind, name: &str) -> Self {
-        Self {
-            kind,
-            name: name.into(),
-            origin: None,
-            session_number: 0,
-            link_cost: None,
-            max_lag: None,
-            has_fallback: false,
-            admin_address: String::new(),
-            token: Token::default(),
-        }
-    }
-}
-
 /// A message about interest, routes or repair.
 #[derive(Clone, Debug, Eq, PartialEq, strum::IntoStaticStr)]
 #[strum(serialize_all = "SCREAMING_SNAKE_CASE")]
-pub enum PlaneMessage {
+pub enum TrackMessage {
     /// A part of an edit. The parts have one `edit_id`, and apply together at the last (E1).
     Edit {
         edit_id: EditId,
@@ -152,7 +133,7 @@ pub enum PlaneMessage {
         edit_id: EditId,
     },
     Synced {
-        origin: OriginFilter,
+        scope: Scope,
         prefix: Prefix,
     },
     /// The requester needs no live record below `seq` (D4).
@@ -164,12 +145,13 @@ pub enum PlaneMessage {
     Announce(Announce),
     /// Reactivates parked routes, in ascending order of alias (E6).
     Unpark {
-        origin: OriginFilter,
+        scope: Scope,
+        state: RouteState,
         runs: Vec<UnparkRun>,
     },
     /// Removes an active or parked route.
     Withdraw {
-        origin: OriginFilter,
+        scope: Scope,
         alias: Alias,
     },
     Fetch(Fetch),
@@ -179,7 +161,8 @@ pub enum PlaneMessage {
         alias: Alias,
         seqs: Range<Seq>,
     },
-    /// Replaces records of a fetch, or of the live stream if there is no `fetch_id`.
+    /// Replaces records of a fetch, or of the live stream if there is no `fetch_id`. With the reason
+    /// `publisher_lost` it is `NOT_CACHED`, which says nothing of other routes (D2).
     Gap {
         fetch_id: Option<FetchId>,
         alias: Alias,
@@ -191,72 +174,53 @@ pub enum PlaneMessage {
     },
 }
 
-impl PlaneMessage {
+impl TrackMessage {
     /// Returns whether a requester sends it. Otherwise a responder does.
     pub(crate) fn is_request(&self) -> bool {
         matches!(self, Self::Edit { .. } | Self::Resume { .. } | Self::Fetch(_))
     }
-
-    /// Returns whether only the data plane has it.
-    pub(crate) fn concerns_records(&self) -> bool {
-        matches!(self, Self::Fetch(_) | Self::Repair { .. } | Self::Gap { .. } | Self::Cancelled { .. })
-    }
 }
 
-/// A change to the interest set for one origin.
+/// A change to the interest set of one scope.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Edit {
-    pub origin: OriginFilter,
+    pub scope: Scope,
     pub remove: Vec<Prefix>,
     pub add: Vec<Prefix>,
+    /// Relays pass them on with the edits that add the same prefixes.
+    pub parameters: Parameters,
 }
 
 impl Edit {
     /// Returns an edit that changes nothing.
-    pub fn new(origin: OriginFilter) -> Self {
-        Self { origin, remove: Vec::new(), add: Vec::new() }
+    pub fn new(scope: Scope) -> Self {
+        Self { scope, remove: Vec::new(), add: Vec::new(), parameters: Parameters::default() }
     }
 
     pub(crate) fn count_prefixes(&self) -> usize {
         self.remove.len() + self.add.len()
     }
 
-    /// Returns the edit for any origin that cuts `current` to `grant`. It visits no member that stays.
-    pub(crate) fn restrict(current: &PrefixSet, grant: &PrefixSet) -> Self {
+    /// Returns the edit that cuts `current` to `grant`. It visits no member that stays.
+    pub(crate) fn restrict(scope: Scope, current: &PrefixSet, grant: &PrefixSet) -> Self {
         let denied_paths = grant.list_uncovered_ranges(&Prefix::root());
         let remove = Vec::from_iter(denied_paths.iter().flat_map(|paths| current.iter_range(paths)).cloned());
         let add = remove.iter().flat_map(|prefix| grant.iter_within(prefix)).cloned().collect();
-        Self { origin: OriginFilter::ANY, remove, add }
+        Self { remove, add, ..Self::new(scope) }
     }
 
-    /// Returns the edit for any origin that turns `current` into `target`.
-    pub fn between(current: &PrefixSet, target: &PrefixSet) -> Self {
+    /// Returns the edit that turns `current` into `target`.
+    pub fn between(scope: Scope, current: &PrefixSet, target: &PrefixSet) -> Self {
         let (remove, add) = current.compute_edit(target);
-        Self { origin: OriginFilter::ANY, remove, add }
+        Self { remove, add, ..Self::new(scope) }
     }
 }
 
 /// The newest group start of a track, or its end record, whose `group` is the group count.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 pub struct JoinPoint {
     pub seq: Seq,
     pub group: u64,
-}
-
-/// Activates a route (D3), or changes `is_detached` of an active one.
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Announce {
-    pub origin: OriginFilter,
-    pub alias: Alias,
-    pub path: Path,
-    pub epoch: Epoch,
-    pub age: Duration,
-    pub join: JoinPoint,
-    pub is_ended: bool,
-    /// Whether the publisher has left without ending the track (E7).
-    pub is_detached: bool,
-    /// The `seq` of the next live record.
-    pub next_seq: Seq,
 }
 
 /// Consecutive aliases in `UNPARK`.
@@ -286,7 +250,7 @@ pub struct Fetch {
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct FetchRange {
     pub fetch_id: FetchId,
-    pub origin: OriginFilter,
+    pub scope: Scope,
     pub seqs: Range<Seq>,
 }
 

@@ -1,17 +1,27 @@
 //! The wire format of `docs/protocol.md`.
 
+mod announce;
+mod chunk;
 mod codec;
 mod decode;
 mod encode;
+mod hello;
 mod message;
+mod parameters;
+mod query;
 mod record;
 
+pub use announce::{Announce, Predecessor, RouteState, TrackMetadata};
+pub use chunk::Chunk;
 pub use codec::{Reader, WireError, Writer};
+pub use hello::Hello;
 pub use message::{
-    Announce, Edit, Fetch, FetchRange, GapRange, Hello, JoinPoint, Message, PlaneKind, PlaneMessage,
-    SessionMessage, Token, UnparkRun,
+    Edit, FIRST_OPTIONAL_TYPE, Fetch, FetchRange, GapRange, JoinPoint, Message, SessionMessage, Token,
+    TrackMessage, UnparkRun,
 };
+pub use parameters::Parameters;
+pub use query::{Query, QueryBody, SeekTarget, Tombstone};
 pub use record::{Record, RecordKind};
 
-/// The protocol version that `HELLO` carries.
-pub const VERSION: u64 = 2;
+/// The one protocol version that this implementation speaks.
+pub const VERSION: u64 = 3;

@@ -1,11 +1,10 @@
-//! Records: the only message on the per-frame path.
+//! Records, whose encoding is the same in every cache and on every session.
 
 use super::{Reader, WireError, Writer};
-use crate::Alias;
 use crate::limits::{MAX_FRAGMENT_BYTES, MAX_SEQ};
 
-/// Set in the first byte of a record, and clear in that of every other message.
-pub(super) const RECORD_FLAG: u8 = 0x80;
+/// A record starts with its length, shifted left by this many bits, plus its flags.
+const FLAG_BITS: u32 = 3;
 const GROUP_START_FLAG: u8 = 0x01;
 const END_FLAG: u8 = 0x02;
 const MORE_FRAGMENTS_FLAG: u8 = 0x04;
@@ -13,7 +12,6 @@ const MORE_FRAGMENTS_FLAG: u8 = 0x04;
 /// A frame, a fragment of a frame, or the end of a track. Its `seq` is implicit.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Record<'a> {
-    pub alias: Alias,
     pub kind: RecordKind,
     /// Whether the next record continues the same frame.
     pub has_more_fragments: bool,
@@ -33,8 +31,8 @@ pub enum RecordKind {
 }
 
 impl<'a> Record<'a> {
-    /// The flags, an alias, a group number and a length.
-    pub(crate) const MAX_HEADER_BYTES: usize = 1 + 9 + 9 + 3;
+    /// The length with the flags, and a group number.
+    pub(crate) const MAX_HEADER_BYTES: usize = 3 + 9;
 
     /// Returns whether this record is the last of a frame.
     pub fn completes_frame(&self) -> bool {
@@ -43,10 +41,10 @@ impl<'a> Record<'a> {
 
     #[inline]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, WireError> {
-        let flags = reader.read_u8()?;
-        let alias = Alias(reader.read_varint()?);
+        let header = reader.read_varint()?;
+        let (flags, byte_count) = ((header % (1 << FLAG_BITS)) as u8, header >> FLAG_BITS);
         let has_more_fragments = flags & MORE_FRAGMENTS_FLAG != 0;
-        let kind = match (flags ^ RECORD_FLAG) & !MORE_FRAGMENTS_FLAG {
+        let kind = match flags & !MORE_FRAGMENTS_FLAG {
             0 => RecordKind::Continuation,
             GROUP_START_FLAG => RecordKind::GroupStart { group: reader.read_bounded("group", MAX_SEQ)? },
             END_FLAG if !has_more_fragments => {
@@ -56,8 +54,10 @@ impl<'a> Record<'a> {
         };
         // An end record is never evicted, so its payload would escape `cache_bytes`.
         let max_bytes = if flags & END_FLAG == 0 { MAX_FRAGMENT_BYTES } else { 0 };
-        let byte_count = reader.read_length(max_bytes)?;
-        Ok(Self { alias, kind, has_more_fragments, payload: reader.read_bytes(byte_count)? })
+        if byte_count > max_bytes as u64 {
+            return Err(WireError::MessageTooLarge { byte_count, max_bytes });
+        }
+        Ok(Self { kind, has_more_fragments, payload: reader.read_bytes(byte_count as usize)? })
     }
 
     #[inline]
@@ -68,12 +68,11 @@ impl<'a> Record<'a> {
             RecordKind::GroupStart { group } => (GROUP_START_FLAG, Some(group)),
             RecordKind::End { group_count } => (END_FLAG, Some(group_count)),
         };
-        output.push(RECORD_FLAG | kind_flag | if self.has_more_fragments { MORE_FRAGMENTS_FLAG } else { 0 });
-        output.write_varint(self.alias.0);
+        let flags = kind_flag | if self.has_more_fragments { MORE_FRAGMENTS_FLAG } else { 0 };
+        output.write_varint((self.payload.len() as u64) << FLAG_BITS | u64::from(flags));
         if let Some(group) = group {
             output.write_varint(group);
         }
-        output.write_varint(self.payload.len() as u64);
         output.extend_from_slice(self.payload);
     }
 }

@@ -37,6 +37,8 @@ pub(super) struct Settings {
     pub congestion_control: Option<CongestionControl>,
     #[serde(with = "humantime_serde")]
     pub drain_timeout: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub isolation_timeout: Option<Duration>,
     pub peers: Vec<PeerConfig>,
     pub tls: TlsSettings,
     pub auth: AuthSettings,
@@ -110,6 +112,8 @@ define_table_parser!(fn parse_timers -> Timers as TimerSettings {
     grace_period: Duration,
     #[serde(with = "humantime_serde")]
     park_duration: Duration,
+    #[serde(with = "humantime_serde")]
+    tombstone_duration: Duration,
 });
 
 define_table_parser!(fn parse_limits -> Limits as LimitSettings {

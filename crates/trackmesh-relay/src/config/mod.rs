@@ -93,15 +93,20 @@ impl Config {
         let get_address = |address: Option<ListenAddress>, default_port| {
             address.map_or((Ipv4Addr::LOCALHOST, default_port).into(), |address| address.0)
         };
+        let defaults = RelayConfig::new(id);
         let config = Self {
             flags,
             protocol: RelayConfig {
                 transit_cost: settings.transit_cost.unwrap_or_default(),
                 peer_count: settings.peers.len(),
                 admin_address: settings.admin_advertise.map(|address| address.0).unwrap_or_default(),
+                isolation_timeout: settings
+                    .isolation_timeout
+                    .or(defaults.isolation_timeout)
+                    .filter(|timeout| !timeout.is_zero()),
                 timers: settings.timers,
                 limits: settings.limits,
-                ..RelayConfig::new(id)
+                ..defaults
             },
             listen: get_address(settings.listen, DEFAULT_PORT),
             admin: get_address(settings.admin, 0),

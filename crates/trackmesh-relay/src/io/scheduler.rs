@@ -247,7 +247,7 @@ impl Scheduler {
                         _ = session.established_sender.take().map(|sender| sender.send((peer, kind)));
                     })
                 }
-                SessionEvent::Closed { session, peer, reason, is_remote, final_output } => {
+                SessionEvent::Closed { session, peer, reason, is_remote, final_output, .. } => {
                     let close = ClosedSession { peer, reason, is_remote, final_output };
                     self.update_session(session, |session| session.close = Some(close));
                 }

@@ -80,13 +80,26 @@ impl World {
         self.schedule_dialler(id);
     }
 
+    /// Tells the policy that the session on the dialler's `socket` is established.
+    pub(super) fn handle_dialled_session(&mut self, socket: SocketId) {
+        let (now, &Connection { dialler: id, target, .. }) = (self.now, self.get_connection(socket));
+        self.get_dialler_mut(id).policy.handle_established(now, target);
+        self.schedule_task(now, Task::Dial(id));
+    }
+
     /// Tells the policy that the session on the dialler's `socket` has closed. A raw peer never redials.
-    pub(super) fn handle_dialled_close(&mut self, socket: SocketId, peer: &str, reason: &CloseReason) {
-        let &Connection { dialler: id, target, is_established, .. } = self.get_connection(socket);
+    pub(super) fn handle_dialled_close(
+        &mut self,
+        socket: SocketId,
+        peer: &str,
+        reason: &CloseReason,
+        is_standby: bool,
+    ) {
+        let &Connection { dialler: id, target, .. } = self.get_connection(socket);
         if !matches!(self.get_config(id.get_node()), NodeConfig::Raw(_)) {
             let (now, dialler) = (self.now, self.get_dialler_mut(id));
             dialler.last_peer = peer.into();
-            dialler.policy.handle_session_closed(now, target, reason, is_established);
+            dialler.policy.handle_session_closed(now, target, reason, is_standby);
             self.schedule_task(now, Task::Dial(id));
         }
     }
@@ -141,12 +154,10 @@ impl World {
                 let attempt = Attempt::new(self.now, &self.links[link]);
                 self.get_dialler_mut(id).attempts.insert(target, attempt);
             }
-            DialAction::Cancel { target } | DialAction::TimeOut { target, .. } => {
+            DialAction::TimeOut { target, .. } => {
                 dialler.attempts.remove(&target);
             }
-            DialAction::OpenSession { target, is_last_resort } => {
-                self.open_connection(id, target, is_last_resort)
-            }
+            DialAction::OpenSession { target } => self.open_connection(id, target),
             DialAction::Await(precondition) => {
                 dialler.precondition = Some(precondition);
                 self.check_precondition(id);
@@ -157,7 +168,7 @@ impl World {
                 let (now, dialler) = (self.now, self.get_dialler_mut(id));
                 (dialler.policy, dialler.start_time) = (policy, now + CONNECT_RETRY_DELAY);
             }
-            DialAction::ReportFailedRound | DialAction::Stop(StopReason::Refused(_)) => {}
+            DialAction::ReportFailure | DialAction::Stop(StopReason::Refused(_)) => {}
         }
     }
 
@@ -180,10 +191,9 @@ impl World {
         }
     }
 
-    fn open_connection(&mut self, id: DiallerId, target: usize, is_last_resort: bool) {
+    fn open_connection(&mut self, id: DiallerId, target: usize) {
         let (link, sockets) = (self.get_dialler_mut(id).links[target], Default::default());
-        let connection =
-            Connection { link, dialler: id, target, is_last_resort, is_established: false, sockets };
+        let connection = Connection { link, dialler: id, target, sockets };
         let connection = self.connections.insert(connection) as u32;
         self.links[link].connections.push(connection);
         for (node, is_listener) in self.links[link].nodes.into_iter().zip([false, true]) {

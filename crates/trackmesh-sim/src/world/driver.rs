@@ -82,7 +82,6 @@ impl World {
             credential: Credential::Trusted,
             link_cost: config.cost,
             max_lag: config.max_lag,
-            is_last_resort: !socket.is_listener && self.get_connection(socket).is_last_resort,
         };
         let clock = self.read_clock(node);
         let process = self.get_process_mut(node);
@@ -174,18 +173,20 @@ impl World {
             self.record_observation(node, observation);
         }
         while let Some(mut event) = self.get_process_mut(node).core.as_endpoint().poll_session_event() {
-            if let SessionEvent::Closed { session, peer, reason, final_output, .. } = &mut event {
+            if let SessionEvent::Closed { session, peer, reason, is_standby, final_output, .. } = &mut event {
                 let socket = self.get_process_mut(node).driver.sockets.remove(session);
                 let socket = socket.expect("a session has exactly one `Closed` event");
                 self.write_bytes(socket, &mem::take(final_output));
                 if !socket.is_listener {
-                    self.handle_dialled_close(socket, peer, reason);
+                    self.handle_dialled_close(socket, peer, reason, *is_standby);
                 }
                 self.close_socket(socket);
                 self.wake_blocked_diallers(node);
             } else if let SessionEvent::Established { session, .. } = &event {
                 let socket = self.get_process_mut(node).driver.sockets[session];
-                self.connections[socket.connection as usize].is_established |= !socket.is_listener;
+                if !socket.is_listener {
+                    self.handle_dialled_session(socket);
+                }
             }
             self.record_observation(node, Observation::Session(event));
         }

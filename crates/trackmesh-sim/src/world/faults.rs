@@ -35,7 +35,7 @@ impl World {
     pub fn drain_relay(&mut self, relay: NodeId, timeout: Duration) {
         if self.is_running(relay) {
             self.log_line(format_args!("{} drains", self.get_name(relay)));
-            self.update_relay(relay, |core, now| core.start_drain(now));
+            self.update_relay(relay, |core, now| core.start_drain(now, timeout));
             let deadline = self.now + timeout;
             self.get_process_mut(relay).driver.drain_deadline.get_or_insert(deadline);
         }

@@ -249,8 +249,14 @@ impl World {
         node.config.set_dialled_link_count(dialled_links.len());
         // A clock that starts at zero cannot represent the creation time of an older track.
         let initial_clock = Timestamp::from_micros(if self.rng.bool() { 0 } else { self.rng.u64(..1 << 40) });
+        let mut config = node.config.clone();
+        if let NodeConfig::Publisher(config) = &mut config {
+            // Wall clocks differ only by the configured offsets.
+            config.clock_offset +=
+                Duration::from_micros((1 << 40) - initial_clock.as_micros() + self.now.as_micros());
+        }
         node.process = Some(Process {
-            core: Core::new(initial_clock, node.config.clone(), self.rng.u64(..)),
+            core: Core::new(initial_clock, config, self.rng.u64(..)),
             driver: DriverState { started_at: self.now, initial_clock, ..DriverState::default() },
         });
         node.generation += 1;

@@ -17,7 +17,7 @@ use super::{RawPeer, SocketId};
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct NodeId(pub usize);
 
-/// What runs on a node. The world derives `peer_count` and `has_fallback` from the links.
+/// What runs on a node. The world derives `peer_count` from the links.
 #[derive(Clone)]
 pub enum NodeConfig {
     Relay(RelayConfig),
@@ -30,12 +30,8 @@ pub enum NodeConfig {
 
 impl NodeConfig {
     pub(super) fn set_dialled_link_count(&mut self, link_count: usize) {
-        match self {
-            Self::Relay(config) => config.peer_count = link_count,
-            Self::Publisher(config) | Self::Subscriber(config) | Self::Watcher(config) => {
-                config.has_fallback = link_count > 1;
-            }
-            Self::Raw(_) => {}
+        if let Self::Relay(config) = self {
+            config.peer_count = link_count;
         }
     }
 

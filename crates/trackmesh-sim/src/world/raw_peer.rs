@@ -31,8 +31,14 @@ impl Endpoint for RawPeer {
     fn close_session(&mut self, _: Timestamp, session: SessionId, reason: CloseReason) {
         self.is_open = false;
         let (peer, final_output) = Default::default();
-        self.closed_event =
-            Some(SessionEvent::Closed { session, peer, reason, is_remote: false, final_output });
+        self.closed_event = Some(SessionEvent::Closed {
+            session,
+            peer,
+            reason,
+            is_remote: false,
+            is_standby: false,
+            final_output,
+        });
     }
 
     fn handle_timeout(&mut self, _: Timestamp) {}

@@ -29,9 +29,6 @@ pub(super) struct Connection {
     pub dialler: DiallerId,
     /// The index of `link` in the dialler's policy.
     pub target: usize,
-    pub is_last_resort: bool,
-    /// Whether the dialler's session has been established.
-    pub is_established: bool,
     pub sockets: [Socket; 2],
 }
 

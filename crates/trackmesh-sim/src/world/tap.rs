@@ -1,6 +1,8 @@
 //! Optional inspection of the messages that nodes write.
 
 use std::time::Duration;
+use trackmesh_proto::wire::Announce;
+use trackmesh_proto::wire::TrackMessage;
 
 use rustc_hash::FxHashMap;
 use trackmesh_proto::Timestamp;
@@ -65,10 +67,12 @@ impl World {
                     self.get_name(receiver)
                 ));
             }
-            if let (Message::Record(record), Some(detector)) = (message, &mut self.duplicate_detector)
+            if let (Message::Chunk(chunk), Some(detector)) = (message, &mut self.duplicate_detector)
                 && detects_duplicates
             {
-                detector.inspect_payload(self.now, receiver, record.payload);
+                chunk
+                    .iter_records()
+                    .for_each(|record| detector.inspect_payload(self.now, receiver, record.payload));
             }
         }
         self.get_socket_mut(socket).uninspected_output = remainder.to_vec();
@@ -77,12 +81,36 @@ impl World {
 
 fn describe_message(message: &Message<'_>) -> String {
     match message {
-        Message::Record(Record { alias, kind, has_more_fragments, payload }) => {
-            let suffix = if *has_more_fragments { ", more fragments" } else { "" };
-            format!("Record alias {alias} {kind:?}, {} bytes{suffix}", payload.len())
+        Message::Chunk(chunk) => {
+            let describe_record = |Record { kind, has_more_fragments, payload }| {
+                format!(
+                    "{kind:?}, {} bytes{}",
+                    payload.len(),
+                    if has_more_fragments { ", more fragments" } else { "" }
+                )
+            };
+            format!(
+                "Chunk alias {} {}",
+                chunk.alias,
+                Vec::from_iter(chunk.iter_records().map(describe_record)).join("; ")
+            )
         }
         Message::Session(SessionMessage::Routing(body)) => format!("Routing {}", body.escape_ascii()),
         Message::Session(message) => format!("{message:?}"),
-        Message::Plane(plane, message) => format!("{plane:?} {message:?}"),
+        Message::Track(TrackMessage::Announce(Announce {
+            scope,
+            alias,
+            path,
+            epoch,
+            state,
+            is_ended,
+            join,
+            next_seq,
+            end_seq,
+            ..
+        })) => format!(
+            "Announce {scope:x?} alias {alias} {path} {epoch:?} {state:?}, is_ended {is_ended}, {join:?}, seqs {next_seq}..{end_seq}"
+        ),
+        Message::Track(message) => format!("{message:?}"),
     }
 }

@@ -1,11 +1,12 @@
 //! The task that connects one client state machine to its relays.
 //!
-//! `reconnect` executes the dial policy, `session` moves the bytes of one connection, and `shared` holds
+//! `reconnect` executes the dial policy, `session_set` moves the bytes of each `session`, and `shared` holds
 //! the state machine behind the lock through which the application reaches it.
 
 mod dialler;
 mod reconnect;
 mod session;
+mod session_set;
 mod shared;
 
 use std::hash::{BuildHasher, RandomState};
@@ -49,7 +50,7 @@ impl<R: Role> Driver<R> {
         if relays.is_empty() {
             return Err(Error::InvalidOptions("`relays` is empty".into()));
         }
-        let config = options.build_config(relays.len() > 1)?;
+        let config = options.build_config()?;
         let driver = Self { shared: Arc::new(Shared::new(create_role(read_clock(), config))) };
         tokio::spawn(reconnect::Reconnector::new(driver.shared.clone(), relays, &options.timers).run());
         driver.shared.wait_until(|state| state.has_connected.then_some(())).await?;

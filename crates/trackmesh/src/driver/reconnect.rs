@@ -1,32 +1,40 @@
-//! The life of a driver task: it executes the dial policy, and runs each session that results.
+//! The life of a driver task: it executes the dial policy, and runs the sessions that result.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
-use tokio::time::sleep;
+use trackmesh_proto::SessionEvent;
 use trackmesh_proto::dial::{DialPolicy, StopReason};
-use trackmesh_proto::{CloseReason, Timers};
-use trackmesh_transport::{Connector, DialEvent, read_clock};
+use trackmesh_transport::{Connector, DialEvent};
 
 use super::dialler::{Dialler, Stream};
-use super::session::Session;
+use super::session_set::SessionSet;
 use super::{Role, Shared};
-use crate::{DialFailure, Error};
+use crate::{DialFailure, Error, Timers};
 
 pub(super) struct Reconnector<R: Role> {
     shared: Arc<Shared<R>>,
     /// Indexed by the policy's targets.
     relays: Vec<Dialler>,
     connector: Connector<Stream>,
+    sessions: SessionSet,
+    /// Whether an attempt waits until the client reads its input again.
+    awaits_input: bool,
+}
+
+enum TaskEvent {
+    Dial(DialEvent<Stream>),
+    Session(usize, SessionEvent),
+    InputResumed,
+    Closed,
 }
 
 impl<R: Role> Reconnector<R> {
     pub fn new(shared: Arc<Shared<R>>, relays: Vec<Dialler>, timers: &Timers) -> Self {
-        let policy = DialPolicy::for_client(relays.len(), timers, super::generate_seed());
-        Self { shared, relays, connector: Connector::new(policy) }
+        let connector = Connector::new(DialPolicy::for_client(relays.len(), timers, super::generate_seed()));
+        Self { shared, relays, connector, sessions: SessionSet::new(), awaits_input: false }
     }
 
     pub async fn run(mut self) {
@@ -36,56 +44,76 @@ impl<R: Role> Reconnector<R> {
 
     async fn run_sessions(&mut self) -> Result<Infallible, Error> {
         loop {
-            let event = self.connector.receive_event(|target| self.relays[target].clone().open_stream());
-            // Boxing frees the dial's state for the duration of the session.
-            let event = Box::pin(run_timers_during(&self.shared, event)).await?;
-            match event {
-                DialEvent::Connected { target, stream, is_last_resort } => {
-                    self.run_session(target, stream, is_last_resort).await?;
+            match self.receive_event().await {
+                TaskEvent::Dial(DialEvent::Connected { target, stream }) => {
+                    self.sessions.open_session(&self.shared, target, stream)
                 }
-                DialEvent::RoundFailed => {
+                TaskEvent::Dial(DialEvent::Failed) => {
                     let error = self.take_dial_error();
                     tracing::debug!(%error, "reconnect failed");
                 }
-                DialEvent::Await(_) => {
-                    // Taking a batch of events wakes this task.
-                    let resumed_input = poll_fn(|_| {
-                        if self.shared.lock().role.is_input_paused() {
-                            Poll::Pending
-                        } else {
-                            Poll::Ready(())
-                        }
-                    });
-                    run_timers_during(&self.shared, resumed_input).await?;
+                TaskEvent::Dial(DialEvent::Await(_)) => self.awaits_input = true,
+                TaskEvent::Dial(DialEvent::Stopped(StopReason::Unreachable)) => {
+                    return Err(self.take_dial_error());
+                }
+                TaskEvent::Dial(DialEvent::Stopped(StopReason::Refused(reason))) => {
+                    return Err(Error::Refused(reason));
+                }
+                TaskEvent::Session(target, event) => self.handle_session_event(target, event).await,
+                TaskEvent::InputResumed => {
+                    self.awaits_input = false;
                     self.connector.handle_precondition_met();
                 }
-                DialEvent::Stopped(StopReason::Unreachable) => return Err(self.take_dial_error()),
-                DialEvent::Stopped(StopReason::Refused(reason)) => return Err(Error::Refused(reason)),
+                TaskEvent::Closed => return Err(Error::Closed),
             }
         }
     }
 
-    async fn run_session(
-        &mut self,
-        target: usize,
-        stream: Stream,
-        is_last_resort: bool,
-    ) -> Result<(), Error> {
-        let mut session = Session::open(&self.shared, stream, is_last_resort);
-        let reason = poll_fn(|context| session.poll_closed(context, &self.shared)).await;
-        let (relay, CloseReason { code, detail, .. }) = (&self.relays[target].address, &reason);
-        tracing::debug!(relay, %code, detail, "session closed");
-        if self.shared.lock().is_close_requested {
-            session.shut_down().await;
-            return Err(Error::Closed);
+    /// Runs the sessions and the timers until there is an event.
+    async fn receive_event(&mut self) -> TaskEvent {
+        let is_dialling = self.sessions.len() < self.relays.len();
+        let mut dial_event =
+            std::pin::pin!(self.connector.receive_event(|target| self.relays[target].clone().open_stream()));
+        poll_fn(|context| {
+            if let Poll::Ready((target, event)) = self.sessions.poll_event(context, &self.shared) {
+                return Poll::Ready(TaskEvent::Session(target, event));
+            }
+            if !is_dialling {
+                return Poll::Pending;
+            }
+            match self.shared.lock() {
+                state if state.is_close_requested && self.sessions.len() == 0 => {
+                    return Poll::Ready(TaskEvent::Closed);
+                }
+                // Taking a batch of events wakes this task.
+                state if self.awaits_input && !state.role.is_input_paused() => {
+                    return Poll::Ready(TaskEvent::InputResumed);
+                }
+                _ => {}
+            }
+            dial_event.as_mut().poll(context).map(TaskEvent::Dial)
+        })
+        .await
+    }
+
+    async fn handle_session_event(&mut self, target: usize, event: SessionEvent) {
+        let SessionEvent::Closed { reason, is_standby, final_output, peer, .. } = event else {
+            self.connector.handle_established(target);
+            self.shared.lock().has_connected = true;
+            return self.shared.progress.notify_waiters();
+        };
+        tracing::debug!(relay = self.relays[target].address, code = %reason.code, detail = reason.detail, "session closed");
+        let shutdown = tokio::spawn(self.sessions.remove_session(target).shut_down(final_output));
+        self.connector.handle_session_closed(target, &reason, is_standby);
+        if is_standby {
+            return;
         }
-        self.connector.handle_session_closed(target, &reason, session.is_established);
-        // The application receives a refusal as the terminal error instead.
-        if session.is_established && !self.connector.is_stopped() {
+        if self.shared.lock().is_close_requested {
+            let _ = shutdown.await;
+        } else if !peer.is_empty() && !self.connector.is_stopped() {
+            // The application receives a refusal as the terminal error instead.
             self.shared.lock().role.record_close(reason);
         }
-        tokio::spawn(session.shut_down());
-        Ok(())
     }
 
     fn take_dial_error(&mut self) -> Error {
@@ -95,28 +123,6 @@ impl<R: Role> Reconnector<R> {
         });
         Error::Unreachable(failures.collect())
     }
-}
-
-/// Awaits `future` while there is no session. Timers still interrupt tracks and evict records.
-async fn run_timers_during<T>(
-    shared: &Shared<impl Role>,
-    future: impl Future<Output = T>,
-) -> Result<T, Error> {
-    let mut future = std::pin::pin!(future);
-    let mut timer = std::pin::pin!(sleep(Duration::ZERO));
-    poll_fn(|context| {
-        {
-            let mut state = shared.lock();
-            if state.is_close_requested {
-                return Poll::Ready(Err(Error::Closed));
-            }
-            let now = read_clock();
-            state.run_timers(now);
-            shared.finish_step(state, now, context, timer.as_mut());
-        }
-        future.as_mut().poll(context).map(Ok)
-    })
-    .await
 }
 
 /// Releases waiting callers however the task ends, the shutdown of its runtime included.

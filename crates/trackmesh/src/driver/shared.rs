@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::Sleep;
-use trackmesh_proto::{Endpoint, Timestamp};
+use trackmesh_proto::{Endpoint, SessionId, Timestamp};
 use trackmesh_transport::{read_clock, to_instant};
 
 use super::Role;
@@ -28,8 +28,8 @@ pub(crate) struct State<R> {
     pub terminal_error: Option<Error>,
     pub(super) has_connected: bool,
     pub(super) is_close_requested: bool,
-    /// `poll_writable` has returned the session, and `poll_output` has not yet reported `Idle`.
-    pub(super) is_output_due: bool,
+    /// The sessions that `poll_writable` has returned, and for which `poll_output` has not yet reported `Idle`.
+    pub(super) writable: Vec<SessionId>,
     /// The last step left timers due, such as that of undecoded input. They run before the next read.
     pub(super) is_timeout_due: bool,
     /// The time until which the driver sleeps.
@@ -38,6 +38,13 @@ pub(crate) struct State<R> {
 }
 
 impl<R: Role> State<R> {
+    /// Returns whether another session has become writable.
+    pub(super) fn collect_writable(&mut self, now: Timestamp) -> bool {
+        let old_length = self.writable.len();
+        self.writable.extend(std::iter::from_fn(|| self.role.get_endpoint().poll_writable(now)));
+        self.writable.len() > old_length
+    }
+
     pub(super) fn run_timers(&mut self, now: Timestamp) {
         let endpoint = self.role.get_endpoint();
         if endpoint.poll_timeout() <= now {
@@ -53,7 +60,7 @@ impl<R: Role> Shared<R> {
             terminal_error: None,
             has_connected: false,
             is_close_requested: false,
-            is_output_due: false,
+            writable: Vec::new(),
             is_timeout_due: false,
             deadline: Timestamp::ZERO,
             driver_waker: None,
@@ -73,8 +80,7 @@ impl<R: Role> Shared<R> {
         // Reading the clock under the lock keeps `now` monotonic across threads.
         let now = read_clock();
         let result = operation(&mut state, now);
-        let has_new_output = state.role.get_endpoint().poll_writable(now).is_some();
-        state.is_output_due |= has_new_output;
+        let has_new_output = state.collect_writable(now);
         if has_new_output || state.role.get_endpoint().poll_timeout() < state.deadline {
             Self::unlock_and_wake_driver(state);
         }

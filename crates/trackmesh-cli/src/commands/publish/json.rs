@@ -8,7 +8,7 @@ use base64::Engine;
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use trackmesh::limits::MAX_FRAME_BYTES;
-use trackmesh::{Path, PublishError, Publisher, TrackHandle};
+use trackmesh::{Path, PublishError, Publisher, TrackHandle, TrackOptions};
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 
 use crate::base64_engine::create_base64_engine;
@@ -26,6 +26,8 @@ struct Record<'a> {
     track: Cow<'a, str>,
     #[serde(default)]
     group_start: bool,
+    /// Only that of a track's first frame counts.
+    priority: Option<u8>,
     #[serde(borrow)]
     payload: Option<Base64Text<'a>>,
 }
@@ -42,10 +44,11 @@ enum RecordType {
 }
 
 /// Publishes each line of stdin, no faster than the relay reads.
-pub async fn publish_stdin(publisher: Publisher) -> Result<(), CliError> {
+pub async fn publish_stdin(publisher: Publisher, options: TrackOptions) -> Result<(), CliError> {
     let runtime = Handle::current();
     let mut writer = RecordWriter {
         publisher,
+        options,
         base64: create_base64_engine(),
         live_tracks: HashMap::new(),
         payload: Vec::new(),
@@ -64,6 +67,7 @@ pub async fn publish_stdin(publisher: Publisher) -> Result<(), CliError> {
 
 struct RecordWriter<E> {
     publisher: Publisher,
+    options: TrackOptions,
     base64: E,
     /// Keyed by canonical path.
     live_tracks: HashMap<String, TrackHandle>,
@@ -75,7 +79,7 @@ impl<E: Engine> RecordWriter<E> {
         match (record.record_type, record.payload) {
             (RecordType::Frame, Some(Base64Text(text))) => {
                 self.decode_payload(&text).map_err(CliError::Usage)?;
-                let track = self.find_or_create_track(&record.track, record.group_start)?;
+                let track = self.find_or_create_track(&record.track, record.group_start, record.priority)?;
                 self.publisher.write_frame(track, record.group_start, &self.payload).map_err(convert_error)
             }
             (RecordType::End, None) => {
@@ -98,7 +102,12 @@ impl<E: Engine> RecordWriter<E> {
     }
 
     /// Creates a track only for a valid frame, because a new epoch supersedes another publisher's.
-    fn find_or_create_track(&mut self, text: &str, is_group_start: bool) -> Result<TrackHandle, CliError> {
+    fn find_or_create_track(
+        &mut self,
+        text: &str,
+        is_group_start: bool,
+        priority: Option<u8>,
+    ) -> Result<TrackHandle, CliError> {
         if let Some(track) = self.live_tracks.get(text) {
             return Ok(*track);
         }
@@ -111,7 +120,8 @@ impl<E: Engine> RecordWriter<E> {
                 "the first frame of track {path} must have `\"group_start\":true`"
             )));
         }
-        let track = self.publisher.create_track(path.clone()).map_err(convert_error)?;
+        let options = self.options.with_priority(priority.unwrap_or(self.options.priority));
+        let track = self.publisher.create_track_with(path.clone(), options).map_err(convert_error)?;
         self.live_tracks.insert(path.to_string(), track);
         Ok(track)
     }

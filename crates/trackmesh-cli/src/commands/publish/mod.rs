@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use trackmesh::Publisher;
+use trackmesh::{DEFAULT_PRIORITY, Publisher, TrackOptions};
 
 use crate::client_args::{ClientArgs, convert_error, log_reconnect, run_client};
 use crate::error::CliError;
@@ -28,13 +28,20 @@ pub struct Args {
     /// Read `frame` and `end` records from stdin as JSON Lines
     #[arg(long, conflicts_with = "SyntheticArgs")]
     json: bool,
+    /// Of two live publishers of a path, subscribers get the higher; of equal ones, the later
+    #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY)]
+    source_priority: u8,
+    /// The priority of each track among those of a link
+    #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY)]
+    priority: u8,
 
     #[command(flatten)]
     synthetic: synthetic::SyntheticArgs,
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
-    let options = args.client.build_options("pub")?;
+    let options = args.client.build_options("pub")?.with_source_priority(args.source_priority);
+    let track_options = TrackOptions::default().with_priority(args.priority);
     let synthetic_paths =
         args.synthetic.list_paths(options.limits.max_client_routes).map_err(CliError::Usage)?;
     run_client(async {
@@ -43,9 +50,12 @@ pub fn run(args: Args) -> Result<(), CliError> {
         let mut signals = StopSignals::register()?;
         let write_tracks = async {
             if args.json {
-                json::publish_stdin(publisher.clone()).await
+                json::publish_stdin(publisher.clone(), track_options).await
             } else {
-                args.synthetic.publish_tracks(&publisher, synthetic_paths).await.map_err(convert_error)
+                args.synthetic
+                    .publish_tracks(&publisher, synthetic_paths, track_options)
+                    .await
+                    .map_err(convert_error)
             }
         };
         tokio::select! {

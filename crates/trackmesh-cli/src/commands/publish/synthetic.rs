@@ -7,7 +7,7 @@ use anyhow::ensure;
 use clap::value_parser;
 use tokio::time::{Instant, sleep_until};
 use trackmesh::limits::MAX_FRAME_BYTES;
-use trackmesh::{Error, Path, PublishError, Publisher};
+use trackmesh::{Error, Path, PublishError, Publisher, TrackOptions};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Synthetic tracks")]
@@ -56,9 +56,16 @@ impl SyntheticArgs {
     }
 
     /// Each payload is the frame's number in its track as text, padded with spaces.
-    pub async fn publish_tracks(&self, publisher: &Publisher, paths: Vec<Path>) -> Result<(), Error> {
-        let tracks =
-            paths.into_iter().map(|path| publisher.create_track(path)).collect::<Result<Vec<_>, _>>()?;
+    pub async fn publish_tracks(
+        &self,
+        publisher: &Publisher,
+        paths: Vec<Path>,
+        options: TrackOptions,
+    ) -> Result<(), Error> {
+        let tracks = paths
+            .into_iter()
+            .map(|path| publisher.create_track_with(path, options))
+            .collect::<Result<Vec<_>, _>>()?;
         tracing::info!(track_count = tracks.len(), fps = self.fps, "publishing");
         let mut payload = vec![b' '; self.frame_bytes as usize];
         let start = Instant::now();

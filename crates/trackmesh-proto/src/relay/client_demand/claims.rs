@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::scans::Scan;
 use crate::relay::supply::Supply;
-use crate::{OriginId, Path, Prefix, PrefixSet};
+use crate::{Path, Prefix, PrefixSet, Scope};
 
 #[derive(Debug)]
 pub(super) struct ClaimUpdate {
@@ -24,9 +24,9 @@ pub(super) struct ClaimUpdate {
 
 impl ClientDemand {
     /// Starts an update for the `claims` of `origin`, oldest first. Returns whether it needs [`Self::expand_claims`].
-    pub fn set_claims(&mut self, context: &mut Context, origin: OriginId, claims: &[Prefix]) -> bool {
+    pub fn set_claims(&mut self, context: &mut Context, scope: Scope, claims: &[Prefix]) -> bool {
         if self.prefixes.is_empty() {
-            self.claim_updates.remove(&origin);
+            self.claim_updates.remove(&scope);
             return false;
         }
         context.budget.spend(Work::Visit, claims.len());
@@ -42,30 +42,30 @@ impl ClientDemand {
         let (claims, unverified_paths) = (claims.iter().cloned().collect(), Prefix::root().to_range());
         let priority_paths = claimed_paths.clone();
         let update = ClaimUpdate { claims, claimed_paths, priority_paths, unverified_paths, change_count: 0 };
-        self.claim_updates.insert(origin, update);
+        self.claim_updates.insert(scope, update);
         true
     }
 
     /// Returns an origin whose claims overlap a client's `prefix`, and whose update has not yet reached it.
-    pub fn find_unexpanded_origin(&self, context: &mut Context, prefix: &Prefix) -> Option<OriginId> {
+    pub fn find_unexpanded_scope(&self, context: &mut Context, prefix: &Prefix) -> Option<Scope> {
         context.budget.spend(Work::Read, self.claim_updates.len());
         let updates =
             self.claim_updates.iter().filter(|(_, update)| update.claims.find_overlapping(prefix).is_some());
-        updates
-            .map(|(origin, _)| *origin)
-            .find(|origin| self.get_origins(prefix).binary_search(origin).is_err())
+        updates.map(|(scope, _)| *scope).find(|scope| self.get_scopes(prefix).binary_search(scope).is_err())
     }
 
+    /// Calls `handle_added` with each prefix that newly overlaps a claim.
     pub fn expand_claims(
         &mut self,
         context: &mut Context,
         supply: &mut Supply,
-        origin: OriginId,
+        scope: Scope,
+        mut handle_added: impl FnMut(&Prefix),
     ) -> Expansion {
-        let Some(update) = self.claim_updates.get_mut(&origin) else { return Expansion::Finished };
+        let Some(update) = self.claim_updates.get_mut(&scope) else { return Expansion::Finished };
         while context.budget.has_capacity() {
             context.budget.spend(Work::Visit, 1);
-            if update.change_count >= SLICE_LENGTH && supply.is_upstream_congested(origin, Change::Add) {
+            if update.change_count >= SLICE_LENGTH && supply.is_upstream_congested(scope, Change::Add) {
                 return Expansion::Congested;
             }
             let (paths, prefix) = if let Some(paths) = update.priority_paths.last_mut() {
@@ -82,33 +82,34 @@ impl ClientDemand {
                     continue;
                 };
                 (paths, prefix.clone())
-            } else if let Some(prefix) = supply.demand.get(origin).iter_range(&update.unverified_paths).next()
+            } else if let Some(prefix) = supply.demand.get(scope).iter_range(&update.unverified_paths).next()
             {
                 (&mut update.unverified_paths, prefix.clone())
             } else {
-                self.claim_updates.remove(&origin);
+                self.claim_updates.remove(&scope);
                 return Expansion::Finished;
             };
             if let Some(entry) = self.prefixes.get_mut(&prefix) {
                 let change =
-                    match (entry.origins.binary_search(&origin), update.claims.find_overlapping(&prefix)) {
+                    match (entry.scopes.binary_search(&scope), update.claims.find_overlapping(&prefix)) {
                         (Err(_), Some(_)) if !has_capacity(context, supply, 1) => return Expansion::Full,
                         (Err(index), Some(_)) => {
-                            entry.origins.insert(index, origin);
+                            entry.scopes.insert(index, scope);
+                            handle_added(&prefix);
                             Some(Change::Add)
                         }
                         (Ok(index), None) => {
-                            entry.origins.remove(index);
+                            entry.scopes.remove(index);
                             Some(Change::Remove)
                         }
                         _ => None,
                     };
                 if let Some(change) = change {
                     update.change_count += 1;
-                    supply.change_demand(context, origin, &prefix, change);
+                    supply.change_demand(context, scope, &prefix, change);
                 }
                 if change == Some(Change::Remove) {
-                    supply.scans.start(context, &supply.store, Scan::Refresh, origin, prefix.to_range());
+                    supply.scans.start(context, &supply.store, Scan::Refresh, scope, prefix.to_range());
                 }
             }
             paths.start = prefix.to_exact_range().end;

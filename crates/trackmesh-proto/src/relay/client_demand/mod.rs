@@ -6,6 +6,8 @@
 mod claims;
 mod queue;
 
+use crate::InterestClass;
+use crate::collections::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
@@ -17,23 +19,24 @@ use super::supply::Supply;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::routing::Router;
-use crate::slot::{Slot, SlotTable};
-use crate::{OriginId, Prefix};
+use crate::slot::Slot;
+use crate::{Prefix, Scope};
 
+/// The prefixes of one class.
 #[derive(Debug, Default)]
 pub(super) struct ClientDemand {
     prefixes: BTreeMap<Prefix, ClientPrefix>,
     /// Those that a client with few prefixes has added. A new origin gets them first.
     priority_prefixes: BTreeSet<Prefix>,
-    queues: SlotTable<ChangeQueue>,
-    claim_updates: BTreeMap<OriginId, ClaimUpdate>,
+    queues: HashMap<Slot, ChangeQueue>,
+    claim_updates: BTreeMap<Scope, ClaimUpdate>,
 }
 
 #[derive(Debug, Default)]
 struct ClientPrefix {
     client_count: usize,
     /// The remote origins whose claims overlap the prefix, sorted.
-    origins: SmallVec<[OriginId; 2]>,
+    scopes: SmallVec<[Scope; 2]>,
 }
 
 /// Why an expansion has stopped.
@@ -48,30 +51,30 @@ pub(super) enum Expansion {
 }
 
 impl ClientDemand {
-    pub fn open_session(&mut self, slot: Slot) {
-        self.queues.insert(slot, ChangeQueue::default());
+    pub fn remove_session(&mut self, slot: Slot) {
+        self.queues.remove(&slot);
     }
 
     /// Returns the remote origins that a client's `prefix` expands to.
-    pub fn get_origins(&self, prefix: &Prefix) -> &[OriginId] {
-        self.prefixes.get(prefix).map_or(&[], |entry| &entry.origins)
+    pub fn get_scopes(&self, prefix: &Prefix) -> &[Scope] {
+        self.prefixes.get(prefix).map_or(&[], |entry| &entry.scopes)
     }
 
     pub fn push_change(&mut self, slot: Slot, prefix: Prefix, change: Change) {
-        self.queues[slot].push(prefix, change);
+        self.queues.entry(slot).or_default().push(prefix, change);
     }
 
     pub fn has_changes(&self, slot: Slot) -> bool {
-        !self.queues[slot].is_empty()
+        self.queues.get(&slot).is_some_and(|queue| !queue.is_empty())
     }
 
     /// Returns whether the client's next change is a removal.
     pub fn is_removing(&self, slot: Slot) -> bool {
-        matches!(self.queues[slot].peek(), Some((_, Change::Remove)))
+        matches!(self.queues.get(&slot).and_then(ChangeQueue::peek), Some((_, Change::Remove)))
     }
 
     pub fn count_prefixes(&self, slot: Slot) -> usize {
-        self.queues[slot].count_prefixes()
+        self.queues.get(&slot).map_or(0, ChangeQueue::count_prefixes)
     }
 
     /// Applies queued changes of one client, and calls `handle_added` with each prefix that it adds.
@@ -80,38 +83,39 @@ impl ClientDemand {
         context: &mut Context,
         supply: &mut Supply,
         router: &Router,
-        slot: Slot,
+        (slot, class): (Slot, InterestClass),
         mut handle_added: impl FnMut(Prefix),
     ) -> Expansion {
-        let queue = &mut self.queues[slot];
+        let queue = self.queues.entry(slot).or_default();
         while let Some((prefix, change)) = queue.peek() {
             if !context.budget.has_capacity() {
                 return Expansion::BudgetSpent;
             }
             let client_count = self.prefixes.get(&prefix).map_or(0, |entry| entry.client_count);
-            let origins = match (change, client_count) {
+            let scopes = match (change, client_count) {
                 (Change::Add, 0) => router
                     .find_origins(&prefix)
                     .into_iter()
                     .filter(|origin| *origin != supply.local_origin)
+                    .map(|origin| Scope::new(origin, class))
                     .collect(),
-                (Change::Remove, 1) => self.prefixes[&prefix].origins.clone(),
+                (Change::Remove, 1) => self.prefixes[&prefix].scopes.clone(),
                 _ => SmallVec::new(),
             };
             context.budget.spend(Work::Change, 1);
             if queue.is_paced(context.now)
-                && origins.iter().any(|origin| supply.is_upstream_congested(*origin, change))
+                && scopes.iter().any(|scope| supply.is_upstream_congested(*scope, change))
             {
                 return Expansion::Congested;
             }
-            if change == Change::Add && !has_capacity(context, supply, origins.len()) {
+            if change == Change::Add && !has_capacity(context, supply, scopes.len()) {
                 return Expansion::Full;
             }
-            queue.remove(context.now, &prefix, change, origins.len());
-            origins.iter().for_each(|origin| supply.change_demand(context, *origin, &prefix, change));
+            queue.remove(context.now, &prefix, change, scopes.len());
+            scopes.iter().for_each(|scope| supply.change_demand(context, *scope, &prefix, change));
             match (change, client_count) {
                 (Change::Add, 0) => {
-                    _ = self.prefixes.insert(prefix.clone(), ClientPrefix { client_count: 1, origins })
+                    _ = self.prefixes.insert(prefix.clone(), ClientPrefix { client_count: 1, scopes })
                 }
                 (Change::Remove, 1) => {
                     self.prefixes.remove(&prefix);

@@ -1,27 +1,27 @@
-//! The input, output and events of a plane's responders.
+//! The input, output and events of a relay's responders.
 
-use super::{Forwarder, ForwarderEvent};
+use super::Forwarder;
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::listing_waits::ListingKey;
 use crate::responder::{ResponderEvent, RouteChanges};
 use crate::slot::Slot;
-use crate::wire::{Edit, PlaneMessage};
-use crate::{CloseReason, OriginFilter, PrefixSet};
+use crate::wire::TrackMessage;
+use crate::{CloseReason, PrefixSet};
 
 impl Forwarder {
     pub(super) fn handle_request(
         &mut self,
         context: &mut Context,
         slot: Slot,
-        message: PlaneMessage,
+        message: TrackMessage,
     ) -> Result<(), CloseReason> {
         match message {
-            PlaneMessage::Fetch(_) => {
+            TrackMessage::Fetch(_) => {
                 self.supply.local_tracks.serve_until(context.now + context.timers.grace_period)
             }
-            PlaneMessage::Edit { is_last: true, .. } if self.supply.fan_in[slot].has_edits_in_flight() => {
+            TrackMessage::Edit { is_last: true, .. } if self.supply.fan_in[slot].has_edits_in_flight() => {
                 self.fan_out[slot].count_crossing_edit()
             }
             _ => {}
@@ -38,9 +38,7 @@ impl Forwarder {
         slot: Slot,
         grant: &PrefixSet,
     ) -> Result<(), CloseReason> {
-        let edit =
-            Edit::restrict(self.fan_out[slot].get_state().get_interest().get(OriginFilter::ANY), grant);
-        self.fan_out[slot].start_cut(edit);
+        self.fan_out[slot].restrict_interest(grant);
         self.advance_outbound_cut(context, slot)
     }
 
@@ -72,20 +70,29 @@ impl Forwarder {
         let mut missing_records = Vec::new();
         while let Some(event) = self.fan_out[slot].poll_event() {
             match event {
-                ResponderEvent::PrefixAdded { origin, prefix } => {
-                    self.fan_out.index_prefix(slot, origin, prefix.clone());
-                    self.change_interest(context, ListingKey { prefix, slot, origin }, Change::Add);
+                ResponderEvent::PrefixAdded { scope, prefix } => {
+                    let parameters = Some(self.fan_out[slot].get_edit_parameters())
+                        .filter(|parameters| !parameters.is_empty());
+                    self.edit_parameters.extend(
+                        parameters
+                            .map(|parameters| ((scope.get_class(), prefix.clone()), parameters.clone())),
+                    );
+                    self.fan_out.index_prefix(slot, scope, prefix.clone());
+                    self.change_interest(context, ListingKey { prefix, slot, scope }, Change::Add);
                 }
-                ResponderEvent::PrefixRemoved { origin, prefix } => {
-                    self.remove_interest(context, ListingKey { prefix, slot, origin })
+                ResponderEvent::PrefixRemoved { scope, prefix } => {
+                    self.remove_interest(context, ListingKey { prefix, slot, scope })
                 }
                 ResponderEvent::CursorChanged { track, reader } => {
                     self.fan_out.index_cursor(slot, track, reader)
                 }
                 ResponderEvent::RecordsMissing(missing) => missing_records.push(missing),
+                ResponderEvent::RouteRefused { scope, path } => {
+                    super::refusals::send_refusal(context, slot, scope, path)
+                }
                 ResponderEvent::RecordsSkipped(_) => {}
-                ResponderEvent::ListingUnsynced { origin, prefix } => {
-                    self.examine_listing(context, ListingKey { prefix, slot, origin })
+                ResponderEvent::ListingUnsynced { scope, prefix } => {
+                    self.examine_listing(context, ListingKey { prefix, slot, scope })
                 }
             }
         }
@@ -95,27 +102,29 @@ impl Forwarder {
 
     pub(super) fn remove_interest(&mut self, context: &mut Context, key: ListingKey) {
         // A session that closes during an edit also names prefixes that it has not reported as added.
-        if !self.fan_out.unindex_prefix(key.slot, key.origin, &key.prefix) {
+        if !self.fan_out.unindex_prefix(key.slot, key.scope, &key.prefix) {
             return;
         }
         // An edit that has the prefix in both of its lists leaves the listing as it is.
-        if !self.fan_out[key.slot].has_listing(key.origin, &key.prefix) {
+        if !self.fan_out[key.slot].has_listing(key.scope, &key.prefix) {
             self.listing_waits.remove(&key);
         }
-        self.events.push_back(ForwarderEvent::PrefixRemoved(key.clone()));
+        self.edit_parameters.remove(&(key.scope.get_class(), key.prefix.clone()));
         self.change_interest(context, key, Change::Remove);
     }
 
     /// A neighbour's change enters the demand at once, and a client's waits for its expansion.
-    fn change_interest(&mut self, context: &mut Context, key: ListingKey, change: Change) {
-        let Some(origin) = key.origin.get_origin() else {
-            return self.client_demand.push_change(key.slot, key.prefix, change);
+    pub(super) fn change_interest(&mut self, context: &mut Context, key: ListingKey, change: Change) {
+        let class = key.scope.get_class();
+        self.supply.upstreams.add_class(class);
+        let Some(origin) = key.scope.get_origin() else {
+            return self.client_demands.entry(class).or_default().push_change(key.slot, key.prefix, change);
         };
         if origin != self.supply.local_origin {
-            self.supply.change_demand(context, origin, &key.prefix, change);
+            self.supply.change_demand(context, key.scope, &key.prefix, change);
         }
         if change == Change::Add {
-            self.events.push_back(ForwarderEvent::PrefixAdded(key));
+            self.examine_listing(context, key);
         }
     }
 }

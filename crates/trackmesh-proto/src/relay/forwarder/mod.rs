@@ -1,4 +1,4 @@
-//! One plane of a relay. It passes the events of each component to the others that they concern.
+//! The tracks and interest of a relay. It passes the events of each component to the others that they concern.
 //!
 //! ```text
 //! edits   Responder -> FanOut -> ClientDemand -> Demand -> UpstreamSelector -> Requester
@@ -7,37 +7,44 @@
 
 mod close;
 mod downstream;
+mod failover;
 mod listings;
+mod publishers;
+mod refusals;
 mod timeouts;
 mod upstream;
 
+use crate::InterestClass;
+use crate::Path;
+use crate::Prefix;
+use crate::wire::Parameters;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::client_demand::ClientDemand;
 use super::fan_out::FanOut;
-use super::listing_waits::{ListingKey, ListingWaits};
+use super::listing_waits::ListingWaits;
 use super::local_tracks::LocalState;
 use super::quotas::Quotas;
 use super::supply::Supply;
 use super::upstream::UpstreamSelector;
 use crate::budget::Work;
 use crate::cache::MAX_SEGMENT_BYTES;
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::Requester;
 use crate::responder::{Responder, TrackProvider};
 use crate::slot::Slot;
-use crate::store::{Track, TrackId, TrackStore};
-use crate::wire::{PlaneKind, PlaneMessage};
-use crate::{CloseReason, OriginFilter, OriginId, PrefixSet};
+use crate::store::{TrackId, TrackStore};
+use crate::wire::TrackMessage;
+use crate::{CloseReason, OriginId, PrefixSet, Scope};
 
 pub(super) struct Forwarder {
-    plane: PlaneKind,
-    /// Until some peer has sent a request, no responder has output, and there is no demand.
-    has_had_request: bool,
     supply: Supply,
     fan_out: FanOut,
-    client_demand: ClientDemand,
+    client_demands: BTreeMap<InterestClass, ClientDemand>,
+    /// The unknown parameters of the edit that last added a prefix.
+    edit_parameters: BTreeMap<(InterestClass, Prefix), Parameters>,
     listing_waits: ListingWaits,
     quotas: Quotas,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
@@ -47,28 +54,45 @@ pub(super) struct Forwarder {
 
 #[derive(Debug)]
 pub(super) enum ForwarderEvent {
-    /// A peer's new prefix is in the demand. Its listing, if it has one, needs [`Forwarder::examine_listing`].
-    PrefixAdded(ListingKey),
-    PrefixRemoved(ListingKey),
-    /// The demand has no capacity for the client's prefixes.
+    /// The demand, or a link, has no capacity for the client's prefixes.
     ClientRefused(Slot),
     /// The track's availability may have changed, or it has ended.
     TrackChanged(TrackId),
+    /// The id may be reused after this.
+    TrackFreed(TrackId),
+    /// A publisher has announced a track whose first records its peers may have to fetch.
+    TrackResumed,
+    /// Clients' prefixes within this one newly overlap the origin's claims.
+    ClaimsExpanded(OriginId, Prefix),
+    /// The origin's upstream has listed its routes, after they had been withdrawn for this long.
+    ListingDelayed(OriginId, Duration),
 }
 
 impl Forwarder {
-    pub fn new(context: &Context, plane: PlaneKind, local_origin: OriginId) -> Self {
-        let store = TrackStore::new(context, plane, MAX_SEGMENT_BYTES);
-        let (fan_in, demand, local_tracks, scans) = Default::default();
-        let (fan_out, client_demand, listing_waits, quotas, closing_sessions, events) = Default::default();
-        let upstreams = UpstreamSelector::new(plane, local_origin);
-        let supply = Supply { local_origin, store, fan_in, demand, upstreams, local_tracks, scans };
+    pub fn new(context: &Context, local_origin: OriginId) -> Self {
+        let (store, upstreams) =
+            (TrackStore::new(context, MAX_SEGMENT_BYTES), UpstreamSelector::new(local_origin));
+        let (fan_in, demand, local_tracks, scans, stall_detector, is_held, overdue_scopes) =
+            Default::default();
+        let supply = Supply {
+            local_origin,
+            store,
+            fan_in,
+            demand,
+            upstreams,
+            local_tracks,
+            scans,
+            stall_detector,
+            is_held,
+            overdue_scopes,
+        };
+        let (fan_out, client_demands, edit_parameters, listing_waits, quotas, closing_sessions, events) =
+            Default::default();
         Self {
-            plane,
-            has_had_request: false,
             supply,
             fan_out,
-            client_demand,
+            client_demands,
+            edit_parameters,
             listing_waits,
             quotas,
             closing_sessions,
@@ -76,10 +100,15 @@ impl Forwarder {
         }
     }
 
-    /// Most relays never see a watch, and then do not load that plane's state for each read and write.
-    #[inline]
-    pub fn has_had_request(&self) -> bool {
-        self.has_had_request
+    /// Iterates over the clients that want the records of `path`.
+    pub fn iter_subscribers<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = Slot> + 'a {
+        let classes = self.supply.upstreams.iter_classes().filter(|class| class.has_records());
+        classes.flat_map(|class| self.fan_out.iter_covering_slots(Scope::ANY.with_class(class), path))
+    }
+
+    /// Limits the prefixes that are requested on a session (E10).
+    pub fn set_max_prefixes(&mut self, slot: Slot, max_prefixes: usize) {
+        self.supply.upstreams.set_max_prefixes(slot, max_prefixes);
     }
 
     pub fn get_supply(&self) -> &Supply {
@@ -105,15 +134,14 @@ impl Forwarder {
 
     /// Creates the requester and responder of a new session, with policies that permit nothing.
     pub fn open_session(&mut self, slot: Slot) {
-        let channel = Channel { slot, plane: self.plane };
-        self.supply.fan_in.open_session(channel);
-        self.fan_out.open_session(channel);
+        self.supply.fan_in.open_session(slot);
+        self.fan_out.open_session(slot);
         self.supply.upstreams.open_session(slot);
-        self.client_demand.open_session(slot);
     }
 
     /// Marks a session as a publisher's, whose routes belong to the local origin.
     pub fn set_publisher(&mut self, slot: Slot, publish_grant: &PrefixSet, name: &str) {
+        self.supply.fan_in.set_publisher(slot);
         self.quotas.set_publisher(slot, publish_grant, name);
     }
 
@@ -122,18 +150,17 @@ impl Forwarder {
     pub fn advance_cuts(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
         self.advance_outbound_cut(context, slot)?;
         self.supply.fan_in[slot]
-            .get_cut_origin()
-            .map_or(Ok(()), |origin| self.advance_inbound_cut(context, slot, origin))
+            .get_cut_scope()
+            .map_or(Ok(()), |scope| self.advance_inbound_cut(context, slot, scope))
     }
 
     pub fn handle_message(
         &mut self,
         context: &mut Context,
         slot: Slot,
-        message: PlaneMessage,
+        message: TrackMessage,
     ) -> Result<(), CloseReason> {
         if message.is_request() {
-            self.has_had_request = true;
             self.handle_request(context, slot, message)
         } else {
             self.handle_response(context, slot, message)
@@ -142,23 +169,6 @@ impl Forwarder {
 
     pub fn enforce_cache_limit(&mut self, context: &mut Context) {
         self.supply.store.enforce_cache_limit(context, &self.fan_out);
-    }
-
-    /// Offers a copy of `track`, without its records, until [`Self::release_track`].
-    pub fn offer_track(&mut self, context: &mut Context, track: &Track) {
-        let id = self.supply.store.insert(context, &track.path, track.epoch, track.get_age(context.now));
-        self.supply.store.add_origin(id, self.supply.local_origin);
-        if self.supply.local_tracks.get_state(id) != LocalState::Offered {
-            self.set_local_state(context, id, LocalState::Offered);
-        }
-    }
-
-    pub fn release_track(&mut self, context: &mut Context, track: &Track) {
-        if let Some(id) = self.supply.store.find(&track.path, track.epoch)
-            && self.supply.local_tracks.get_state(id) == LocalState::Offered
-        {
-            self.set_local_state(context, id, LocalState::Released);
-        }
     }
 
     fn set_local_state(&mut self, context: &mut Context, id: TrackId, state: LocalState) {
@@ -170,13 +180,16 @@ impl Forwarder {
     /// Schedules the announcements, withdrawals and fetches that a change of availability requires.
     fn refresh_track(&mut self, context: &mut Context, id: TrackId) {
         context.budget.spend(Work::Change, 1);
-        let (track, mut best) = (&self.supply.store[id], Availability::Gone);
-        for origin in track.origins.iter().copied().map(OriginFilter::from) {
-            let availability = self.supply.get_availability(id, origin);
-            best = best.max(availability);
-            self.fan_out.schedule_route_changes(context, id, track, origin, availability);
+        let track = &self.supply.store[id];
+        for class in self.supply.upstreams.iter_classes() {
+            let mut best = Availability::Gone;
+            for scope in track.origins.iter().map(|origin| Scope::new(*origin, class)) {
+                let availability = self.supply.get_availability(id, scope);
+                best = best.max(availability);
+                self.fan_out.schedule_route_changes(context, id, track, scope, availability);
+            }
+            self.fan_out.schedule_route_changes(context, id, track, Scope::ANY.with_class(class), best);
         }
-        self.fan_out.schedule_route_changes(context, id, track, OriginFilter::ANY, best);
         self.fan_out.wake_cursors(context, id, track);
         self.events.push_back(ForwarderEvent::TrackChanged(id));
     }

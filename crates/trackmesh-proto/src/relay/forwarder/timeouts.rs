@@ -1,9 +1,11 @@
-//! The timed and the sliced work of a plane.
+//! The timed and the sliced work of the forwarder.
 
 use super::Forwarder;
+use crate::Scope;
 use crate::budget::{SLICE_LENGTH, Work};
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::interest::Availability;
+use crate::relay::forwarder::ForwarderEvent;
 use crate::relay::local_tracks::LocalState;
 use crate::relay::scans::Scan;
 use crate::responder::TrackProvider;
@@ -20,16 +22,16 @@ impl Forwarder {
         }
     }
 
-    pub fn finish_handover(&mut self, context: &mut Context, origin: OriginId) {
-        self.supply.upstreams.finish_handover(context, &self.supply.demand, origin);
+    pub fn finish_handover(&mut self, context: &mut Context, scope: Scope) {
+        self.supply.upstreams.finish_handover(context, &self.supply.demand, scope);
         self.handle_upstream_events(context);
         // The new upstream may be a previous one that is still synced.
-        self.release_listings(context, origin, &Prefix::root());
+        self.release_listings(context, scope, &Prefix::root());
     }
 
-    pub fn park_routes(&mut self, context: &mut Context, channel: Channel) {
-        if !self.supply.fan_in[channel.slot].park_uncovered_routes(context, &self.supply.store) {
-            context.schedule_work(Timer::Park(channel));
+    pub fn park_routes(&mut self, context: &mut Context, slot: Slot) {
+        if !self.supply.fan_in[slot].park_uncovered_routes(context, &self.supply.store) {
+            context.schedule_work(Timer::Park(slot));
         }
     }
 
@@ -38,41 +40,41 @@ impl Forwarder {
         self.set_local_state(context, id, timeout.expect("a state with a timer has a timeout").1);
     }
 
-    pub fn check_previous_upstream(&mut self, context: &mut Context, origin: OriginId, slot: Slot) {
-        let Some(mut previous) = self.supply.upstreams.start_check(origin, slot) else { return };
+    pub fn check_previous_upstream(&mut self, context: &mut Context, scope: Scope, slot: Slot) {
+        let Some(mut previous) = self.supply.upstreams.start_check(scope, slot) else { return };
         let verdict = previous.check(context, &self.supply, &self.fan_out);
         self.supply.upstreams.finish_check(context, &self.supply.demand, previous, verdict);
         self.handle_upstream_events(context);
     }
 
     pub fn advance_scans(&mut self, context: &mut Context) {
-        while let Some((scan, origin, ids)) = self.supply.scans.take_slice(self.supply.store.get_index()) {
+        while let Some((scan, scope, ids)) = self.supply.scans.take_slice(self.supply.store.get_index()) {
             context.budget.spend(Work::Visit, ids.len());
             for id in ids {
-                if (scan == Scan::Refresh || self.supply.get_upstream_track(id, origin).is_none())
+                if (scan == Scan::Refresh || self.supply.get_upstream_track(id, scope).is_none())
                     && self.needs_refresh(id)
                 {
                     self.refresh_track(context, id);
-                    self.prioritise_track(context, origin, id);
+                    self.prioritise_track(context, scope, id);
                 }
             }
-            if scan == Scan::Refresh && !self.supply.scans.is_pending(scan, origin, &Prefix::root()) {
+            if scan == Scan::Refresh && !self.supply.scans.is_pending(scan, scope, &Prefix::root()) {
                 // Listings have waited for the announcements that the scan may cause (E5).
-                self.release_listings(context, origin, &Prefix::root());
+                self.release_listings(context, scope, &Prefix::root());
             }
             if !context.budget.has_capacity() {
-                return context.schedule_work(Timer::Scan(self.plane));
+                return context.schedule_work(Timer::Scan);
             }
         }
     }
 
     /// In a failover of many prefixes, requests that of a running track ahead of the others.
-    fn prioritise_track(&mut self, context: &mut Context, origin: OriginId, id: TrackId) {
-        let demand = self.supply.demand.get(origin);
+    fn prioritise_track(&mut self, context: &mut Context, scope: Scope, id: TrackId) {
+        let demand = self.supply.demand.get(scope);
         if demand.len() > SLICE_LENGTH
             && let Some(prefix) = demand.find_outermost(&self.supply.store[id].path)
         {
-            self.supply.upstreams.mark_changed(context, &self.supply.demand, origin, prefix);
+            self.supply.upstreams.mark_changed(context, &self.supply.demand, scope, prefix);
         }
     }
 
@@ -99,18 +101,19 @@ impl Forwarder {
             _ => Usage::Offered,
         };
         if self.supply.store.expire_track(context, id, usage) {
-            debug_assert!(self.events.is_empty(), "a queued event may refer to track {id:?}");
-            self.supply.local_tracks.set_state(context, id, LocalState::Absent);
+            self.events.push_back(ForwarderEvent::TrackFreed(id));
             self.quotas.remove_track(id);
         }
     }
 
     fn remove_origin_if_unused(&mut self, id: TrackId, origin: OriginId) {
-        let inbound_routes = self.supply.fan_in.iter_suppliers(id).map(|(_, inbound)| &inbound.routes);
-        let outbound_routes = self.fan_out.iter_cursors(id).map(|cursor| &cursor.routes);
-        if inbound_routes.chain(outbound_routes).all(|routes| routes.get(origin).is_none())
-            && self.supply.get_availability(id, origin.into()) == Availability::Gone
-        {
+        let is_unused = |scope: Scope| {
+            let inbound_routes = self.supply.fan_in.iter_suppliers(id).map(|(_, inbound)| &inbound.routes);
+            let outbound_routes = self.fan_out.iter_cursors(id).map(|cursor| &cursor.routes);
+            inbound_routes.chain(outbound_routes).all(|routes| routes.get(scope).is_none())
+                && self.supply.get_availability(id, scope) == Availability::Gone
+        };
+        if self.supply.upstreams.iter_classes().all(|class| is_unused(Scope::new(origin, class))) {
             self.supply.store.remove_origin(id, origin);
             if origin == self.supply.local_origin {
                 self.quotas.remove_track(id);

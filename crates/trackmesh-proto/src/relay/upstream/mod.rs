@@ -3,6 +3,10 @@
 mod previous;
 mod session_interest;
 
+use crate::InterestClass;
+use crate::OriginId;
+use crate::budget::Work;
+use crate::scope::ClassSet;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,25 +15,27 @@ pub(super) use self::previous::{PreviousUpstream, Verdict};
 use self::session_interest::{Mode, SessionInterest};
 use super::demand::Demand;
 use crate::collections::HashMap;
-use crate::context::{Channel, Context};
+use crate::context::Context;
 use crate::routing::Upstream;
 use crate::slot::{Slot, SlotTable};
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use crate::wire::{Edit, PlaneKind};
-use crate::{OriginId, Prefix};
+use crate::wire::Edit;
+use crate::{Prefix, Scope};
 
 /// Exceeds the longest expected round trip. An upstream that is slower may be failing silently.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(300);
+/// Lets the removals that are still unsent free capacity for a blocked prefix (E10).
+const REFUSAL_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(super) struct UpstreamSelector {
-    plane: PlaneKind,
+    classes: ClassSet,
     /// An origin without an entry is unreachable.
-    upstreams: HashMap<OriginId, Upstream>,
+    upstreams: HashMap<Scope, Upstream>,
     interests: SlotTable<SessionInterest>,
-    handovers: BTreeMap<OriginId, Handover>,
-    previous: BTreeMap<(OriginId, Slot), PreviousUpstream>,
+    handovers: BTreeMap<Scope, Handover>,
+    previous: BTreeMap<(Scope, Slot), PreviousUpstream>,
     events: VecDeque<UpstreamEvent>,
 }
 
@@ -44,46 +50,79 @@ struct Handover {
 #[derive(Debug)]
 pub(super) enum UpstreamEvent {
     /// The availability of every track of the origin may have changed.
-    Changed(OriginId),
+    Changed(Scope),
     /// A previous upstream no longer holds the origin's routes.
-    Released(OriginId),
+    Released(Scope),
 }
 
-fn to_previous_keys(origin: OriginId) -> RangeInclusive<(OriginId, Slot)> {
-    (origin, Slot(0))..=(origin, Slot(u32::MAX))
+fn to_previous_keys(scope: Scope) -> RangeInclusive<(Scope, Slot)> {
+    (scope, Slot(0))..=(scope, Slot(u32::MAX))
 }
 
 impl UpstreamSelector {
-    pub fn new(plane: PlaneKind, local_origin: OriginId) -> Self {
+    pub fn new(local_origin: OriginId) -> Self {
         let (interests, handovers, previous, events) = Default::default();
-        let upstreams = HashMap::from_iter([(local_origin, Upstream::Local)]);
-        Self { plane, upstreams, interests, handovers, previous, events }
+        let upstreams = HashMap::from_iter([(local_origin.into(), Upstream::Local)]);
+        Self { classes: ClassSet::default(), upstreams, interests, handovers, previous, events }
     }
 
     #[inline]
-    pub fn get_upstream(&self, origin: OriginId) -> Upstream {
-        self.upstreams.get(&origin).copied().unwrap_or(Upstream::Unreachable)
+    pub fn get_upstream(&self, scope: Scope) -> Upstream {
+        self.upstreams.get(&scope).copied().unwrap_or(Upstream::Unreachable)
     }
 
-    pub fn get_slot(&self, origin: OriginId) -> Option<Slot> {
-        if let Upstream::Session(session) = self.get_upstream(origin) { Some(session.into()) } else { None }
+    pub fn get_slot(&self, scope: Scope) -> Option<Slot> {
+        if let Upstream::Session(session) = self.get_upstream(scope) { Some(session.into()) } else { None }
     }
 
     pub fn get_interest(&self, slot: Slot) -> &SessionInterest {
         &self.interests[slot]
     }
 
-    pub fn is_previous(&self, origin: OriginId, slot: Slot) -> bool {
-        self.previous.contains_key(&(origin, slot))
+    pub fn is_previous(&self, scope: Scope, slot: Slot) -> bool {
+        self.previous.contains_key(&(scope, slot))
     }
 
-    /// Returns whether the routes of `origin` on the session in `slot` count as live (E7).
-    #[inline]
-    pub fn is_selected(&self, origin: OriginId, slot: Slot) -> bool {
-        match self.get_upstream(origin) {
-            Upstream::Session(session) => Slot::from(session) == slot,
-            Upstream::Unreachable => self.is_previous(origin, slot),
-            Upstream::Local | Upstream::Pending => false,
+    pub fn iter_classes(&self) -> impl Iterator<Item = InterestClass> + use<> {
+        self.classes.iter()
+    }
+
+    /// Gives `class` the upstreams that the first class has, unless it is already in use.
+    pub fn add_class(&mut self, class: InterestClass) {
+        if self.classes.insert(class) {
+            let upstreams =
+                self.upstreams.iter().filter(|(scope, _)| scope.get_class() == InterestClass::ALL_RECORDS);
+            let get_target = |scope, upstream| {
+                self.handovers.get(scope).map_or(upstream, |handover: &Handover| handover.target)
+            };
+            let upstreams = Vec::from_iter(
+                upstreams.map(|(scope, upstream)| (scope.with_class(class), get_target(scope, *upstream))),
+            );
+            self.upstreams.extend(upstreams);
+        }
+    }
+
+    pub fn set_max_prefixes(&mut self, slot: Slot, max_prefixes: usize) {
+        self.interests[slot].set_max_prefixes(max_prefixes);
+    }
+
+    /// Requests again some of the prefixes for which the session had no capacity. Returns them if it still has none.
+    pub fn retry_blocked_prefixes(
+        &mut self,
+        context: &mut Context,
+        demand: &Demand,
+        slot: Slot,
+    ) -> Vec<(Scope, Prefix)> {
+        let (prefixes, is_full) = self.interests[slot].take_blocked_prefixes();
+        prefixes.iter().for_each(|(scope, prefix)| self.mark_changed(context, demand, *scope, prefix));
+        context.budget.spend(Work::Change, prefixes.len());
+        self.schedule_refusal(context, slot);
+        if is_full { prefixes } else { Vec::new() }
+    }
+
+    fn schedule_refusal(&self, context: &mut Context, slot: Slot) {
+        if self.interests[slot].has_blocked_prefixes() {
+            context.timer_table.set_if_earlier(Timer::Refusal(slot), context.now + REFUSAL_DELAY);
         }
     }
 
@@ -99,24 +138,18 @@ impl UpstreamSelector {
     pub fn close_session(&mut self, context: &mut Context, demand: &Demand, slot: Slot) {
         self.previous.retain(|key, _| key.1 != slot);
         std::mem::take(&mut self.interests[slot]).free(context);
-        for (origin, handover) in
+        for (scope, handover) in
             Vec::from_iter(self.handovers.extract_if(.., |_, handover| handover.old_slot == slot))
         {
-            self.set_upstream(context, demand, origin, handover.target);
+            self.set_upstream(context, demand, scope, handover.target);
         }
     }
 
     /// Schedules the edits that follow from a change of the demand for `origin` within `prefix`.
-    pub fn mark_changed(
-        &mut self,
-        context: &mut Context,
-        demand: &Demand,
-        origin: OriginId,
-        prefix: &Prefix,
-    ) {
-        let previous_slots = self.previous.range(to_previous_keys(origin)).map(|(key, _)| key.1);
-        for slot in self.get_slot(origin).into_iter().chain(previous_slots) {
-            if self.interests[slot].mark_changed(demand.get(origin), origin, prefix) {
+    pub fn mark_changed(&mut self, context: &mut Context, demand: &Demand, scope: Scope, prefix: &Prefix) {
+        let previous_slots = self.previous.range(to_previous_keys(scope)).map(|(key, _)| key.1);
+        for slot in self.get_slot(scope).into_iter().chain(previous_slots) {
+            if self.interests[slot].mark_changed(demand.get(scope), scope, prefix) {
                 context.urgent.push(slot);
             }
         }
@@ -131,64 +164,58 @@ impl UpstreamSelector {
         unanswered_count: usize,
     ) -> Option<Edit> {
         let interest = &mut self.interests[slot];
-        interest.build_small_edit(context, demand).or_else(|| {
+        let mut edit = interest.build_small_edit(context, demand).or_else(|| {
             (!interest.is_congested(unanswered_count)).then(|| interest.build_large_edit(context, demand))?
-        })
+        })?;
+        interest.limit_edit(&mut edit);
+        self.schedule_refusal(context, slot);
+        Some(edit)
     }
 
     fn set_mode(
         &mut self,
         context: &mut Context,
         demand: &Demand,
-        origin: OriginId,
+        scope: Scope,
         slot: Slot,
         mode: Option<Mode>,
     ) {
-        self.interests[slot].set_mode(origin, mode);
-        if self.interests[slot].mark_changed(demand.get(origin), origin, &Prefix::root()) {
+        self.interests[slot].set_mode(scope, mode);
+        if self.interests[slot].mark_changed(demand.get(scope), scope, &Prefix::root()) {
             context.urgent.push(slot);
         }
     }
 
     /// Moves the interest in `origin` to `upstream`. Failover is ordinary edits (D4).
-    pub fn set_upstream(
-        &mut self,
-        context: &mut Context,
-        demand: &Demand,
-        origin: OriginId,
-        upstream: Upstream,
-    ) {
-        if self.handovers.get(&origin).is_some_and(|handover| handover.target == upstream) {
+    pub fn set_upstream(&mut self, context: &mut Context, demand: &Demand, scope: Scope, upstream: Upstream) {
+        if self.handovers.get(&scope).is_some_and(|handover| handover.target == upstream) {
             return;
         }
-        self.handovers.remove(&origin);
-        if self.get_upstream(origin) == upstream {
+        self.handovers.remove(&scope);
+        if self.get_upstream(scope) == upstream {
             return;
         }
-        if let Some(slot) = self.get_slot(origin) {
+        if let Some(slot) = self.get_slot(scope) {
             // `Pending` follows a session that has closed, or that a handover stops.
-            let is_kept = upstream != Upstream::Pending && self.interests[slot].has_origin(origin);
+            let is_kept = upstream != Upstream::Pending && self.interests[slot].has_scope(scope);
             if is_kept {
-                self.previous.insert(
-                    (origin, slot),
-                    PreviousUpstream::new(context, origin, Channel { slot, plane: self.plane }),
-                );
+                self.previous.insert((scope, slot), PreviousUpstream::new(context, scope, slot));
             }
-            self.set_mode(context, demand, origin, slot, is_kept.then_some(Mode::Previous));
+            self.set_mode(context, demand, scope, slot, is_kept.then_some(Mode::Previous));
         }
         match upstream {
-            Upstream::Unreachable => self.upstreams.remove(&origin),
-            _ => self.upstreams.insert(origin, upstream),
+            Upstream::Unreachable => self.upstreams.remove(&scope),
+            _ => self.upstreams.insert(scope, upstream),
         };
-        if let Some(slot) = self.get_slot(origin) {
+        if let Some(slot) = self.get_slot(scope) {
             context.statistics.add(
                 Counter::PreviousUpstreamsPromoted,
-                self.previous.remove(&(origin, slot)).is_some().into(),
+                self.previous.remove(&(scope, slot)).is_some().into(),
             );
-            self.set_mode(context, demand, origin, slot, Some(Mode::Current));
+            self.set_mode(context, demand, scope, slot, Some(Mode::Current));
         }
-        self.previous.range_mut(to_previous_keys(origin)).for_each(|(_, previous)| previous.restart_check());
-        self.events.push_back(UpstreamEvent::Changed(origin));
+        self.previous.range_mut(to_previous_keys(scope)).for_each(|(_, previous)| previous.restart_check());
+        self.events.push_back(UpstreamEvent::Changed(scope));
     }
 
     /// Stops the working upstream in `old_slot`. [`Self::finish_handover`] then moves the interest to `target`.
@@ -196,37 +223,37 @@ impl UpstreamSelector {
         &mut self,
         context: &mut Context,
         demand: &Demand,
-        origin: OriginId,
+        scope: Scope,
         old_slot: Slot,
         target: Upstream,
     ) {
-        self.set_upstream(context, demand, origin, Upstream::Pending);
-        self.handovers.insert(origin, Handover { old_slot, target });
-        context.start_timer(Timer::Handover(self.plane, origin), HANDOVER_TIMEOUT);
+        self.set_upstream(context, demand, scope, Upstream::Pending);
+        self.handovers.insert(scope, Handover { old_slot, target });
+        context.start_timer(Timer::Handover(scope), HANDOVER_TIMEOUT);
     }
 
     /// Returns the session that a handover of `origin` stops, once the last edit for that has been built.
-    pub fn get_stopped_slot(&self, origin: OriginId) -> Option<Slot> {
-        Some(self.handovers.get(&origin)?.old_slot).filter(|slot| !self.interests[*slot].has_origin(origin))
+    pub fn get_stopped_slot(&self, scope: Scope) -> Option<Slot> {
+        Some(self.handovers.get(&scope)?.old_slot).filter(|slot| !self.interests[*slot].has_scope(scope))
     }
 
-    pub fn finish_handover(&mut self, context: &mut Context, demand: &Demand, origin: OriginId) {
-        context.timer_table.stop(Timer::Handover(self.plane, origin));
-        if let Some(handover) = self.handovers.remove(&origin) {
-            self.set_upstream(context, demand, origin, handover.target);
+    pub fn finish_handover(&mut self, context: &mut Context, demand: &Demand, scope: Scope) {
+        context.timer_table.stop(Timer::Handover(scope));
+        if let Some(handover) = self.handovers.remove(&scope) {
+            self.set_upstream(context, demand, scope, handover.target);
         }
     }
 
     /// Selects the timeout of the previous upstreams of `origin`, which has become unreachable.
-    pub fn set_loop_free(&mut self, origin: OriginId, is_loop_free: bool) {
+    pub fn set_loop_free(&mut self, scope: Scope, is_loop_free: bool) {
         self.previous
-            .range_mut(to_previous_keys(origin))
+            .range_mut(to_previous_keys(scope))
             .for_each(|(_, previous)| previous.set_loop_free(is_loop_free));
     }
 
     /// Removes a previous upstream for [`PreviousUpstream::check`], which reads this selector.
-    pub fn start_check(&mut self, origin: OriginId, slot: Slot) -> Option<PreviousUpstream> {
-        self.previous.remove(&(origin, slot))
+    pub fn start_check(&mut self, scope: Scope, slot: Slot) -> Option<PreviousUpstream> {
+        self.previous.remove(&(scope, slot))
     }
 
     pub fn finish_check(
@@ -236,12 +263,12 @@ impl UpstreamSelector {
         previous: PreviousUpstream,
         verdict: Verdict,
     ) {
-        let (origin, slot) = previous.get_key();
+        let (scope, slot) = previous.get_key();
         if verdict == Verdict::Release {
-            self.set_mode(context, demand, origin, slot, None);
-            self.events.push_back(UpstreamEvent::Released(origin));
+            self.set_mode(context, demand, scope, slot, None);
+            self.events.push_back(UpstreamEvent::Released(scope));
         } else {
-            self.previous.insert((origin, slot), previous);
+            self.previous.insert((scope, slot), previous);
         }
     }
 }

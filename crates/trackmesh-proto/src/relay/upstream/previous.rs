@@ -1,11 +1,11 @@
 //! Interest that stays on a previous upstream until nothing more is needed from it (R8).
 
+use crate::wire::RouteState;
 use std::ops::Range;
 use std::time::Duration;
 
 use crate::budget::Work;
-use crate::context::{Channel, Context};
-use crate::interest::RouteState;
+use crate::context::Context;
 use crate::relay::fan_out::FanOut;
 use crate::relay::supply::Supply;
 use crate::responder::{Cursor, TrackProvider};
@@ -13,7 +13,7 @@ use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::{OriginId, Path, Prefix, Timestamp};
+use crate::{Path, Prefix, Scope, Timestamp};
 
 /// A check may visit every track of the origin, so the interval grows with the time since the change.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -21,7 +21,7 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(in crate::relay) struct PreviousUpstream {
-    origin: OriginId,
+    scope: Scope,
     slot: Slot,
     started_at: Timestamp,
     /// The start of the current timeout.
@@ -42,12 +42,12 @@ pub(in crate::relay) enum Verdict {
 }
 
 impl PreviousUpstream {
-    pub(super) fn new(context: &mut Context, origin: OriginId, channel: Channel) -> Self {
-        let (now, slot, timer) = (context.now, channel.slot, Timer::PreviousUpstream(channel, origin));
+    pub(super) fn new(context: &mut Context, scope: Scope, slot: Slot) -> Self {
+        let (now, slot, timer) = (context.now, slot, Timer::PreviousUpstream(slot, scope));
         context.start_timer(timer, MIN_CHECK_INTERVAL);
         let [unsynced_paths, unchecked_paths] = [(); 2].map(|()| Prefix::root().to_range());
         Self {
-            origin,
+            scope,
             slot,
             started_at: now,
             renewed_at: now,
@@ -58,8 +58,8 @@ impl PreviousUpstream {
         }
     }
 
-    pub(super) fn get_key(&self) -> (OriginId, Slot) {
-        (self.origin, self.slot)
+    pub(super) fn get_key(&self) -> (Scope, Slot) {
+        (self.scope, self.slot)
     }
 
     pub(super) fn set_loop_free(&mut self, is_loop_free: bool) {
@@ -76,17 +76,17 @@ impl PreviousUpstream {
     /// Such interest can form a cycle that keeps its own routes active. It therefore has a timeout,
     /// which only the arrival of records that no upstream offers renews.
     pub fn check(&mut self, context: &mut Context, supply: &Supply, fan_out: &FanOut) -> Verdict {
-        let is_unreachable = supply.upstreams.get_upstream(self.origin) == Upstream::Unreachable;
+        let is_unreachable = supply.upstreams.get_upstream(self.scope) == Upstream::Unreachable;
         let timeout = if is_unreachable && self.is_loop_free {
             context.timers.retention
         } else {
             context.timers.close_timeout
         };
         let has_timed_out = context.now >= self.renewed_at + timeout;
-        let prefixes = supply.upstreams.get_interest(self.slot).get_requested(self.origin);
+        let prefixes = supply.upstreams.get_interest(self.slot).get_requested(self.scope);
         for prefix in prefixes.iter_range(&self.unsynced_paths).take_while(|_| !has_timed_out) {
             self.unsynced_paths.start = prefix.clone();
-            if !supply.is_synced(self.origin, prefix) {
+            if !supply.is_synced(self.scope, prefix) {
                 return self.schedule_check(context);
             }
             if !context.budget.has_capacity() {
@@ -108,7 +108,7 @@ impl PreviousUpstream {
             let (ids, end) = supply
                 .store
                 .get_index()
-                .list_slice(self.origin.into(), start.max(prefix).clone()..prefix.to_upper_bound());
+                .list_slice(self.scope, start.max(prefix).clone()..prefix.to_upper_bound());
             self.unchecked_paths.start = end;
             context.budget.spend(Work::Visit, 2 + ids.len());
             let is_needed = |id: TrackId| match has_timed_out {
@@ -140,18 +140,18 @@ impl PreviousUpstream {
     /// Returns whether a track has an active route on the session, and none from a publisher or from
     /// the upstream of any origin.
     fn is_exclusive(&self, supply: &Supply, id: TrackId) -> bool {
-        supply.fan_in.get_supplier(id, self.slot).is_some_and(|inbound| inbound.routes.is_active(self.origin))
-            && supply.iter_selected_routes(id).all(|route| {
-                supply.upstreams.get_upstream(route.origin) == Upstream::Unreachable
-                    || (route.origin != self.origin && route.state == RouteState::Detached)
+        supply.fan_in.get_supplier(id, self.slot).is_some_and(|inbound| inbound.routes.is_active(self.scope))
+            && supply.iter_selected_routes(id, self.scope.get_class()).all(|route| {
+                supply.upstreams.get_upstream(route.origin.into()) == Upstream::Unreachable
+                    || (route.scope != self.scope && route.state == RouteState::Detached)
             })
     }
 
     /// Returns whether a reader lacks a record that the upstream's live stream has passed.
     fn awaits_repair(&self, supply: &Supply, fan_out: &FanOut, id: TrackId) -> bool {
-        let Some((slot, inbound)) = supply.get_upstream_track(id, self.origin) else { return false };
+        let Some((slot, inbound)) = supply.get_upstream_track(id, self.scope) else { return false };
         let is_blocked = |cursor: &Cursor| {
-            cursor.routes.has_active()
+            cursor.routes.has_live_stream()
                 && cursor.next_seq < inbound.next_seq
                 && supply.store[id].log.get(cursor.next_seq).is_none()
         };

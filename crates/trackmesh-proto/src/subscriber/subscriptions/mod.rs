@@ -1,7 +1,12 @@
 //! A subscriber's tracks, and its reactions to edits, routes and records (D7, D8).
 
+mod breaks;
 mod review;
 
+use crate::InterestClass;
+use crate::subscriber::epochs::EpochStart;
+use crate::wire::JoinPoint;
+use crate::wire::SessionMessage;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -21,11 +26,9 @@ use crate::interest::Availability;
 use crate::path::PathRanges;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::wire::PlaneKind;
 use crate::{Prefix, PrefixSet};
 
-/// How often an epoch is examined while it is preempted or receives records before its turn, and
-/// how long a gap may grow unreported.
+/// How soon an epoch that lacks a record is examined, and how long a gap may grow unreported.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
@@ -47,7 +50,7 @@ pub(super) struct Subscriber {
 }
 
 impl Consumer for Subscriber {
-    const PLANE: PlaneKind = PlaneKind::Data;
+    const CLASS: InterestClass = InterestClass::ALL_RECORDS;
 
     fn handle_applied(
         &mut self,
@@ -112,7 +115,37 @@ impl Consumer for Subscriber {
         self.start_new_tracks(context, feed);
         if self.advance_delivery(context, feed, id) {
             self.reconcile_epochs(context, feed, id);
+        } else if feed[id].path_id.is_some()
+            && self
+                .subscriptions
+                .get(&id)
+                .is_some_and(|current| current.is_delivering() && current.is_running(&feed[id]))
+        {
+            self.pass_over_concurrent_epochs(context, feed, id);
         }
+    }
+
+    fn handle_message(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        message: SessionMessage<'_>,
+        interest: &PrefixSet,
+    ) {
+        match message {
+            SessionMessage::Query(answer) => self.handle_query_answer(context, feed, *answer),
+            SessionMessage::PrefixGap { prefixes, age, reason } => {
+                self.report_prefix_gap(context.now, interest, &prefixes, age, reason)
+            }
+            _ => {}
+        }
+    }
+
+    fn needs_records(&self, id: TrackId) -> bool {
+        matches!(
+            self.subscriptions.get(&id),
+            Some(Subscription { progress: Progress::Delivering(_) | Progress::Due(_), .. })
+        )
     }
 
     fn refers_to(&self, id: TrackId) -> bool {
@@ -140,25 +173,27 @@ impl Subscriber {
 
     /// Returns false if the track is not announced, is not covered, or has stopped with nothing to deliver.
     fn insert_subscription(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let availability = feed.get_availability(id);
-        let is_detached = availability == Availability::Detached;
-        let is_announced = is_detached || availability == Availability::Live;
-        let track = &feed[id];
-        let Some(covered_since) = self.coverage.get_start(&track.path).filter(|_| is_announced) else {
+        let (now, track, availability) = (context.now, &feed[id], feed.get_availability(id));
+        let Some(covered_since) =
+            availability.to_announced_state().and_then(|_| self.coverage.get_start(&track.path))
+        else {
             return false;
         };
-        let is_from_start = context.now.duration_since(covered_since) >= track.get_age(context.now);
-        if (track.is_ended || is_detached)
-            && !is_from_start
-            && !self.tombstones.is_lost(&track.path, track.epoch, covered_since)
-        {
-            return false;
-        }
+        let is_late =
+            now > covered_since + context.timers.unusable_timeout && availability != Availability::Held;
+        let progress = match self.tombstones.remove(&track.path, track.epoch, covered_since) {
+            Some(progress) => progress,
+            None if now.duration_since(covered_since) >= track.get_age(now) => {
+                Progress::Due(JoinPoint::default())
+            }
+            None if is_late && track.join.group > 0 && track.join_time > covered_since => {
+                Progress::Seeking { retry_at: now }
+            }
+            None if track.is_ended || availability == Availability::Detached => return false,
+            None => Progress::Joinable { was_due: false },
+        };
         self.uncovered_paths.clear();
-        let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
-        let progress =
-            progress.unwrap_or(if is_from_start { Progress::FromStart } else { Progress::Joinable });
-        self.subscriptions.insert(id, Subscription::new(context.now, track, progress));
+        self.subscriptions.insert(id, Subscription::new(now, progress, availability));
         true
     }
 
@@ -166,18 +201,11 @@ impl Subscriber {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
-        self.selector.update_track(feed, id, None);
-        let track = &feed[id];
-        if is_covered || matches!(subscription.progress, Progress::Finished) {
-            // A publisher, and then its origin, each announce an ended track for one retention.
-            let min_lifetime = 3 * context.timers.retention;
-            self.tombstones.insert(
-                context.now,
-                min_lifetime,
-                &track.path,
-                track.epoch,
-                subscription.progress,
-            );
+        self.selector.update_track(context, feed, id, None);
+        let (track, progress) = (&feed[id], subscription.progress);
+        if is_covered || progress.is_final() {
+            let start = progress.has_started().then(|| EpochStart::from_track(track));
+            self.tombstones.insert(context, (&track.path, track.epoch), progress, start);
         }
     }
 
@@ -193,37 +221,32 @@ impl Subscriber {
         }
     }
 
-    /// Delivers a track's new records. Returns whether its path needs a review.
+    /// Delivers a track's new records. Returns whether it has finished.
     #[inline]
     fn advance_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
-        if feed[id].path_id.is_some()
-            && subscription.sample_activity(context.now, &feed[id])
-            && !subscription.is_delivering()
-        {
-            // Records of the delivered epoch only confirm the choice, so they need no timer.
+        let Progress::Delivering(delivery) = &mut subscription.progress else { return false };
+        let old_cursor = delivery.get_cursor();
+        if delivery.advance(context, feed, id, &mut self.queue) {
+            self.end_delivery(feed, id, EndReason::Finished);
+            return true;
+        }
+        let (has_advanced, is_blocked) =
+            (delivery.get_cursor() > old_cursor, delivery.get_cursor() < feed[id].known_end);
+        if has_advanced {
+            (subscription.blocked_at, subscription.interrupted_at) = (None, None);
+        }
+        if delivery.has_pending_gap() {
+            self.gap_tracks.insert(id);
+        } else if !is_blocked {
+            delivery.report_idle_start(&feed[id], &mut self.queue);
+        }
+        let may_be_interrupted = (is_blocked && subscription.blocked_at.is_none())
+            || (has_advanced && subscription.state <= Availability::Detached);
+        if delivery.has_pending_gap() || may_be_interrupted {
             context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
         }
-        match &mut subscription.progress {
-            Progress::Delivering(delivery) => {
-                let old_cursor = delivery.get_cursor();
-                let is_finished = delivery.advance(context, feed, id, &mut self.queue);
-                let is_detached = feed.is_detached(id);
-                // The last records of a detached track are followed by a new interruption.
-                if is_detached && delivery.get_cursor() > old_cursor {
-                    subscription.interrupted_at = None;
-                }
-                if is_finished {
-                    self.end_delivery(feed, id, EndReason::Finished);
-                } else if delivery.has_pending_gap() || (is_detached && subscription.interrupted_at.is_none())
-                {
-                    self.gap_tracks.insert(id);
-                    context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
-                }
-                is_finished
-            }
-            progress => matches!(progress, Progress::Lost(_)),
-        }
+        false
     }
 
     fn report_gap(&mut self, feed: &Feed, id: TrackId) {
@@ -244,17 +267,23 @@ impl Subscriber {
             delivery.skip_to_end(track);
         }
         delivery.report_gap(track, &mut self.queue);
+        if reason == EndReason::Finished {
+            delivery.report_idle_start(track, &mut self.queue);
+        }
+        if !delivery.is_start_due() {
+            self.queue.events.push_back(Event::TrackEnded {
+                track: track.path.clone(),
+                epoch: track.epoch,
+                reason,
+            });
+        }
         subscription.progress = match reason {
             EndReason::Finished => Progress::Finished,
             EndReason::Lost => Progress::Lost(std::mem::take(delivery)),
             EndReason::Superseded => Progress::Superseded(std::mem::take(delivery)),
-            EndReason::Uncovered => Progress::Joinable,
+            EndReason::Uncovered => Progress::Joinable { was_due: false },
         };
-        (subscription.interrupted_at, subscription.preempted_at) = (None, None);
-        self.queue.events.push_back(Event::TrackEnded {
-            track: track.path.clone(),
-            epoch: track.epoch,
-            reason,
-        });
+        (subscription.blocked_at, subscription.interrupted_at, subscription.preempted_at) =
+            (None, None, None);
     }
 }

@@ -1,18 +1,31 @@
-//! When a subscriber starts, interrupts and ends the delivery of each epoch of a path (D8, D10).
-
-use std::collections::BTreeSet;
+//! When a subscriber starts, interrupts, skips and ends each epoch of a path (D8, S3).
 
 use super::{REVIEW_INTERVAL, Subscriber};
+use crate::EndReason;
+use crate::Event;
+use crate::Timers;
+use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::store::{Track, TrackId};
+use crate::store::TrackId;
 use crate::subscriber::delivery::Delivery;
+use crate::subscriber::delivery::HolePolicy;
+use crate::subscriber::epochs::EpochStart;
 use crate::subscriber::epochs::Progress;
-use crate::subscriber::event::{EndReason, Event};
+use crate::subscriber::epochs::Subscription;
 use crate::subscriber::feed::Feed;
 use crate::subscriber::source_selector::PathEpochs;
 use crate::timer::Timer;
+use std::collections::BTreeSet;
+
+/// Returns whether `deadline` has passed. Otherwise track `id` is reviewed when it does.
+fn check_deadline(context: &mut Context, id: TrackId, deadline: Timestamp) -> bool {
+    if context.now < deadline {
+        context.timer_table.set_if_earlier(Timer::Track(id), deadline);
+    }
+    context.now >= deadline
+}
 
 impl Subscriber {
     /// Follows a change to one of several epochs of a path, and leaves the choice between them for later.
@@ -34,174 +47,186 @@ impl Subscriber {
     /// Brings delivery into line with the routes and epochs of the path of track `id`.
     pub(super) fn reconcile_epochs(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
         self.review_epoch(context, feed, id);
-        if let Some(path_id) = feed[id].path_id {
-            let current = self.get_epochs(context, feed, id).find_current();
-            let initial = feed.get_store().get_initial_track(path_id);
-            for other in [current, initial].into_iter().flatten().filter(|other| *other != id) {
-                self.review_epoch(context, feed, other);
-            }
-        }
-        while self.switch_epoch(context, feed, id) {}
+        while self.switch_epoch(context, feed, id) && feed[id].path_id.is_some() {}
     }
 
-    fn get_epochs<'a>(&'a self, context: &'a Context, feed: &'a Feed, track: TrackId) -> PathEpochs<'a> {
-        let Self { subscriptions, selector, .. } = self;
-        PathEpochs { context, feed, subscriptions, selector, track, path_id: feed[track].path_id }
+    fn get_epochs<'a>(&'a self, context: &Context, feed: &'a Feed, track: TrackId) -> PathEpochs<'a> {
+        PathEpochs::new(context, feed, &self.subscriptions, &self.selector, track)
     }
 
     fn review_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
-        if self.subscriptions.contains_key(&id) && self.review_routes(context, feed, id) {
-            self.index_epoch(context, feed, id);
-        }
-    }
-
-    /// Updates the selector, the timer and the fetches of a changed subscription.
-    fn index_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
-        if feed[id].path_id.is_none() {
-            return self.selector.update_track(feed, id, None);
-        }
-        let (track, subscription) = (&feed[id], &self.subscriptions[&id]);
-        self.selector.update_track(feed, id, Some(subscription));
-        if let Some(deadline) = subscription.get_next_deadline(context, track) {
-            context.timer_table.set_if_earlier(Timer::Track(id), deadline);
-        }
-        // An ended epoch is fetched before its turn, because epochs may follow each other within a round trip.
-        let is_waiting = track.is_ended && subscription.is_from_start();
-        let holes = if is_waiting { Vec::from_iter(track.log.iter_holes()) } else { Vec::new() };
-        if subscription.preempted_at.is_some() || !holes.is_empty() {
-            context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
-        }
-        if feed.get_store().count_cache_bytes() < context.limits.cache_bytes / 2 {
-            holes.into_iter().for_each(|seqs| _ = feed.resolve_missing(context, id, seqs, false));
-        }
-    }
-
-    /// Handles interruption and loss. Returns false if the subscription is removed.
-    fn review_routes(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        self.advance_delivery(context, feed, id);
-        let (now, retention, track) = (context.now, context.timers.retention, &feed[id]);
-        let subscription = self.subscriptions.get_mut(&id).expect("the caller found the subscription");
-        subscription.sample_activity(now, track);
-        let availability = feed.get_availability(id);
-        let awaits_tail =
-            availability == Availability::Detached && subscription.has_undelivered_records(track);
-        let is_waiting = track.is_ended && subscription.is_from_start();
-        subscription.withdrawn_at = match availability {
-            Availability::Live | Availability::Detached => None,
-            Availability::Gone if is_waiting => subscription.withdrawn_at.or(Some(now)),
-            Availability::Gone | Availability::Held => subscription.withdrawn_at,
-        };
-        let awaits_turn = is_waiting && Some(now) < subscription.get_turn_deadline(context);
-        match availability {
-            _ if awaits_tail => subscription.interrupted_at = None,
-            Availability::Live => subscription.interrupted_at = None,
-            Availability::Gone | Availability::Detached if subscription.interrupted_at.is_none() => {
-                if let Progress::Delivering(delivery) = &mut subscription.progress {
-                    delivery.report_gap(track, &mut self.queue);
-                    // The timeouts of a run of withdrawn epochs overlap.
-                    subscription.preempted_at = subscription.withdrawn_at.or(subscription.preempted_at);
-                    subscription.interrupted_at = subscription.withdrawn_at.take().or(Some(now));
-                    self.queue
-                        .events
-                        .push_back(Event::TrackInterrupted { track: track.path.clone(), epoch: track.epoch });
-                }
-            }
-            Availability::Gone | Availability::Detached | Availability::Held => {}
-        }
-        match subscription.interrupted_at.map(|interrupted_at| interrupted_at + retention) {
-            Some(deadline) if now >= deadline => {
-                // The extent of an ended track is known, so its loss is an exact gap.
-                let reason = if track.is_ended { EndReason::Finished } else { EndReason::Lost };
-                self.end_delivery(feed, id, reason);
-            }
-            Some(deadline) => context.timer_table.set_if_earlier(Timer::Track(id), deadline),
-            None => {}
-        }
-        if availability >= Availability::Held
-            || awaits_tail
-            || awaits_turn
-            || self.subscriptions[&id].is_delivering()
+        if let Some(initial) =
+            feed[id].path_id.and_then(|path_id| feed.get_store().get_initial_track(path_id))
         {
-            return true;
+            self.selector.update_track(context, feed, initial, self.subscriptions.get(&initial));
         }
-        if self.subscriptions[&id].is_from_start() {
-            self.report_skip(&feed[id]);
+        let (Some(subscription), availability) = (self.subscriptions.get_mut(&id), feed.get_availability(id))
+        else {
+            return;
+        };
+        if availability != Availability::Pending && availability != subscription.state {
+            (subscription.state, subscription.state_changed_at) = (availability, context.now);
         }
-        self.remove_subscription(context, feed, id, true);
-        false
+        self.advance_delivery(context, feed, id);
+        self.review_delivery(context, feed, id, availability);
+        if self.subscriptions[&id].is_delivering() || self.review_idle_epoch(context, feed, id) {
+            self.selector.update_track(context, feed, id, self.subscriptions.get(&id));
+        } else {
+            self.remove_subscription(context, feed, id, true);
+        }
     }
 
-    /// Reports an epoch that was due from its start, and no longer waits to start (P4).
-    fn report_skip(&mut self, track: &Track) {
-        self.queue.events.push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
+    /// Reports the interruption of a delivered track, and gives up on its missing records.
+    fn review_delivery(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        id: TrackId,
+        availability: Availability,
+    ) {
+        let (now, subscription) =
+            (context.now, self.subscriptions.get_mut(&id).expect("the caller found it"));
+        let Timers { retention, grace_period, close_timeout, .. } = context.timers;
+        let has_tail = subscription.has_undelivered_records(&feed[id]);
+        let Progress::Delivering(delivery) = &mut subscription.progress else { return };
+        subscription.blocked_at = (has_tail || availability == Availability::Pending)
+            .then(|| subscription.blocked_at.unwrap_or(now));
+        let interruption_at = match (availability, subscription.blocked_at) {
+            (Availability::Gone, _) | (Availability::Detached, None) => now,
+            (_, Some(blocked_at)) => {
+                (blocked_at + grace_period).max(delivery.get_last_progress() + close_timeout)
+            }
+            (_, None) => return subscription.interrupted_at = None,
+        };
+        if subscription.interrupted_at.is_none() && check_deadline(context, id, interruption_at) {
+            subscription.interrupted_at = Some(now);
+            delivery.report_interruption(&feed[id], &mut self.queue);
+        }
+        let Some(interrupted_at) = subscription.interrupted_at else { return };
+        // A publisher that has not returned within a safe break has left its last records in this cache (L4).
+        if availability == Availability::Detached
+            && check_deadline(context, id, subscription.state_changed_at + retention / 2)
+            && has_tail
+        {
+            delivery.set_hole_policy(HolePolicy::SkipCacheMisses);
+            self.advance_delivery(context, feed, id);
+        }
+        if availability <= Availability::Pending && check_deadline(context, id, interrupted_at + retention) {
+            self.abandon_delivery(context, feed, id, EndReason::Lost);
+        }
+    }
+
+    /// Ends a delivery with `reason`. The extent of an ended track is known, so that finishes with exact gaps instead.
+    fn abandon_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId, reason: EndReason) {
+        if feed[id].is_ended
+            && let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress
+        {
+            delivery.set_hole_policy(HolePolicy::SkipAll);
+            self.advance_delivery(context, feed, id);
+        }
+        self.end_delivery(feed, id, if feed[id].is_ended { EndReason::Finished } else { reason });
+    }
+
+    /// Skips, seeks or prefetches an epoch that is not being delivered. Returns whether its subscription is still needed.
+    fn review_idle_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
+        let (track, Subscription { state, state_changed_at, .. }) = (&feed[id], &self.subscriptions[&id]);
+        let (state, state_changed_at) = (*state, *state_changed_at);
+        if track.is_ended || state <= Availability::Detached {
+            let latest_start = self
+                .get_epochs(context, feed, id)
+                .find_latest_start()
+                .max(self.tombstones.get_latest_start(&track.path));
+            if latest_start
+                .is_some_and(|start| EpochStart::from_track(track).precedes(start, &context.timers))
+            {
+                self.get_subscription(id).progress.pass_over();
+            }
+        }
+        let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
+        if progress.is_unreported() {
+            let has_expired = state == Availability::Gone
+                && check_deadline(context, id, state_changed_at + context.timers.retention);
+            // An epoch that is cached whole can still get its turn.
+            let is_cached = track.has_end_record() && track.log.iter_holes().next().is_none();
+            if if progress.is_waiting() { has_expired && !is_cached } else { has_expired || track.is_ended } {
+                *progress = Progress::Skipped;
+                self.queue
+                    .events
+                    .push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
+            }
+        }
+        let is_needed = state != Availability::Gone || progress.is_unreported();
+        self.advance_seek(context, feed, id);
+        // An ended epoch is fetched before its turn, because epochs may follow each other within a round trip.
+        if let Progress::Due(start) = self.subscriptions[&id].progress
+            && feed[id].is_ended
+            && state != Availability::Gone
+        {
+            let holes = Vec::from_iter(feed[id].log.iter_holes().filter(|seqs| seqs.end > start.seq));
+            if !holes.is_empty() {
+                context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
+            }
+            if feed.get_store().count_cache_bytes() < context.limits.cache_bytes / 2 {
+                holes.into_iter().for_each(|seqs| {
+                    _ = feed.resolve_missing(context, id, seqs.start.max(start.seq)..seqs.end, false)
+                });
+            }
+        }
+        is_needed
+    }
+
+    /// Follows a new record of the delivered epoch `current`, which shows that it is concurrent with those that have long waited.
+    pub(super) fn pass_over_concurrent_epochs(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        current: TrackId,
+    ) {
+        while context.budget.has_capacity()
+            && let Some(id) = self.get_epochs(context, feed, current).find_concurrent_epoch(context)
+        {
+            self.get_subscription(id).progress.pass_over();
+            self.review_epoch(context, feed, id);
+            context.budget.spend(Work::Change, 1);
+        }
     }
 
     /// Ends or starts one delivery on the path of track `id`. Returns whether another step may follow.
     fn switch_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let epochs = self.get_epochs(context, feed, id);
-        let current = epochs.find_current();
-        let selected = epochs.select_epoch(current).filter(|id| Some(*id) != current);
-        match (current, selected) {
-            (None, None) => false,
-            (None, Some(id)) => self.start_delivery(context, feed, id),
-            (Some(current), None) => {
-                self.get_subscription(current).preempted_at = None;
-                // An epoch that has long been passed over would start with a gap and stale groups.
-                while let Some(skipped) = self.get_epochs(context, feed, id).find_skipped_epoch(current) {
-                    self.get_subscription(skipped).progress = Progress::Joinable;
-                    self.report_skip(&feed[skipped]);
-                    self.review_epoch(context, feed, skipped);
-                    context.budget.spend(Work::Change, 1);
-                    if !context.budget.has_capacity() {
-                        context.schedule_work(Timer::Track(current));
-                        break;
-                    }
-                }
-                false
-            }
-            (Some(current), Some(selected)) => {
-                let is_other_epoch_running = epochs.is_other_epoch_running();
-                // An epoch that is older than the coverage should have been started in the first place.
-                let has_no_tail = matches!(self.get_subscription(selected).progress, Progress::Joinable);
-                let subscription = self.get_subscription(current);
-                let preempted_at = *subscription.preempted_at.get_or_insert(context.now);
-                let is_superseded = has_no_tail
-                    || subscription.has_tail_timed_out(
-                        context,
-                        feed,
-                        current,
-                        preempted_at,
-                        is_other_epoch_running,
-                    );
-                if is_superseded {
-                    self.end_delivery(feed, current, EndReason::Superseded);
-                    self.review_epoch(context, feed, current);
-                } else {
-                    self.index_epoch(context, feed, current);
-                }
-                is_superseded
-            }
+        let Some(current) = epochs.find_current() else {
+            return epochs.select_next().is_some_and(|next| self.start_delivery(context, feed, next));
+        };
+        let successor = epochs.find_successor(current).map(|id| (&self.subscriptions[&id], &feed[id]));
+        let timeout = successor.map(|successor| {
+            self.subscriptions[&current].get_tail_timeout(context, &feed[current], successor)
+        });
+        let preempted_at = &mut self.get_subscription(current).preempted_at;
+        *preempted_at = timeout.and(preempted_at.or(Some(context.now)));
+        let is_superseded = preempted_at
+            .zip(timeout)
+            .is_some_and(|(time, timeout)| check_deadline(context, current, time + timeout));
+        if is_superseded {
+            self.abandon_delivery(context, feed, current, EndReason::Superseded);
+            self.review_epoch(context, feed, current);
         }
+        is_superseded
     }
 
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let (track, subscription) = (&feed[id], self.subscriptions.get_mut(&id).expect("it was selected"));
-        let delivery = match &subscription.progress {
-            Progress::FromStart => Some(Delivery::start(track, None, &mut self.queue)),
-            Progress::Superseded(delivery) => Some(delivery.rejoin(track, &mut self.queue)),
-            Progress::Lost(delivery) => delivery.restart(context, feed, id, &mut self.queue),
-            _ => Some(Delivery::start(track, Some(track.join), &mut self.queue)),
-        };
-        let Some(delivery) = delivery else { return false };
-        subscription.progress = Progress::Delivering(delivery);
-        if subscription.withdrawn_at.is_some() {
-            // An epoch that has started without a route is finished or interrupted at once.
-            self.review_epoch(context, feed, id);
-        } else {
-            self.advance_delivery(context, feed, id);
-            self.index_epoch(context, feed, id);
-        }
+        let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
+        let progress = &mut self.subscriptions.get_mut(&id).expect("it was selected").progress;
+        *progress = Progress::Delivering(match progress {
+            Progress::Seeking { .. } => return false,
+            Progress::Due(start) => Delivery::start(now, track, *start, queue),
+            Progress::Lost(delivery) => std::mem::take(delivery).resume(now),
+            Progress::Superseded(delivery) if delivery.has_passed(track.join) => {
+                std::mem::take(delivery).resume(now)
+            }
+            _ => Delivery::join(now, track, queue),
+        });
+        self.review_epoch(context, feed, id);
         true
     }
 }

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::interest::InterestSet;
 use crate::relay::demand::{Demand, OriginDemand};
 use crate::wire::Edit;
-use crate::{OriginId, Path, Prefix, PrefixSet};
+use crate::{Path, Prefix, PrefixSet, Scope};
 
 /// Bounds the changes that a small edit waits behind on one link, to about 10 ms of work.
 const WINDOW_PREFIX_COUNT: usize = 16 * SLICE_LENGTH;
@@ -29,82 +29,113 @@ pub(super) enum Mode {
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct SessionInterest {
-    modes: BTreeMap<OriginId, Mode>,
+    modes: BTreeMap<Scope, Mode>,
     /// The set after every edit that has been built, or is being built.
     requested: InterestSet,
     /// The prefixes within which `requested` may be outdated.
-    changed_scopes: BTreeSet<(OriginId, Prefix)>,
+    changed_prefixes: BTreeSet<(Scope, Prefix)>,
     /// Those with too many prefixes for one slice. They wait for the others.
-    large_scopes: BTreeSet<(OriginId, Prefix)>,
+    large_prefixes: BTreeSet<(Scope, Prefix)>,
     large_diff: Option<Box<Diff>>,
+    /// The prefixes that the peer accepts, if it has a limit (E10).
+    max_prefixes: Option<usize>,
+    /// The prefixes after every finished edit.
+    prefix_count: usize,
+    /// Additions that exceeded `max_prefixes`.
+    blocked_prefixes: BTreeSet<(Scope, Prefix)>,
 }
 
 impl SessionInterest {
-    pub fn get_requested(&self, origin: OriginId) -> &PrefixSet {
-        self.requested.get(origin)
+    pub fn get_requested(&self, scope: Scope) -> &PrefixSet {
+        self.requested.get(scope)
     }
 
     /// Returns whether the edits that have been built leave the session any interest in `origin`.
-    pub fn has_origin(&self, origin: OriginId) -> bool {
-        !self.requested.get(origin).is_empty()
-            || self.large_diff.as_ref().is_some_and(|diff| diff.origin == origin)
+    pub fn has_scope(&self, scope: Scope) -> bool {
+        !self.requested.get(scope).is_empty()
+            || self.large_diff.as_ref().is_some_and(|diff| diff.scope == scope)
     }
 
     /// Returns whether bulk changes must wait, if sent edits have `unanswered_count` prefixes.
     pub fn is_congested(&self, unanswered_count: usize) -> bool {
-        self.changed_scopes.len() + unanswered_count >= WINDOW_PREFIX_COUNT
+        self.changed_prefixes.len() + unanswered_count >= WINDOW_PREFIX_COUNT
     }
 
     pub fn has_large_changes(&self) -> bool {
-        self.large_diff.is_some() || !self.large_scopes.is_empty()
+        self.large_diff.is_some() || !self.large_prefixes.is_empty()
     }
 
-    pub(super) fn set_mode(&mut self, origin: OriginId, mode: Option<Mode>) {
+    pub(super) fn set_max_prefixes(&mut self, max_prefixes: usize) {
+        self.max_prefixes = Some(max_prefixes);
+    }
+
+    /// Blocks the additions of a finished `edit` that the peer would refuse.
+    pub(super) fn limit_edit(&mut self, edit: &mut Edit) {
+        self.prefix_count -= edit.remove.len();
+        let free_count = self
+            .max_prefixes
+            .map_or(usize::MAX, |max_prefixes| max_prefixes.saturating_sub(self.prefix_count));
+        for prefix in edit.add.drain(free_count.min(edit.add.len())..) {
+            self.requested.update(edit.scope, |requested| requested.remove(&prefix));
+            self.blocked_prefixes.insert((edit.scope, prefix));
+        }
+        self.prefix_count += edit.add.len();
+    }
+
+    pub(super) fn has_blocked_prefixes(&self) -> bool {
+        !self.blocked_prefixes.is_empty()
+    }
+
+    /// Removes one slice of them, and returns it with whether the peer's limit is reached.
+    pub(super) fn take_blocked_prefixes(&mut self) -> (Vec<(Scope, Prefix)>, bool) {
+        let prefixes = std::iter::from_fn(|| self.blocked_prefixes.pop_first()).take(SLICE_LENGTH).collect();
+        (prefixes, Some(self.prefix_count) >= self.max_prefixes)
+    }
+
+    pub(super) fn set_mode(&mut self, scope: Scope, mode: Option<Mode>) {
         match mode {
-            Some(mode) => self.modes.insert(origin, mode),
-            None => self.modes.remove(&origin),
+            Some(mode) => self.modes.insert(scope, mode),
+            None => self.modes.remove(&scope),
         };
     }
 
     /// Records a change of the `demand` for `origin` within `prefix`. Returns whether it may need an edit.
-    pub(super) fn mark_changed(&mut self, demand: &OriginDemand, origin: OriginId, prefix: &Prefix) -> bool {
-        let scope = (origin, prefix.clone());
+    pub(super) fn mark_changed(&mut self, demand: &OriginDemand, scope: Scope, prefix: &Prefix) -> bool {
+        let key = (scope, prefix.clone());
         if demand.has_within(prefix)
-            || self.requested.get(origin).iter_within(prefix).next().is_some()
-            || self.is_locked(&scope)
+            || self.requested.get(scope).iter_within(prefix).next().is_some()
+            || self.is_locked(&key)
         {
-            return self.changed_scopes.insert(scope);
+            return self.changed_prefixes.insert(key);
         }
-        self.changed_scopes.remove(&scope);
+        self.changed_prefixes.remove(&key);
         false
     }
 
-    /// Returns whether an unfinished edit affects `scope`, so that no other edit may.
-    fn is_locked(&self, (origin, prefix): &(OriginId, Prefix)) -> bool {
-        let diff =
-            self.large_diff.as_ref().filter(|diff| diff.origin == *origin && diff.replacement.is_some());
+    /// Returns whether an unfinished edit affects `key`, so that no other edit may.
+    fn is_locked(&self, (scope, prefix): &(Scope, Prefix)) -> bool {
+        let diff = self.large_diff.as_ref().filter(|diff| diff.scope == *scope && diff.replacement.is_some());
         diff.is_some_and(|diff| *prefix < diff.paths.start && diff.edit_start < prefix.to_upper_bound())
     }
 
     /// Builds an edit from the small changes of one origin, until the work budget is spent. It may be empty.
     pub(super) fn build_small_edit(&mut self, context: &mut Context, demand: &Demand) -> Option<Edit> {
-        let origin = self.changed_scopes.first()?.0;
-        let mut edit = Edit::new(origin.into());
-        while context.budget.has_capacity()
-            && self.changed_scopes.first().is_some_and(|scope| scope.0 == origin)
+        let scope = self.changed_prefixes.first()?.0;
+        let mut edit = Edit::new(scope);
+        while context.budget.has_capacity() && self.changed_prefixes.first().is_some_and(|key| key.0 == scope)
         {
-            let scope = self.changed_scopes.pop_first().expect("the set has a first scope");
-            let paths = scope.1.to_range();
+            let key = self.changed_prefixes.pop_first().expect("the set has a first key");
+            let paths = key.1.to_range();
             let mut prefixes =
-                demand.get(origin).iter_range(&paths).chain(self.requested.get(origin).iter_range(&paths));
+                demand.get(scope).iter_range(&paths).chain(self.requested.get(scope).iter_range(&paths));
             let is_large = prefixes.nth(SLICE_LENGTH).is_some();
             drop(prefixes);
             context.budget.spend(Work::Visit, 1);
-            if is_large || self.is_locked(&scope) {
-                self.large_scopes.insert(scope);
+            if is_large || self.is_locked(&key) {
+                self.large_prefixes.insert(key);
                 continue;
             }
-            let mut diff = Diff::new(origin, paths, edit);
+            let mut diff = Diff::new(scope, paths, edit);
             while self.advance_diff(context, demand, &mut diff) {}
             edit = diff.edit;
         }
@@ -114,8 +145,8 @@ impl SessionInterest {
     /// Builds the next edit of a large change, until the work budget is spent. It may be empty.
     pub(super) fn build_large_edit(&mut self, context: &mut Context, demand: &Demand) -> Option<Edit> {
         let mut diff = self.large_diff.take().or_else(|| {
-            let (origin, prefix) = self.large_scopes.pop_first()?;
-            Some(Diff::new(origin, prefix.to_range(), Edit::new(origin.into())).into())
+            let (scope, prefix) = self.large_prefixes.pop_first()?;
+            Some(Diff::new(scope, prefix.to_range(), Edit::new(scope)).into())
         })?;
         // Every budget may end inside a replacement, so the length of the edit must end it too.
         while context.budget.has_capacity()
@@ -125,7 +156,7 @@ impl SessionInterest {
                 return Some(diff.edit);
             }
         }
-        let mut edit = Edit::new(diff.edit.origin);
+        let mut edit = Edit::new(diff.edit.scope);
         if diff.replacement.is_none() {
             std::mem::swap(&mut edit, &mut diff.edit);
             diff.edit_start = diff.paths.start.clone();
@@ -137,22 +168,22 @@ impl SessionInterest {
     /// Returns false if `diff` is finished.
     fn advance_diff(&mut self, context: &mut Context, demand: &Demand, diff: &mut Diff) -> bool {
         context.budget.spend(Work::Visit, 2);
-        let mode = self.modes.get(&diff.origin).copied();
-        let demand = mode.map_or(OriginDemand::EMPTY, |_| demand.get(diff.origin));
+        let mode = self.modes.get(&diff.scope).copied();
+        let demand = mode.map_or(OriginDemand::EMPTY, |_| demand.get(diff.scope));
         self.requested
-            .update(diff.origin, |requested| diff.advance(requested, demand, mode == Some(Mode::Current)))
+            .update(diff.scope, |requested| diff.advance(requested, demand, mode == Some(Mode::Current)))
     }
 
     pub(super) fn free(self, context: &mut Context) {
         context.free_in_slices(self.requested.into_prefixes());
-        context.free_in_slices(self.changed_scopes.into_iter().chain(self.large_scopes));
+        context.free_in_slices(self.changed_prefixes.into_iter().chain(self.large_prefixes));
     }
 }
 
 /// A comparison of the requested set with the outermost prefixes of the demand, in path order.
 #[derive(Debug)]
 struct Diff {
-    origin: OriginId,
+    scope: Scope,
     /// What is still to be compared, after `replacement`.
     paths: Range<Path>,
     /// While there is one, `edit` would lose coverage or be invalid.
@@ -171,8 +202,8 @@ enum Replacement {
 }
 
 impl Diff {
-    fn new(origin: OriginId, paths: Range<Path>, edit: Edit) -> Self {
-        Self { origin, edit_start: paths.start.clone(), paths, replacement: None, edit }
+    fn new(scope: Scope, paths: Range<Path>, edit: Edit) -> Self {
+        Self { scope, edit_start: paths.start.clone(), paths, replacement: None, edit }
     }
 
     /// Examines one prefix. Returns false if none is left.
@@ -215,7 +246,7 @@ impl Diff {
                         self.replacement = Some(Replacement::Narrow { removed: prefix.clone(), next: None });
                         self.remove_prefix(requested, prefix);
                     }
-                    // Both have the prefix, or one has an ancestor, which is compared in its own scope.
+                    // Both have the prefix, or one has an ancestor, which is compared in its own key.
                     _ => {}
                 }
             }

@@ -6,7 +6,7 @@ use crate::interest::tests::list_paths;
 use crate::relay::demand::Change;
 use crate::{Limits, Timers, Timestamp};
 
-const ORIGINS: [OriginId; 2] = [OriginId(1), OriginId(2)];
+const ORIGINS: [Scope; 2] = [Scope(1), Scope(2)];
 
 /// A session's interest, and the set that its peer has after the built edits.
 struct Model {
@@ -23,21 +23,21 @@ impl Model {
         Self { context, demand, interest, applied }
     }
 
-    fn set_mode(&mut self, origin: OriginId, mode: Option<Mode>) {
-        self.interest.set_mode(origin, mode);
-        self.interest.mark_changed(self.demand.get(origin), origin, &Prefix::root());
+    fn set_mode(&mut self, scope: Scope, mode: Option<Mode>) {
+        self.interest.set_mode(scope, mode);
+        self.interest.mark_changed(self.demand.get(scope), scope, &Prefix::root());
     }
 
-    fn toggle_demand(&mut self, origin: OriginId, prefix: &Prefix) {
-        let is_member = self.demand.get(origin).iter_range(&prefix.to_exact_range()).next().is_some();
-        self.demand.apply_change(origin, prefix, if is_member { Change::Remove } else { Change::Add });
-        if self.interest.modes.contains_key(&origin) {
-            self.interest.mark_changed(self.demand.get(origin), origin, prefix);
+    fn toggle_demand(&mut self, scope: Scope, prefix: &Prefix) {
+        let is_member = self.demand.get(scope).iter_range(&prefix.to_exact_range()).next().is_some();
+        self.demand.apply_change(scope, prefix, if is_member { Change::Remove } else { Change::Add });
+        if self.interest.modes.contains_key(&scope) {
+            self.interest.mark_changed(self.demand.get(scope), scope, prefix);
         }
     }
 
-    fn is_demanded(&self, origin: OriginId, path: &Path) -> bool {
-        self.interest.modes.contains_key(&origin) && self.demand.get(origin).find_outermost(path).is_some()
+    fn is_demanded(&self, scope: Scope, path: &Path) -> bool {
+        self.interest.modes.contains_key(&scope) && self.demand.get(scope).find_outermost(path).is_some()
     }
 
     /// Builds and applies one edit, with a budget of `visit_count` visits. Returns its number of prefixes.
@@ -47,47 +47,46 @@ impl Model {
         let edit = interest
             .build_small_edit(context, demand)
             .or_else(|| interest.build_large_edit(context, demand))?;
-        applied.update(edit.origin, |applied| applied.apply_edit(&edit.remove, &edit.add)).unwrap();
+        applied.update(edit.scope, |applied| applied.apply_edit(&edit.remove, &edit.add)).unwrap();
         Some(edit.count_prefixes())
     }
 }
 
 fn check_random_changes(seed: u64, paths: &[Path]) {
     let (mut rng, mut model) = (Rng::with_seed(seed), Model::new());
-    ORIGINS.into_iter().for_each(|origin| model.set_mode(origin, Some(Mode::Current)));
+    ORIGINS.into_iter().for_each(|scope| model.set_mode(scope, Some(Mode::Current)));
     // The paths that have been in demand ever since the peer covered them.
     let mut kept_paths = BTreeSet::new();
     for step in 0.. {
         assert!(step < 10_000, "seed {seed}: the edits do not end");
-        let origin = ORIGINS[usize::from(rng.u8(..8) == 0)];
+        let scope = ORIGINS[usize::from(rng.u8(..8) == 0)];
         match if step < 300 { rng.u8(..64) } else { u8::MAX } {
-            0 => model.set_mode(origin, rng.choice([None, Some(Mode::Previous)]).unwrap()),
-            1..3 => model.set_mode(origin, Some(Mode::Current)),
-            3..10 => model.toggle_demand(origin, &paths[rng.usize(..4)]),
-            10..30 => model.toggle_demand(origin, &paths[rng.usize(..paths.len())]),
-            // The sets are too small for a scope to be large by its size.
-            30..38 => model.interest.large_scopes.append(&mut model.interest.changed_scopes),
+            0 => model.set_mode(scope, rng.choice([None, Some(Mode::Previous)]).unwrap()),
+            1..3 => model.set_mode(scope, Some(Mode::Current)),
+            3..10 => model.toggle_demand(scope, &paths[rng.usize(..4)]),
+            10..30 => model.toggle_demand(scope, &paths[rng.usize(..paths.len())]),
+            // The sets are too small for a key to be large by its size.
+            30..38 => model.interest.large_prefixes.append(&mut model.interest.changed_prefixes),
             _ if model.apply_next_edit(rng.usize(1..8)).is_none() && step >= 300 => break,
             _ => {}
         }
-        for (origin, path) in
-            ORIGINS.into_iter().flat_map(|origin| paths.iter().map(move |path| (origin, path)))
+        for (scope, path) in ORIGINS.into_iter().flat_map(|scope| paths.iter().map(move |path| (scope, path)))
         {
-            if !model.is_demanded(origin, path) {
-                kept_paths.remove(&(origin, path));
-            } else if !model.applied.get(origin).covers(path) {
-                assert!(!kept_paths.contains(&(origin, path)), "seed {seed}: {path} lost coverage");
+            if !model.is_demanded(scope, path) {
+                kept_paths.remove(&(scope, path));
+            } else if !model.applied.get(scope).covers(path) {
+                assert!(!kept_paths.contains(&(scope, path)), "seed {seed}: {path} lost coverage");
             } else if model.interest.large_diff.is_none() {
-                kept_paths.insert((origin, path));
+                kept_paths.insert((scope, path));
             }
         }
     }
-    for origin in ORIGINS {
-        let applied = model.applied.get(origin);
-        assert_eq!(applied, model.interest.get_requested(origin), "seed {seed}");
-        assert!(applied.iter().all(|prefix| model.is_demanded(origin, prefix)), "seed {seed}");
-        if model.interest.modes.get(&origin) == Some(&Mode::Current) {
-            let expected = model.demand.get(origin).iter_range(&Prefix::root().to_range()).cloned().collect();
+    for scope in ORIGINS {
+        let applied = model.applied.get(scope);
+        assert_eq!(applied, model.interest.get_requested(scope), "seed {seed}");
+        assert!(applied.iter().all(|prefix| model.is_demanded(scope, prefix)), "seed {seed}");
+        if model.interest.modes.get(&scope) == Some(&Mode::Current) {
+            let expected = model.demand.get(scope).iter_range(&Prefix::root().to_range()).cloned().collect();
             assert_eq!(*applied, expected, "seed {seed}");
         }
     }

@@ -1,0 +1,98 @@
+//! When a publisher's records are safe, and when it releases its ended tracks (D6, D9).
+
+use super::role::Publisher;
+use crate::Scope;
+use crate::Timers;
+use crate::Timestamp;
+use crate::budget::Work;
+use crate::context::Context;
+use crate::limits::MAX_EPOCHS_PER_PATH;
+use crate::node::Node;
+use crate::publisher::confirmations::Checkpoint;
+use crate::publisher::role::PublisherSession;
+use crate::timer::Timer;
+use std::time::Duration;
+
+/// How often ended tracks that no relay has read are examined again.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Publisher {
+    pub fn request_flush(&mut self, context: &mut Context) {
+        self.flush_id = self.written.write_count + 1;
+        self.client.wake_sessions(context);
+    }
+
+    pub fn is_flushed(&self, context: &Context) -> bool {
+        let has_expired = self.has_lost_records
+            && self.running_track_count == 0
+            && self.acknowledged.write_count < self.written.write_count
+            && context.now >= get_loss_deadline(&self.written, &context.timers);
+        has_expired || (self.flush_id > 0 && self.confirmed_flush_id == self.flush_id)
+    }
+
+    /// A flush is complete once every active session has confirmed it, and one completely or two in part.
+    pub(super) fn check_flush(&mut self, node: &Node) {
+        let slots = self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working());
+        let answers = Vec::from_iter(slots.map(|slot| self.sessions[&slot].confirmations.confirmed));
+        let flush_id = answers.iter().map(|answer| answer.0).min().unwrap_or(0);
+        if flush_id > self.confirmed_flush_id
+            && (answers.len() > 1 || answers[0].1)
+            && !self.client.has_pending_activation()
+        {
+            self.confirmed_flush_id = flush_id;
+            self.sessions.keys().for_each(|slot| self.client.set_degraded(*slot, false));
+        }
+    }
+
+    /// Withdraws the tracks that ended one retention ago, once a relay has had time to announce them. Until
+    /// then a track is kept without its records, so that subscribers learn of it (P4).
+    pub(super) fn release_ended_tracks(&mut self, node: &mut Node) {
+        let (now, timers) = (node.now(), node.timers().clone());
+        let first_unread =
+            self.ended_tracks.partition_point(|(end, _)| end.write_count <= self.acknowledged.write_count);
+        let is_listed = self
+            .sessions
+            .values()
+            .any(|session| session.activated_at.is_some_and(|time| now >= time + timers.retention / 2));
+        self.has_lost_records |= !is_listed
+            && self
+                .ended_tracks
+                .get(first_unread)
+                .is_some_and(|(end, _)| now >= get_loss_deadline(end, &timers));
+        while let Some(&(end, id)) = self.ended_tracks.front() {
+            let (store, is_read) =
+                (self.tracks.get_store(), end.write_count <= self.acknowledged.write_count);
+            let deadline = if is_read && is_listed {
+                end.time + timers.retention
+            } else if store.has_epochs(&store[id].path, MAX_EPOCHS_PER_PATH / 2) {
+                get_loss_deadline(&end, &timers)
+            } else {
+                end.time + timers.tombstone_duration.max(timers.retention)
+            };
+            if now < deadline {
+                return node
+                    .context
+                    .timer_table
+                    .set(Timer::Release, (end.time + timers.retention).max(now + RELEASE_INTERVAL));
+            }
+            self.ended_tracks.pop_front();
+            self.tracks.release_track(id);
+            self.has_lost_records |= !is_read;
+            for PublisherSession { responder, .. } in self.sessions.values_mut() {
+                if let Some(entry) = responder.find_cursor(id) {
+                    responder.schedule_withdrawal(&mut node.context, entry, Scope::ANY);
+                    responder.wake_cursor(&mut node.context, &self.tracks.get_store()[id], entry);
+                }
+            }
+            node.context.budget.spend(Work::Visit, 1);
+            if !node.context.budget.has_capacity() {
+                return node.context.schedule_work(Timer::Release);
+            }
+        }
+    }
+}
+
+/// Returns when a write that no relay has read is certain to have expired.
+fn get_loss_deadline(write: &Checkpoint, timers: &Timers) -> Timestamp {
+    write.time + timers.retention + timers.retention / 2
+}

@@ -1,0 +1,119 @@
+//! Following each origin's upstream, and giving up on one that does not list its routes (D4, E7).
+
+use crate::OriginId;
+use crate::Prefix;
+use crate::Scope;
+use crate::context::Context;
+use crate::relay::forwarder::Forwarder;
+use crate::relay::forwarder::ForwarderEvent;
+use crate::relay::scans::Scan;
+use crate::relay::supply::Supply;
+use crate::relay::upstream::UpstreamEvent;
+use crate::routing::Router;
+use crate::routing::Upstream;
+use crate::slot::Slot;
+use crate::timer::Timer;
+use std::collections::btree_map::Entry;
+
+impl Forwarder {
+    /// Follows the router's decisions for the remote `origin`.
+    pub fn follow_router(
+        &mut self,
+        context: &mut Context,
+        router: &Router,
+        origin: OriginId,
+        has_new_claims: bool,
+    ) {
+        for class in self.supply.upstreams.iter_classes() {
+            let (scope, Supply { demand, upstreams, .. }) = (Scope::new(origin, class), &mut self.supply);
+            match (upstreams.get_upstream(scope), router.get_upstream(origin)) {
+                (Upstream::Session(old), target @ Upstream::Session(new))
+                    if old != new && class.has_records() && router.has_path_through(origin, old) =>
+                {
+                    upstreams.start_handover(context, demand, scope, old.into(), target)
+                }
+                (_, Upstream::Unreachable) => {
+                    upstreams.set_upstream(context, demand, scope, Upstream::Unreachable);
+                    upstreams.set_loop_free(scope, router.are_upstreams_loop_free(context.now, origin));
+                }
+                (_, target) => upstreams.set_upstream(context, demand, scope, target),
+            }
+            self.handle_upstream_events(context);
+            self.advance_handover(context, scope);
+            if has_new_claims
+                && self.client_demands.entry(class).or_default().set_claims(
+                    context,
+                    scope,
+                    router.get_claims(origin).unwrap_or_default(),
+                )
+            {
+                self.expand_claims(context, scope);
+            }
+            self.release_listings(context, scope, &Prefix::root());
+        }
+    }
+
+    pub(super) fn handle_upstream_events(&mut self, context: &mut Context) {
+        while let Some(event) = self.supply.upstreams.poll_event() {
+            match event {
+                UpstreamEvent::Changed(scope) => {
+                    self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
+                    if self.supply.demand.get(scope).len() > 0 {
+                        // Further changes do not postpone it, so paths that fail in turn still cause a notice (P4).
+                        context.timer_table.set_if_earlier(
+                            Timer::Failover(scope),
+                            context.now + context.timers.unusable_timeout.saturating_mul(2),
+                        );
+                    }
+                }
+                UpstreamEvent::Released(scope) => {
+                    self.start_scan(context, Scan::RefreshUnlisted, scope, Prefix::root().to_range())
+                }
+            }
+        }
+    }
+
+    /// Handles [`Timer::Failover`].
+    pub fn check_failover(&mut self, context: &mut Context, scope: Scope) {
+        if self.supply.has_listed_demand(context, scope) {
+            return self.finish_failover(context, scope);
+        }
+        if let Entry::Vacant(entry) = self.supply.overdue_scopes.entry(scope) {
+            entry.insert(context.now);
+            self.start_scan(context, Scan::RefreshUnlisted, scope, Prefix::root().to_range());
+        }
+        context.start_timer(Timer::Failover(scope), context.timers.heartbeat_interval);
+    }
+
+    pub(super) fn finish_failover(&mut self, context: &mut Context, scope: Scope) {
+        context.timer_table.stop(Timer::Failover(scope));
+        if let Some((since, origin)) = self.supply.overdue_scopes.remove(&scope).zip(scope.get_origin()) {
+            self.events.push_back(ForwarderEvent::ListingDelayed(origin, context.now.duration_since(since)));
+        }
+    }
+
+    /// Routes from a silent publisher are stalled, and those from a silent previous upstream are not selected.
+    pub fn set_usable(&mut self, context: &mut Context, slot: Slot, is_usable: bool) {
+        self.supply.fan_in.set_usable(slot, is_usable);
+        self.refresh_session_routes(context, slot);
+        self.refresh_local_paths(
+            context,
+            self.supply.fan_in.is_publisher(slot).then(|| Prefix::root().to_range()),
+        );
+    }
+
+    pub(super) fn refresh_session_routes(&mut self, context: &mut Context, slot: Slot) {
+        let scopes = self.supply.fan_in[slot].get_state().get_interest().iter().map(|(scope, _)| scope);
+        for scope in Vec::from_iter(scopes.filter(|scope| scope.get_origin().is_some())) {
+            self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
+        }
+    }
+
+    /// Finishes the handover of `scope` if the marker that stops its old upstream has arrived.
+    pub(super) fn advance_handover(&mut self, context: &mut Context, scope: Scope) {
+        let stopped_slot = self.supply.upstreams.get_stopped_slot(scope);
+        if stopped_slot.is_some_and(|slot| !self.supply.fan_in[slot].awaits_marker(scope)) {
+            self.finish_handover(context, scope);
+        }
+    }
+}

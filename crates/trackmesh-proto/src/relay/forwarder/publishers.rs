@@ -1,0 +1,91 @@
+//! The routes of local publishers: their stalls, holds and missing records (S2, D9).
+
+use crate::InterestClass;
+use crate::Path;
+use crate::Prefix;
+use crate::Scope;
+use crate::Seq;
+use crate::context::Context;
+use crate::relay::demand::Change;
+use crate::relay::forwarder::Forwarder;
+use crate::relay::forwarder::ForwarderEvent;
+use crate::relay::listing_waits::ListingKey;
+use crate::relay::scans::Scan;
+use crate::relay::supply::Supply;
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::store::TrackId;
+use crate::timer::Timer;
+use std::ops::Range;
+
+impl Forwarder {
+    /// Follows the first route of a track on a session.
+    pub(super) fn add_published_track(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
+        if self.supply.fan_in.is_publisher(slot) {
+            self.quotas.insert_track(id, slot);
+            let track = &self.supply.store[id];
+            let has_records = track.known_end > Seq::ZERO;
+            if has_records || track.get_age(context.now) > context.timers.heartbeat_interval {
+                self.events.push_back(ForwarderEvent::TrackResumed);
+            }
+            let paths = self.supply.stall_detector.insert_track(context.now, slot, track, has_records);
+            self.refresh_local_paths(context, paths);
+        }
+    }
+
+    pub(super) fn remove_supplier(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
+        let Supply { store, fan_in, stall_detector, .. } = &mut self.supply;
+        fan_in.remove_supplier(store, id, slot);
+        if fan_in.is_publisher(slot) {
+            stall_detector.remove_track(context, slot, &store[id]);
+        }
+    }
+
+    /// Handles [`Timer::Stall`].
+    pub fn check_source(&mut self, context: &mut Context, slot: Slot, source_id: u64) {
+        let paths = self.supply.stall_detector.handle_timeout(context, slot, source_id);
+        self.refresh_local_paths(context, paths);
+    }
+
+    #[inline]
+    pub(super) fn refresh_local_paths(&mut self, context: &mut Context, paths: Option<Range<Path>>) {
+        if let Some(paths) = paths {
+            self.start_scan(context, Scan::RefreshUnlisted, self.supply.local_origin.into(), paths);
+        }
+    }
+
+    pub fn set_held(&mut self, context: &mut Context, id: TrackId, is_held: bool) {
+        context.timer_table.stop(Timer::Hold(id));
+        if self.supply.is_held[id] != is_held {
+            self.supply.is_held[id] = is_held;
+            context.statistics.add(Counter::TracksHeld, is_held.into());
+            self.refresh_track(context, id);
+        }
+    }
+
+    /// Changes this relay's own routes-only interest, which is expanded as a client's is.
+    pub fn change_local_watch(&mut self, context: &mut Context, prefix: Prefix, change: Change) {
+        self.change_interest(
+            context,
+            ListingKey {
+                prefix,
+                slot: Slot::LOCAL,
+                scope: Scope::ANY.with_class(InterestClass::ROUTES_ONLY),
+            },
+            change,
+        );
+        context.schedule_work(Timer::ClientDemand(Slot::LOCAL));
+    }
+
+    /// Fetches from the publisher in `slot` every record that it sent only to another relay.
+    pub fn backfill_tracks(&mut self, context: &mut Context, slot: Slot) {
+        let Supply { store, fan_in, .. } = &mut self.supply;
+        let ids =
+            fan_in[slot].iter_tracks().map(|inbound| inbound.id).filter(|id| store[*id].eviction.is_none());
+        for (id, seqs) in
+            Vec::from_iter(ids.flat_map(|id| store[id].log.iter_holes().map(move |seqs| (id, seqs))))
+        {
+            fan_in[slot].request_records(context, store, id, Scope::ANY, seqs);
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Answering a publisher's `FLUSH` once this relay's crash can no longer lose its records (D9).
+
+use crate::Prefix;
+use crate::PrefixSet;
+use crate::Scope;
+use crate::Seq;
+use crate::SessionId;
+use crate::Timestamp;
+use crate::budget::SLICE_LENGTH;
+use crate::budget::Work;
+use crate::context::Context;
+use crate::node::Node;
+use crate::relay::forwarder::Forwarder;
+use crate::relay::supply::Supply;
+use crate::session::Session;
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::store::TrackId;
+use crate::timer::Timer;
+use crate::wire::SessionMessage;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Debug, Default)]
+pub(in crate::relay) struct Confirmations {
+    flushes: BTreeMap<Slot, Flush>,
+    /// Until this time, interest or fetches that a recent change has caused may be in flight.
+    settled_at: Timestamp,
+    /// By relay id: the interest in local tracks of each neighbour whose session has closed, and until when it counts.
+    absent_neighbours: BTreeMap<String, (PrefixSet, Timestamp)>,
+}
+
+#[derive(Debug)]
+struct Flush {
+    flush_id: u64,
+    requested_at: Timestamp,
+    settled_at: Timestamp,
+    /// Contains every track of the publisher.
+    prefix: Option<Prefix>,
+    /// The tracks that some peer may still lack, each with the end of its flushed records.
+    unsent_tracks: Vec<(TrackId, Seq)>,
+    /// The sessions that have been sent records, with the stream offset at which they have read all.
+    offsets: BTreeMap<SessionId, Option<u64>>,
+    is_partly_confirmed: bool,
+}
+
+impl Confirmations {
+    /// A working round trip through the mesh is shorter than `unusable_timeout`.
+    pub fn delay_by_round_trips(&mut self, context: &Context, round_trip_count: u32) {
+        self.settled_at = self
+            .settled_at
+            .max(context.now + context.timers.unusable_timeout.saturating_mul(round_trip_count));
+    }
+
+    pub fn handle_flush(
+        &mut self,
+        context: &mut Context,
+        forwarder: &mut Forwarder,
+        slot: Slot,
+        flush_id: u64,
+    ) {
+        forwarder.backfill_tracks(context, slot);
+        self.start_flush(context, forwarder.get_supply(), slot, flush_id, context.now);
+    }
+
+    fn start_flush(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        slot: Slot,
+        flush_id: u64,
+        requested_at: Timestamp,
+    ) {
+        let unsent_tracks =
+            Vec::from_iter(supply.fan_in[slot].iter_tracks().map(|inbound| (inbound.id, inbound.next_seq)));
+        context.budget.spend(Work::Visit, unsent_tracks.len());
+        let paths = unsent_tracks.iter().map(|(id, _)| &supply.store[*id].path);
+        let prefix =
+            paths.clone().min().zip(paths.max()).map(|(first, last)| first.find_common_ancestor(last));
+        let (settled_at, offsets) = (self.settled_at, BTreeMap::new());
+        self.flushes.insert(
+            slot,
+            Flush {
+                flush_id,
+                requested_at,
+                settled_at,
+                prefix,
+                unsent_tracks,
+                offsets,
+                is_partly_confirmed: false,
+            },
+        );
+        context.schedule_work(Timer::Confirm(slot));
+    }
+
+    pub fn add_neighbour(&mut self, context: &mut Context, supply: &Supply, relay_id: &str) {
+        if self.absent_neighbours.remove(relay_id).is_some() {
+            // It adds its interest, and then fetches what it has missed.
+            self.delay_by_round_trips(context, 2);
+            for (slot, flush) in std::mem::take(&mut self.flushes) {
+                self.start_flush(context, supply, slot, flush.flush_id, flush.requested_at);
+            }
+        }
+    }
+
+    pub fn remove_neighbour(&mut self, context: &Context, forwarder: &Forwarder, session: &Session) {
+        self.absent_neighbours.retain(|_, (_, deadline)| context.now < *deadline);
+        let (origin, interest) = (
+            forwarder.get_supply().local_origin,
+            forwarder.get_fan_out()[session.id.into()].get_state().get_interest(),
+        );
+        let mut prefixes = PrefixSet::new();
+        for (_, members) in interest.iter().filter(|(scope, _)| scope.has_records() && scope.matches(origin))
+        {
+            let ancestor = members.find_common_ancestor().filter(|_| members.len() > SLICE_LENGTH);
+            ancestor
+                .iter()
+                .chain(members.iter().take(SLICE_LENGTH))
+                .for_each(|prefix| _ = prefixes.insert(prefix.clone()));
+        }
+        if !prefixes.is_empty() {
+            self.absent_neighbours
+                .insert(session.get_peer().name.clone(), (prefixes, context.now + context.timers.retention));
+        }
+    }
+
+    pub fn remove_session(&mut self, slot: Slot) {
+        self.flushes.remove(&slot);
+    }
+
+    /// Handles [`Timer::Confirm`]. A relay that `is_standalone` has no neighbour whose interest could be in flight.
+    pub fn advance(&mut self, node: &mut Node, forwarder: &Forwarder, slot: Slot, is_standalone: bool) {
+        let Some(flush) = self.flushes.get_mut(&slot) else { return };
+        let now = node.now();
+        let is_settled = is_standalone || flush.prefix.is_none() || now >= flush.settled_at;
+        if is_settled && flush.check_cursors(node, forwarder, slot) && flush.check_offsets(node, forwarder) {
+            let mut absent_neighbours =
+                self.absent_neighbours.values().filter(|(_, deadline)| now < *deadline);
+            let is_complete = now >= flush.requested_at + node.timers().retention
+                || flush.prefix.as_ref().is_none_or(|prefix| {
+                    absent_neighbours.all(|(prefixes, _)| prefixes.find_overlapping(prefix).is_none())
+                });
+            if is_complete || !std::mem::replace(&mut flush.is_partly_confirmed, true) {
+                node.context
+                    .send_message(slot, SessionMessage::Confirm { flush_id: flush.flush_id, is_complete });
+            }
+            if is_complete {
+                node.context.statistics.increment(Counter::FlushesConfirmed);
+                return self.remove_session(slot);
+            }
+        }
+        node.context.start_timer(
+            Timer::Confirm(slot),
+            if node.context.budget.has_capacity() { CHECK_INTERVAL } else { Duration::ZERO },
+        );
+    }
+}
+
+impl Flush {
+    /// Returns whether the flush waits for `session`. No subscriber can block a publisher for long.
+    fn awaits_session(&self, context: &Context, session: &Session) -> bool {
+        session.has_relay_peer() || context.now < self.requested_at + context.timers.unusable_timeout
+    }
+
+    /// Returns whether every record is cached, and sent to each peer that wants it.
+    fn check_cursors(&mut self, node: &mut Node, forwarder: &Forwarder, publisher: Slot) -> bool {
+        let (supply, fan_out) = (forwarder.get_supply(), forwarder.get_fan_out());
+        while let Some(&(id, end)) = self.unsent_tracks.last() {
+            if !node.context.budget.has_capacity() || supply.fan_in[publisher].is_fetching(id) {
+                return false;
+            }
+            node.context.budget.spend(Work::Visit, 1);
+            let classes = supply
+                .upstreams
+                .iter_classes()
+                .filter(|class| class.has_records() && supply.fan_in[publisher].get_track(id).is_some());
+            let scopes = classes
+                .flat_map(|class| [Scope::new(supply.local_origin, class), Scope::ANY.with_class(class)]);
+            let slots = scopes.flat_map(|scope| fan_out.iter_covering_slots(scope, &supply.store[id].path));
+            for session in slots.filter_map(|slot| node.sessions.get(slot)) {
+                if self.awaits_session(&node.context, session)
+                    && !fan_out[session.id.into()].has_sent(id, end)
+                {
+                    return false;
+                }
+                self.offsets.insert(session.id, None);
+            }
+            self.unsent_tracks.pop();
+        }
+        true
+    }
+
+    /// Returns whether those peers have read what they were sent.
+    fn check_offsets(&mut self, node: &mut Node, forwarder: &Forwarder) -> bool {
+        let mut offsets = std::mem::take(&mut self.offsets);
+        offsets.retain(|id, offset| {
+            let Some(slot) = node.find_slot(*id) else { return false };
+            let session = &node.sessions[slot];
+            if offset.is_none() {
+                *offset = Some(
+                    session.detector.count_sent_bytes()
+                        + forwarder.get_fan_out()[slot].count_buffered_bytes() as u64,
+                );
+                node.context.try_send_message(slot, SessionMessage::Ping);
+            }
+            self.awaits_session(&node.context, session)
+                && Some(session.detector.count_acknowledged_bytes()) < *offset
+        });
+        self.offsets = offsets;
+        self.offsets.is_empty()
+    }
+}

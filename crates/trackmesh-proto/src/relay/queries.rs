@@ -1,0 +1,127 @@
+//! Forwarding queries toward an origin, answering them, and returning the answers (D10, D12).
+
+use crate::CloseReason;
+use crate::PeerKind;
+use crate::SessionId;
+use crate::Timestamp;
+use crate::limits::MAX_QUERY_HOPS;
+use crate::node::Node;
+use crate::relay::role::Relay;
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::wire::Query;
+use crate::wire::QueryBody;
+use crate::wire::SessionMessage;
+use std::time::Duration;
+/// How many `SEEK`s a client has sent in the current second. It needs at most one for each track.
+#[derive(Debug, Default)]
+pub(super) struct SeekAllowance {
+    interval_end: Timestamp,
+    seek_count: usize,
+}
+
+impl SeekAllowance {
+    fn try_spend(&mut self, now: Timestamp, track_count: usize) -> bool {
+        if now >= self.interval_end {
+            *self = Self { interval_end: now + Duration::from_secs(1), seek_count: 0 };
+        }
+        self.seek_count += 1;
+        self.seek_count <= 4 * track_count
+    }
+}
+
+impl Relay {
+    pub fn handle_query(
+        &mut self,
+        node: &mut Node,
+        session: SessionId,
+        mut query: Box<Query>,
+    ) -> Result<(), CloseReason> {
+        let (slot, supply) = (Slot::from(session), self.forwarder.get_supply());
+        let (context, kind) = (&mut node.context, node.sessions[slot].get_peer().kind);
+        if query.is_question() {
+            if query.return_path.len() >= if kind == PeerKind::Relay { MAX_QUERY_HOPS } else { 1 } {
+                return Ok(());
+            }
+            query.return_path.push(session);
+        }
+        let next_hop = match (&query.body, kind) {
+            (QueryBody::Seek { path, epoch, target }, _) => {
+                context.statistics.increment(Counter::SeeksReceived);
+                let responder = &self.forwarder.get_fan_out()[slot];
+                let Some(id) =
+                    supply.store.find(path, *epoch).filter(|id| responder.find_cursor(*id).is_some())
+                else {
+                    return Ok(());
+                };
+                if kind != PeerKind::Relay
+                    && !self
+                        .seek_allowances
+                        .entry(session)
+                        .or_default()
+                        .try_spend(context.now, responder.count_cursors())
+                {
+                    return Ok(());
+                }
+                // Only a publisher's cache has the times of publication, so a relay answers only for one that has gone.
+                let route = supply.iter_accepted_routes(id, &[query.scope]).max_by_key(|route| route.state);
+                match route {
+                    Some(route) => query.scope = route.scope,
+                    None => query.body = supply.store[id].answer_seek(context.now, *target),
+                }
+                route.map(|route| route.slot)
+            }
+            (QueryBody::Recall { prefix, max_age, .. }, PeerKind::Subscriber) => {
+                self.recalls.handle_client_recall(
+                    node,
+                    &self.forwarder,
+                    &self.router,
+                    session,
+                    prefix,
+                    *max_age,
+                );
+                return Ok(());
+            }
+            (QueryBody::Recall { prefix, max_age, cursor }, PeerKind::Relay) => {
+                if query.scope == self.origin.into() {
+                    query.body = self.origin_tracks.tombstones.list_page(context, prefix, *max_age, *cursor);
+                }
+                supply.upstreams.get_slot(query.scope)
+            }
+            (QueryBody::Position { path, .. }, PeerKind::Publisher)
+                if !supply.fan_in[slot].may_publish(path) =>
+            {
+                return Ok(());
+            }
+            (QueryBody::Position { .. }, PeerKind::Relay | PeerKind::Publisher)
+            | (QueryBody::Tombstones { .. }, PeerKind::Relay) => None,
+            _ => return Err(CloseReason::unexpected_message("a query")),
+        };
+        match next_hop {
+            Some(slot) => context.try_send_message(slot, SessionMessage::Query(query)),
+            None if query.is_question() => {}
+            None => self.return_answer(node, query),
+        }
+        Ok(())
+    }
+
+    fn return_answer(&mut self, node: &mut Node, mut answer: Box<Query>) {
+        let Some(session) = answer.return_path.pop() else {
+            return self.recalls.handle_answer(node, &self.forwarder, *answer);
+        };
+        let Some(slot) = node.find_slot(session) else { return };
+        // A publisher can write any return path.
+        let is_expected = match &answer.body {
+            QueryBody::Position { path, epoch, .. } => self
+                .forwarder
+                .get_supply()
+                .store
+                .find(path, *epoch)
+                .is_some_and(|id| self.forwarder.get_fan_out()[slot].find_cursor(id).is_some()),
+            _ => node.sessions[slot].has_relay_peer(),
+        };
+        if is_expected {
+            node.context.try_send_message(slot, SessionMessage::Query(answer));
+        }
+    }
+}

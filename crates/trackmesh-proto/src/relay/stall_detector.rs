@@ -1,0 +1,178 @@
+//! Whether each source of a local publisher is sending (S2).
+
+use crate::Path;
+use crate::Scope;
+use crate::Timestamp;
+use crate::budget::SLICE_LENGTH;
+use crate::collections::HashMap;
+use crate::context::Context;
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::store::Track;
+use crate::store::TrackId;
+use crate::store::TrackStore;
+use crate::timer::Timer;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// With one frame interval and a round trip, a backup is then on screen 0.7 s after a freeze.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(450);
+/// A source stalls after this many of its longest recent intervals.
+const STALL_INTERVAL_COUNT: u32 = 3;
+/// Records within this time are one arrival, so that a burst does not displace the recent intervals.
+const MIN_INTERVAL: Duration = Duration::from_millis(50);
+/// A stalled source recovers with this many arrivals, which takes about 1 s at video rates.
+const HISTORY_LENGTH: usize = 16;
+/// Fewer intervals say nothing of a source's rate.
+const MIN_HISTORY_LENGTH: usize = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct StallDetector {
+    /// By session and source id. A publisher chooses its ids, so they count only within its session.
+    sources: HashMap<(Slot, u64), Activity>,
+}
+
+#[derive(Debug)]
+struct Activity {
+    state: State,
+    track_count: usize,
+    /// Includes the paths of all its tracks.
+    paths: RangeInclusive<Path>,
+    last_arrival: Timestamp,
+    intervals: VecDeque<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum State {
+    /// It has announced tracks, and has never had a record.
+    Starting,
+    Sending,
+    Stalled,
+    Recovering {
+        since: Timestamp,
+        arrival_count: usize,
+    },
+}
+
+impl Activity {
+    fn get_deadline(&self) -> Timestamp {
+        let interval = self.intervals.iter().max().filter(|_| self.intervals.len() >= MIN_HISTORY_LENGTH);
+        interval.map_or(Timestamp::MAX, |interval| {
+            self.last_arrival + (*interval * STALL_INTERVAL_COUNT).max(MIN_STALL_TIMEOUT)
+        })
+    }
+
+    /// Returns the paths of the source's tracks if their routes change.
+    fn set_state(&mut self, state: State) -> Option<Range<Path>> {
+        let was_sending = std::mem::replace(&mut self.state, state) == State::Sending;
+        (was_sending != (state == State::Sending)).then(|| self.get_paths())
+    }
+
+    fn get_paths(&self) -> Range<Path> {
+        self.paths.start().clone()..self.paths.end().to_exact_range().end
+    }
+}
+
+impl StallDetector {
+    pub fn is_stalled(&self, slot: Slot, track: &Track) -> bool {
+        self.sources
+            .get(&(slot, track.metadata.source.id))
+            .is_some_and(|source| source.state != State::Sending)
+    }
+
+    /// Counts a track of the publisher in `slot`, which `has_records` if they were sent elsewhere. Like
+    /// the other methods, it returns the paths in which routes change.
+    pub fn insert_track(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        track: &Track,
+        has_records: bool,
+    ) -> Option<Range<Path>> {
+        let (path, state) = (&track.path, if has_records { State::Sending } else { State::Starting });
+        let source = self.sources.entry((slot, track.metadata.source.id)).or_insert_with(|| Activity {
+            state,
+            track_count: 0,
+            paths: path.clone()..=path.clone(),
+            last_arrival: now,
+            intervals: VecDeque::new(),
+        });
+        source.track_count += 1;
+        source.paths = source.paths.start().min(path).clone()..=source.paths.end().max(path).clone();
+        (source.state == State::Starting).then(|| source.set_state(state))?
+    }
+
+    pub fn remove_track(&mut self, context: &mut Context, slot: Slot, track: &Track) {
+        let source_id = track.metadata.source.id;
+        let source = self.sources.get_mut(&(slot, source_id)).expect("the track was inserted");
+        source.track_count -= 1;
+        if source.track_count == 0 {
+            self.sources.remove(&(slot, source_id));
+            context.timer_table.stop(Timer::Stall(slot, source_id));
+        }
+    }
+
+    /// Follows live records of track `id`.
+    #[inline]
+    pub fn handle_records(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        slot: Slot,
+        id: TrackId,
+    ) -> Option<Range<Path>> {
+        let (now, source_id) = (context.now, store[id].metadata.source.id);
+        let source = self.sources.get_mut(&(slot, source_id))?;
+        if now < source.last_arrival + MIN_INTERVAL && source.state != State::Starting {
+            return None;
+        }
+        let interval = now.duration_since(std::mem::replace(&mut source.last_arrival, now));
+        if source.intervals.len() == HISTORY_LENGTH {
+            source.intervals.pop_front();
+        }
+        source.intervals.extend((source.state != State::Starting).then_some(interval));
+        context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), source.get_deadline());
+        source.set_state(match source.state {
+            State::Starting | State::Sending => State::Sending,
+            State::Stalled => State::Recovering { since: now, arrival_count: 1 },
+            State::Recovering { since, arrival_count } => {
+                // A subscriber that returns to the source needs a group start.
+                let mut tracks = store
+                    .get_index()
+                    .iter_range(Scope::ANY, source.get_paths())
+                    .take(SLICE_LENGTH)
+                    .map(|id| &store[id]);
+                let continues_group = |track: &Track| {
+                    track.metadata.source.id == source_id
+                        && track.join_time < since
+                        && track.log.get_last_write() >= Some(since)
+                };
+                let is_recovered = arrival_count >= HISTORY_LENGTH
+                    && (now >= since + context.timers.retention / 2 || !tracks.any(continues_group));
+                if is_recovered {
+                    State::Sending
+                } else {
+                    State::Recovering { since, arrival_count: arrival_count + 1 }
+                }
+            }
+        })
+    }
+
+    /// Handles [`Timer::Stall`].
+    pub fn handle_timeout(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        source_id: u64,
+    ) -> Option<Range<Path>> {
+        let source = self.sources.get_mut(&(slot, source_id))?;
+        if context.now < source.get_deadline() {
+            context.timer_table.set(Timer::Stall(slot, source_id), source.get_deadline());
+            return None;
+        }
+        context.statistics.increment(Counter::SourcesStalled);
+        source.set_state(State::Stalled)
+    }
+}

@@ -1,0 +1,136 @@
+//! Passing a session's input to its requester, and turning the results into events.
+
+use super::{Feed, FeedEvent, find_requester};
+use crate::CloseReason;
+use crate::PrefixSet;
+use crate::Scope;
+use crate::Timestamp;
+use crate::budget::WorkBudget;
+use crate::context::Context;
+use crate::requester::Requester;
+use crate::requester::RequesterEvent;
+use crate::slot::Slot;
+use crate::store::Track;
+use crate::store::TrackId;
+use crate::wire::Chunk;
+use crate::wire::Edit;
+use crate::wire::Predecessor;
+use crate::wire::RecordKind;
+use crate::wire::TrackMessage;
+
+impl Feed {
+    /// Cuts the interest set in force on a session to `grant`, as its relay has done.
+    pub fn apply_grant(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        grant: &PrefixSet,
+    ) -> Result<(), CloseReason> {
+        let requester = find_requester(&mut self.links, slot)?;
+        let edit = Edit::restrict(self.scope, requester.get_state().get_interest().get(self.scope), grant);
+        // The application must not request an edit while the cut is partly applied.
+        let budget = std::mem::replace(&mut context.budget, WorkBudget::UNLIMITED);
+        let result = requester.start_cut(context, &self.store, edit);
+        context.budget = budget;
+        // The cut answers no request.
+        requester.poll_event();
+        result
+    }
+
+    pub fn advance_cut(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
+        let Ok(requester) = find_requester(&mut self.links, slot) else { return Ok(()) };
+        requester.advance_cut(context, &self.store)?;
+        self.handle_requester_events(context.now, slot);
+        Ok(())
+    }
+
+    /// Parks the routes that applied edits have uncovered.
+    pub fn park_routes(&mut self, context: &mut Context) {
+        for link in &mut self.links {
+            while !link.requester.park_uncovered_routes(context, &self.store) {}
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_records(&self, slot: Slot, input: &[u8]) -> usize {
+        let requester = self.get_requester(slot).filter(|_| self.store.exceeds_cpu_cache());
+        requester.map_or(0, |requester| requester.prefetch_records(&self.store, input, |_, _| {}))
+    }
+
+    #[inline]
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        chunk: &Chunk<'_>,
+        encoded_bytes: usize,
+    ) -> Result<(), CloseReason> {
+        let requester = find_requester(&mut self.links, slot)?;
+        let (entry, mut is_repair, mut has_ended) =
+            (requester.start_chunk(&mut self.store, chunk, encoded_bytes)?, false, false);
+        for record in chunk.iter_records() {
+            let received = requester.handle_record(context, &mut self.store, entry, &record)?;
+            is_repair |= received.is_repair;
+            has_ended |= received.is_new && matches!(record.kind, RecordKind::End { .. });
+        }
+        self.events.push_back(FeedEvent::TrackReadable(requester[entry].id));
+        self.events.extend(has_ended.then_some(FeedEvent::TrackChanged(requester[entry].id)));
+        if is_repair {
+            self.handle_requester_events(context.now, slot);
+        }
+        Ok(())
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        message: TrackMessage,
+    ) -> Result<(), CloseReason> {
+        let result = find_requester(&mut self.links, slot)?.handle_message(context, &mut self.store, message);
+        self.handle_requester_events(context.now, slot);
+        result
+    }
+
+    fn handle_requester_events(&mut self, now: Timestamp, slot: Slot) {
+        while let Some(event) = find_requester(&mut self.links, slot).ok().and_then(Requester::poll_event) {
+            match event {
+                RequesterEvent::EditApplied { .. } => self.events.push_back(FeedEvent::EditApplied(slot)),
+                RequesterEvent::Synced { prefix, listed_paths, .. } => {
+                    let ids = listed_paths
+                        .into_iter()
+                        .flat_map(|paths| self.store.get_index().iter_range(Scope::ANY, paths));
+                    let unlisted = Vec::from_iter(ids.filter(|id| self.iter_routes(*id).next().is_none()));
+                    self.events.extend(unlisted.into_iter().map(FeedEvent::TrackChanged));
+                    self.events.push_back(FeedEvent::Synced(prefix));
+                }
+                RequesterEvent::RouteActivated { track, .. } => {
+                    self.observe_predecessor(now, track);
+                    self.events.push_back(FeedEvent::TrackChanged(track));
+                }
+                RequesterEvent::RouteWithdrawn { track, was_active, .. } => {
+                    self.recount_routes(track);
+                    self.events.extend(was_active.then_some(FeedEvent::TrackChanged(track)));
+                }
+                RequesterEvent::RepairProgressed(track) => {
+                    self.events.push_back(FeedEvent::TrackReadable(track))
+                }
+            }
+        }
+    }
+
+    /// Ends the epoch that track `id` names as its predecessor, whose own end may be on another path (S3).
+    fn observe_predecessor(&mut self, now: Timestamp, id: TrackId) {
+        let Track { path, metadata, .. } = &self.store[id];
+        let Some(Predecessor { epoch, end }) = metadata.predecessor else { return };
+        let is_running = |other: &TrackId| {
+            *other != id
+                && !self.store[*other].is_ended
+                && self.store[*other].metadata.source == metadata.source
+        };
+        if let Some(predecessor) = self.store.find(path, epoch).filter(is_running) {
+            self.store.observe_end(now, predecessor, end);
+            self.events.push_back(FeedEvent::TrackChanged(predecessor));
+        }
+    }
+}

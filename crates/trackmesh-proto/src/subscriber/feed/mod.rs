@@ -1,0 +1,267 @@
+//! The tracks that a subscriber or watcher has received, and their routes on its active sessions (E7, D5).
+
+mod input;
+
+use crate::CloseReason;
+use crate::Prefix;
+use crate::Scope;
+use crate::Seq;
+use crate::batch::Batch;
+use crate::context::Context;
+use crate::interest::Availability;
+use crate::requester::Requester;
+use crate::requester::RequesterPolicy;
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::store::TrackId;
+use crate::store::TrackStore;
+use crate::store::Usage;
+use crate::subscriber::role::Consumer;
+use crate::timer::Timer;
+use crate::wire::Edit;
+use crate::wire::GapRange;
+use crate::wire::RouteState;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// A subscriber keeps only the open group, so small segments are reused while still in the CPU cache.
+const MAX_SEGMENT_BYTES: usize = 4 * 1024;
+
+pub(super) struct Feed {
+    scope: Scope,
+    store: TrackStore,
+    links: Vec<Link>,
+    /// Whether no session has worked for the grace period.
+    is_disconnected: bool,
+    events: VecDeque<FeedEvent>,
+}
+
+/// An active session.
+struct Link {
+    slot: Slot,
+    requester: Requester,
+    /// The routes of a silent session do not count.
+    is_working: bool,
+}
+
+#[derive(Debug)]
+pub(super) enum FeedEvent {
+    /// The marker of a session's oldest outstanding edit arrived. [`Feed::park_routes`] must precede further input.
+    EditApplied(Slot),
+    Synced(Prefix),
+    /// The track's availability may have changed, or it has ended.
+    TrackChanged(TrackId),
+    /// A record or gap of the track arrived, or a fetch for it ended.
+    TrackReadable(TrackId),
+}
+
+impl Feed {
+    pub fn new(context: &Context, scope: Scope) -> Self {
+        Self {
+            scope,
+            store: TrackStore::new(context, MAX_SEGMENT_BYTES),
+            links: Vec::new(),
+            is_disconnected: true,
+            events: VecDeque::new(),
+        }
+    }
+
+    #[inline]
+    pub fn get_store(&self) -> &TrackStore {
+        &self.store
+    }
+
+    #[inline]
+    pub fn get_requester(&self, slot: Slot) -> Option<&Requester> {
+        self.links.iter().find(|link| link.slot == slot).map(|link| &link.requester)
+    }
+
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<FeedEvent> {
+        self.events.pop_front()
+    }
+
+    /// Iterates over the working sessions that have an active route of the track, with its state and `next_seq`.
+    #[inline]
+    fn iter_routes(&self, id: TrackId) -> impl Iterator<Item = (&Link, (RouteState, Seq))> {
+        self.links.iter().filter(|link| link.is_working).filter_map(move |link| {
+            let inbound = link.requester.get_track(id)?;
+            Some((
+                link,
+                (inbound.routes.get(self.scope).filter(|state| state.is_active())?, inbound.next_seq),
+            ))
+        })
+    }
+
+    /// Returns the session with the best route of the track.
+    pub fn find_supplier(&self, id: TrackId) -> Option<Slot> {
+        self.iter_routes(id).max_by_key(|route| route.1).map(|route| route.0.slot)
+    }
+
+    pub fn get_availability(&self, id: TrackId) -> Availability {
+        let best =
+            self.iter_routes(id).map(|(_, (state, _))| state.into()).max().unwrap_or(Availability::Gone);
+        let is_listed = || {
+            self.links
+                .iter()
+                .filter(|link| link.is_working)
+                .all(|link| self.is_link_synced(link, &self.store[id].path))
+        };
+        if best > Availability::Gone || self.is_disconnected || (self.is_connected() && is_listed()) {
+            best
+        } else {
+            Availability::Pending
+        }
+    }
+
+    /// Returns whether the track has a publisher, or is pending.
+    pub fn is_available(&self, id: TrackId) -> bool {
+        self.get_availability(id) >= Availability::Pending
+    }
+
+    /// Returns whether some session has listed every live route within `prefix` (E5).
+    pub fn is_synced(&self, prefix: &Prefix) -> bool {
+        self.links.iter().any(|link| self.is_link_synced(link, prefix))
+    }
+
+    fn is_link_synced(&self, link: &Link, prefix: &Prefix) -> bool {
+        link.requester.get_state().get_synced().get(self.scope).covers(prefix)
+    }
+
+    fn is_connected(&self) -> bool {
+        self.links.iter().any(|link| link.is_working)
+    }
+
+    /// Adds the active session in `slot`, or changes whether it works.
+    pub fn update_link(&mut self, context: &mut Context, slot: Slot, is_working: bool) {
+        if self.get_requester(slot).is_none() {
+            let mut requester = Requester::new(slot);
+            requester.set_policy(RequesterPolicy::for_relay(&context.limits));
+            self.links.push(Link { slot, requester, is_working: false });
+        }
+        if let Some(link) =
+            self.links.iter_mut().find(|link| link.slot == slot && link.is_working != is_working)
+        {
+            (link.is_working, self.is_disconnected) = (is_working, false);
+            match self.is_connected() {
+                true => context.timer_table.stop(Timer::Reconnect),
+                false => context.start_timer(Timer::Reconnect, context.timers.grace_period),
+            }
+            self.report_all_tracks();
+        }
+    }
+
+    pub fn remove_link(&mut self, context: &mut Context, slot: Slot) {
+        let Some(index) = self.links.iter().position(|link| link.slot == slot) else { return };
+        self.update_link(context, slot, false);
+        self.links.remove(index).requester.iter_tracks().for_each(|inbound| self.recount_routes(inbound.id));
+    }
+
+    /// Follows the removal of a route of track `id`.
+    fn recount_routes(&mut self, id: TrackId) {
+        self.store.clear_inbound_routes(id);
+        for inbound in self.links.iter().filter_map(|link| link.requester.get_track(id)) {
+            self.store.observe_inbound_route(id, inbound.next_seq);
+        }
+    }
+
+    /// Handles [`Timer::Reconnect`].
+    pub fn set_disconnected(&mut self) {
+        self.is_disconnected = true;
+        self.report_all_tracks();
+    }
+
+    fn report_all_tracks(&mut self) {
+        self.events.extend(
+            self.store
+                .get_index()
+                .iter_range(Scope::ANY, Prefix::root().to_range())
+                .map(FeedEvent::TrackChanged),
+        );
+    }
+
+    pub fn request_edit(&mut self, context: &mut Context, slot: Slot, edit: Edit) {
+        if let Ok(requester) = find_requester(&mut self.links, slot) {
+            requester.request_edit(context, Edit { scope: self.scope, ..edit });
+        }
+    }
+
+    pub fn write_requests(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
+        if let Ok(requester) = find_requester(&mut self.links, slot) {
+            requester.write_edits(context, &self.store, batch, |_, _| None);
+            requester.write_fetches(context, &self.store, batch);
+        }
+    }
+
+    /// Returns the gap that starts at the first of `seqs`, which is not cached. Otherwise that record is
+    /// on its way if the track has a route, fetched if necessary. A `publisher_lost` gap is not final (D2).
+    pub fn resolve_missing(
+        &mut self,
+        context: &mut Context,
+        id: TrackId,
+        seqs: Range<Seq>,
+        is_joining: bool,
+    ) -> Option<GapRange> {
+        let withdrawn_gaps = self.store.get_withdrawn_gaps(id).filter(|_| !self.is_available(id));
+        let stored_gaps = self.iter_routes(id).filter_map(|(link, _)| link.requester.get_gaps(id));
+        if let Some(gap) =
+            stored_gaps.chain(withdrawn_gaps).find_map(|gaps| gaps.find(seqs.start, is_joining))
+        {
+            context.statistics.increment(Counter::GapsForwarded);
+            return Some(gap);
+        }
+        let routes = self.iter_routes(id).map(|(link, route)| {
+            (link.slot, link.requester.find_cache_miss(id, self.scope, seqs.start), route)
+        });
+        let (slot, cache_miss, _) =
+            routes.max_by_key(|(_, cache_miss, route)| (cache_miss.is_none(), *route))?;
+        if cache_miss.is_some() {
+            return cache_miss.cloned();
+        }
+        find_requester(&mut self.links, slot).ok()?.request_records(
+            context,
+            &self.store,
+            id,
+            self.scope,
+            seqs,
+        );
+        None
+    }
+
+    /// Drops the delivered records of a track before the group start `seq`.
+    pub fn evict_before(&mut self, id: TrackId, seq: Seq) {
+        self.store.evict_before(id, seq);
+    }
+
+    pub fn enforce_cache_limit(&mut self, context: &mut Context) {
+        self.store.enforce_cache_limit(context, &());
+    }
+
+    pub fn advance_sweep(&mut self, context: &mut Context, consumer: &impl Consumer) {
+        let mut step = self.store.advance_sweep(context);
+        while let Some(id) = step.pop_track(&self.store) {
+            if !consumer.needs_records(id) {
+                self.store.expire_records(context, &(), id);
+            }
+            self.links.iter_mut().for_each(|link| link.requester.expire_gaps(context, &(), id));
+            self.store.expire_track(context, id, Usage::from_reference(consumer.refers_to(id)));
+        }
+    }
+}
+
+/// A standby session has no requester, and its relay has nothing to answer.
+#[inline]
+fn find_requester(links: &mut [Link], slot: Slot) -> Result<&mut Requester, CloseReason> {
+    let link = links.iter_mut().find(|link| link.slot == slot);
+    link.map(|link| &mut link.requester)
+        .ok_or_else(|| CloseReason::violation("a standby session has no interest"))
+}
+
+impl std::ops::Index<TrackId> for Feed {
+    type Output = crate::store::Track;
+
+    #[inline]
+    fn index(&self, id: TrackId) -> &Self::Output {
+        &self.store[id]
+    }
+}

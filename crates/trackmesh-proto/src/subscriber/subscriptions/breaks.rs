@@ -1,0 +1,118 @@
+//! Recovering or reporting what was published during a break (D10, D12).
+
+use super::Subscriber;
+use crate::Event;
+use crate::Prefix;
+use crate::PrefixGapReason;
+use crate::PrefixSet;
+use crate::Scope;
+use crate::Timestamp;
+use crate::budget::Work;
+use crate::context::Context;
+use crate::store::Track;
+use crate::store::TrackId;
+use crate::subscriber::epochs::Progress;
+use crate::subscriber::epochs::Subscription;
+use crate::subscriber::feed::Feed;
+use crate::timer::Timer;
+use crate::wire::JoinPoint;
+use crate::wire::Query;
+use crate::wire::QueryBody;
+use crate::wire::SeekTarget;
+use crate::wire::SessionMessage;
+use crate::wire::Tombstone;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const SEEK_RETRY_INTERVAL: Duration = Duration::from_millis(750);
+
+impl Subscriber {
+    /// Asks for the group that was open when the coverage of a seeking epoch began.
+    pub(super) fn advance_seek(&mut self, context: &mut Context, feed: &Feed, id: TrackId) {
+        let (Track { path, epoch, .. }, now) = (&feed[id], context.now);
+        let Some(Subscription { progress: Progress::Seeking { retry_at }, .. }) =
+            self.subscriptions.get_mut(&id)
+        else {
+            return;
+        };
+        let Some((slot, covered_since)) = feed.find_supplier(id).zip(self.coverage.get_start(path)) else {
+            return;
+        };
+        if now >= *retry_at {
+            *retry_at = now + SEEK_RETRY_INTERVAL;
+            let body = QueryBody::Seek {
+                path: path.clone(),
+                epoch: *epoch,
+                target: SeekTarget::Age(now.duration_since(covered_since)),
+            };
+            // An answer for an earlier coverage of the path must not count.
+            let query = Query {
+                query_id: covered_since.as_micros(),
+                scope: Scope::ANY,
+                return_path: Vec::new(),
+                body,
+            };
+            context.send_message(slot, SessionMessage::Query(query.into()));
+        }
+        context.timer_table.set_if_earlier(Timer::Track(id), *retry_at);
+    }
+
+    pub(super) fn handle_query_answer(&mut self, context: &mut Context, feed: &mut Feed, answer: Query) {
+        match answer.body {
+            QueryBody::Position { path, epoch, start, is_retained } => {
+                let Some(id) = feed.get_store().find(&path, epoch) else { return };
+                if self.coverage.get_start(&path).is_some_and(|time| time.as_micros() == answer.query_id)
+                    && let Some(Subscription { progress: progress @ Progress::Seeking { .. }, .. }) =
+                        self.subscriptions.get_mut(&id)
+                {
+                    // The first group that was due is then unknown, so the gap names all that have expired.
+                    *progress = Progress::Due(if is_retained { start } else { JoinPoint::default() });
+                    self.reconcile_epochs(context, feed, id);
+                }
+            }
+            QueryBody::Tombstones { entries, .. } => {
+                entries.into_iter().for_each(|entry| self.handle_tombstone(context, feed, entry))
+            }
+            QueryBody::Seek { .. } | QueryBody::Recall { .. } => {}
+        }
+    }
+
+    fn handle_tombstone(
+        &mut self,
+        context: &mut Context,
+        feed: &Feed,
+        Tombstone { path, epoch, end_age, .. }: Tombstone,
+    ) {
+        context.budget.spend(Work::Visit, 1);
+        let was_covered = self
+            .coverage
+            .get_start(&path)
+            .is_some_and(|covered_since| covered_since + end_age <= context.now);
+        let has_subscription =
+            feed.get_store().find(&path, epoch).is_some_and(|id| self.subscriptions.contains_key(&id));
+        if was_covered && !has_subscription && !self.tombstones.contains(&path, epoch) {
+            self.tombstones.insert(context, (&path, epoch), Progress::Skipped, None);
+            self.queue.events.push_back(Event::TrackSkipped { track: path, epoch });
+        }
+    }
+
+    /// Reports each member of `interest` that overlaps `prefixes`, and was covered `age` ago.
+    pub(super) fn report_prefix_gap(
+        &mut self,
+        now: Timestamp,
+        interest: &PrefixSet,
+        prefixes: &[Prefix],
+        age: Duration,
+        reason: PrefixGapReason,
+    ) {
+        let members = prefixes.iter().flat_map(|prefix| {
+            interest.find_covering(prefix).into_iter().chain(interest.iter_within(prefix))
+        });
+        let members = BTreeSet::from_iter(members.filter(|member| {
+            self.coverage.get_earliest_start(member).is_some_and(|start| start + age <= now)
+        }));
+        self.queue
+            .events
+            .extend(members.into_iter().map(|prefix| Event::PrefixGap { prefix: prefix.clone(), reason }));
+    }
+}

@@ -1,0 +1,156 @@
+//! `ANNOUNCE`: a route's state, and the facts of its track.
+
+use std::time::Duration;
+
+use super::parameters::write_parameter;
+use super::{JoinPoint, Parameters, Reader, WireError, Writer};
+use crate::limits::{MAX_PARAMETER_BYTES, MAX_SEQ};
+use crate::{Alias, Epoch, Path, Scope, Seq, Source};
+
+const PREDECESSOR: u8 = 0;
+
+/// Activates a route (D3), changes the state of an active one, or says that its track has ended (S3).
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Announce {
+    pub scope: Scope,
+    pub alias: Alias,
+    pub path: Path,
+    pub epoch: Epoch,
+    pub state: RouteState,
+    pub is_ended: bool,
+    /// When the epoch began, in microseconds after the `start_time` of its source. It differs for each epoch (S1).
+    pub start_offset: u64,
+    pub age: Duration,
+    pub join: JoinPoint,
+    /// The time since the record at `join` was published.
+    pub join_age: Duration,
+    /// The `seq` of the next live record.
+    pub next_seq: Seq,
+    /// Every record below this exists.
+    pub end_seq: Seq,
+    pub metadata: TrackMetadata,
+}
+
+/// The constant facts of a track. Most tracks of one source have the same.
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
+pub struct TrackMetadata {
+    pub source: Source,
+    /// The priority among the tracks of a link.
+    pub priority: u8,
+    pub predecessor: Option<Predecessor>,
+    /// Relays pass them on.
+    pub parameters: Parameters,
+}
+
+/// The previous epoch of the same path and source, which has ended.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct Predecessor {
+    pub epoch: Epoch,
+    pub end: JoinPoint,
+}
+
+/// The state of a route (S2). The active states are in ascending order of preference.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, strum::FromRepr)]
+#[repr(u8)]
+pub enum RouteState {
+    /// Dropped by a cut, with its cursor kept (E6). No message has this state.
+    Parked = 0,
+    /// The publisher has left.
+    Detached = 1,
+    /// The source has stopped sending, or has not begun.
+    Stalled = 2,
+    /// A greater source is live, so the route carries no live records.
+    Held = 3,
+    Live = 4,
+}
+
+impl RouteState {
+    #[inline]
+    pub fn is_active(self) -> bool {
+        self != Self::Parked
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        reader.read_enum("state", |value| Self::from_repr(value).filter(|state| state.is_active()))
+    }
+}
+
+impl Announce {
+    /// Returns the announcement of a live track that has just begun.
+    pub fn new(scope: Scope, alias: Alias, path: Path, epoch: Epoch) -> Self {
+        let (is_ended, start_offset, age, join, join_age, next_seq, end_seq, metadata) = Default::default();
+        Self {
+            scope,
+            alias,
+            path,
+            epoch,
+            state: RouteState::Live,
+            is_ended,
+            start_offset,
+            age,
+            join,
+            join_age,
+            next_seq,
+            end_seq,
+            metadata,
+        }
+    }
+
+    pub(super) fn encode(&self, body: &mut Vec<u8>) {
+        let TrackMetadata { source, priority, predecessor, ref parameters } = self.metadata;
+        body.write_u64(self.scope.0);
+        body.write_varint(self.alias.0);
+        body.write_text(self.path.as_str());
+        body.write_u64(self.epoch.0);
+        body.extend([self.state as u8, self.is_ended.into()]);
+        body.write_varint(self.start_offset);
+        body.write_duration(self.age);
+        body.write_join_point(self.join);
+        body.write_duration(self.join_age);
+        body.write_varint(self.next_seq.0);
+        body.write_varint(self.end_seq.0);
+        body.extend([priority, source.priority]);
+        body.write_varint(source.start_time.min(MAX_SEQ));
+        body.write_u64(source.id);
+        write_parameter(body, PREDECESSOR, predecessor, |body, predecessor| {
+            body.write_u64(predecessor.epoch.0);
+            body.write_join_point(predecessor.end);
+        });
+        parameters.encode(body);
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        Ok(Self {
+            scope: reader.read_scope()?,
+            alias: Alias(reader.read_bounded("alias", MAX_SEQ - 1)?),
+            path: reader.read_path()?,
+            epoch: Epoch(reader.read_u64()?),
+            state: RouteState::decode(reader)?,
+            is_ended: reader.read_bool("is_ended")?,
+            start_offset: reader.read_bounded("start_offset", MAX_SEQ)?,
+            age: reader.read_duration("age")?,
+            join: reader.read_join_point()?,
+            join_age: reader.read_duration("join_age")?,
+            next_seq: reader.read_seq("next_seq")?,
+            end_seq: reader.read_seq("end_seq")?,
+            metadata: read_metadata(reader)?,
+        })
+    }
+}
+
+fn read_metadata(reader: &mut Reader<'_>) -> Result<TrackMetadata, WireError> {
+    let (priority, mut predecessor) = (reader.read_u8()?, None);
+    let source = Source {
+        priority: reader.read_u8()?,
+        start_time: reader.read_bounded("start_time", MAX_SEQ)?,
+        id: reader.read_u64()?,
+    };
+    let parameters = Parameters::decode(reader, MAX_PARAMETER_BYTES, |parameter_type, value| {
+        if parameter_type == PREDECESSOR {
+            predecessor =
+                Some(Predecessor { epoch: Epoch(value.read_u64()?), end: value.read_join_point()? });
+        }
+        Ok(parameter_type == PREDECESSOR)
+    })?;
+    Ok(TrackMetadata { source, priority, predecessor, parameters })
+}

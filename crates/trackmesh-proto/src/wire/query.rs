@@ -1,0 +1,143 @@
+//! Questions to an origin or a publisher, and their answers (D10, D12).
+
+use std::time::Duration;
+
+use super::message::MessageType;
+use super::{JoinPoint, Reader, WireError, Writer};
+use crate::limits::{MAX_QUERY_HOPS, MAX_SEQ};
+use crate::{Epoch, Path, Prefix, Scope, SessionId};
+
+/// Relays keep no state for one, and may drop it. Its sender repeats it until it is answered.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Query {
+    /// An answer has that of its question.
+    pub query_id: u64,
+    pub scope: Scope,
+    /// Each relay appends the session on which a question arrived, and removes it from the answer.
+    pub return_path: Vec<SessionId>,
+    pub body: QueryBody,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum QueryBody {
+    /// Asks for the `seq` at which a fetch by age or by group number starts.
+    Seek { path: Path, epoch: Epoch, target: SeekTarget },
+    /// Answers `Seek`. Unless the target `is_retained`, `start` is the first retained group.
+    Position { path: Path, epoch: Epoch, start: JoinPoint, is_retained: bool },
+    /// Asks for the tombstones within `prefix` that were created in the last `max_age`, from number `cursor`.
+    Recall { prefix: Prefix, max_age: Duration, cursor: u64 },
+    /// Answers `Recall`. `next_cursor` is 0 on the last page. Tombstones older than `complete_age` have been dropped.
+    Tombstones { entries: Vec<Tombstone>, next_cursor: u64, complete_age: Duration },
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum SeekTarget {
+    /// The newest group that is at least this old.
+    Age(Duration),
+    Group(u64),
+}
+
+/// A track that its origin no longer announces.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Tombstone {
+    pub path: Path,
+    pub epoch: Epoch,
+    pub group_count: u64,
+    /// The time since its last record.
+    pub end_age: Duration,
+}
+
+impl Query {
+    /// Returns whether it travels toward the origin.
+    pub(crate) fn is_question(&self) -> bool {
+        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. })
+    }
+
+    pub(super) fn encode(&self, body: &mut Vec<u8>) -> MessageType {
+        body.write_varint(self.query_id);
+        body.write_u64(self.scope.0);
+        body.write_varint(self.return_path.len() as u64);
+        self.return_path.iter().for_each(|session| body.write_u64(session.0));
+        match &self.body {
+            QueryBody::Seek { path, epoch, target } => {
+                write_track(body, path, *epoch);
+                body.push(matches!(target, SeekTarget::Group(_)).into());
+                match *target {
+                    SeekTarget::Age(age) => body.write_duration(age),
+                    SeekTarget::Group(group) => body.write_varint(group),
+                }
+                MessageType::Seek
+            }
+            QueryBody::Position { path, epoch, start, is_retained } => {
+                write_track(body, path, *epoch);
+                body.write_join_point(*start);
+                body.push((*is_retained).into());
+                MessageType::Position
+            }
+            QueryBody::Recall { prefix, max_age, cursor } => {
+                body.write_text(prefix.as_str());
+                body.write_duration(*max_age);
+                body.write_varint(*cursor);
+                MessageType::Recall
+            }
+            QueryBody::Tombstones { entries, next_cursor, complete_age } => {
+                body.write_varint(entries.len() as u64);
+                for entry in entries {
+                    write_track(body, &entry.path, entry.epoch);
+                    body.write_varint(entry.group_count);
+                    body.write_duration(entry.end_age);
+                }
+                body.write_varint(*next_cursor);
+                body.write_duration(*complete_age);
+                MessageType::Tombstones
+            }
+        }
+    }
+
+    pub(super) fn decode(message_type: MessageType, reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let (query_id, scope) = (reader.read_varint()?, reader.read_scope()?);
+        let hops = 0..reader.read_bounded("return_path length", MAX_QUERY_HOPS as u64)?;
+        let return_path = hops.map(|_| reader.read_u64().map(SessionId)).collect::<Result<_, _>>()?;
+        let body = match message_type {
+            MessageType::Seek => QueryBody::Seek {
+                path: reader.read_path()?,
+                epoch: Epoch(reader.read_u64()?),
+                target: match reader.read_bool("is_group")? {
+                    true => SeekTarget::Group(reader.read_bounded("group", MAX_SEQ)?),
+                    false => SeekTarget::Age(reader.read_duration("age")?),
+                },
+            },
+            MessageType::Position => QueryBody::Position {
+                path: reader.read_path()?,
+                epoch: Epoch(reader.read_u64()?),
+                start: reader.read_join_point()?,
+                is_retained: reader.read_bool("is_retained")?,
+            },
+            MessageType::Recall => QueryBody::Recall {
+                prefix: reader.read_path()?,
+                max_age: reader.read_duration("max_age")?,
+                cursor: reader.read_varint()?,
+            },
+            _ => QueryBody::Tombstones {
+                entries: reader.read_list(read_tombstone)?,
+                next_cursor: reader.read_varint()?,
+                complete_age: reader.read_duration("complete_age")?,
+            },
+        };
+        Ok(Self { query_id, scope, return_path, body })
+    }
+}
+
+fn write_track(body: &mut Vec<u8>, path: &Path, epoch: Epoch) {
+    body.write_text(path.as_str());
+    body.write_u64(epoch.0);
+}
+
+fn read_tombstone(reader: &mut Reader<'_>) -> Result<Tombstone, WireError> {
+    Ok(Tombstone {
+        path: reader.read_path()?,
+        epoch: Epoch(reader.read_u64()?),
+        group_count: reader.read_varint()?,
+        end_age: reader.read_duration("end_age")?,
+    })
+}
