@@ -98,7 +98,12 @@ impl UpstreamSelector {
             let upstreams = Vec::from_iter(
                 upstreams.map(|(scope, upstream)| (scope.with_class(class), get_target(scope, *upstream))),
             );
-            self.upstreams.extend(upstreams);
+            for (scope, upstream) in upstreams {
+                self.upstreams.insert(scope, upstream);
+                if let Upstream::Session(session) = upstream {
+                    self.interests[session.into()].set_mode(scope, Some(Mode::Current));
+                }
+            }
         }
     }
 
