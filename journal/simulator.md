@@ -15,7 +15,7 @@ batch, which puts an edit between any two messages of a listing.
 **The scenario declares whether loss is allowed.** Deciding after the fact whether "a live path with
 enough capacity" existed would need a second model of routing and of the cache. Instead the generator
 builds five seeds in eight so that one does, and there any gap fails. The cost: in the other
-three, a gap is checked for exactness only.
+three, a gap was checked for exactness only. That hid real losses; see "Judging by the promises".
 
 **Liveness is checked continuously while the mesh is stable.** A check at the end alone would miss a
 stall that a later edit or expiry happens to clear.
@@ -107,3 +107,36 @@ The oracle excused such a relay by its configuration. With no excuse at all, one
 the relay was over its 256 KiB, and evicted the only copy of a group. That promise cannot be kept. Memory is
 bounded, and a publisher that waited until no subscriber could need a record would take one retention to exit.
 The excuse now begins only when the relay's `cache_bytes_evicted` is above 0.
+
+## Judging by the promises
+
+100,000 seeds passed while an outside check found lost tracks and repeated frames. The oracle had been
+fitted to the product: three of the corrections in "Where the simulator was wrong" (the isolated relay, the
+epoch passed over, the lost tail) describe what wire version 2 did, and nothing that physics forces.
+
+The oracle now records when each link worked and each process ran, and asks for each lost group whether a
+chain of links was up for long enough to carry it from a process that held it. The feared second model of
+routing was not needed: a live path is any chain, so a breadth-first search over the link history decides it.
+
+Version 2 (`bcebaca`) fails 2,104 of seeds 0 to 9,999. A seed stops at its first violation, so the rare kinds
+are undercounted. Version 2 has no ranks, which explains the three rows about them.
+
+| Violation | Seeds | Meaning |
+|---|---|---|
+| restart repeats frames | 522 | An epoch returns at the start of a group that was partly delivered |
+| live epoch is superseded needlessly | 482 | Rank |
+| live epoch is skipped | 330 | `TrackSkipped` for a source that may still be needed |
+| start skips required groups | 259 | Groups published more than 1 s after an edit are never mentioned |
+| lower rank is delivered | 177 | Rank |
+| unselected backup is forwarded | 156 | Rank |
+| needless loss | 63 | `lost` although a live path existed |
+| needless gap | 32 | A gap includes groups that had not expired |
+| duplicate bytes without a path change | 32 | In the one examined, a publisher's former origin sent its copy to a later join |
+| stall without a notice | 11 | |
+| required track is missed | 10 | |
+| epoch lost silently | 9 | |
+| event after a skip | 8 | |
+| ended epoch follows a later one | 4 | |
+| stalled source is delivered | 4 | |
+| start at an unwritten group | 3 | |
+| interruption without a fault | 1 | The oracle's mistake: it did not count the exit of a draining relay as a fault |

@@ -79,10 +79,17 @@ fn count_coverage(scenario: &Scenario, simulation: &Simulation) -> Counters {
             Observation::Subscriber(Event::TrackEnded { reason, .. }) => add_count("end", reason.into(), 1),
             Observation::Subscriber(Event::TrackInterrupted { .. }) => add_count("event", "interrupted", 1),
             Observation::Subscriber(Event::TrackSkipped { .. }) => add_count("event", "skipped", 1),
+            Observation::Subscriber(Event::PrefixGap { .. }) => add_count("event", "prefix_gap", 1),
+            Observation::Subscriber(Event::TrackStarted { frame: 1.., .. }) => {
+                add_count("event", "resumed_in_group", 1)
+            }
             Observation::Subscriber(Event::EditApplied { .. }) => add_count("event", "edit_applied", 1),
             Observation::Subscriber(Event::Frame(_)) => add_count("event", "frame", 1),
             _ => {}
         }
+    }
+    for (name, count) in simulation.oracle.get_excuse_counts() {
+        add_count("excuse", name, count);
     }
     for relay in simulation.world.iter_relays() {
         for (name, count) in simulation.world.get_metrics(relay).counters {

@@ -1,7 +1,7 @@
 //! A world with frame sources, checked by the oracle at every step.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use trackmesh_proto::{Timestamp, TrackHandle};
@@ -52,6 +52,9 @@ pub struct Simulation {
     sources: Vec<(TrackHandle, TrackPattern)>,
     due_frames: BinaryHeap<Reverse<(Timestamp, TrackId)>>,
     next_check_at: Timestamp,
+    frozen_publishers: BTreeSet<NodeId>,
+    /// For a publisher, the relay that crashes in the instant in which its flush succeeds.
+    pub(crate) crashes_after_flush: BTreeMap<NodeId, NodeId>,
 }
 
 impl Simulation {
@@ -63,6 +66,8 @@ impl Simulation {
             sources: Vec::new(),
             due_frames: BinaryHeap::new(),
             next_check_at: Timestamp::ZERO,
+            frozen_publishers: BTreeSet::new(),
+            crashes_after_flush: BTreeMap::new(),
         }
     }
 
@@ -85,7 +90,10 @@ impl Simulation {
         let (handle, now) = (result.expect("`path` is a track path"), self.world.now());
         let (name, epoch) = (self.world.get_name(publisher), handle.epoch());
         self.world.log_line(format_args!("{name} publishes {path} {epoch:?} {pattern:?}"));
-        let track = self.oracle.history.create_track(now, publisher, path, epoch);
+        let NodeConfig::Publisher(config) = self.world.get_config(publisher) else {
+            unreachable!("`publisher` has created a track")
+        };
+        let track = self.oracle.history.create_track(now, publisher, config, path, epoch);
         self.sources.push((handle, pattern));
         self.run_source(track);
         track
@@ -134,6 +142,15 @@ impl Simulation {
         }
     }
 
+    /// Sets whether the sources of `publisher` omit their frames, as a frozen encoder does. Its sessions stay open.
+    pub fn set_frozen(&mut self, publisher: NodeId, is_frozen: bool) {
+        if is_frozen {
+            self.frozen_publishers.insert(publisher);
+        } else {
+            self.frozen_publishers.remove(&publisher);
+        }
+    }
+
     /// Replaces the interest of a subscriber or a watcher with the union of `prefixes`.
     pub fn set_interest(&mut self, client: NodeId, prefixes: &[&str]) {
         self.world.log_line(format_args!("{} requests {prefixes:?}", self.world.get_name(client)));
@@ -155,21 +172,29 @@ impl Simulation {
 
     pub fn run_until(&mut self, deadline: Timestamp) -> CheckResult {
         self.check_observations()?;
-        while let Some(&Reverse((time, track))) = self.due_frames.peek()
-            && time <= deadline
-        {
+        loop {
+            let frame_time = self.due_frames.peek().map(|Reverse((time, _))| *time);
+            let sample_time =
+                self.oracle.has_traffic_checks().then_some(self.next_check_at.max(self.world.now()));
+            let Some(time) = frame_time.into_iter().chain(sample_time).min().filter(|time| *time <= deadline)
+            else {
+                return self.run_world_until(deadline);
+            };
             if time > self.world.now() {
                 self.run_world_until(time)?;
             }
-            self.due_frames.pop();
-            self.run_source(track);
+            if frame_time == Some(time)
+                && let Some(Reverse((_, track))) = self.due_frames.pop()
+            {
+                self.run_source(track);
+            }
             if time >= self.next_check_at {
                 self.next_check_at = time + CHECK_INTERVAL;
                 self.oracle.check_progress(&self.world)?;
+                self.oracle.check_traffic(&self.world)?;
                 mesh::check_cache_budgets(&self.world)?;
             }
         }
-        self.run_world_until(deadline)
     }
 
     /// Runs until `check` passes, trying every `interval`. Returns its error after `timeout`.
@@ -186,11 +211,23 @@ impl Simulation {
         check(&self.world)
     }
 
-    /// Passes unread observations to the oracle, which learns from them that a process has stopped.
+    /// Passes the script's faults and the unread observations to the oracle.
     pub fn check_observations(&mut self) -> CheckResult {
+        self.world.start_added_nodes();
+        self.oracle.record_network(&self.world);
+        self.drain_observations()
+    }
+
+    fn drain_observations(&mut self) -> CheckResult {
         while let Some((node, observation)) = self.world.poll_observation() {
             let result = self.oracle.check_observation(&self.world, node, &observation);
             result.map_err(|violation| violation.add_context(&self.world, node))?;
+            if let Observation::Flushed { .. } = observation
+                && let Some(relay) = self.crashes_after_flush.remove(&node)
+            {
+                self.oracle.record_evictions(&self.world);
+                self.world.crash_node(relay);
+            }
             self.observations.push((self.world.now(), node, observation));
         }
         Ok(())
@@ -198,7 +235,7 @@ impl Simulation {
 
     fn run_world_until(&mut self, deadline: Timestamp) -> CheckResult {
         while self.world.run_step(deadline) {
-            self.check_observations()?;
+            self.drain_observations()?;
         }
         Ok(())
     }
@@ -209,7 +246,9 @@ impl Simulation {
         if !publication.is_live() || frame_count >= pattern.max_frame_count {
             return;
         }
-        if self.world.is_running(publication.publisher) {
+        if self.world.is_running(publication.publisher)
+            && !self.frozen_publishers.contains(&publication.publisher)
+        {
             let is_group_start = frame_count % pattern.group_frames == 0;
             let byte_count = if is_group_start { pattern.keyframe_bytes } else { pattern.frame_bytes };
             self.write_frame(track, is_group_start, byte_count);

@@ -49,9 +49,3 @@ fn seed_determines_every_byte_and_its_time() {
         assert!(digests.insert(outcome.digest), "seed {seed} repeats an earlier seed");
     }
 }
-
-/// In this seed, a running epoch is announced between two ended ones, of which the older loses its route.
-#[test]
-fn running_epoch_does_not_wait_for_an_interrupted_one() {
-    assert_eq!(run_scenario(&Scenario::generate(61_233), false).result, Ok(()));
-}

@@ -1,14 +1,31 @@
 //! The safety of one track's events at one subscriber (P1, P4, D7, D8).
 
+use std::time::Duration;
+
 use trackmesh_proto::{EndReason, Frame, Gap, GapReason, Timestamp};
 
+use super::loss::Loss;
+use super::network::{Paths, subtract_duration};
+use super::source::SourceHistory;
 use super::{CheckResult, Context, Position, Publication};
+use crate::{NodeId, seconds};
+
+/// A group that starts more than this long after an edit is delivered or named in a gap.
+const JOIN_TIME: Duration = seconds(1);
+/// A stalled track has a frame or `TrackInterrupted` within this time, plus `path_delay`.
+const NOTICE_TIMEOUT: Duration = seconds(3);
 
 /// The latest span from `TrackStarted` to `TrackEnded` of one publication.
 #[derive(Debug)]
 pub(super) struct Delivery {
     pub path: String,
     pub started_at: Timestamp,
+    /// The time of the epoch's first `TrackStarted` since its path was covered.
+    pub first_started_at: Timestamp,
+    /// Since when the subscriber has needed the records: the edit, or the selection of this source.
+    pub required_since: Timestamp,
+    /// The time of the last start, frame or gap.
+    pub progress_at: Timestamp,
     pub first_group: u64,
     /// Every frame before this position has been delivered, reported lost or skipped by the start.
     pub cursor: Position,
@@ -16,10 +33,19 @@ pub(super) struct Delivery {
     pub end_reason: Option<EndReason>,
 }
 
+impl Delivery {
+    fn advance_cursor(&mut self, now: Timestamp, cursor: Position) {
+        (self.cursor, self.progress_at, self.interrupted_at) = (cursor, now, None);
+    }
+}
+
 /// One publication, as one subscriber is entitled to it.
+#[derive(Clone, Copy)]
 pub(super) struct Track<'a> {
     pub context: &'a Context<'a>,
     pub publication: &'a Publication,
+    pub subscriber: NodeId,
+    /// When the subscriber requested the edit since which the path has been covered.
     pub covered_since: Timestamp,
 }
 
@@ -30,50 +56,102 @@ impl std::fmt::Display for Track<'_> {
 }
 
 impl Track<'_> {
-    pub fn check_start(&self, previous: Option<&Delivery>, group: u64) -> CheckResult {
-        let newest_group = self.publication.frames.last().map_or(0, |frame| frame.position.group);
-        match previous.filter(|previous| previous.end_reason != Some(EndReason::Uncovered)) {
-            Some(previous) => {
-                let Delivery { cursor, end_reason, .. } = previous;
-                ensure!(*end_reason != Some(EndReason::Finished), "finished track restarts", "{self}");
-                ensure!(
-                    group >= cursor.group,
-                    "restart repeats groups",
-                    "{self} at {group} after {cursor:?}"
-                );
-                let next_group =
-                    self.publication.find_frame(*cursor).map_or(newest_group + 1, |next| next.position.group);
-                ensure!(
-                    *end_reason != Some(EndReason::Lost)
-                        || self.publication.is_overlapped
-                        || group <= next_group,
-                    "lost track returns without a gap",
-                    "{self} at group {group} after {cursor:?}"
-                );
-            }
-            _ if self.covered_since < self.publication.created_at && !self.may_be_passed_over() => {
-                ensure!(group == 0, "start skips required groups", "{self} starts at group {group}");
-            }
-            _ => {
-                ensure!(
-                    group <= newest_group,
-                    "start at an unwritten group",
-                    "{self} starts at group {group}"
-                );
-                let head = self.context.get_horizon().and_then(|horizon| self.publication.find_head(horizon));
-                let oldest_group = head.map_or(0, |frame| frame.position.group);
-                // No relay knows of a group whose first frame was lost before it reached the origin.
-                let (conditions, start) =
-                    (self.context.conditions, Position { group: oldest_group, index: 0 });
-                let written_at = self.publication.find_frame(start).map(|frame| frame.written_at);
-                let may_be_unknown = conditions.allows_loss && written_at < conditions.stable_since;
-                ensure!(
-                    group >= oldest_group || may_be_unknown || self.publication.is_overlapped,
-                    "start at a stale group",
-                    "{self} starts at group {group}, expected at least {oldest_group}"
-                );
-            }
+    pub fn get_source(&self) -> &SourceHistory {
+        self.context.history.get_source(self.publication)
+    }
+
+    pub fn get_paths(&self) -> Paths<'_> {
+        self.context.network.get_paths([self.publication.publisher, self.subscriber])
+    }
+
+    pub fn is_covered_from_start(&self) -> bool {
+        self.covered_since < self.publication.created_at
+    }
+
+    /// Returns the latest group at which a subscriber that has needed the track since `time` may start.
+    pub fn find_latest_join(&self, time: Timestamp) -> u64 {
+        let head =
+            self.publication.find_head(time + JOIN_TIME).filter(|_| time >= self.publication.created_at);
+        head.map_or(0, |frame| frame.position.group)
+    }
+
+    /// Checks a `TrackStarted` at `start`. `previous` is the epoch's last delivery since its path was covered.
+    pub fn check_start(&self, previous: Option<&Delivery>, start: Position) -> CheckResult<Delivery> {
+        let now = self.context.now;
+        let was_superseded =
+            previous.is_some_and(|previous| previous.end_reason == Some(EndReason::Superseded));
+        let was_unselected = was_superseded || self.may_be_unselected();
+        if let Some(Delivery { cursor, end_reason, .. }) = previous {
+            ensure!(*end_reason != Some(EndReason::Finished), "finished track restarts", "{self}");
+            ensure!(start >= *cursor, "restart repeats frames", "{self} at {start:?} after {cursor:?}");
+            let is_contiguous =
+                self.publication.find_frame(*cursor).is_none_or(|next| start <= next.position);
+            ensure!(
+                is_contiguous || was_unselected,
+                "lost track returns without a gap",
+                "{self} at {start:?} after {cursor:?}"
+            );
+        } else {
+            let latest_group = self.find_latest_join(self.covered_since);
+            ensure!(
+                start.group <= latest_group || was_unselected,
+                "start skips required groups",
+                "{self} starts at {start:?}, expected at most group {latest_group}"
+            );
+            self.check_join_is_recent(start.group)?;
         }
+        if previous.is_none_or(|previous| previous.cursor != start) {
+            let newest_group = self.publication.frames.last().map_or(0, |frame| frame.position.group);
+            ensure!(start.index == 0, "start inside a group", "{self} starts at {start:?}");
+            ensure!(start.group <= newest_group, "start at an unwritten group", "{self} starts at {start:?}");
+        }
+        let required_since = previous.map_or(self.covered_since, |previous| previous.required_since);
+        Ok(Delivery {
+            path: self.publication.path.clone(),
+            started_at: now,
+            first_started_at: previous.map_or(now, |previous| previous.first_started_at),
+            required_since: if was_unselected { now } else { required_since },
+            progress_at: now,
+            first_group: start.group,
+            cursor: start,
+            interrupted_at: None,
+            end_reason: None,
+        })
+    }
+
+    /// A join does not start before the group that was open at its edit.
+    fn check_join_is_recent(&self, group: u64) -> CheckResult {
+        let time = subtract_duration(self.covered_since, self.context.conditions.propagation_bound);
+        let Some(head) = self.publication.find_head(time).filter(|head| head.position.group > group) else {
+            return Ok(());
+        };
+        // No relay knows of a group whose first frame was lost before it reached the origin.
+        let start = self.publication.find_frame(Position { index: 0, ..head.position }).unwrap_or(head);
+        ensure!(
+            !self.get_paths().is_undisturbed(start.written_at..self.context.now),
+            "start at a stale group",
+            "{self} starts at group {group}, expected at least {}",
+            head.position.group
+        );
+        Ok(())
+    }
+
+    /// A track does not wait for a written frame, or for a stopped publisher, without a notice (P4).
+    pub fn check_stall_is_reported(&self, delivery: &Delivery) -> CheckResult {
+        let Context { now, network, conditions, .. } = *self.context;
+        let start = subtract_duration(now, NOTICE_TIMEOUT + conditions.path_delay);
+        if delivery.interrupted_at.is_some() || delivery.progress_at >= start {
+            return Ok(());
+        }
+        let next_frame = self.publication.find_frame(delivery.cursor);
+        let due_at = next_frame.map(|frame| frame.written_at).or(self.publication.stopped_at);
+        ensure!(
+            due_at.is_none_or(|time| time >= start)
+                || self.get_paths().has_slow_link(start..now)
+                || network.was_paused(self.subscriber, start..now),
+            "stall without a notice",
+            "{self} waits since {due_at:?} in {delivery:?}"
+        );
         Ok(())
     }
 
@@ -89,8 +167,7 @@ impl Track<'_> {
         );
         let is_intact = expected.is_some_and(|expected| expected.payload == frame.payload);
         ensure!(is_intact, "corrupt payload", "{self} {position:?} has {} bytes", frame.payload.len());
-        delivery.cursor = Position { index: position.index + 1, ..position };
-        delivery.interrupted_at = None;
+        delivery.advance_cursor(self.context.now, Position { index: position.index + 1, ..position });
         Ok(())
     }
 
@@ -110,43 +187,23 @@ impl Track<'_> {
             "required group is too large",
             "{gap:?} in {delivery:?}"
         );
-        // The group that a subscriber joins may be older than retention, and expires when it closes.
-        let conditions = self.context.conditions;
-        let is_expired_join = first_lost.written_at <= self.covered_since
-            && first_lost.written_at + conditions.retention <= self.context.now
-            && first_lost.position.group == gap.last_group;
-        ensure!(
-            conditions.allows_loss || self.publication.is_retained || is_expired_join,
-            "needless gap",
-            "{gap:?}"
-        );
-        delivery.cursor = Position { group: gap.last_group + 1, index: 0 };
-        delivery.interrupted_at = None;
+        let Delivery { required_since, .. } = *delivery;
+        let loss =
+            Loss { start: cursor, last_group: gap.last_group, required_since, gap_reason: Some(gap.reason) };
+        let position = self.find_avoidable_loss(&loss);
+        ensure!(position.is_none(), "needless gap", "{gap:?} includes {position:?}");
+        delivery.advance_cursor(self.context.now, Position { group: gap.last_group + 1, index: 0 });
         Ok(())
     }
 
     pub fn check_interruption(&self, delivery: &mut Delivery) -> CheckResult {
-        let is_justified = self.context.conditions.stable_since.is_none() || self.may_be_lost();
+        let Context { now, conditions, .. } = *self.context;
+        let start = subtract_duration(now, NOTICE_TIMEOUT + conditions.propagation_bound);
+        let is_justified = conditions.stable_since.is_none() && !self.get_paths().is_undisturbed(start..now)
+            || self.get_source().stopped_at.is_some()
+            || self.publication.is_finished && conditions.allows_loss;
         ensure!(is_justified, "interruption without a fault", "{self}");
-        delivery.interrupted_at = Some(self.context.now);
-        Ok(())
-    }
-
-    pub fn check_skip(&self) -> CheckResult {
-        // Another publisher's epoch takes another path, so it can be announced first (D10).
-        let Publication { created_at, publisher, .. } = *self.publication;
-        let is_overtaken = self.context.history.iter_epochs(&self.publication.path).any(|other| {
-            other.publisher != publisher
-                && other.stopped_at.unwrap_or(self.context.now)
-                    >= created_at + self.context.conditions.retention / 2
-                && (created_at..created_at + self.context.conditions.propagation_bound)
-                    .contains(&other.created_at)
-        });
-        let is_justified = self.publication.is_overlapped
-            || is_overtaken
-            || self.context.conditions.stable_since.is_none()
-            || self.may_be_lost();
-        ensure!(is_justified, "needless skip", "{self}");
+        delivery.interrupted_at = Some(now);
         Ok(())
     }
 
@@ -162,19 +219,19 @@ impl Track<'_> {
                     "{self} {delivery:?}"
                 );
             }
-            EndReason::Superseded => {
-                let epoch_count = self.context.history.iter_epochs(&self.publication.path).count();
-                ensure!(epoch_count > 1, "only epoch is superseded", "{self}");
-            }
+            EndReason::Superseded => self.check_superseded(delivery)?,
             EndReason::Lost => {
                 ensure!(delivery.interrupted_at.is_some(), "lost without an interruption", "{self}");
-                let is_complete =
-                    self.publication.is_detached() && self.publication.find_frame(delivery.cursor).is_none();
-                ensure!(
-                    self.context.conditions.allows_loss || self.publication.is_retained || is_complete,
-                    "needless loss",
-                    "{self}"
-                );
+                // Later groups may still arrive, after another `TrackStarted`.
+                let is_justified = match self.publication.find_frame(delivery.cursor) {
+                    Some(frame) => {
+                        let tail = Loss::from_tail(delivery.cursor, delivery.required_since);
+                        self.find_avoidable_loss(&Loss { last_group: frame.position.group, ..tail }).is_none()
+                            || self.context.conditions.allows_loss && !self.was_reachable()
+                    }
+                    None => self.get_source().stopped_at.is_some() || !self.was_reachable(),
+                };
+                ensure!(is_justified, "needless loss", "{self} {delivery:?}");
             }
             EndReason::Uncovered => {}
             _ => unreachable!("`reason` is {reason:?}, which has no match arm"),
@@ -182,17 +239,11 @@ impl Track<'_> {
         Ok(())
     }
 
-    /// Returns whether another epoch may have been delivered instead of this one for so long that
-    /// its first groups are no longer required (D10).
-    fn may_be_passed_over(&self) -> bool {
-        let Publication { is_overlapped, created_at, .. } = *self.publication;
-        is_overlapped && self.context.now > created_at + self.context.conditions.retention / 2
-    }
-
-    /// Returns whether the rest of the track may have ceased to exist.
-    fn may_be_lost(&self) -> bool {
-        self.publication.is_retained
-            || self.publication.is_detached()
-            || (self.publication.is_finished && self.context.conditions.allows_loss)
+    /// Returns whether a live path to the publisher existed within the last retention.
+    fn was_reachable(&self) -> bool {
+        let Context { now, conditions, .. } = *self.context;
+        let end = self.publication.stopped_at.map_or(now, |time| now.min(time + conditions.retention));
+        self.get_paths()
+            .can_transfer(subtract_duration(end, conditions.retention)..end, conditions.propagation_bound)
     }
 }

@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trackmesh_proto::limits::MAX_FRAME_BYTES;
-use trackmesh_proto::{Epoch, Timestamp};
+use trackmesh_proto::{ClientConfig, Epoch, Timestamp};
 
-use crate::NodeId;
+use super::source::SourceHistory;
+use crate::{NodeConfig, NodeId};
 
 /// Each payload is a slice of one random buffer. This many frames have distinct offsets in it.
 const OFFSET_COUNT: usize = 1 << 22;
 /// Odd, so that all offsets are used, and a later fragment rarely equals another frame's first.
 const OFFSET_STRIDE: usize = 61;
+/// An upper bound on the bytes that a cache stores for a frame in addition to its payload.
+const FRAME_OVERHEAD_BYTES: usize = 32;
 
 static PAYLOAD_BUFFER: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let mut buffer = vec![0; OFFSET_COUNT + MAX_FRAME_BYTES];
@@ -48,15 +51,34 @@ pub struct Publication {
     pub stopped_at: Option<Timestamp>,
     /// Whether the publisher ended the track.
     pub is_finished: bool,
-    /// The process that answers for the records: the publisher or, once that has flushed and stopped, its relay.
-    holder: Option<NodeId>,
-    /// Whether the holder stopped while it still retained records, perhaps their only copy.
-    pub is_retained: bool,
-    /// Whether another epoch of the path was live at the same time.
-    pub is_overlapped: bool,
+    /// The index of the publisher's process among all sources.
+    pub(super) source: usize,
+    source_rank: (u8, Duration),
+    track: TrackId,
 }
 
 impl Publication {
+    /// Returns whether this epoch is certain to rank above `other`. A random id orders sources of equal rank.
+    pub(super) fn outranks(&self, other: &Self) -> bool {
+        if self.source == other.source {
+            self.track > other.track
+        } else {
+            self.source_rank > other.source_rank
+        }
+    }
+
+    /// Iterates over the first frame at or after `position`, and the first frame of each later group.
+    pub(super) fn iter_group_remainders(&self, position: Position) -> impl Iterator<Item = &WrittenFrame> {
+        std::iter::successors(self.find_frame(position), |frame| {
+            self.find_frame(Position { group: frame.position.group + 1, index: 0 })
+        })
+    }
+
+    pub(super) fn count_group_bytes(&self, group: u64) -> usize {
+        let frames = self.frames.iter().filter(|frame| frame.position.group == group);
+        frames.map(|frame| frame.payload.len() + FRAME_OVERHEAD_BYTES).sum()
+    }
+
     pub fn is_live(&self) -> bool {
         self.stopped_at.is_none()
     }
@@ -83,7 +105,11 @@ pub struct History {
     publications: Vec<Publication>,
     by_epoch: FxHashMap<Epoch, TrackId>,
     by_path: BTreeMap<String, Vec<TrackId>>,
+    sources: Vec<SourceHistory>,
+    /// The index in `sources` of each publisher's current process.
+    running_sources: BTreeMap<NodeId, usize>,
     frame_count: usize,
+    byte_count: usize,
 }
 
 impl History {
@@ -95,6 +121,10 @@ impl History {
         Some(self.get_publication(*self.by_epoch.get(&epoch)?)).filter(|publication| publication.path == path)
     }
 
+    pub(super) fn iter_publications(&self) -> impl Iterator<Item = &Publication> {
+        self.publications.iter()
+    }
+
     pub(super) fn iter_paths(&self) -> impl Iterator<Item = &str> {
         self.by_path.keys().map(String::as_str)
     }
@@ -104,16 +134,35 @@ impl History {
         self.by_path.get(path).into_iter().flatten().map(|track| self.get_publication(*track))
     }
 
-    pub fn create_track(&mut self, now: Timestamp, publisher: NodeId, path: &str, epoch: Epoch) -> TrackId {
+    /// Returns whether everything written could fill the cache of a node, with any allocation overhead.
+    pub(super) fn may_exceed_cache(&self, config: &NodeConfig) -> bool {
+        const MAX_OVERHEAD_FACTOR: usize = 16;
+        let limits = match config {
+            NodeConfig::Relay(config) => &config.limits,
+            NodeConfig::Subscriber(config) => &config.limits,
+            _ => return false,
+        };
+        self.byte_count * MAX_OVERHEAD_FACTOR > limits.cache_bytes
+    }
+
+    pub(super) fn get_source(&self, publication: &Publication) -> &SourceHistory {
+        &self.sources[publication.source]
+    }
+
+    pub fn create_track(
+        &mut self,
+        now: Timestamp,
+        publisher: NodeId,
+        config: &ClientConfig,
+        path: &str,
+        epoch: Epoch,
+    ) -> TrackId {
         let track = TrackId(self.publications.len());
-        let tracks = self.by_path.entry(path.into()).or_default();
-        let mut is_overlapped = false;
-        for other in tracks.iter() {
-            let other = &mut self.publications[other.0];
-            other.is_overlapped |= other.is_live();
-            is_overlapped |= other.is_live();
-        }
-        tracks.push(track);
+        let source = *self.running_sources.entry(publisher).or_insert_with(|| {
+            self.sources.push(SourceHistory::new(now, config));
+            self.sources.len() - 1
+        });
+        self.by_path.entry(path.into()).or_default().push(track);
         assert!(self.by_epoch.insert(epoch, track).is_none(), "epoch {epoch} is used twice");
         self.publications.push(Publication {
             path: path.into(),
@@ -123,9 +172,9 @@ impl History {
             frames: Vec::new(),
             stopped_at: None,
             is_finished: false,
-            holder: Some(publisher),
-            is_retained: false,
-            is_overlapped,
+            source,
+            source_rank: self.sources[source].rank,
+            track,
         });
         track
     }
@@ -140,6 +189,8 @@ impl History {
     ) -> &'static [u8] {
         let payload = &PAYLOAD_BUFFER[self.frame_count * OFFSET_STRIDE % OFFSET_COUNT..][..byte_count];
         self.frame_count += 1;
+        self.byte_count += byte_count + FRAME_OVERHEAD_BYTES;
+        self.sources[self.publications[track.0].source].record_write(now, byte_count + FRAME_OVERHEAD_BYTES);
         let frames = &mut self.publications[track.0].frames;
         let position = match frames.last().map(|frame| frame.position) {
             None => Position::default(),
@@ -155,18 +206,18 @@ impl History {
         self.publications[track.0].is_finished = true;
     }
 
-    /// Makes `relay` the holder of the records of `publisher`, which is about to stop.
-    pub(super) fn transfer_publications(&mut self, now: Timestamp, publisher: NodeId, relay: NodeId) {
-        for publication in self.publications.iter_mut().filter(|entry| entry.holder == Some(publisher)) {
-            publication.stopped_at.get_or_insert(now);
-            publication.holder = Some(relay);
+    /// Records that the flush of `publisher`, which is about to stop, has succeeded.
+    pub(super) fn record_flush(&mut self, publisher: NodeId) {
+        if let Some(source) = self.running_sources.get(&publisher) {
+            self.sources[*source].is_flushed = true;
         }
     }
 
-    pub(super) fn stop_holder(&mut self, now: Timestamp, node: NodeId, retention: Duration) {
-        for publication in self.publications.iter_mut().filter(|entry| entry.holder == Some(node)) {
-            publication.is_retained = *publication.stopped_at.get_or_insert(now) + retention > now;
-            publication.holder = None;
+    pub(super) fn record_stop(&mut self, now: Timestamp, node: NodeId) {
+        let Some(source) = self.running_sources.remove(&node) else { return };
+        self.sources[source].stopped_at = Some(now);
+        for publication in self.publications.iter_mut().filter(|entry| entry.source == source) {
+            publication.stopped_at.get_or_insert(now);
         }
     }
 }

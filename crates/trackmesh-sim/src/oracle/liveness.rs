@@ -1,9 +1,15 @@
 //! What a subscriber must have received on a stable mesh (P1, E2, E5, D6, D8).
 
+use std::time::Duration;
+
 use trackmesh_proto::{EndReason, Timestamp};
 
-use super::{CheckResult, Context, Publication, SubscriberModel};
-use crate::{millis, seconds};
+use super::delivery::Track;
+use super::{CheckResult, Context, Position, Publication, SubscriberModel, is_within};
+use crate::seconds;
+
+/// An origin that does not return is reported with `PrefixGap` within this time.
+const LOST_ORIGIN_TIMEOUT: Duration = seconds(60);
 
 impl SubscriberModel {
     /// Checks that every edit and every record from before `horizon` has taken effect.
@@ -14,56 +20,79 @@ impl SubscriberModel {
         for (prefix, added_at) in &self.prefixes {
             ensure!(added_at.is_none_or(|time| time > horizon), "prefix is not synced", "{prefix}");
         }
+        for track in self.iter_unreported_tracks(context) {
+            ensure!(get_report_deadline(&track) >= horizon, "epoch lost silently", "{track}");
+        }
         for path in context.history.iter_paths() {
             let Some(covered_since) = self.coverage.get_start(path).filter(|time| *time <= horizon) else {
                 continue;
             };
-            let mut epochs = context.history.iter_epochs(path);
-            for epoch in epochs.clone().filter(|epoch| is_required(context, covered_since, epoch)) {
-                self.check_epoch_is_reported(context, horizon, epoch)?;
-            }
+            let epochs = context.history.iter_epochs(path);
             if epochs.clone().any(|epoch| epoch.stopped_at.unwrap_or(epoch.created_at) > horizon) {
                 continue;
             }
             let active = epochs.clone().find(|epoch| self.active_epochs.get(path) == Some(&epoch.epoch));
             let mut live_epochs = epochs.clone().filter(|epoch| epoch.is_live()).peekable();
             if live_epochs.peek().is_none() {
-                let newest = epochs.next_back().expect("a path has a publication");
                 self.check_stopped_path(context, horizon, active)?;
-                self.check_owed_track(context, covered_since, newest)?;
+                for publication in
+                    epochs.filter(|epoch| active.is_none_or(|active| active.epoch == epoch.epoch))
+                {
+                    self.check_stopped_epoch(&Track {
+                        context,
+                        publication,
+                        subscriber: self.node,
+                        covered_since,
+                    })?;
+                }
             } else if live_epochs.all(|epoch| epoch.find_head(horizon).is_some()) {
-                self.check_live_path(horizon, path, active)?;
-                self.check_epoch_choice(context, horizon, path)?;
+                self.check_live_path(context, horizon, path, active)?;
             }
         }
         Ok(())
     }
 
-    fn check_live_path(&self, horizon: Timestamp, path: &str, active: Option<&Publication>) -> CheckResult {
+    /// Checks that no started track has stalled without a notice. This holds during faults too.
+    pub fn check_stalls(&self, context: &Context) -> CheckResult {
+        self.active_epochs.iter().try_for_each(|(path, epoch)| {
+            let publication = context.history.find_publication(path, *epoch).expect("an active epoch exists");
+            self.get_track(context, publication).check_stall_is_reported(&self.deliveries[epoch])
+        })
+    }
+
+    /// Iterates over the stopped epochs that began while covered, and that an event has yet to name (P4).
+    pub fn iter_unreported_tracks<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = Track<'a>> {
+        let is_reported = |Publication { path, epoch, created_at, .. }: &Publication| {
+            self.deliveries.contains_key(epoch)
+                || self.skipped_epochs.contains_key(epoch)
+                || self.prefix_gaps.iter().any(|(prefix, time)| is_within(path, prefix) && time >= created_at)
+        };
+        let publications = context.history.iter_publications();
+        let unreported = publications.filter(move |epoch| !epoch.is_live() && !is_reported(epoch));
+        unreported.map(|publication| self.get_track(context, publication)).filter(|track| {
+            track.is_covered_from_start()
+                && track.publication.frames.first().is_some_and(|frame| {
+                    track.has_surviving_witness(frame) || track.was_deliverable(frame, track.covered_since)
+                })
+        })
+    }
+
+    fn check_live_path(
+        &self,
+        context: &Context,
+        horizon: Timestamp,
+        path: &str,
+        active: Option<&Publication>,
+    ) -> CheckResult {
         let active = active.filter(|publication| publication.is_live());
         ensure!(active.is_some(), "live track is not started", "{path}");
         let active = active.expect("checked above");
         let delivery = &self.deliveries[&active.epoch];
         // A change of epoch can happen at any time, and the new one then needs time to catch up.
-        let is_catching_up = active.is_overlapped && delivery.started_at > horizon;
+        let is_catching_up = context.history.iter_epochs(path).count() > 1 && delivery.started_at > horizon;
         let is_current = active.find_frame(delivery.cursor).is_none_or(|frame| frame.written_at > horizon);
         ensure!(is_current || is_catching_up, "track is stalled", "{path} {:?} {delivery:?}", active.epoch);
-        Ok(())
-    }
-
-    /// The youngest epoch is delivered unless it falls silent (D10). A fault that delays an
-    /// announcement distorts the age in it, so this holds only on a mesh that has had none.
-    fn check_epoch_choice(&self, context: &Context, horizon: Timestamp, path: &str) -> CheckResult {
-        let mut epochs = context.history.iter_epochs(path).rev();
-        let (Some(youngest), Some(previous)) = (epochs.next(), epochs.next()) else { return Ok(()) };
-        let times = youngest.frames.iter().map(|frame| frame.written_at).chain([context.now]);
-        let is_due = context.conditions.stable_since == Some(Timestamp::ZERO)
-            && youngest.is_live()
-            && previous.created_at + seconds(1) < youngest.created_at
-            && youngest.created_at + seconds(1) < horizon
-            && times.clone().zip(times.skip(1)).all(|(earlier, later)| later < earlier + millis(500));
-        ensure!(!is_due || self.active_epochs[path] == youngest.epoch, "older epoch is delivered", "{path}");
-        Ok(())
+        self.get_track(context, active).check_selection(horizon)
     }
 
     /// A track without a publisher has ended, or was interrupted less than one retention ago.
@@ -81,49 +110,49 @@ impl SubscriberModel {
         Ok(())
     }
 
-    /// A required epoch has an event by the time that it expires, even if another preempts it (P4).
-    fn check_epoch_is_reported(
-        &self,
-        context: &Context,
-        horizon: Timestamp,
-        track: &Publication,
-    ) -> CheckResult {
-        let Publication { path, epoch, stopped_at, .. } = track;
-        let is_expired = stopped_at.is_some_and(|time| time + context.conditions.retention < horizon);
-        let is_reported = self.deliveries.contains_key(epoch) || self.skipped_epochs.contains(epoch);
-        ensure!(!is_expired || is_reported, "epoch lost silently", "{path} {epoch:?}");
-        Ok(())
-    }
-
-    /// A track that was covered for its whole life arrives, however short it was (D6, D7).
-    fn check_owed_track(
-        &self,
-        context: &Context,
-        covered_since: Timestamp,
-        track: &Publication,
-    ) -> CheckResult {
-        let is_required = is_required(context, covered_since, track) && !track.is_overlapped;
-        let delivery = self.deliveries.get(&track.epoch);
-        let is_delivered = delivery.is_some_and(|delivery| {
-            if track.is_finished {
-                delivery.end_reason == Some(EndReason::Finished)
-            } else {
-                track.find_frame(delivery.cursor).is_none()
+    /// Every group that a live path could carry has arrived, however short the epoch was, and also after `lost`.
+    fn check_stopped_epoch(&self, track: &Track) -> CheckResult {
+        let Publication { epoch, created_at, .. } = track.publication;
+        let (cursor, required_since) = match self.deliveries.get(epoch) {
+            Some(delivery) if delivery.end_reason.is_none_or(|reason| reason == EndReason::Lost) => {
+                (delivery.cursor, delivery.required_since)
             }
-        });
+            None if !self.skipped_epochs.contains_key(epoch) => {
+                let group =
+                    track.find_latest_join(track.covered_since) + u64::from(!track.is_covered_from_start());
+                (Position { group, index: 0 }, track.covered_since)
+            }
+            // The event that ended or skipped the epoch has been checked.
+            _ => return Ok(()),
+        };
+        let mut frames = track.publication.iter_group_remainders(cursor);
+        let Some(frame) = frames.find(|frame| track.was_deliverable(frame, required_since)) else {
+            return Ok(());
+        };
+        let has_successor = self
+            .list_started_epochs(track)
+            .iter()
+            .any(|(other, _)| other.source != track.publication.source && other.created_at >= *created_at);
         ensure!(
-            !is_required || is_delivered,
+            has_successor || track.may_be_unselected(),
             "required track is missed",
-            "{} {:?} {delivery:?}",
-            track.path,
-            track.epoch
+            "{track} lacks {:?}",
+            frame.position
         );
         Ok(())
     }
 }
 
-/// Returns whether `track` was covered from its start, and the mesh must have been able to supply it.
-fn is_required(context: &Context, covered_since: Timestamp, track: &Publication) -> bool {
-    covered_since < track.created_at
-        && !(track.is_retained || track.frames.is_empty() || context.conditions.allows_loss)
+/// Returns when the stopped `track` must have been named: when it expires, or when its lost origin is forgotten.
+fn get_report_deadline(track: &Track) -> Timestamp {
+    let Context { now, network, conditions, .. } = *track.context;
+    let Publication { publisher, created_at, stopped_at, .. } = *track.publication;
+    let mut lifetimes =
+        network.iter_relays(publisher).flat_map(|relay| network.iter_lifetimes(relay, created_at..now));
+    let timeout = if lifetimes.any(|lifetime| lifetime.end <= now) {
+        LOST_ORIGIN_TIMEOUT
+    } else {
+        conditions.retention
+    };
+    stopped_at.max(conditions.stable_since).unwrap_or(now) + timeout
 }

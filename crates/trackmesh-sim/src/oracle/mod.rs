@@ -15,19 +15,28 @@ mod coverage;
 mod delivery;
 mod history;
 mod liveness;
+mod loss;
 pub mod mesh;
+mod network;
+mod selection;
+mod source;
 mod subscriber;
+mod traffic;
 mod watcher;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trackmesh_proto::{CloseCode, Event, SessionEvent, Timers, Timestamp};
+use trackmesh_proto::{CloseCode, EndReason, Event, SessionEvent, Timers, Timestamp};
 
 use crate::{NodeId, Observation, World};
 pub use coverage::{is_within, remove_nested};
 pub use history::{History, Position, Publication, TrackId, WrittenFrame};
+use network::Network;
 use subscriber::SubscriberModel;
+pub use traffic::STOP_BOUND;
+use traffic::TrafficMonitor;
 use watcher::WatcherModel;
 
 /// A broken promise. Failures with equal `kind` are reported together.
@@ -51,12 +60,16 @@ pub type CheckResult<T = ()> = Result<T, Violation>;
 /// What a script guarantees about its run, which determines the promises that apply.
 #[derive(Clone, Debug)]
 pub struct Conditions {
-    /// Whether a fault, an overload or a limit may justify a gap or a lost track.
+    /// Whether a break, an overload or a limit may be severe enough for a loss. Each lost group still needs a cause.
     pub allows_loss: bool,
     /// When the mesh had recovered from the last fault; `None` while there are faults.
     pub stable_since: Option<Timestamp>,
     /// How long a stable mesh may take to deliver a new track or to apply an edit.
     pub propagation_bound: Duration,
+    /// The longest time that a message takes from one client to another, without a fault.
+    pub path_delay: Duration,
+    /// A link with at least this capacity carries every track, and excuses no loss.
+    pub sufficient_bytes_per_second: u64,
     /// The retention of every node.
     pub retention: Duration,
     /// Close codes that the script provokes deliberately.
@@ -70,6 +83,8 @@ impl Default for Conditions {
             allows_loss: false,
             stable_since: Some(Timestamp::ZERO),
             propagation_bound: Duration::from_millis(1500),
+            path_delay: Duration::from_millis(500),
+            sufficient_bytes_per_second: u64::MAX,
             retention: Timers::default().retention,
             expected_close_codes: Vec::new(),
         }
@@ -79,8 +94,27 @@ impl Default for Conditions {
 /// What a client's model needs to judge one event.
 struct Context<'a> {
     now: Timestamp,
+    world: &'a World,
     history: &'a History,
+    network: &'a Network,
     conditions: &'a Conditions,
+    evicting_nodes: &'a BTreeSet<NodeId>,
+    excuse_counts: &'a RefCell<BTreeMap<&'static str, u64>>,
+}
+
+/// Builds a [`Context`] that borrows none of the models of `$oracle`.
+macro_rules! build_context {
+    ($oracle:ident, $world:ident) => {
+        Context {
+            now: $world.now(),
+            world: $world,
+            history: &$oracle.history,
+            network: &$oracle.network,
+            conditions: &$oracle.conditions,
+            evicting_nodes: &$oracle.evicting_nodes,
+            excuse_counts: &$oracle.excuse_counts,
+        }
+    };
 }
 
 impl Context<'_> {
@@ -97,20 +131,43 @@ impl Context<'_> {
 pub struct Oracle {
     pub conditions: Conditions,
     pub history: History,
-    /// The relays that hold the records of a publisher that has flushed and stopped.
-    holder_relays: BTreeSet<NodeId>,
+    network: Network,
+    /// The nodes that have evicted a record to stay within their cache budget.
+    evicting_nodes: BTreeSet<NodeId>,
+    excuse_counts: RefCell<BTreeMap<&'static str, u64>>,
+    traffic_monitor: Option<TrafficMonitor>,
     subscribers: BTreeMap<NodeId, SubscriberModel>,
     watchers: BTreeMap<NodeId, WatcherModel>,
 }
 
 impl Oracle {
+    /// Sets whether [`Self::check_traffic`] samples the relays. Every edit must then be recorded.
+    pub fn set_traffic_checks(&mut self, is_enabled: bool) {
+        self.traffic_monitor = is_enabled.then(TrafficMonitor::default);
+    }
+
+    pub fn has_traffic_checks(&self) -> bool {
+        self.traffic_monitor.is_some()
+    }
+
+    /// Returns how many lost groups each physical limit has excused.
+    pub fn get_excuse_counts(&self) -> BTreeMap<&'static str, u64> {
+        self.excuse_counts.borrow().clone()
+    }
+
+    /// Records the faults and repairs since the last call, as having happened now.
+    pub fn record_network(&mut self, world: &World) {
+        self.network.record_state(world, &self.conditions);
+    }
+
     /// Records that `subscriber` has requested the union of `prefixes`.
     pub fn record_edit(&mut self, now: Timestamp, subscriber: NodeId, prefixes: &[impl AsRef<str>]) {
-        self.subscribers
-            .entry(subscriber)
-            .or_default()
-            .pending_edits
-            .push_back((now, remove_nested(prefixes)));
+        let prefixes = remove_nested(prefixes);
+        if let Some(monitor) = &mut self.traffic_monitor {
+            monitor.record_interest(now, subscriber, prefixes.clone());
+        }
+        let model = self.subscribers.entry(subscriber).or_insert_with(|| SubscriberModel::new(subscriber));
+        model.pending_edits.push_back((now, prefixes));
     }
 
     /// Records that `watcher` has requested the union of `prefixes`.
@@ -125,27 +182,42 @@ impl Oracle {
         node: NodeId,
         observation: &Observation,
     ) -> CheckResult {
-        if !matches!(observation, Observation::Subscriber(Event::Frame(_))) {
-            self.release_evicted_publications(world);
+        if let Observation::Subscriber(
+            Event::Gap(_)
+            | Event::TrackSkipped { .. }
+            | Event::TrackEnded { reason: EndReason::Lost | EndReason::Superseded, .. },
+        ) = observation
+        {
+            self.record_evictions(world);
         }
-        let now = world.now();
-        let context = Context { now, history: &self.history, conditions: &self.conditions };
+        let (now, context) = (world.now(), build_context!(self, world));
         match observation {
-            Observation::Subscriber(event) => {
-                self.subscribers.entry(node).or_default().check_event(&context, event)
-            }
+            Observation::Subscriber(event) => self
+                .subscribers
+                .entry(node)
+                .or_insert_with(|| SubscriberModel::new(node))
+                .check_event(&context, event),
             Observation::Watcher(event) => {
                 self.watchers.entry(node).or_default().check_event(&context, event)
             }
-            Observation::Session(event) => self.check_session_event(event),
-            Observation::Flushed(relay) => {
-                self.history.transfer_publications(now, node, *relay);
-                self.holder_relays.insert(*relay);
-                self.release_evicted_publications(world);
+            Observation::Session(event) => {
+                if let Some(peer) = world.find_reset_peer(event) {
+                    self.network.record_reset(now, [node, peer]);
+                    self.record_network(world);
+                }
+                self.check_session_event(event)
+            }
+            Observation::Flushed { .. } => {
+                self.history.record_flush(node);
                 Ok(())
             }
             Observation::Stopped => {
-                self.history.stop_holder(now, node, self.conditions.retention);
+                self.history.record_stop(now, node);
+                self.network.record_stop(now, node);
+                self.record_network(world);
+                if let Some(monitor) = &mut self.traffic_monitor {
+                    monitor.record_interest(now, node, BTreeSet::new());
+                }
                 self.subscribers.remove(&node);
                 self.watchers.remove(&node);
                 Ok(())
@@ -153,10 +225,14 @@ impl Oracle {
         }
     }
 
-    /// Checks that everything older than `propagation_bound` has arrived, if the mesh is stable.
+    /// Checks that stalls are reported and, if the mesh is stable, that everything older than
+    /// `propagation_bound` has arrived.
     pub fn check_progress(&mut self, world: &World) -> CheckResult {
-        self.release_evicted_publications(world);
-        let context = Context { now: world.now(), history: &self.history, conditions: &self.conditions };
+        self.record_evictions(world);
+        let context = build_context!(self, world);
+        for (node, model) in &self.subscribers {
+            model.check_stalls(&context).map_err(|error| error.add_context(world, *node))?;
+        }
         let Some(horizon) = context.get_horizon() else { return Ok(()) };
         for (node, model) in &self.subscribers {
             model.check_progress(&context, horizon).map_err(|error| error.add_context(world, *node))?;
@@ -167,14 +243,28 @@ impl Oracle {
         Ok(())
     }
 
-    /// The cache budget always wins (D1), even over the only copy of a record. A relay therefore
-    /// answers for a flushed publisher's records until it has been over budget.
-    fn release_evicted_publications(&mut self, world: &World) {
+    /// Checks P3 and P6 for the time since the last call, if traffic checks are enabled.
+    pub fn check_traffic(&mut self, world: &World) -> CheckResult {
+        let context = build_context!(self, world);
+        self.traffic_monitor.as_mut().map_or(Ok(()), |monitor| monitor.check_sample(&context))
+    }
+
+    /// Returns whether a subscriber still awaits the event that names a stopped epoch.
+    pub fn has_unreported_epochs(&self, world: &World) -> bool {
+        let context = build_context!(self, world);
+        self.subscribers.values().any(|model| model.iter_unreported_tracks(&context).next().is_some())
+    }
+
+    /// Records which nodes have evicted records. A process that stops takes its counters with it.
+    pub fn record_evictions(&mut self, world: &World) {
         let has_evicted =
-            |relay: &NodeId| world.get_metrics(*relay).counters.get("cache_bytes_evicted") > Some(&0);
-        for relay in self.holder_relays.extract_if(.., has_evicted) {
-            self.history.stop_holder(world.now(), relay, self.conditions.retention);
-        }
+            |node: &NodeId| world.get_metrics(*node).counters.get("cache_bytes_evicted") > Some(&0);
+        self.evicting_nodes.extend(
+            world
+                .iter_nodes()
+                .filter(|node| self.history.may_exceed_cache(world.get_config(*node)))
+                .filter(has_evicted),
+        );
     }
 
     /// No legal race closes a session (E4).

@@ -7,23 +7,56 @@ use trackmesh_proto::{EndReason, Epoch, Event, Frame, Gap, PrefixSet, Timestamp}
 
 use super::coverage::Coverage;
 use super::delivery::{Delivery, Track};
-use super::{CheckResult, Context, Position, is_within};
+use super::{CheckResult, Context, Position, Publication, is_within};
+use crate::NodeId;
 
-#[derive(Default)]
 pub(super) struct SubscriberModel {
+    pub node: NodeId,
     /// The requested sets that await their `EditApplied`, each with the time of its request.
     pub pending_edits: VecDeque<(Timestamp, BTreeSet<String>)>,
     pub applied_edit_count: u64,
     /// The set in force. Each prefix that is not yet synced has the time at which it was added.
     pub prefixes: BTreeMap<String, Option<Timestamp>>,
+    /// The coverage of the set in force, by the times at which its edits were requested.
     pub coverage: Coverage,
     pub deliveries: FxHashMap<Epoch, Delivery>,
     /// The epoch between `TrackStarted` and `TrackEnded`, for each path that has one.
     pub active_epochs: BTreeMap<String, Epoch>,
-    pub skipped_epochs: BTreeSet<Epoch>,
+    /// The path of each epoch that was skipped since that path was covered.
+    pub skipped_epochs: BTreeMap<Epoch, String>,
+    /// The time of the last `PrefixGap` of each prefix.
+    pub prefix_gaps: BTreeMap<String, Timestamp>,
 }
 
 impl SubscriberModel {
+    pub fn new(node: NodeId) -> Self {
+        let (pending_edits, applied_edit_count, prefixes, coverage) = Default::default();
+        let (deliveries, active_epochs, skipped_epochs, prefix_gaps) = Default::default();
+        Self {
+            node,
+            pending_edits,
+            applied_edit_count,
+            prefixes,
+            coverage,
+            deliveries,
+            active_epochs,
+            skipped_epochs,
+            prefix_gaps,
+        }
+    }
+
+    pub fn get_track<'a>(&self, context: &'a Context, publication: &'a Publication) -> Track<'a> {
+        let covered_since = self.coverage.get_start(&publication.path).unwrap_or(Timestamp::MAX);
+        Track { context, publication, subscriber: self.node, covered_since }
+    }
+
+    /// Lists the other epochs of the path of `track` that have started since that path was covered.
+    pub fn list_started_epochs<'a>(&'a self, track: &Track<'a>) -> Vec<(&'a Publication, &'a Delivery)> {
+        let epochs = track.context.history.iter_epochs(&track.publication.path);
+        let others = epochs.filter(|other| other.epoch != track.publication.epoch);
+        others.filter_map(|other| Some((other, self.deliveries.get(&other.epoch)?))).collect()
+    }
+
     pub fn check_event(&mut self, context: &Context, event: &Event) -> CheckResult {
         #[deny(clippy::wildcard_enum_match_arm)]
         let (path, epoch) = match event {
@@ -31,6 +64,7 @@ impl SubscriberModel {
                 return self.check_edit(context, *edit_id, prefixes);
             }
             Event::Synced { prefix, .. } => return self.check_synced(context, prefix.as_str()),
+            Event::PrefixGap { prefix, .. } => return self.check_prefix_gap(context, prefix.as_str()),
             Event::TrackStarted { track, epoch, .. }
             | Event::Frame(Frame { track, epoch, .. })
             | Event::Gap(Gap { track, epoch, .. })
@@ -46,40 +80,37 @@ impl SubscriberModel {
         let covered_since = self.coverage.get_start(path);
         ensure!(covered_since.is_some() || is_uncovered_end, "event outside the interest", "{path} {epoch}");
         ensure!(covered_since.is_none() || !is_uncovered_end, "covered track ends as uncovered", "{event:?}");
-        let track = Track { context, publication, covered_since: covered_since.unwrap_or(Timestamp::MAX) };
+        let track = self.get_track(context, publication);
 
+        ensure!(!self.skipped_epochs.contains_key(&epoch), "event after a skip", "{event:?}");
         if let Event::TrackSkipped { .. } = event {
             let delivery = self.deliveries.get(&epoch);
-            let is_unstarted =
-                delivery.is_none_or(|delivery| delivery.end_reason == Some(EndReason::Uncovered));
-            ensure!(is_unstarted, "started epoch is skipped", "{event:?} after {delivery:?}");
-            self.skipped_epochs.insert(epoch);
-            return track.check_skip();
+            ensure!(delivery.is_none(), "started epoch is skipped", "{event:?} after {delivery:?}");
+            self.skipped_epochs.insert(epoch, path.into());
+            return track.check_skip(&self.list_started_epochs(&track));
         }
-        if let Event::TrackStarted { group, .. } = *event {
+        if let Event::TrackStarted { group, frame, .. } = *event {
             let other_epoch = self.active_epochs.insert(path.into(), epoch);
             ensure!(other_epoch.is_none(), "epochs interleave", "{event:?} while {other_epoch:?} is active");
-            track.check_start(self.deliveries.get(&epoch), group)?;
-            let cursor = Position { group, index: 0 };
-            let delivery = Delivery {
-                path: path.into(),
-                started_at: context.now,
-                first_group: group,
-                cursor,
-                interrupted_at: None,
-                end_reason: None,
-            };
+            track.check_epoch_order(&self.list_started_epochs(&track))?;
+            let delivery =
+                track.check_start(self.deliveries.get(&epoch), Position { group, index: frame })?;
             self.deliveries.insert(epoch, delivery);
             return Ok(());
         }
         ensure!(self.active_epochs.get(path) == Some(&epoch), "event without a start", "{path} {epoch}");
         let delivery = self.deliveries.get_mut(&epoch).expect("an active epoch has a delivery");
+        track.check_stall_is_reported(delivery)?;
         match event {
             Event::Frame(frame) => track.check_frame(delivery, frame),
             Event::Gap(gap) => track.check_gap(delivery, gap),
             Event::TrackEnded { reason, .. } => {
                 self.active_epochs.remove(path);
-                track.check_end(delivery, *reason)
+                track.check_end(delivery, *reason)?;
+                if is_uncovered_end {
+                    self.deliveries.remove(&epoch);
+                }
+                Ok(())
             }
             _ => track.check_interruption(delivery),
         }
@@ -89,14 +120,15 @@ impl SubscriberModel {
         self.check_uncovered_tracks_ended()?;
         self.applied_edit_count += 1;
         let prefixes: BTreeSet<String> = prefixes.iter().map(ToString::to_string).collect();
-        let expected = self.pending_edits.pop_front().map(|(_, prefixes)| prefixes);
+        let (requested_at, expected) = self.pending_edits.pop_front().unzip();
         ensure!(
             edit_id == Some(self.applied_edit_count) && expected.as_ref() == Some(&prefixes),
             "wrong edit applied",
             "edit {edit_id:?} has {prefixes:?}, expected edit {} with {expected:?}",
             self.applied_edit_count
         );
-        self.coverage.replace_prefixes(context.now, &prefixes);
+        self.coverage.replace_prefixes(requested_at.expect("checked above"), &prefixes);
+        self.skipped_epochs.retain(|_, path| self.coverage.get_start(path).is_some());
         self.deliveries.retain(|_, delivery| {
             delivery.end_reason.is_none() || self.coverage.get_start(&delivery.path).is_some()
         });
@@ -113,16 +145,31 @@ impl SubscriberModel {
         Ok(())
     }
 
+    fn check_prefix_gap(&mut self, context: &Context, prefix: &str) -> CheckResult {
+        let is_covered = self.coverage.get_start(prefix).is_some();
+        ensure!(is_covered, "prefix gap outside the interest", "{prefix}");
+        let run = Timestamp::ZERO..Timestamp::MAX;
+        let has_fault = context.world.iter_nodes().any(|node| {
+            let paths = context.network.get_paths([node, self.node]);
+            paths.iter_failed_links(run.clone()).next().is_some() || paths.has_slow_link(run.clone())
+        });
+        ensure!(has_fault, "prefix gap without a fault", "{prefix}");
+        self.prefix_gaps.insert(prefix.into(), context.now);
+        Ok(())
+    }
+
     fn check_synced(&mut self, context: &Context, prefix: &str) -> CheckResult {
         let was_member = self.prefixes.insert(prefix.into(), None).is_some();
         ensure!(was_member, "synced outside the interest", "{prefix}");
         let Some(horizon) = context.get_horizon() else { return Ok(()) };
         for path in context.history.iter_paths().filter(|path| is_within(path, prefix)) {
-            let is_due = context.history.iter_epochs(path).any(|publication| {
-                publication.is_live()
-                    && !publication.is_overlapped
-                    && publication.find_head(horizon).is_some()
-            });
+            let mut epochs = context
+                .history
+                .iter_epochs(path)
+                .filter(|epoch| epoch.stopped_at.is_none_or(|time| time > horizon));
+            let is_due =
+                epochs.next().is_some_and(|epoch| epoch.is_live() && epoch.find_head(horizon).is_some())
+                    && epochs.next().is_none();
             ensure!(
                 !is_due || self.active_epochs.contains_key(path),
                 "synced too early",

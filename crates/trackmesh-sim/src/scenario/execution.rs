@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use super::topology::LINK_BYTES_PER_SECOND;
 use super::{Action, ActionKind, Fault, Profile, Scenario};
-use crate::oracle::ensure;
 use crate::oracle::mesh::{self, Gauges};
+use crate::oracle::{STOP_BOUND, ensure};
 use crate::{CheckResult, NodeConfig, NodeId, Simulation, millis, seconds};
 
 /// Time for relays to connect and to close duplicate sessions.
@@ -12,8 +13,6 @@ const STARTUP_TIME: Duration = seconds(2);
 /// Time from the last repair until the mesh must be stable: a close timeout, a dial timeout, a
 /// redial delay, readiness and convergence.
 const RECOVERY_TIME: Duration = seconds(6);
-/// Sends for a removed prefix stop within this time (P3).
-const STOP_BOUND: Duration = seconds(2);
 /// Exceeds the lifetime of any state: retention, claims and the distance of a lost origin.
 const RELEASE_TIMEOUT: Duration = seconds(200);
 
@@ -22,16 +21,20 @@ impl Scenario {
     pub fn run(&self, simulation: &mut Simulation) -> CheckResult {
         simulation.oracle.conditions.allows_loss = self.profile.allows_loss();
         simulation.oracle.conditions.propagation_bound = self.topology.get_propagation_bound();
+        simulation.oracle.conditions.path_delay = self.topology.get_path_delay();
+        simulation.oracle.conditions.sufficient_bytes_per_second = LINK_BYTES_PER_SECOND;
         if self.profile == Profile::NoFaults {
             simulation.world.enable_duplicate_detection(simulation.oracle.conditions.retention);
         }
         let relay_gauges = self.start_relays(simulation)?;
         self.add_nodes(simulation, self.topology.relay_count..self.topology.nodes.len());
+        simulation.oracle.set_traffic_checks(true);
         run_actions(simulation, &self.actions)?;
 
         simulation.world.log_line(format_args!("== recovery"));
         let is_stable = simulation.oracle.conditions.stable_since.is_some();
         simulation.end_faults(if is_stable { Duration::ZERO } else { RECOVERY_TIME })?;
+        wait_for_reports(simulation)?;
         check_mesh_at_rest(simulation)?;
 
         simulation.world.log_line(format_args!("== final edits"));
@@ -43,6 +46,7 @@ impl Scenario {
 
         simulation.world.log_line(format_args!("== teardown"));
         self.stop_traffic(simulation)?;
+        simulation.oracle.set_traffic_checks(false);
         self.check_duplicate_bytes(simulation)?;
         self.check_state_is_released(simulation, &relay_gauges)
     }
@@ -89,6 +93,7 @@ impl Scenario {
             simulation.run_for(bound)?;
             simulation.end_all_tracks();
             simulation.run_for(bound)?;
+            wait_for_reports(simulation)?;
         }
         let is_requester =
             |node: &NodeConfig| matches!(node, NodeConfig::Subscriber(_) | NodeConfig::Watcher(_));
@@ -134,6 +139,14 @@ fn check_mesh_at_rest(simulation: &mut Simulation) -> CheckResult {
     simulation.wait_until(millis(50), seconds(3), mesh::check_agreement)
 }
 
+/// Keeps the interest until each stopped epoch is named (P4). The oracle fails the run at the deadline for that.
+fn wait_for_reports(simulation: &mut Simulation) -> CheckResult {
+    while simulation.oracle.has_unreported_epochs(&simulation.world) {
+        simulation.run_for(seconds(1))?;
+    }
+    Ok(())
+}
+
 fn run_actions(simulation: &mut Simulation, actions: &[Action]) -> CheckResult {
     let origin_time = simulation.world.now();
     let mut steps = Vec::new();
@@ -151,17 +164,30 @@ fn run_actions(simulation: &mut Simulation, actions: &[Action]) -> CheckResult {
         }
         let world = &mut simulation.world;
         world.start_added_nodes();
+        if let ActionKind::Fault(_) = actions[index].kind {
+            simulation.oracle.record_evictions(world);
+        }
         match &actions[index].kind {
-            ActionKind::Fault(fault) if is_end => fault.repair(world),
+            ActionKind::Fault(fault) if is_end => {
+                if let Fault::FlushedExit { publisher, .. } = fault {
+                    simulation.crashes_after_flush.remove(publisher);
+                }
+                fault.repair(world);
+            }
             ActionKind::Fault(fault) => {
                 world.log_line(format_args!("== {fault:?} for {:?}", actions[index].duration));
                 fault.inject(world, actions[index].duration.unwrap_or_default());
                 simulation.begin_faults();
-                if let Fault::FlushedExit { publisher, ends_tracks } = *fault
+                if let Fault::FlushedExit { publisher, ends_tracks, crashing_relay } = *fault
                     && simulation.world.is_running(publisher)
                 {
                     simulation.stop_writing(publisher, ends_tracks);
+                    simulation.crashes_after_flush.extend(crashing_relay.map(|relay| (publisher, relay)));
                 }
+            }
+            ActionKind::Freeze { publisher } => {
+                world.log_line(format_args!("== {} is frozen: {}", world.get_name(*publisher), !is_end));
+                simulation.set_frozen(*publisher, !is_end);
             }
             ActionKind::Publish { publisher, .. } if is_end => {
                 ending_tracks.extend(tracks[index].map(|track| (*publisher, track)));

@@ -25,6 +25,8 @@ pub enum Fault {
     FlushedExit {
         publisher: NodeId,
         ends_tracks: bool,
+        /// A relay that crashes as soon as the flush succeeds.
+        crashing_relay: Option<NodeId>,
     },
     TokenRenewal(NodeId),
     Pause(NodeId),
@@ -33,6 +35,8 @@ pub enum Fault {
     OneWayCut([NodeId; 2]),
     /// Cuts all these links.
     Partition(Vec<[NodeId; 2]>),
+    /// Cuts these links, which join some relays to the rest of the mesh. Clients keep their links.
+    Isolation(Vec<[NodeId; 2]>),
     CostChange([NodeId; 2], u32),
     /// Limits a link to this many bytes per second.
     Throttle([NodeId; 2], u64),
@@ -61,7 +65,9 @@ impl Fault {
             Self::ConnectionReset([node, peer]) => world.reset_connections(node, peer),
             Self::Cut([first, second]) => world.cut_link(first, second),
             Self::OneWayCut([sender, receiver]) => world.cut_direction(sender, receiver),
-            Self::Partition(ref links) => links.iter().for_each(|ends| world.cut_link(ends[0], ends[1])),
+            Self::Partition(ref links) | Self::Isolation(ref links) => {
+                links.iter().for_each(|ends| world.cut_link(ends[0], ends[1]))
+            }
             Self::CostChange([relay, peer], cost) => {
                 for session in world.list_session_ids(relay, peer) {
                     world.update_relay(relay, |core, now| core.set_link_cost(now, session, Some(cost)));
@@ -80,16 +86,22 @@ impl Fault {
 
     pub fn repair(&self, world: &mut World) {
         match *self {
-            Self::Crash(node)
-            | Self::PowerLoss(node)
-            | Self::Drain(node)
-            | Self::Exit(node)
-            | Self::FlushedExit { publisher: node, .. } => world.restart_node(node),
+            Self::Crash(node) | Self::PowerLoss(node) | Self::Drain(node) | Self::Exit(node) => {
+                world.restart_node(node)
+            }
+            Self::FlushedExit { publisher, crashing_relay, .. } => {
+                world.restart_node(publisher);
+                if let Some(relay) = crashing_relay.filter(|relay| !world.has_process(*relay)) {
+                    world.restart_node(relay);
+                }
+            }
             Self::Pause(node) => world.resume_node(node),
             Self::ConnectionReset(_) | Self::CostChange(..) | Self::TokenRenewal(_) => {}
             Self::Cut([first, second]) => world.heal_link(first, second),
             Self::OneWayCut([sender, receiver]) => world.heal_direction(sender, receiver),
-            Self::Partition(ref links) => links.iter().for_each(|ends| world.heal_link(ends[0], ends[1])),
+            Self::Partition(ref links) | Self::Isolation(ref links) => {
+                links.iter().for_each(|ends| world.heal_link(ends[0], ends[1]))
+            }
             Self::Throttle([first, second], _) => {
                 world.update_link(first, second, |link| link.bytes_per_second = None)
             }
@@ -144,7 +156,7 @@ pub(super) fn generate_faults(
 fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fault> {
     let relay = NodeId(rng.usize(..topology.relay_count));
     let node = if rng.u8(..3) == 0 { NodeId(rng.usize(..topology.nodes.len())) } else { relay };
-    let publisher = choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Publisher(_))));
+    let publisher = choose_item(rng, &topology.list_publishers());
     let subscriber = choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_))));
     let link = choose_item(rng, &topology.links);
     let mut ends = link.nodes;
@@ -153,8 +165,8 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
     let is_node_allowed =
         |node: NodeId| may_disconnect || (topology.backbone_count..topology.relay_count).contains(&node.0);
     let is_link_allowed = may_disconnect || !link.is_backbone;
-    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 15 } else { 0 };
-    match rng.u8(first_kind..17) {
+    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 17 } else { 0 };
+    match rng.u8(first_kind..19) {
         0 | 1 => is_node_allowed(node).then_some(Fault::Crash(node)),
         2 => is_node_allowed(node).then_some(Fault::PowerLoss(node)),
         3 => is_node_allowed(relay).then_some(Fault::Drain(relay)),
@@ -172,8 +184,20 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
         10 => (link.nodes[0].0 < topology.relay_count).then(|| Fault::CostChange(ends, rng.u32(1..100))),
         11 => may_disconnect.then_some(Fault::Exit(publisher)),
         12 => Some(Fault::TokenRenewal(subscriber)),
-        13 | 14 => may_disconnect.then(|| Fault::FlushedExit { publisher, ends_tracks: rng.bool() }),
-        15 => {
+        13 | 14 => may_disconnect.then(|| Fault::FlushedExit {
+            publisher,
+            ends_tracks: rng.bool(),
+            crashing_relay: rng.bool().then(|| topology.get_first_relay(publisher)),
+        }),
+        15 | 16 => {
+            let first_relay = topology.get_first_relay(choose_item(rng, &[publisher, subscriber]));
+            let relays = [first_relay, if rng.bool() { first_relay } else { relay }];
+            let links = topology.links.iter().map(|link| link.nodes).filter(|ends| {
+                ends[0].0 < topology.relay_count && relays.contains(&ends[0]) != relays.contains(&ends[1])
+            });
+            relays.into_iter().all(is_node_allowed).then(|| Fault::Isolation(links.collect()))
+        }
+        17 => {
             profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &[3_000, 10_000, 50_000])))
         }
         _ => may_disconnect.then(|| Fault::SlowReader(subscriber, choose_item(rng, &[0, 3_000, 20_000]))),

@@ -36,8 +36,19 @@ impl Profile {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ActionKind {
-    Publish { publisher: NodeId, path: String, pattern: TrackPattern },
-    Edit { client: NodeId, prefixes: Vec<String> },
+    Publish {
+        publisher: NodeId,
+        path: String,
+        pattern: TrackPattern,
+    },
+    Edit {
+        client: NodeId,
+        prefixes: Vec<String>,
+    },
+    /// An encoder stops writing, and keeps its sessions.
+    Freeze {
+        publisher: NodeId,
+    },
     Fault(Fault),
 }
 
@@ -45,7 +56,7 @@ pub enum ActionKind {
 pub struct Action {
     /// The time from the start of the clients.
     pub start: Duration,
-    /// The time until the track ends or the fault is repaired. `None` is the end of the run.
+    /// The time until the track ends, the encoder resumes or the fault is repaired. `None` is the end of the run.
     pub duration: Option<Duration>,
     pub kind: ActionKind,
 }
@@ -76,6 +87,8 @@ impl Scenario {
         let mut actions = faults::generate_faults(rng, profile, &topology, duration);
         let tracks = workload::generate_tracks(rng, profile, &topology, duration, &actions);
         actions.extend(tracks);
+        actions.extend(workload::generate_backups(rng, &topology, duration, &actions));
+        actions.extend(workload::generate_freezes(rng, &topology, duration, &actions));
         actions.extend(workload::generate_edits(rng, &topology, duration, &actions));
         actions.sort_by_key(|action| action.start);
         let final_edits = workload::generate_edits(rng, &topology, millis(300), &[]);

@@ -4,14 +4,20 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use trackmesh_proto::limits::MIN_CACHE_BYTES;
-use trackmesh_proto::{ClientConfig, Limits, RelayConfig, Timers};
+use trackmesh_proto::{ClientConfig, DEFAULT_PRIORITY, Limits, RelayConfig, Timers};
 
-use super::{Profile, choose_item, draw_duration};
+use super::{Profile, choose_item, draw_duration, draw_scaled_duration};
 use crate::{LinkConfig, NodeConfig, NodeId, millis};
 
 /// Bounds the one-way delay between any two clients. The round trip then stays below the grace
 /// period, after which `SYNCED` no longer waits (E5).
 const MAX_PATH_DELAY: Duration = millis(330);
+/// The longest `flush_interval` of a node.
+const MAX_FLUSH_INTERVAL: Duration = millis(20);
+/// The lowest capacity of a link without a fault. It exceeds any workload.
+pub(super) const LINK_BYTES_PER_SECOND: u64 = 10_000_000;
+/// Exceeds the longest break. The default would make each teardown five times as long.
+const TOMBSTONE_DURATION: Duration = millis(60_000);
 
 #[derive(Clone, Debug)]
 pub struct LinkPlan {
@@ -60,6 +66,20 @@ impl Topology {
         millis(1000) + 7 * self.max_link_delay * (self.relay_count as u32 + 1)
     }
 
+    /// Returns the longest time that a message takes from one client to another.
+    pub fn get_path_delay(&self) -> Duration {
+        (self.max_link_delay + MAX_FLUSH_INTERVAL) * (self.relay_count as u32 + 1)
+    }
+
+    pub fn list_publishers(&self) -> Vec<NodeId> {
+        self.list_nodes(|node| matches!(node, NodeConfig::Publisher(_)))
+    }
+
+    /// Returns the first relay in the list of `client`.
+    pub fn get_first_relay(&self, client: NodeId) -> NodeId {
+        self.links.iter().find(|link| link.nodes[0] == client).expect("a client has a link").nodes[1]
+    }
+
     pub fn list_nodes(&self, is_selected: impl Fn(&NodeConfig) -> bool) -> Vec<NodeId> {
         (0..self.nodes.len()).filter(|index| is_selected(&self.nodes[*index])).map(NodeId).collect()
     }
@@ -85,16 +105,13 @@ impl Topology {
                 timers: draw_timers(rng),
                 ..RelayConfig::new(id)
             }));
-            // The parent links form a spanning tree. A client stays with any relay that answers (L1),
-            // so a live path requires that no relay depends on a parent that may fail.
-            let parent_count =
-                if profile == Profile::LivePath { index.min(self.backbone_count) } else { index };
-            let parent = rng.usize(..parent_count.max(1));
+            // The parent links form a spanning tree, whose first `backbone_count` relays are the backbone.
+            let parent = rng.usize(..index.max(1));
             for other in 0..index {
                 if other == parent || rng.f64() < extra_link_probability {
                     let mut ends = [index, other];
                     rng.shuffle(&mut ends);
-                    let is_backbone = other == parent;
+                    let is_backbone = other == parent && index < self.backbone_count;
                     self.add_link(rng, ends, is_backbone);
                     if rng.u8(..10) == 0 {
                         self.add_link(rng, [ends[1], ends[0]], is_backbone);
@@ -127,7 +144,17 @@ impl Topology {
                 limits.cache_bytes = MIN_CACHE_BYTES;
             }
             let timers = draw_timers(rng);
-            self.nodes.push(role(ClientConfig { name, max_lag, limits, timers, ..ClientConfig::default() }));
+            let source_priority = choose_item(rng, &[DEFAULT_PRIORITY, DEFAULT_PRIORITY, 0, 200]);
+            let clock_offset = draw_scaled_duration(rng, &[0, 0, 300, 5_000, 3_600_000]);
+            self.nodes.push(role(ClientConfig {
+                name,
+                max_lag,
+                source_priority,
+                clock_offset,
+                limits,
+                timers,
+                ..ClientConfig::default()
+            }));
         }
     }
 
@@ -139,7 +166,7 @@ impl Topology {
             has_tls: false,
             delay: total_delay - jitter,
             jitter,
-            bytes_per_second: choose_item(rng, &[None, None, None, Some(10_000_000)]),
+            bytes_per_second: choose_item(rng, &[None, None, None, Some(LINK_BYTES_PER_SECOND)]),
             send_buffer_bytes: choose_item(rng, &[1, 300, 4 << 10, 64 << 10, 64 << 10]),
             window_bytes: choose_item(rng, &[512 << 10, 4 << 20]),
             split_probability: choose_item(rng, &[0.0, 0.0, 0.1, 0.5]),
@@ -156,7 +183,10 @@ impl Topology {
 
 /// Varies the timers on which nodes need not agree.
 fn draw_timers(rng: &mut Rng) -> Timers {
-    let flush_interval = millis(choose_item(rng, &[0, 4, 4, 20]));
+    let flush_interval = choose_item(rng, &[Duration::ZERO, millis(4), millis(4), MAX_FLUSH_INTERVAL]);
     let park_duration = millis(choose_item(rng, &[200, 3_000, 3_000]));
-    Timers::default().with_flush_interval(flush_interval).with_park_duration(park_duration)
+    Timers::default()
+        .with_flush_interval(flush_interval)
+        .with_park_duration(park_duration)
+        .with_tombstone_duration(TOMBSTONE_DURATION)
 }

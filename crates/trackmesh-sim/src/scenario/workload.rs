@@ -1,5 +1,6 @@
 //! Random tracks and edits, on a tree of paths that is small enough for them to collide.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -18,7 +19,7 @@ pub(super) fn generate_tracks(
     duration: Duration,
     faults: &[Action],
 ) -> Vec<Action> {
-    let publishers = topology.list_nodes(|node| matches!(node, NodeConfig::Publisher(_)));
+    let publishers = topology.list_publishers();
     let has_high_bitrates = profile == Profile::Overload || rng.u8(..8) == 0;
     let reuses_paths = rng.u8(..3) == 0;
     let mut paths: Vec<String> = Vec::new();
@@ -67,6 +68,48 @@ pub(super) fn generate_tracks(
         actions.extend(generate_listing(rng, publisher, start));
     }
     actions
+}
+
+/// In some scenarios, draws an encoder that publishes the paths of another one.
+pub(super) fn generate_backups(
+    rng: &mut Rng,
+    topology: &Topology,
+    duration: Duration,
+    actions: &[Action],
+) -> Vec<Action> {
+    let mut publishers = topology.list_publishers();
+    rng.shuffle(&mut publishers);
+    let (&[main, backup, ..], 0) = (&publishers[..], rng.u8(..3)) else { return Vec::new() };
+    let start = if rng.bool() { Duration::ZERO } else { draw_start(rng, duration, actions) };
+    let lifetime = (rng.u8(..4) == 0).then(|| draw_scaled_duration(rng, &[1_000, 8_000]));
+    let patterns = actions.iter().filter_map(|action| match &action.kind {
+        ActionKind::Publish { publisher, path, pattern } if *publisher == main => {
+            Some((path.clone(), *pattern))
+        }
+        _ => None,
+    });
+    let build_action = |(path, pattern)| Action {
+        start,
+        duration: lifetime,
+        kind: ActionKind::Publish { publisher: backup, path, pattern },
+    };
+    BTreeMap::from_iter(patterns).into_iter().map(build_action).collect()
+}
+
+/// Draws encoders that stop writing and resume.
+pub(super) fn generate_freezes(
+    rng: &mut Rng,
+    topology: &Topology,
+    duration: Duration,
+    actions: &[Action],
+) -> Vec<Action> {
+    let freeze_count = choose_item(rng, &[0, 0, 0, 1, 1, 3]);
+    let draw_freeze = |_| Action {
+        start: draw_start(rng, duration, actions),
+        duration: Some(draw_scaled_duration(rng, &[600, 3_000, 12_000])),
+        kind: ActionKind::Freeze { publisher: choose_item(rng, &topology.list_publishers()) },
+    };
+    (0..freeze_count).map(draw_freeze).collect()
 }
 
 /// Draws nearly idle tracks for several slices of a listing, with paths so long that claims merge.

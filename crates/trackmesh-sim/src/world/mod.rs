@@ -9,6 +9,7 @@ mod attempt;
 mod dialler;
 mod driver;
 mod faults;
+mod inspection;
 mod node;
 mod pipe;
 mod raw_peer;

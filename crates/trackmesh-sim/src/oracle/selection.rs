@@ -1,0 +1,162 @@
+//! The choice among the epochs of one path: only the source that is not selected may go undelivered.
+
+use std::time::Duration;
+
+use trackmesh_proto::Timestamp;
+
+use super::delivery::{Delivery, Track};
+use super::loss::Loss;
+use super::network::{FAILOVER_TIME, subtract_duration};
+use super::{CheckResult, Context, Position, Publication};
+use crate::seconds;
+
+/// A source that has stalled must write for this long before it is selected again.
+const SOURCE_RECOVERY_TIME: Duration = seconds(1);
+
+/// Other epochs of a path that one subscriber has started, with their latest deliveries.
+pub(super) type StartedEpochs<'a> = [(&'a Publication, &'a Delivery)];
+
+impl Context<'_> {
+    /// Returns whether `publication` has had to count as live since `horizon`: its source writes without
+    /// a pause, and it has started a group since the source recovered from the last pause or fault.
+    pub fn is_healthy(&self, publication: &Publication, horizon: Timestamp) -> bool {
+        let steady_since = self.history.get_source(publication).find_steady_start(self.now);
+        let Some((steady_since, stable_since)) = steady_since.zip(self.conditions.stable_since) else {
+            return false;
+        };
+        let group_start = publication.find_head(horizon).map(|head| Position { index: 0, ..head.position });
+        let group_start = group_start.and_then(|position| publication.find_frame(position));
+        publication.is_live()
+            && group_start
+                .is_some_and(|frame| frame.written_at > steady_since.max(stable_since) + SOURCE_RECOVERY_TIME)
+    }
+}
+
+impl Track<'_> {
+    /// Returns whether this epoch ran beside one that may have been selected instead of it.
+    pub fn may_be_unselected(&self) -> bool {
+        let end = self.publication.stopped_at.unwrap_or(Timestamp::MAX);
+        self.iter_alternatives().any(|other| {
+            let is_preferred = !self.publication.outranks(other.publication)
+                || other.publication.source != self.publication.source
+                    && self.may_appear_stalled(self.publication.created_at);
+            is_preferred
+                && other.publication.created_at < end
+                && other.may_appear_live(self.publication.created_at)
+        })
+    }
+
+    /// An ended epoch never follows a later one.
+    pub fn check_epoch_order(&self, started_epochs: &StartedEpochs) -> CheckResult {
+        let Publication { created_at, stopped_at: Some(stopped_at), source, .. } = *self.publication else {
+            return Ok(());
+        };
+        let (now, path_delay) = (self.context.now, self.context.conditions.path_delay);
+        for (other, _) in started_epochs.iter().filter(|(other, _)| stopped_at <= other.created_at) {
+            // Two sources have no common clock, so their order is known only to within the delay of their paths.
+            let is_known_later = if other.source == source {
+                other.outranks(self.publication)
+            } else {
+                created_at + path_delay < other.created_at
+                    && !self.may_appear_live(subtract_duration(now, path_delay))
+                    && !self.get_paths().has_slow_link(created_at..now)
+            };
+            ensure!(!is_known_later, "ended epoch follows a later one", "{self} follows {:?}", other.epoch);
+        }
+        Ok(())
+    }
+
+    pub fn check_skip(&self, started_epochs: &StartedEpochs) -> CheckResult {
+        ensure!(!self.publication.is_live(), "live epoch is skipped", "{self}");
+        let Publication { created_at, source, .. } = *self.publication;
+        let conditions = self.context.conditions;
+        let is_overtaken = started_epochs.iter().any(|(other, delivery)| {
+            other.source != source
+                && other.created_at + conditions.path_delay >= created_at
+                && !self
+                    .get_paths()
+                    .can_transfer(created_at..delivery.first_started_at, conditions.propagation_bound)
+        });
+        if is_overtaken || self.may_be_unselected() || !self.is_covered_from_start() {
+            return Ok(());
+        }
+        let position = self.find_avoidable_loss(&Loss::from_tail(Position::default(), self.covered_since));
+        ensure!(position.is_none(), "needless skip", "{self} could deliver {position:?}");
+        Ok(())
+    }
+
+    /// A live epoch yields only to a higher rank or because it stalls. A stopped one first delivers its tail.
+    pub fn check_superseded(&self, delivery: &Delivery) -> CheckResult {
+        let (context, publication) = (self.context, self.publication);
+        let recent_time = subtract_duration(delivery.progress_at, context.conditions.propagation_bound);
+        let end = publication.stopped_at.unwrap_or(Timestamp::MAX);
+        ensure!(self.iter_alternatives().next().is_some(), "only epoch is superseded", "{self}");
+        let is_unselected = self.iter_alternatives().any(|other| {
+            let is_outranked = !publication.outranks(other.publication)
+                && other.publication.created_at < end
+                && other.may_appear_live(recent_time);
+            is_outranked
+                || other.publication.source != publication.source
+                    && self.may_appear_stalled(recent_time)
+                    && other.may_appear_live(recent_time.min(end))
+        });
+        if is_unselected {
+            return Ok(());
+        }
+        ensure!(!publication.is_live(), "live epoch is superseded needlessly", "{self} {delivery:?}");
+        let position = self.find_avoidable_loss(&Loss::from_tail(delivery.cursor, delivery.required_since));
+        ensure!(position.is_none(), "tail is superseded", "{self} could deliver {position:?}");
+        Ok(())
+    }
+
+    /// On a stable mesh, this selected epoch is neither outranked by a healthy one, nor stalled beside one.
+    pub fn check_selection(&self, horizon: Timestamp) -> CheckResult {
+        let is_stalled = self.get_source().is_stalled(horizon);
+        for Track { publication: other, .. } in self.iter_alternatives() {
+            if self.context.is_healthy(other, horizon) {
+                let epoch = other.epoch;
+                ensure!(
+                    !other.outranks(self.publication),
+                    "lower rank is delivered",
+                    "{self} instead of {epoch:?}"
+                );
+                ensure!(!is_stalled, "stalled source is delivered", "{self} instead of {epoch:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the epoch was live at or after `time`, or a fault may have hidden that it had stopped.
+    fn may_appear_live(&self, time: Timestamp) -> bool {
+        let Some(stopped_at) = self.publication.stopped_at.filter(|stopped_at| *stopped_at <= time) else {
+            return true;
+        };
+        let (context, source) = (self.context, self.get_source());
+        let bound = context.conditions.propagation_bound;
+        let notice = stopped_at..context.now.min(stopped_at + context.conditions.path_delay);
+        if self.publication.is_finished && self.get_paths().is_undisturbed(notice) {
+            return false;
+        }
+        let detected_at = stopped_at + if source.is_flushed { Duration::ZERO } else { FAILOVER_TIME };
+        time < stopped_at + context.conditions.retention + bound
+            && !context.network.iter_relays(self.publication.publisher).all(|relay| {
+                context.network.get_paths([relay, self.subscriber]).can_transfer(detected_at..time, bound)
+            })
+            || self.get_paths().has_slow_link(subtract_duration(time, bound)..time)
+    }
+
+    /// Returns whether the source paused, or a fault may have delayed its records, at or after `time`.
+    fn may_appear_stalled(&self, time: Timestamp) -> bool {
+        let now = self.context.now;
+        let start = subtract_duration(time, SOURCE_RECOVERY_TIME);
+        self.get_source().has_pause(start..self.publication.stopped_at.unwrap_or(now))
+            || !self.get_paths().is_undisturbed(start..now)
+    }
+
+    fn iter_alternatives(&self) -> impl Iterator<Item = Track<'_>> {
+        let epochs = self.context.history.iter_epochs(&self.publication.path);
+        epochs
+            .filter(|other| other.epoch != self.publication.epoch)
+            .map(|publication| Track { publication, ..*self })
+    }
+}

@@ -1,0 +1,76 @@
+//! What one publisher process has written, over all its tracks.
+
+use std::time::Duration;
+
+use trackmesh_proto::{ClientConfig, Timestamp};
+
+use super::network::Period;
+use crate::millis;
+
+/// A source that writes more often than this never counts as stalled. The margin to 400 ms is for jitter.
+const MIN_PAUSE: Duration = millis(300);
+/// A source is stalled after this many of its usual intervals without a record.
+const STALL_INTERVAL_COUNT: u32 = 3;
+
+pub(super) struct SourceHistory {
+    /// `source_priority`, and the publisher's wall clock at its first track.
+    pub rank: (u8, Duration),
+    pub stopped_at: Option<Timestamp>,
+    /// Whether the process stopped after a successful flush.
+    pub is_flushed: bool,
+    cache_bytes: usize,
+    /// The time of the first track and of each write, with the total bytes written by then.
+    writes: Vec<(Timestamp, usize)>,
+    /// The intervals between writes of at least [`MIN_PAUSE`].
+    pauses: Vec<Period>,
+}
+
+impl SourceHistory {
+    pub fn new(now: Timestamp, config: &ClientConfig) -> Self {
+        Self {
+            rank: (config.source_priority, config.clock_offset + now.duration_since(Timestamp::ZERO)),
+            stopped_at: None,
+            is_flushed: false,
+            cache_bytes: config.limits.cache_bytes,
+            writes: vec![(now, 0)],
+            pauses: Vec::new(),
+        }
+    }
+
+    pub fn record_write(&mut self, now: Timestamp, byte_count: usize) {
+        let (written_at, total_bytes) = self.get_last_write();
+        if written_at + MIN_PAUSE <= now {
+            self.pauses.push(written_at..now);
+        }
+        self.writes.push((now, total_bytes + byte_count));
+    }
+
+    /// Returns when the writes since `written_at` filled half of the cache. The rest allows for allocation overhead.
+    pub fn find_eviction_time(&self, written_at: Timestamp) -> Timestamp {
+        let index = self.writes.partition_point(|(time, _)| *time < written_at);
+        let limit = self.writes[index.saturating_sub(1)].1 + self.cache_bytes / 2;
+        let write = self.writes.get(self.writes.partition_point(|(_, total_bytes)| *total_bytes <= limit));
+        write.map_or(Timestamp::MAX, |(time, _)| *time)
+    }
+
+    pub fn has_pause(&self, span: Period) -> bool {
+        self.get_last_write().0 + MIN_PAUSE <= span.end
+            || self.pauses.iter().any(|pause| pause.start + MIN_PAUSE <= span.end && span.start <= pause.end)
+    }
+
+    /// Returns since when the source has written without a pause, unless it is in one.
+    pub fn find_steady_start(&self, now: Timestamp) -> Option<Timestamp> {
+        let start = self.pauses.last().map_or(self.writes[0].0, |pause| pause.end);
+        (now < self.get_last_write().0 + MIN_PAUSE).then_some(start)
+    }
+
+    /// Returns whether the source has been stalled since `time`, by any estimate of its usual interval.
+    pub fn is_stalled(&self, time: Timestamp) -> bool {
+        let intervals = self.pauses.iter().map(|pause| pause.end.duration_since(pause.start));
+        self.get_last_write().0 + STALL_INTERVAL_COUNT * intervals.max().unwrap_or(MIN_PAUSE) < time
+    }
+
+    fn get_last_write(&self) -> (Timestamp, usize) {
+        *self.writes.last().expect("`writes` starts with one entry")
+    }
+}

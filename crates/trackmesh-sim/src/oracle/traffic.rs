@@ -1,0 +1,156 @@
+//! P3 and P6 while faults are in force: a fault excuses only the prefixes and the relays that it affects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trackmesh_proto::{Epoch, Timestamp};
+
+use super::network::FAILOVER_TIME;
+use super::{CheckResult, Context, is_within};
+use crate::{NodeConfig, NodeId, parse_path, seconds};
+
+/// Sends for a removed prefix stop within this time (P3).
+pub const STOP_BOUND: Duration = seconds(2);
+
+#[derive(Default)]
+struct RelaySample {
+    duplicate_bytes: u64,
+    /// Upstream changes, unusable sessions, closed sessions, and open sessions.
+    path_counts: [u64; 4],
+    /// When `path_counts` last changed, or a slow link last delayed the effects of that change.
+    path_changed_at: Timestamp,
+}
+
+/// Compares consecutive samples of every relay's status.
+#[derive(Default)]
+pub(super) struct TrafficMonitor {
+    sampled_at: Timestamp,
+    client_prefixes: BTreeMap<NodeId, BTreeSet<String>>,
+    /// When each prefix was last requested by a client, or by a session on which no edit could arrive.
+    demand_times: BTreeMap<String, Timestamp>,
+    /// The prefixes that healthy sessions requested in the last sample.
+    requested_prefixes: BTreeSet<String>,
+    relays: BTreeMap<NodeId, RelaySample>,
+    /// The cached bytes of each unselected backup, on each relay that its publisher does not dial.
+    backup_bytes: BTreeMap<(NodeId, Epoch), u64>,
+}
+
+impl TrafficMonitor {
+    pub fn record_interest(&mut self, now: Timestamp, client: NodeId, prefixes: BTreeSet<String>) {
+        let old_prefixes = self.client_prefixes.insert(client, prefixes).into_iter().flatten();
+        self.demand_times.extend(old_prefixes.map(|prefix| (prefix, now)));
+    }
+
+    pub fn check_sample(&mut self, context: &Context) -> CheckResult {
+        self.check_interest(context)?;
+        self.check_duplicates(context)?;
+        self.check_backups(context)?;
+        self.sampled_at = context.now;
+        Ok(())
+    }
+
+    fn check_interest(&mut self, context: &Context) -> CheckResult {
+        let Context { world, network, now, .. } = *context;
+        let healthy_sessions: BTreeSet<(NodeId, u64)> = world
+            .iter_connections()
+            .filter(|ends| !network.was_impaired(ends.map(|(node, _)| node), self.sampled_at..now))
+            .flat_map(|ends| ends.map(|(node, session)| (node, session.0)))
+            .collect();
+        let mut requests = BTreeMap::new();
+        for relay in world.iter_relays() {
+            for session in world.list_sessions(relay) {
+                let prefixes = session.outbound.interest.into_iter().map(|interest| interest.prefix);
+                if healthy_sessions.contains(&(relay, session.id)) {
+                    requests.extend(prefixes.map(|prefix| (prefix, (session.peer.clone(), relay))));
+                } else {
+                    self.demand_times.extend(prefixes.map(|prefix| (prefix, now)));
+                }
+            }
+        }
+        self.demand_times.retain(|_, time| *time + STOP_BOUND >= now);
+        for (prefix, (requester, relay)) in &requests {
+            let mut demand = self.client_prefixes.values().flatten().chain(self.demand_times.keys());
+            // Edits that a fault has delayed arrive together, and one sample may fall between two of them.
+            ensure!(
+                demand.any(|entry| is_within(prefix, entry)) || !self.requested_prefixes.contains(prefix),
+                "interest outlives its clients",
+                "at {now:?}, {requester} asks {} for {prefix}",
+                world.get_name(*relay)
+            );
+        }
+        self.requested_prefixes = requests.into_keys().collect();
+        Ok(())
+    }
+
+    /// No record of an epoch crosses a link between relays while a healthy epoch of another source outranks it.
+    fn check_backups(&mut self, context: &Context) -> CheckResult {
+        let Context { world, history, network, now, .. } = *context;
+        let old_bytes = std::mem::take(&mut self.backup_bytes);
+        let Some(horizon) = context.get_horizon() else { return Ok(()) };
+        for backup in history.iter_publications().filter(|publication| publication.is_live()) {
+            let is_unselected = history.iter_epochs(&backup.path).any(|main| {
+                main.source != backup.source && main.outranks(backup) && context.is_healthy(main, horizon)
+            });
+            let is_remote =
+                |relay: &NodeId| network.iter_relays(backup.publisher).all(|origin| origin != *relay);
+            for relay in world.iter_relays().filter(|_| is_unselected).filter(is_remote) {
+                let tracks = world.list_relay_tracks(relay, &parse_path(&backup.path));
+                let track = tracks.iter().find(|track| track.epoch == backup.epoch.to_string());
+                let (key, byte_count) = ((relay, backup.epoch), track.map_or(0, |track| track.cached_bytes));
+                ensure!(
+                    old_bytes.get(&key).is_none_or(|old_count| byte_count <= *old_count),
+                    "unselected backup is forwarded",
+                    "at {now:?}, {} receives {} {:?}",
+                    world.get_name(relay),
+                    backup.path,
+                    backup.epoch
+                );
+                self.backup_bytes.insert(key, byte_count);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_duplicates(&mut self, context: &Context) -> CheckResult {
+        let Context { world, network, now, .. } = *context;
+        let settling_time = FAILOVER_TIME + context.conditions.propagation_bound;
+        let mut duplicates = Vec::new();
+        for relay in world.iter_relays() {
+            let (metrics, sample) = (world.get_metrics(relay), self.relays.entry(relay).or_default());
+            let get_value =
+                |name| metrics.counters.get(name).or(metrics.gauges.get(name)).copied().unwrap_or(0);
+            let path_counts = [
+                get_value("upstream_changes"),
+                get_value("sessions_unusable"),
+                metrics.closes.values().sum(),
+                get_value("relay_sessions") + get_value("client_sessions"),
+            ];
+            let is_delayed = sample.path_changed_at + settling_time >= now
+                && network.get_paths([relay; 2]).has_slow_link(self.sampled_at..now);
+            if std::mem::replace(&mut sample.path_counts, path_counts) != path_counts || is_delayed {
+                sample.path_changed_at = now;
+            }
+            let byte_count = get_value("duplicate_bytes_received");
+            if byte_count > std::mem::replace(&mut sample.duplicate_bytes, byte_count) {
+                duplicates.push(relay);
+            }
+        }
+        let has_path_change = |relay| self.relays[&relay].path_changed_at + settling_time >= self.sampled_at;
+        // A publisher that changes relay changes the path of its tracks to every relay.
+        let may_change_origin = |node| {
+            matches!(world.get_config(node), NodeConfig::Publisher(_))
+                && network.iter_relays(node).count() > 1
+                && network.iter_relays(node).any(has_path_change)
+        };
+        for relay in duplicates {
+            let is_justified = has_path_change(relay) || world.iter_nodes().any(may_change_origin);
+            ensure!(
+                is_justified,
+                "duplicate bytes without a path change",
+                "at {now:?}, {}",
+                world.get_name(relay)
+            );
+        }
+        Ok(())
+    }
+}

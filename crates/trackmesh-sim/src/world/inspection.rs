@@ -1,0 +1,54 @@
+//! What only the oracle reads: the physical state of the links, and the tracks of a relay.
+
+use trackmesh_proto::status::TrackStatus;
+use trackmesh_proto::{CloseCode, Prefix, SessionEvent};
+
+use super::{LinkConfig, NodeId, World};
+
+/// One link at one instant. It says nothing about the sessions on the link.
+pub(crate) struct LinkState {
+    /// The dialler, then the listener.
+    pub nodes: [NodeId; 2],
+    pub config: LinkConfig,
+    /// Whether neither direction is cut, both processes run, and neither is a draining relay.
+    pub is_working: bool,
+    /// Whether a process at either end limits its read rate.
+    pub has_slow_reader: bool,
+}
+
+impl World {
+    pub(crate) fn iter_link_states(&self) -> impl Iterator<Item = LinkState> {
+        self.links.iter().map(|link| {
+            let get_driver =
+                |node: NodeId| self.nodes[node.0].process.as_ref().map(|process| &process.driver);
+            let is_serving = |node| {
+                get_driver(node).is_some_and(|driver| {
+                    !driver.is_paused && (driver.drain_deadline.is_none() || !self.is_relay(node))
+                })
+            };
+            LinkState {
+                nodes: link.nodes,
+                config: link.config,
+                is_working: link.cut_counts == [0; 2] && link.nodes.into_iter().all(is_serving),
+                has_slow_reader: link
+                    .nodes
+                    .into_iter()
+                    .filter_map(get_driver)
+                    .any(|driver| driver.read_rate.is_some()),
+            }
+        })
+    }
+
+    /// Lists the tracks within `prefix` that `relay` carries.
+    pub(crate) fn list_relay_tracks(&self, relay: NodeId, prefix: &Prefix) -> Vec<TrackStatus> {
+        let Some(process) = &self.nodes[relay.0].process else { return Vec::new() };
+        self.get_relay(relay).list_tracks(process.read_clock(self.now), prefix, usize::MAX)
+    }
+
+    /// Returns the peer of the session, if `event` results from `reset_connections` or `abandon_connections`.
+    pub(crate) fn find_reset_peer(&self, event: &SessionEvent) -> Option<NodeId> {
+        let SessionEvent::Closed { peer, reason, .. } = event else { return None };
+        let is_reset = reason.code == CloseCode::ConnectionLost && reason.detail == "connection reset";
+        is_reset.then(|| self.iter_nodes().find(|node| self.get_name(*node) == peer))?
+    }
+}
