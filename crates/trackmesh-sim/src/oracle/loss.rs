@@ -14,6 +14,8 @@ enum Excuse {
     Retention,
     CacheBudget,
     Capacity,
+    /// Not a physical limit: one chain had capacity, but routing follows cost and may have used a slow one.
+    CostBasedRouting,
     MaxLag,
     MaxGroupBytes,
     HolderStopped,
@@ -91,12 +93,17 @@ impl Track<'_> {
         }
         // The group that a subscriber joins may be older than retention, and expires when it closes.
         let may_expire = allows_loss || frame.written_at <= loss.required_since;
+        let has_slow_link = allows_loss && self.get_paths().has_slow_link(frame.written_at..context.now);
         let excuses = [
             (Excuse::Retention, may_expire && frame.written_at + context.conditions.retention <= context.now),
             (Excuse::HolderStopped, source.stopped_at.is_some() && !self.has_surviving_witness(frame)),
             (Excuse::CacheBudget, source.stopped_at.is_some() && self.may_be_evicted()),
             (Excuse::CacheBudget, allows_loss && source.find_eviction_time(frame.written_at) <= context.now),
-            (Excuse::Capacity, allows_loss && self.get_paths().has_slow_link(frame.written_at..context.now)),
+            (
+                Excuse::Capacity,
+                has_slow_link && !self.get_paths().has_spare_capacity(frame.written_at..context.now),
+            ),
+            (Excuse::CostBasedRouting, has_slow_link),
         ];
         excuses.into_iter().find(|(_, is_applicable)| *is_applicable).map(|(excuse, _)| excuse)
     }

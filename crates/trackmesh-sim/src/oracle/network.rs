@@ -36,6 +36,10 @@ impl Timeline {
         }
     }
 
+    fn overlaps(&self, span: Period) -> bool {
+        self.iter_overlapping(span).next().is_some()
+    }
+
     /// Iterates over the periods that share an instant with `span`, ends included, latest first.
     fn iter_overlapping(&self, span: Period) -> impl Iterator<Item = &Period> {
         let periods = self.0.iter().rev().take_while(move |period| period.end >= span.start);
@@ -113,7 +117,7 @@ impl Network {
     }
 
     pub fn was_paused(&self, node: NodeId, span: Period) -> bool {
-        self.pauses[&node].iter_overlapping(span).next().is_some()
+        self.pauses[&node].overlaps(span)
     }
 
     /// Iterates over the relays in the list of `client`, in order.
@@ -132,7 +136,7 @@ impl Network {
         self.links.iter().filter(|link| ends.iter().all(|end| link.nodes.contains(end))).any(|link| {
             let period = link.working.iter_overlapping(span.clone()).next();
             period.is_none_or(|period| period.start > span.start || period.end <= span.end)
-                || link.slow.iter_overlapping(span.clone()).next().is_some()
+                || link.slow.overlaps(span.clone())
         })
     }
 
@@ -192,7 +196,7 @@ impl Paths<'_> {
 
     /// Returns whether any link was slow in `span`. Routing follows cost, so traffic may have been on that link.
     pub fn has_slow_link(&self, span: Period) -> bool {
-        self.iter_links().any(|link| link.slow.iter_overlapping(span.clone()).next().is_some())
+        self.iter_links().any(|link| link.slow.overlaps(span.clone()))
     }
 
     /// Iterates over the ends of the links that failed in `span`.
@@ -210,7 +214,16 @@ impl Paths<'_> {
 
     /// Returns whether one chain was usable throughout `span`.
     pub fn is_connected(&self, span: Period) -> bool {
-        let links = Vec::from_iter(self.iter_links().filter(|link| self.network.is_usable(link, &span)));
+        self.has_chain(|link| self.network.is_usable(link, &span))
+    }
+
+    /// Like [`Self::is_connected`], for a chain without a slow link.
+    pub fn has_spare_capacity(&self, span: Period) -> bool {
+        self.has_chain(|link| self.network.is_usable(link, &span) && !link.slow.overlaps(span.clone()))
+    }
+
+    fn has_chain(&self, is_selected: impl Fn(&LinkHistory) -> bool) -> bool {
+        let links = Vec::from_iter(self.iter_links().filter(|link| is_selected(link)));
         let (mut reached_nodes, mut index) = (vec![self.ends[0]], 0);
         while let Some(&node) = reached_nodes.get(index) {
             for end in links.iter().filter(|link| link.nodes.contains(&node)).flat_map(|link| link.nodes) {
