@@ -213,6 +213,17 @@ impl TrackProvider for Supply {
         if track.is_ended && !class.has_records() {
             return Availability::Gone;
         }
+        let is_unreachable =
+            |origin| self.upstreams.get_upstream(Scope::new(origin, class)) == Upstream::Unreachable;
+        // Records of another origin must not renew a cycle of previous upstreams (R8).
+        if track.origins.len() > 1
+            && scope.get_origin().is_some_and(is_unreachable)
+            && self
+                .iter_selected_routes(id, class)
+                .any(|route| route.state >= RouteState::Stalled && !is_unreachable(route.origin))
+        {
+            return Availability::Gone;
+        }
         let (mut best, mut has_other_publisher) = (Availability::Gone, false);
         for route in self.iter_selected_routes(id, class) {
             match (route.state, scope.matches(route.origin)) {

@@ -64,7 +64,10 @@ impl Router {
     fn get_due_claims(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> &[Prefix] {
         let neighbour = &self.neighbours[neighbour];
         let has_exchanged_tables = neighbour.has_received_table && neighbour.initial_origin_count.is_none();
-        if !has_exchanged_tables && !neighbour.has_flag(origin, Flag::ClaimsDue) {
+        if !has_exchanged_tables
+            && origin != OriginIndex::LOCAL
+            && !neighbour.has_flag(origin, Flag::ClaimsDue)
+        {
             return &[];
         }
         self.origins[origin].claims.get_suffix(neighbour.get_claims_version(origin))

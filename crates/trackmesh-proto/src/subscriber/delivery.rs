@@ -49,7 +49,8 @@ pub(super) enum HolePolicy {
 
 #[derive(Debug, Default)]
 pub(super) struct Delivery {
-    is_start_due: bool,
+    /// The group and the frame index at the cursor, until the start is reported.
+    unreported_start: Option<(u64, u64)>,
     last_progress_at: Timestamp,
     hole_policy: HolePolicy,
     cursor: Seq,
@@ -69,7 +70,7 @@ impl Delivery {
     /// Reports the start of delivery at `start`.
     pub fn start(now: Timestamp, track: &Track, start: JoinPoint, queue: &mut EventQueue) -> Self {
         let mut delivery = Self { cursor: start.seq, next_group: start.group, ..Self::default() }.resume(now);
-        delivery.report_start(track, (start.group, 0), queue);
+        delivery.report_start(track, 0, queue);
         delivery
     }
 
@@ -80,12 +81,20 @@ impl Delivery {
 
     /// Continues at the cursor. The start is reported with the next event, which shows where it is.
     pub fn resume(self, now: Timestamp) -> Self {
-        Self { is_start_due: true, last_progress_at: now, hole_policy: HolePolicy::Wait, ..self }
+        let position = self.frame_index.map_or((self.next_group, 0), |index| (self.next_group - 1, index));
+        Self {
+            unreported_start: Some(position),
+            last_progress_at: now,
+            hole_policy: HolePolicy::Wait,
+            ..self
+        }
     }
 
+    /// Precedes each event of `group`.
     #[inline]
-    fn report_start(&mut self, track: &Track, (group, frame): (u64, u64), queue: &mut EventQueue) {
-        if std::mem::take(&mut self.is_start_due) {
+    fn report_start(&mut self, track: &Track, group: u64, queue: &mut EventQueue) {
+        if let Some(position) = self.unreported_start.take() {
+            let (group, frame) = position.max((group, 0));
             queue.events.push_back(Event::TrackStarted {
                 track: track.path.clone(),
                 epoch: track.epoch,
@@ -97,21 +106,17 @@ impl Delivery {
 
     /// Reports a start that is still due, at the cursor.
     pub fn report_idle_start(&mut self, track: &Track, queue: &mut EventQueue) {
-        self.report_start(
-            track,
-            self.frame_index.map_or((self.next_group, 0), |index| (self.next_group - 1, index)),
-            queue,
-        );
+        self.report_start(track, 0, queue);
     }
 
     pub fn is_start_due(&self) -> bool {
-        self.is_start_due
+        self.unreported_start.is_some()
     }
 
     /// A track that has not started again is already known to be interrupted.
     pub fn report_interruption(&mut self, track: &Track, queue: &mut EventQueue) {
         self.report_gap(track, queue);
-        if !self.is_start_due {
+        if !self.is_start_due() {
             queue.events.push_back(Event::TrackInterrupted { track: track.path.clone(), epoch: track.epoch });
         }
     }
@@ -216,7 +221,7 @@ impl Delivery {
             }
             std::mem::take(&mut self.fragments).into()
         };
-        self.report_start(track, (self.next_group - 1, index), queue);
+        self.report_start(track, self.next_group - 1, queue);
         self.frame_index = Some(index + 1);
         let frame = Frame {
             track: track.path.clone(),
@@ -269,7 +274,7 @@ impl Delivery {
 
     pub fn report_gap(&mut self, track: &Track, queue: &mut EventQueue) {
         if let Some((first_group, reason)) = self.pending_gap.take() {
-            self.report_start(track, (first_group, 0), queue);
+            self.report_start(track, first_group, queue);
             let gap = Gap {
                 track: track.path.clone(),
                 epoch: track.epoch,

@@ -144,6 +144,10 @@ impl Subscription {
             }
             state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
             Availability::Detached => Duration::ZERO,
+            // Two stalled epochs are ordered by rank, so that all subscribers agree.
+            Availability::Stalled if next.state == Availability::Stalled && !next_track.is_ended => {
+                OVERLAP_TIMEOUT
+            }
             // No live picture waits, so its route or its publisher may return.
             _ if !next.is_running(next_track) => retention / 2,
             // Routes change one at a time, so the other epoch may be about to go too.

@@ -20,7 +20,7 @@ enum List {
     Delivering,
     /// By rank: it is live and has not ended.
     Live,
-    /// By rank: it is stalled, and has not been delivered.
+    /// By rank: it is stalled.
     Stalled,
     /// By start time: it waits with records that can be obtained.
     Queued,
@@ -81,14 +81,7 @@ fn list_keys(context: &Context, feed: &Feed, id: TrackId, subscription: &Subscri
     let lists = [
         (subscription.is_delivering(), List::Delivering, by_rank),
         (may_join && availability == Availability::Live, List::Live, by_rank),
-        (
-            may_join
-                && availability == Availability::Stalled
-                && !progress.has_started()
-                && !progress.is_final(),
-            List::Stalled,
-            by_rank,
-        ),
+        (may_join && availability == Availability::Stalled && !progress.is_final(), List::Stalled, by_rank),
         (progress.is_waiting() && has_records, List::Queued, by_start),
         (progress.has_started(), List::Started, by_start),
         (
@@ -168,7 +161,11 @@ impl<'a> PathEpochs<'a> {
             });
         }
         let has_stopped = track.is_ended || subscription.state != Availability::Stalled;
-        let find_stalled = || self.iter_list(List::Stalled).next_back().filter(|_| has_stopped);
+        let find_stalled = || {
+            self.iter_list(List::Stalled)
+                .next_back()
+                .filter(|id| has_stopped || self.feed[*id].get_rank() > track.get_rank())
+        };
         self.find_greatest_live().or_else(|| self.iter_list(List::Queued).next()).or_else(find_stalled)
     }
 

@@ -79,6 +79,9 @@ impl PreviousUpstream {
         let is_unreachable = supply.upstreams.get_upstream(self.scope) == Upstream::Unreachable;
         let timeout = if is_unreachable && self.is_loop_free {
             context.timers.retention
+        } else if is_unreachable {
+            // With the grace period before it, this is within P3's 2 s.
+            context.timers.unusable_timeout
         } else {
             context.timers.close_timeout
         };

@@ -65,8 +65,14 @@ impl Subscriber {
                     && let Some(Subscription { progress: progress @ Progress::Seeking { .. }, .. }) =
                         self.subscriptions.get_mut(&id)
                 {
-                    // The first group that was due is then unknown, so the gap names all that have expired.
-                    *progress = Progress::Due(if is_retained { start } else { JoinPoint::default() });
+                    *progress = match is_retained {
+                        true if feed[id].is_ended && start.seq >= feed[id].join.seq => {
+                            Progress::Joinable { was_due: false }
+                        }
+                        true => Progress::Due(start),
+                        // The first group that was due is unknown, so the gap names all that have expired.
+                        false => Progress::Due(JoinPoint::default()),
+                    };
                     self.reconcile_epochs(context, feed, id);
                 }
             }
