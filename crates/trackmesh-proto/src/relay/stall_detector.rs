@@ -64,6 +64,15 @@ impl Activity {
         })
     }
 
+    /// Returns whether the last `interval_count` intervals fill the history, or are alike and as long in total.
+    fn is_steady(&self, interval_count: usize) -> bool {
+        let intervals = self.intervals.iter().rev().take(interval_count).copied();
+        let are_alike = intervals.clone().max()
+            <= intervals.clone().min().map(|interval| interval * STALL_INTERVAL_COUNT);
+        interval_count >= HISTORY_LENGTH
+            || (are_alike && intervals.sum::<Duration>() >= MIN_INTERVAL * HISTORY_LENGTH as u32)
+    }
+
     /// Returns the paths of the source's tracks if their routes change.
     fn set_state(&mut self, state: State) -> Option<Range<Path>> {
         let was_sending = std::mem::replace(&mut self.state, state) == State::Sending;
@@ -149,7 +158,7 @@ impl StallDetector {
                         && track.join_time < since
                         && track.log.get_last_write() >= Some(since)
                 };
-                let is_recovered = arrival_count >= HISTORY_LENGTH
+                let is_recovered = source.is_steady(arrival_count)
                     && (now >= since + context.timers.retention / 2 || !tracks.any(continues_group));
                 if is_recovered {
                     State::Sending

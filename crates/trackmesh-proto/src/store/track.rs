@@ -178,6 +178,10 @@ impl Track {
         GapRange { seqs: start..end, first_group: 0, last_group, reason }
     }
 
+    pub fn is_cached_whole(&self) -> bool {
+        self.has_end_record() && self.log.iter_holes().next().is_none()
+    }
+
     pub fn has_end_record(&self) -> bool {
         self.is_ended && self.head_seq > self.join.seq
     }

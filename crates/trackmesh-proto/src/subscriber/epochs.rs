@@ -84,6 +84,8 @@ pub(super) struct Subscription {
     pub state: Availability,
     /// Since when it has been in `state`.
     pub state_changed_at: Timestamp,
+    /// Whether the previous state was detached.
+    pub was_detached: bool,
     /// Since when the delivered track has been pending, or has lacked a record that is known to exist.
     pub blocked_at: Option<Timestamp>,
     /// When `TrackInterrupted` was reported, unless delivery has continued since.
@@ -99,6 +101,7 @@ impl Subscription {
             announced_at: now,
             state,
             state_changed_at: now,
+            was_detached: false,
             blocked_at: None,
             interrupted_at: None,
             preempted_at: None,
@@ -118,11 +121,16 @@ impl Subscription {
         matches!(&self.progress, Progress::Delivering(delivery) | Progress::Lost(delivery) if delivery.get_cursor() < track.known_end)
     }
 
-    /// Returns when this waiting epoch counts as concurrent with the delivered one, if that still receives records.
-    /// An origin has seen a held epoch beside a live one. Otherwise the records may come from a link that was silent.
-    pub fn get_overlap_deadline(&self, context: &Context, track: &Track) -> Timestamp {
-        let is_certain = !track.is_ended && self.state == Availability::Held;
-        self.announced_at + if is_certain { OVERLAP_TIMEOUT } else { context.timers.retention / 2 }
+    /// Returns whether it has ended, or has no publisher or no route.
+    pub fn has_stopped(&self, track: &Track) -> bool {
+        track.is_ended || self.state <= Availability::Detached
+    }
+
+    pub fn set_state(&mut self, now: Timestamp, state: Availability) {
+        if state != Availability::Pending && state != self.state {
+            self.was_detached = std::mem::replace(&mut self.state, state) == Availability::Detached;
+            self.state_changed_at = now;
+        }
     }
 
     /// Returns for how long this delivered epoch continues once another is preferable.

@@ -344,7 +344,7 @@ impl<C: Consumer> Role for Receiver<C> {
         match timer {
             Timer::Cut => {}
             Timer::Sweep => self.feed.advance_sweep(context, &self.consumer),
-            Timer::Reconnect => self.feed.set_disconnected(),
+            Timer::Reconnect => self.feed.end_grace_period(),
             Timer::Standby => self.client.mark_changed(),
             _ => self.consumer.handle_timer(context, &mut self.feed, timer),
         }

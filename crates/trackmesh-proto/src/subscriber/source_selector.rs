@@ -26,7 +26,7 @@ enum List {
     Queued,
     /// By start time: it has been started.
     Started,
-    /// By overlap deadline: it waits.
+    /// By announcement: it waits.
     Waiting,
 }
 
@@ -41,17 +41,11 @@ pub(super) struct SourceSelector {
 
 impl SourceSelector {
     /// Must follow each change of a subscription or of its track. `None` removes the track.
-    pub fn update_track(
-        &mut self,
-        context: &Context,
-        feed: &Feed,
-        id: TrackId,
-        subscription: Option<&Subscription>,
-    ) {
+    pub fn update_track(&mut self, feed: &Feed, id: TrackId, subscription: Option<&Subscription>) {
         let new = feed[id]
             .path_id
             .zip(subscription)
-            .map(|(path_id, subscription)| (path_id, list_keys(context, feed, id, subscription)));
+            .map(|(path_id, subscription)| (path_id, list_keys(feed, id, subscription)));
         if self.keys.get(&id) == new.as_ref() {
             return;
         }
@@ -65,14 +59,12 @@ impl SourceSelector {
     }
 }
 
-fn list_keys(context: &Context, feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
+fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
     let (track, progress, availability) = (&feed[id], &subscription.progress, feed.get_availability(id));
     let (by_rank, by_start) = (track.get_rank(), (Source::default(), track.get_start_time()));
     let may_join = !track.is_ended && !matches!(progress, Progress::Delivering(_) | Progress::Finished);
     let has_records = match availability {
-        Availability::Gone | Availability::Pending => {
-            track.has_end_record() && track.log.iter_holes().next().is_none()
-        }
+        Availability::Gone | Availability::Pending => track.is_cached_whole(),
         Availability::Held => false,
         _ if matches!(progress, Progress::Lost(_)) => subscription.has_undelivered_records(track),
         Availability::Live => true,
@@ -84,11 +76,7 @@ fn list_keys(context: &Context, feed: &Feed, id: TrackId, subscription: &Subscri
         (may_join && availability == Availability::Stalled && !progress.is_final(), List::Stalled, by_rank),
         (progress.is_waiting() && has_records, List::Queued, by_start),
         (progress.has_started(), List::Started, by_start),
-        (
-            progress.is_waiting(),
-            List::Waiting,
-            (Source::default(), subscription.get_overlap_deadline(context, track).as_micros()),
-        ),
+        (progress.is_waiting(), List::Waiting, (Source::default(), subscription.announced_at.as_micros())),
     ];
     lists.into_iter().filter(|entry| entry.0).map(|(_, list, key)| (list, key)).collect()
 }
@@ -105,16 +93,13 @@ pub(super) struct PathEpochs<'a> {
 
 impl<'a> PathEpochs<'a> {
     pub fn new(
-        context: &Context,
         feed: &'a Feed,
         subscriptions: &'a HashMap<TrackId, Subscription>,
         selector: &'a SourceSelector,
         track: TrackId,
     ) -> Self {
         let subscription = subscriptions.get(&track).filter(|_| feed[track].path_id.is_none());
-        let keys = subscription
-            .map(|subscription| list_keys(context, feed, track, subscription))
-            .unwrap_or_default();
+        let keys = subscription.map(|subscription| list_keys(feed, track, subscription)).unwrap_or_default();
         Self { feed, subscriptions, selector, track, keys }
     }
 
@@ -140,11 +125,11 @@ impl<'a> PathEpochs<'a> {
         self.iter_list(List::Started).next_back().map(|id| EpochStart::from_track(&self.feed[id]))
     }
 
-    /// Returns a waiting epoch whose overlap deadline has passed.
+    /// Returns an epoch that has waited for longer than a link can be silent.
     pub fn find_concurrent_epoch(&self, context: &Context) -> Option<TrackId> {
         self.iter_list(List::Waiting)
             .next()
-            .filter(|id| context.now >= self.subscriptions[id].get_overlap_deadline(context, &self.feed[*id]))
+            .filter(|id| context.now >= self.subscriptions[id].announced_at + context.timers.retention / 2)
     }
 
     /// Returns the live epoch of the greatest rank, apart from the one that is being delivered.
@@ -160,13 +145,18 @@ impl<'a> PathEpochs<'a> {
                 self.feed[*id].get_rank() > track.get_rank() || subscription.state == Availability::Held
             });
         }
-        let has_stopped = track.is_ended || subscription.state != Availability::Stalled;
+        let has_stopped = subscription.has_stopped(track);
+        let find_queued = || {
+            self.iter_list(List::Queued)
+                .next()
+                .filter(|id| has_stopped || self.subscriptions[id].has_stopped(&self.feed[*id]))
+        };
         let find_stalled = || {
             self.iter_list(List::Stalled)
                 .next_back()
                 .filter(|id| has_stopped || self.feed[*id].get_rank() > track.get_rank())
         };
-        self.find_greatest_live().or_else(|| self.iter_list(List::Queued).next()).or_else(find_stalled)
+        self.find_greatest_live().or_else(find_queued).or_else(find_stalled)
     }
 
     /// Returns the epoch to start if none is being delivered. Earlier ones go before the live one.

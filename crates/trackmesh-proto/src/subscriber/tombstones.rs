@@ -52,8 +52,9 @@ impl Tombstones {
         }
     }
 
-    pub fn contains(&self, path: &Path, epoch: Epoch) -> bool {
-        self.by_track.contains_key(&(epoch, path.clone()))
+    /// Returns whether the application has had an event for the track.
+    pub fn is_reported(&self, path: &Path, epoch: Epoch) -> bool {
+        self.by_track.get(&(epoch, path.clone())).is_some_and(|(_, progress)| !progress.is_unreported())
     }
 
     pub fn get_latest_start(&self, path: &Path) -> Option<EpochStart> {

@@ -5,6 +5,7 @@ use crate::Path;
 use crate::Prefix;
 use crate::Scope;
 use crate::Source;
+use crate::Timestamp;
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -26,7 +27,8 @@ pub(in crate::relay) struct Holds {
     track_counts: BTreeMap<Prefix, usize>,
     /// The epochs of the paths that have several. Entries of [`List::Live`] may be outdated.
     lists: BTreeSet<(Path, List, Rank, TrackId)>,
-    keys: HashMap<TrackId, (Path, Rank)>,
+    /// Each with the time at which the track last entered [`List::Live`].
+    keys: HashMap<TrackId, (Path, Rank, Timestamp)>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -64,7 +66,7 @@ impl Holds {
     }
 
     pub fn remove_track(&mut self, context: &mut Context, id: TrackId) {
-        if let Some((path, rank)) = self.keys.remove(&id) {
+        if let Some((path, rank, _)) = self.keys.remove(&id) {
             [List::Live, List::Sending, List::Preempted]
                 .iter()
                 .for_each(|list| _ = self.lists.remove(&(path.clone(), *list, rank, id)));
@@ -97,7 +99,7 @@ impl Holds {
             self.lists.remove(&(path.clone(), List::Sending, rank, id));
             self.lists.insert((path.clone(), List::Preempted, rank, id));
             // Subscribers play a running track until they have switched.
-            match forwarder.get_supply().store[id].get_age(context.now) < OVERLAP_TIMEOUT {
+            match !is_live(forwarder.get_supply(), id) || context.now < self.keys[&id].2 + OVERLAP_TIMEOUT {
                 true => forwarder.set_held(context, id, true),
                 false => context.start_timer(Timer::Hold(id), 2 * OVERLAP_TIMEOUT),
             }
@@ -106,10 +108,15 @@ impl Holds {
 
     fn index_track(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
         let (supply, track) = (forwarder.get_supply(), &forwarder.get_supply().store[id]);
-        let (path, rank) = self.keys.entry(id).or_insert_with(|| (track.path.clone(), track.get_rank()));
+        let is_new = !self.keys.contains_key(&id);
+        let started_at = context.now.saturating_sub(track.get_age(context.now));
+        let (path, rank, live_since) =
+            self.keys.entry(id).or_insert_with(|| (track.path.clone(), track.get_rank(), started_at));
         let to_key = |list| (path.clone(), list, *rank, id);
-        if is_live(supply, id) {
-            self.lists.insert(to_key(List::Live));
+        if !is_live(supply, id) {
+            self.lists.remove(&to_key(List::Live));
+        } else if self.lists.insert(to_key(List::Live)) && !is_new {
+            *live_since = context.now;
         }
         if track.is_ended || supply.find_publisher(id).is_none() {
             self.lists.remove(&to_key(List::Sending));

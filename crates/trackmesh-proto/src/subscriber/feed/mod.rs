@@ -31,8 +31,8 @@ pub(super) struct Feed {
     scope: Scope,
     store: TrackStore,
     links: Vec<Link>,
-    /// Whether no session has worked for the grace period.
-    is_disconnected: bool,
+    /// Whether a session has stopped working within the grace period, so that its routes are pending.
+    is_reconnecting: bool,
     events: VecDeque<FeedEvent>,
 }
 
@@ -61,7 +61,7 @@ impl Feed {
             scope,
             store: TrackStore::new(context, MAX_SEGMENT_BYTES),
             links: Vec::new(),
-            is_disconnected: true,
+            is_reconnecting: false,
             events: VecDeque::new(),
         }
     }
@@ -107,7 +107,7 @@ impl Feed {
                 .filter(|link| link.is_working)
                 .all(|link| self.is_link_synced(link, &self.store[id].path))
         };
-        if best > Availability::Gone || self.is_disconnected || (self.is_connected() && is_listed()) {
+        if best > Availability::Gone || (!self.is_reconnecting && is_listed()) {
             best
         } else {
             Availability::Pending
@@ -128,10 +128,6 @@ impl Feed {
         link.requester.get_state().get_synced().get(self.scope).covers(prefix)
     }
 
-    fn is_connected(&self) -> bool {
-        self.links.iter().any(|link| link.is_working)
-    }
-
     /// Adds the active session in `slot`, or changes whether it works.
     pub fn update_link(&mut self, context: &mut Context, slot: Slot, is_working: bool) {
         if self.get_requester(slot).is_none() {
@@ -142,10 +138,12 @@ impl Feed {
         if let Some(link) =
             self.links.iter_mut().find(|link| link.slot == slot && link.is_working != is_working)
         {
-            (link.is_working, self.is_disconnected) = (is_working, false);
-            match self.is_connected() {
-                true => context.timer_table.stop(Timer::Reconnect),
-                false => context.start_timer(Timer::Reconnect, context.timers.grace_period),
+            link.is_working = is_working;
+            if !is_working {
+                self.is_reconnecting = true;
+                context
+                    .timer_table
+                    .set_if_earlier(Timer::Reconnect, context.now + context.timers.grace_period);
             }
             self.report_all_tracks();
         }
@@ -166,8 +164,8 @@ impl Feed {
     }
 
     /// Handles [`Timer::Reconnect`].
-    pub fn set_disconnected(&mut self) {
-        self.is_disconnected = true;
+    pub fn end_grace_period(&mut self) {
+        self.is_reconnecting = false;
         self.report_all_tracks();
     }
 

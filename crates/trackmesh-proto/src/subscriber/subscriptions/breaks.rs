@@ -96,7 +96,7 @@ impl Subscriber {
             .is_some_and(|covered_since| covered_since + end_age <= context.now);
         let has_subscription =
             feed.get_store().find(&path, epoch).is_some_and(|id| self.subscriptions.contains_key(&id));
-        if was_covered && !has_subscription && !self.tombstones.contains(&path, epoch) {
+        if was_covered && !has_subscription && !self.tombstones.is_reported(&path, epoch) {
             self.tombstones.insert(context, (&path, epoch), Progress::Skipped, None);
             self.queue.events.push_back(Event::TrackSkipped { track: path, epoch });
         }

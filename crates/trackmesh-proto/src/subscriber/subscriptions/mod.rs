@@ -201,7 +201,7 @@ impl Subscriber {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
-        self.selector.update_track(context, feed, id, None);
+        self.selector.update_track(feed, id, None);
         let (track, progress) = (&feed[id], subscription.progress);
         if is_covered || progress.is_final() {
             let start = progress.has_started().then(|| EpochStart::from_track(track));

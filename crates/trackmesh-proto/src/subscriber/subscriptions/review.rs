@@ -8,6 +8,7 @@ use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
+use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackId;
 use crate::subscriber::delivery::Delivery;
 use crate::subscriber::delivery::HolePolicy;
@@ -50,27 +51,25 @@ impl Subscriber {
         while self.switch_epoch(context, feed, id) && feed[id].path_id.is_some() {}
     }
 
-    fn get_epochs<'a>(&'a self, context: &Context, feed: &'a Feed, track: TrackId) -> PathEpochs<'a> {
-        PathEpochs::new(context, feed, &self.subscriptions, &self.selector, track)
+    fn get_epochs<'a>(&'a self, feed: &'a Feed, track: TrackId) -> PathEpochs<'a> {
+        PathEpochs::new(feed, &self.subscriptions, &self.selector, track)
     }
 
     fn review_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
         if let Some(initial) =
             feed[id].path_id.and_then(|path_id| feed.get_store().get_initial_track(path_id))
         {
-            self.selector.update_track(context, feed, initial, self.subscriptions.get(&initial));
+            self.selector.update_track(feed, initial, self.subscriptions.get(&initial));
         }
         let (Some(subscription), availability) = (self.subscriptions.get_mut(&id), feed.get_availability(id))
         else {
             return;
         };
-        if availability != Availability::Pending && availability != subscription.state {
-            (subscription.state, subscription.state_changed_at) = (availability, context.now);
-        }
+        subscription.set_state(context.now, availability);
         self.advance_delivery(context, feed, id);
         self.review_delivery(context, feed, id, availability);
         if self.subscriptions[&id].is_delivering() || self.review_idle_epoch(context, feed, id) {
-            self.selector.update_track(context, feed, id, self.subscriptions.get(&id));
+            self.selector.update_track(feed, id, self.subscriptions.get(&id));
         } else {
             self.remove_subscription(context, feed, id, true);
         }
@@ -129,33 +128,41 @@ impl Subscriber {
 
     /// Skips, seeks or prefetches an epoch that is not being delivered. Returns whether its subscription is still needed.
     fn review_idle_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let (track, Subscription { state, state_changed_at, .. }) = (&feed[id], &self.subscriptions[&id]);
-        let (state, state_changed_at) = (*state, *state_changed_at);
-        if track.is_ended || state <= Availability::Detached {
+        let (track, subscription) = (&feed[id], &self.subscriptions[&id]);
+        let Subscription { state, state_changed_at, was_detached, .. } = *subscription;
+        let is_too_late = subscription.has_stopped(track) && {
             let latest_start = self
-                .get_epochs(context, feed, id)
+                .get_epochs(feed, id)
                 .find_latest_start()
                 .max(self.tombstones.get_latest_start(&track.path));
-            if latest_start
-                .is_some_and(|start| EpochStart::from_track(track).precedes(start, &context.timers))
-            {
-                self.get_subscription(id).progress.pass_over();
-            }
-        }
+            latest_start.is_some_and(|start| EpochStart::from_track(track).precedes(start, &context.timers))
+        };
         let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
-        if progress.is_unreported() {
+        if progress.is_waiting()
+            && (is_too_late
+                || (state == Availability::Held
+                    && check_deadline(context, id, state_changed_at + OVERLAP_TIMEOUT)))
+        {
+            progress.pass_over();
+        }
+        // An epoch that may still be live behind a break is reported by its origin's tombstone instead (D12).
+        let awaits_report = progress.is_unreported() && (track.is_ended || was_detached);
+        if awaits_report {
             let has_expired = state == Availability::Gone
                 && check_deadline(context, id, state_changed_at + context.timers.retention);
-            // An epoch that is cached whole can still get its turn.
-            let is_cached = track.has_end_record() && track.log.iter_holes().next().is_none();
-            if if progress.is_waiting() { has_expired && !is_cached } else { has_expired || track.is_ended } {
+            let may_start = if progress.is_waiting() {
+                !has_expired || track.is_cached_whole()
+            } else {
+                !has_expired && !track.is_ended
+            };
+            if !may_start {
                 *progress = Progress::Skipped;
                 self.queue
                     .events
                     .push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
             }
         }
-        let is_needed = state != Availability::Gone || progress.is_unreported();
+        let is_needed = state != Availability::Gone || (awaits_report && !progress.is_final());
         self.advance_seek(context, feed, id);
         // An ended epoch is fetched before its turn, because epochs may follow each other within a round trip.
         if let Progress::Due(start) = self.subscriptions[&id].progress
@@ -183,7 +190,7 @@ impl Subscriber {
         current: TrackId,
     ) {
         while context.budget.has_capacity()
-            && let Some(id) = self.get_epochs(context, feed, current).find_concurrent_epoch(context)
+            && let Some(id) = self.get_epochs(feed, current).find_concurrent_epoch(context)
         {
             self.get_subscription(id).progress.pass_over();
             self.review_epoch(context, feed, id);
@@ -193,7 +200,7 @@ impl Subscriber {
 
     /// Ends or starts one delivery on the path of track `id`. Returns whether another step may follow.
     fn switch_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let epochs = self.get_epochs(context, feed, id);
+        let epochs = self.get_epochs(feed, id);
         let Some(current) = epochs.find_current() else {
             return epochs.select_next().is_some_and(|next| self.start_delivery(context, feed, next));
         };
