@@ -10,8 +10,8 @@ use crate::{NodeConfig, NodeId, World};
 /// The gauges of some nodes at one time.
 pub type Gauges = BTreeMap<NodeId, BTreeMap<&'static str, u64>>;
 
-/// On a mesh at rest, checks that every link between relays has one session, that each client has
-/// one, and that both ends of each session agree on interest and routes (P3).
+/// On a mesh at rest, checks that every link between relays has one session, and
+/// that both ends of each session agree on interest and routes (P3).
 pub fn check_agreement(world: &World) -> CheckResult {
     let sessions: Vec<Vec<SessionStatus>> =
         world.iter_nodes().map(|node| world.list_sessions(node)).collect();
@@ -59,20 +59,22 @@ fn get_shared_state(direction: &DirectionStatus) -> impl PartialEq + std::fmt::D
 }
 
 /// Checks that no relay asks another for a prefix that no client asks for (P3, P6). This must hold
-/// 2 s after the last edit.
+/// 2 s after the last edit. An origin may also list the routes within its own claims, to find other sources.
 pub fn check_interest_is_minimal(world: &World) -> CheckResult {
     let sessions: Vec<(NodeId, SessionStatus)> = world
         .iter_relays()
         .flat_map(|relay| world.list_sessions(relay).into_iter().map(move |status| (relay, status)))
         .collect();
-    let planes: [fn(&SessionStatus) -> &DirectionStatus; 2] =
+    let claims = Vec::from_iter(world.iter_relays().flat_map(|relay| world.list_local_claims(relay)));
+    let directions: [fn(&SessionStatus) -> &DirectionStatus; 2] =
         [|status| &status.outbound, |status| &status.watch_outbound];
-    for get_direction in planes {
+    for (get_direction, mut demand) in directions.into_iter().zip([Vec::new(), claims]) {
         let clients = sessions.iter().filter(|(_, status)| status.kind == "client");
-        let demand: Vec<_> = clients.flat_map(|(_, status)| &get_direction(status).interest).collect();
+        let entries = clients.flat_map(|(_, status)| &get_direction(status).interest);
+        demand.extend(entries.map(|entry| entry.prefix.clone()));
         for (relay, status) in &sessions {
             for interest in &get_direction(status).interest {
-                let is_needed = demand.iter().any(|entry| is_within(&interest.prefix, &entry.prefix));
+                let is_needed = demand.iter().any(|prefix| is_within(&interest.prefix, prefix));
                 let (requester, responder) = (&status.peer, world.get_name(*relay));
                 ensure!(
                     is_needed,

@@ -122,9 +122,16 @@ impl Scenario {
     fn check_state_is_released(&self, simulation: &mut Simulation, relay_gauges: &Gauges) -> CheckResult {
         let clients = (self.topology.relay_count..self.topology.nodes.len()).map(NodeId);
         let mut client_gauges = mesh::read_gauges(&simulation.world, clients.clone());
-        for (name, value) in client_gauges.values_mut().flatten() {
-            // An idle client has only its session, and a publisher its relay's standing interest.
-            *value = if ["relay_sessions", "outbound_prefixes"].contains(name) { 1.min(*value) } else { 0 };
+        for (client, gauges) in &mut client_gauges {
+            let session_count =
+                self.topology.links.iter().filter(|link| link.nodes[0] == *client).count() as u64;
+            let is_publisher = matches!(self.topology.nodes[client.0], NodeConfig::Publisher(_));
+            // An idle client has only its sessions, and a publisher the standing interest of each relay.
+            for (name, value) in gauges {
+                let is_per_session =
+                    *name == "relay_sessions" || *name == "outbound_prefixes" && is_publisher;
+                *value = if is_per_session { session_count } else { 0 };
+            }
         }
         simulation
             .wait_until(seconds(5), RELEASE_TIMEOUT, |world| mesh::check_gauges(world, &client_gauges))?;

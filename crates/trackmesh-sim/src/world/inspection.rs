@@ -1,4 +1,4 @@
-//! What only the oracle reads: the physical state of the links, and the tracks of a relay.
+//! What only the oracle reads: the physical state of the links, and the tracks and claims of a relay.
 
 use trackmesh_proto::status::TrackStatus;
 use trackmesh_proto::{CloseCode, Prefix, SessionEvent};
@@ -43,6 +43,17 @@ impl World {
     pub(crate) fn list_relay_tracks(&self, relay: NodeId, prefix: &Prefix) -> Vec<TrackStatus> {
         let Some(process) = &self.nodes[relay.0].process else { return Vec::new() };
         self.get_relay(relay).list_tracks(process.read_clock(self.now), prefix, usize::MAX)
+    }
+
+    /// Lists the prefixes that `relay` claims as an origin.
+    pub(crate) fn list_local_claims(&self, relay: NodeId) -> Vec<String> {
+        let origins = self.has_process(relay).then(|| self.get_relay(relay).list_origins(&Prefix::root()));
+        origins
+            .into_iter()
+            .flatten()
+            .filter(|origin| origin.is_local)
+            .flat_map(|origin| origin.claims)
+            .collect()
     }
 
     /// Returns the peer of the session, if `event` results from `reset_connections` or `abandon_connections`.
