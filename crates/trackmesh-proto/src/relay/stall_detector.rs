@@ -159,7 +159,7 @@ impl StallDetector {
                         && track.log.get_last_write() >= Some(since)
                 };
                 let is_recovered = source.is_steady(arrival_count)
-                    && (now >= since + context.timers.retention / 2 || !tracks.any(continues_group));
+                    && (now >= since + context.timers.retention / 4 || !tracks.any(continues_group));
                 if is_recovered {
                     State::Sending
                 } else {

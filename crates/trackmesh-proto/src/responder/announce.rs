@@ -239,7 +239,13 @@ impl Responder {
         let cursor = &mut self.cursors[entry];
         let (old_seq, join) = (cursor.next_seq, track.join);
         if !cursor.routes.has_live_stream() {
-            let start_seq = old_seq.max(if cursor.routes.get(scope).is_none() {
+            // The peer may have the track from the publisher's new origin. Otherwise it fetches (P6).
+            let is_copy = self.policy.names_origins
+                && !track.is_ended
+                && provider.get_availability(cursor.track, scope) == Availability::Detached;
+            let start_seq = old_seq.max(if is_copy {
+                track.known_end
+            } else if cursor.routes.get(scope).is_none() {
                 provider.get_start_seq(context, track, scope)
             } else {
                 join.seq

@@ -63,9 +63,11 @@ impl Router {
                 self.neighbours[neighbour].raise_claims_version(origin, claims_version);
                 self.update_claims_request(origin, neighbour);
             }
-            Entry::Retract { origin } => {
+            Entry::Retract { origin, dropped_version } => {
                 let Some(origin) = self.find_remote_origin(origin) else { return Ok(()) };
                 self.counters.increment(Counter::PathRetractionsReceived);
+                self.origins[origin].dropped_version =
+                    self.origins[origin].dropped_version.max(dropped_version);
                 self.replace_path(now, origin, neighbour, None);
                 // A neighbour answers a `CLAIMS_REQUEST` only while it advertises a path.
                 self.limit_claims_version(origin, neighbour, self.origins[origin].claims.get_version());

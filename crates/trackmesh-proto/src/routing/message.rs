@@ -35,9 +35,10 @@ pub enum Entry<'a> {
         hops_index: u64,
         claims_version: u64,
     },
-    /// Withdraws the sender's path to `origin`.
+    /// Withdraws the sender's path to `origin`, which has dropped all its claims up to `dropped_version`.
     Retract {
         origin: OriginId,
+        dropped_version: u64,
     },
     /// Asks for a path whose seqno is at least `seqno` (R3).
     SeqnoRequest {
@@ -105,7 +106,7 @@ impl<'a> Entry<'a> {
                 hops_index: reader.read_varint()?,
                 claims_version: reader.read_varint()?,
             },
-            RETRACT => Self::Retract { origin: read_origin(reader)? },
+            RETRACT => Self::Retract { origin: read_origin(reader)?, dropped_version: reader.read_varint()? },
             SEQNO_REQUEST => Self::SeqnoRequest { origin: read_origin(reader)?, seqno: read_seqno(reader)? },
             CLAIMS => Self::Claims {
                 origin: read_origin(reader)?,
@@ -148,7 +149,9 @@ impl<'a> Entry<'a> {
             &Self::Path { origin, seqno, cost, hops_index, claims_version } => {
                 write_fields(body, PATH, origin, &[seqno.into(), cost, hops_index, claims_version])
             }
-            &Self::Retract { origin } => write_fields(body, RETRACT, origin, &[]),
+            &Self::Retract { origin, dropped_version } => {
+                write_fields(body, RETRACT, origin, &[dropped_version])
+            }
             &Self::SeqnoRequest { origin, seqno } => {
                 write_fields(body, SEQNO_REQUEST, origin, &[seqno.into()])
             }

@@ -259,6 +259,13 @@ impl Router {
         self.reachable_origins.first().copied().into_iter().chain(local).min()
     }
 
+    /// Returns whether `origin` has retracted its path because it has no claim left.
+    pub fn has_dropped_claims(&self, origin: OriginId) -> bool {
+        self.origins.find(origin).is_some_and(|index| {
+            self.origins[index].dropped_version >= self.origins[index].claims.get_version()
+        })
+    }
+
     /// Returns the id of the relay that is the known `origin`.
     pub fn get_relay_id(&self, origin: OriginId) -> Option<&RelayId> {
         self.origins[self.origins.find(origin)?].relay_id.as_ref()

@@ -34,6 +34,8 @@ pub struct Origin {
     pub feasibility_changed_at: Option<Timestamp>,
     /// When `next_hop` last changed from `None`.
     pub reachable_since: Timestamp,
+    /// The version at which the origin last had no claim left.
+    pub dropped_version: u64,
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
     pub cheapest: Option<NeighbourIndex>,
     /// Contains `next_hop`.
@@ -60,6 +62,7 @@ impl Origin {
             feasible_cost: u64::MAX,
             feasibility_changed_at: None,
             reachable_since: Timestamp::ZERO,
+            dropped_version: 0,
             cheapest: None,
             ecmp_set: EcmpSet::new(),
             inbound_request_seqno: 0,

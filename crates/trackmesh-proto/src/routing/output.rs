@@ -59,8 +59,8 @@ impl Router {
         byte_count > 0
     }
 
-    /// Returns the claims to send with a path. An initial table has none: its receiver typically
-    /// has them already, and otherwise needs them from only one of its neighbours.
+    /// Returns the claims to send with a path. An initial table has only the local ones: its receiver
+    /// typically has the others already, and otherwise needs them from only one of its neighbours.
     fn get_due_claims(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> &[Prefix] {
         let neighbour = &self.neighbours[neighbour];
         let has_exchanged_tables = neighbour.has_received_table && neighbour.initial_origin_count.is_none();
@@ -101,7 +101,7 @@ impl Router {
             self.neighbours[neighbour].replace_flag(origin, Flag::Advertised, cost.is_some());
         let Some(cost) = cost else {
             if was_advertised {
-                Entry::Retract { origin: state.id }.encode(body);
+                Entry::Retract { origin: state.id, dropped_version: state.dropped_version }.encode(body);
                 self.counters.increment(Counter::PathRetractionsSent);
             }
             return;

@@ -55,6 +55,9 @@ impl Router {
             }
         };
         claims.extend(origin, &mut self.claim_index, prefixes);
+        if claims.is_empty() {
+            self.origins[origin].dropped_version = claims.get_version();
+        }
         self.propagate_claims(now, origin);
     }
 

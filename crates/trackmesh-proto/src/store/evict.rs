@@ -39,6 +39,8 @@ impl Readers for () {}
 pub(super) enum Protection {
     /// The open group, and every record that a reader has yet to send.
     UnreadRecords,
+    /// Every record that a reader has yet to send.
+    UnreadRecordsOnly,
     /// The open group, and the rest of the group that each reader is sending (D11).
     OpenAndCurrentGroups,
     /// The segment that each reader is sending, so that every fetch makes progress.
@@ -48,9 +50,10 @@ pub(super) enum Protection {
 }
 
 /// Eviction takes each step only when the one before it frees nothing more.
-const STEPS: [(Tier, Protection); 6] = [
+const STEPS: [(Tier, Protection); 7] = [
     (Tier::ClosedGroups, Protection::UnreadRecords),
     (Tier::ClosedGroups, Protection::OpenAndCurrentGroups),
+    (Tier::OpenGroup, Protection::UnreadRecordsOnly),
     (Tier::ClosedGroups, Protection::CurrentSegments),
     (Tier::OpenGroup, Protection::CurrentSegments),
     (Tier::ClosedGroups, Protection::EndRecord),
@@ -65,7 +68,7 @@ pub(super) struct Evictor {
     max_group_bytes: usize,
     /// Where age does not decide, tracks lose records in rotation from an index, so that none starves.
     /// Each [`Protection`] has its own, or cheaper evictions would keep moving it to the same track.
-    next_indexes: [u32; 4],
+    next_indexes: [u32; 5],
     has_evicted_unread_records: bool,
     newest_evicted_write: Option<Timestamp>,
 }
@@ -234,14 +237,15 @@ impl TrackStore {
         readers.list_read_seqs(id, track, &mut cursors);
         cursors.sort_unstable();
         let is_joinable = !track.is_open_group_above(context.limits.max_group_bytes);
-        let keeps_open_group = is_joinable && protection <= Protection::OpenAndCurrentGroups;
+        let keeps_open_group =
+            is_joinable && matches!(protection, Protection::UnreadRecords | Protection::OpenAndCurrentGroups);
         let (mut cursors, mut is_after_cursor) = (cursors.into_iter().peekable(), false);
         let freed_bytes = track.log.retain(|segment| {
             let seqs = segment.seqs();
             let last_cursor = std::iter::from_fn(|| cursors.next_if(|cursor| *cursor < seqs.end)).last();
             let has_cursor = last_cursor.is_some_and(|cursor| cursor >= seqs.start);
             let is_needed = match protection {
-                Protection::UnreadRecords => {
+                Protection::UnreadRecords | Protection::UnreadRecordsOnly => {
                     is_after_cursor |= last_cursor.is_some();
                     is_after_cursor
                 }

@@ -6,7 +6,6 @@ use super::feed::Feed;
 use crate::Seq;
 use crate::Source;
 use crate::collections::HashMap;
-use crate::context::Context;
 use crate::interest::Availability;
 use crate::store::PathId;
 use crate::store::Rank;
@@ -26,8 +25,6 @@ enum List {
     Queued,
     /// By start time: it has been started.
     Started,
-    /// By announcement: it waits.
-    Waiting,
 }
 
 type Keys = SmallVec<[(List, Rank); 4]>;
@@ -76,7 +73,6 @@ fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
         (may_join && availability == Availability::Stalled && !progress.is_final(), List::Stalled, by_rank),
         (progress.is_waiting() && has_records, List::Queued, by_start),
         (progress.has_started(), List::Started, by_start),
-        (progress.is_waiting(), List::Waiting, (Source::default(), subscription.announced_at.as_micros())),
     ];
     lists.into_iter().filter(|entry| entry.0).map(|(_, list, key)| (list, key)).collect()
 }
@@ -125,13 +121,6 @@ impl<'a> PathEpochs<'a> {
         self.iter_list(List::Started).next_back().map(|id| EpochStart::from_track(&self.feed[id]))
     }
 
-    /// Returns an epoch that has waited for longer than a link can be silent.
-    pub fn find_concurrent_epoch(&self, context: &Context) -> Option<TrackId> {
-        self.iter_list(List::Waiting)
-            .next()
-            .filter(|id| context.now >= self.subscriptions[id].announced_at + context.timers.retention / 2)
-    }
-
     /// Returns the live epoch of the greatest rank, apart from the one that is being delivered.
     fn find_greatest_live(&self) -> Option<TrackId> {
         self.iter_list(List::Live).next_back()
@@ -146,17 +135,23 @@ impl<'a> PathEpochs<'a> {
             });
         }
         let has_stopped = subscription.has_stopped(track);
-        let find_queued = || {
+        let queued = {
             self.iter_list(List::Queued)
                 .next()
                 .filter(|id| has_stopped || self.subscriptions[id].has_stopped(&self.feed[*id]))
         };
-        let find_stalled = || {
+        let stalled = {
             self.iter_list(List::Stalled)
                 .next_back()
                 .filter(|id| has_stopped || self.feed[*id].get_rank() > track.get_rank())
         };
-        self.find_greatest_live().or_else(find_queued).or_else(find_stalled)
+        // The routes of one source change their state one at a time.
+        let is_replaced = |id: &TrackId| {
+            !track.is_ended
+                && self.feed[*id].metadata.source == track.metadata.source
+                && self.feed[*id].get_rank() < track.get_rank()
+        };
+        [self.find_greatest_live(), queued, stalled].into_iter().flatten().find(|id| !is_replaced(id))
     }
 
     /// Returns the epoch to start if none is being delivered. Earlier ones go before the live one.

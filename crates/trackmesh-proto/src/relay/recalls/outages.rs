@@ -59,7 +59,7 @@ impl Recalls {
                 absent_origins.entry(origin).and_modify(|outage| outage.deadline = now);
                 context.schedule_work(Timer::Recall);
             }
-            (Upstream::Unreachable, Some(claims)) if !claims.is_empty() => {
+            (Upstream::Unreachable, Some(claims)) if !router.has_dropped_claims(origin) => {
                 let relay_id = router.get_relay_id(origin).cloned();
                 absent_origins.entry(origin).or_insert_with(|| Outage {
                     started_at: now,

@@ -115,13 +115,6 @@ impl Consumer for Subscriber {
         self.start_new_tracks(context, feed);
         if self.advance_delivery(context, feed, id) {
             self.reconcile_epochs(context, feed, id);
-        } else if feed[id].path_id.is_some()
-            && self
-                .subscriptions
-                .get(&id)
-                .is_some_and(|current| current.is_delivering() && current.is_running(&feed[id]))
-        {
-            self.pass_over_concurrent_epochs(context, feed, id);
         }
     }
 

@@ -5,7 +5,6 @@ use crate::EndReason;
 use crate::Event;
 use crate::Timers;
 use crate::Timestamp;
-use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::source::OVERLAP_TIMEOUT;
@@ -88,8 +87,10 @@ impl Subscriber {
         let Timers { retention, grace_period, close_timeout, .. } = context.timers;
         let has_tail = subscription.has_undelivered_records(&feed[id]);
         let Progress::Delivering(delivery) = &mut subscription.progress else { return };
-        subscription.blocked_at = (has_tail || availability == Availability::Pending)
-            .then(|| subscription.blocked_at.unwrap_or(now));
+        subscription.blocked_at = (has_tail
+            || availability == Availability::Pending
+            || (availability == Availability::Stalled && subscription.blocked_at.is_some()))
+        .then(|| subscription.blocked_at.unwrap_or(now));
         let interruption_at = match (availability, subscription.blocked_at) {
             (Availability::Gone, _) | (Availability::Detached, None) => now,
             (_, Some(blocked_at)) => {
@@ -130,19 +131,9 @@ impl Subscriber {
     fn review_idle_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let (track, subscription) = (&feed[id], &self.subscriptions[&id]);
         let Subscription { state, state_changed_at, was_detached, .. } = *subscription;
-        let is_too_late = subscription.has_stopped(track) && {
-            let latest_start = self
-                .get_epochs(feed, id)
-                .find_latest_start()
-                .max(self.tombstones.get_latest_start(&track.path));
-            latest_start.is_some_and(|start| EpochStart::from_track(track).precedes(start, &context.timers))
-        };
+        let is_passed_over = subscription.progress.is_waiting() && self.is_passed_over(context, feed, id);
         let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
-        if progress.is_waiting()
-            && (is_too_late
-                || (state == Availability::Held
-                    && check_deadline(context, id, state_changed_at + OVERLAP_TIMEOUT)))
-        {
+        if is_passed_over {
             progress.pass_over();
         }
         // An epoch that may still be live behind a break is reported by its origin's tombstone instead (D12).
@@ -182,20 +173,30 @@ impl Subscriber {
         is_needed
     }
 
-    /// Follows a new record of the delivered epoch `current`, which shows that it is concurrent with those that have long waited.
-    pub(super) fn pass_over_concurrent_epochs(
-        &mut self,
-        context: &mut Context,
-        feed: &mut Feed,
-        current: TrackId,
-    ) {
-        while context.budget.has_capacity()
-            && let Some(id) = self.get_epochs(feed, current).find_concurrent_epoch(context)
-        {
-            self.get_subscription(id).progress.pass_over();
-            self.review_epoch(context, feed, id);
-            context.budget.spend(Work::Change, 1);
+    /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
+    fn is_passed_over(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+        let (track, subscription, epochs) = (&feed[id], &self.subscriptions[&id], self.get_epochs(feed, id));
+        let is_too_late = || {
+            let latest_start = epochs.find_latest_start().max(self.tombstones.get_latest_start(&track.path));
+            latest_start.is_some_and(|start| EpochStart::from_track(track).precedes(start, &context.timers))
+        };
+        if subscription.has_stopped(track) && is_too_late() {
+            return true;
         }
+        if subscription.state == Availability::Held {
+            return check_deadline(context, id, subscription.state_changed_at + OVERLAP_TIMEOUT);
+        }
+        // The end of the delivered epoch may be behind a silent link, which is closed within this time.
+        if track.path_id.is_none()
+            || !check_deadline(context, id, subscription.announced_at + context.timers.retention / 2)
+        {
+            return false;
+        }
+        context.timer_table.set_if_earlier(Timer::Track(id), context.now + OVERLAP_TIMEOUT);
+        epochs.find_current().is_some_and(|current| {
+            self.subscriptions[&current].is_running(&feed[current])
+                && epochs.find_successor(current) != Some(id)
+        })
     }
 
     /// Ends or starts one delivery on the path of track `id`. Returns whether another step may follow.
