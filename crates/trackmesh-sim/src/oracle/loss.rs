@@ -94,11 +94,14 @@ impl Track<'_> {
         // The group that a subscriber joins may be older than retention, and expires when it closes.
         let may_expire = allows_loss || frame.written_at <= loss.required_since;
         let has_slow_link = allows_loss && self.get_paths().has_slow_link(frame.written_at..context.now);
+        // A cache that cannot hold the backlog of a break may drop any part of it.
+        let is_in_break = !self.get_paths().is_undisturbed(frame.written_at..context.now);
+        let backlog_start = subtract_duration(frame.written_at, FAILOVER_TIME * u32::from(is_in_break));
         let excuses = [
             (Excuse::Retention, may_expire && frame.written_at + context.conditions.retention <= context.now),
             (Excuse::HolderStopped, source.stopped_at.is_some() && !self.has_surviving_witness(frame)),
             (Excuse::CacheBudget, source.stopped_at.is_some() && self.may_be_evicted()),
-            (Excuse::CacheBudget, allows_loss && source.find_eviction_time(frame.written_at) <= context.now),
+            (Excuse::CacheBudget, allows_loss && source.find_eviction_time(backlog_start) <= context.now),
             (
                 Excuse::Capacity,
                 has_slow_link && !self.get_paths().has_spare_capacity(frame.written_at..context.now),

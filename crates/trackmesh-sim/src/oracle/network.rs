@@ -13,6 +13,8 @@ use crate::{NodeId, World, millis, seconds};
 const REDIAL_TIME: Duration = seconds(3);
 /// TCP, TLS and `HELLO`.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
+/// A packet that was started on the slowest link occupies it for this long, even if the link is repaired.
+const SLOW_PACKET_TIME: Duration = millis(500);
 /// The longest stall while traffic moves from a failed path to a live one.
 pub(super) const FAILOVER_TIME: Duration = millis(2_500);
 
@@ -196,6 +198,7 @@ impl Paths<'_> {
 
     /// Returns whether any link was slow in `span`. Routing follows cost, so traffic may have been on that link.
     pub fn has_slow_link(&self, span: Period) -> bool {
+        let span = subtract_duration(span.start, SLOW_PACKET_TIME)..span.end;
         self.iter_links().any(|link| link.slow.overlaps(span.clone()))
     }
 

@@ -7,28 +7,27 @@ use trackmesh_proto::Timestamp;
 use super::delivery::{Delivery, Track};
 use super::loss::Loss;
 use super::network::{FAILOVER_TIME, subtract_duration};
+use super::source::RECOVERY_TIMEOUT;
 use super::{CheckResult, Context, Position, Publication};
-use crate::seconds;
+use crate::millis;
 
-/// A source that has stalled must write for this long before it is selected again.
-const SOURCE_RECOVERY_TIME: Duration = seconds(1);
+/// A running epoch continues for this long beside a higher rank, in case its end is in flight.
+const OVERLAP_TIME: Duration = millis(500);
 
 /// Other epochs of a path that one subscriber has started, with their latest deliveries.
 pub(super) type StartedEpochs<'a> = [(&'a Publication, &'a Delivery)];
 
 impl Context<'_> {
-    /// Returns whether `publication` has had to count as live since `horizon`: its source writes without
-    /// a pause, and it has started a group since the source recovered from the last pause or fault.
+    /// Returns whether `publication` has had the time to replace every lower rank by `horizon`: it has
+    /// frames, and its source has recovered from the last pause or fault.
     pub fn is_healthy(&self, publication: &Publication, horizon: Timestamp) -> bool {
-        let steady_since = self.history.get_source(publication).find_steady_start(self.now);
-        let Some((steady_since, stable_since)) = steady_since.zip(self.conditions.stable_since) else {
-            return false;
-        };
-        let group_start = publication.find_head(horizon).map(|head| Position { index: 0, ..head.position });
-        let group_start = group_start.and_then(|position| publication.find_frame(position));
+        let times = [
+            self.history.get_source(publication).find_steady_start(self.now),
+            self.conditions.stable_since,
+            publication.frames.first().map(|frame| frame.written_at),
+        ];
         publication.is_live()
-            && group_start
-                .is_some_and(|frame| frame.written_at > steady_since.max(stable_since) + SOURCE_RECOVERY_TIME)
+            && times.iter().all(|time| time.is_some_and(|time| time + 2 * OVERLAP_TIME < horizon))
     }
 }
 
@@ -38,6 +37,7 @@ impl Track<'_> {
         let end = self.publication.stopped_at.unwrap_or(Timestamp::MAX);
         self.iter_alternatives().any(|other| {
             let is_preferred = !self.publication.outranks(other.publication)
+                || self.may_end_before_selection() && other.may_appear_live(end)
                 || other.publication.source != self.publication.source
                     && self.may_appear_stalled(self.publication.created_at);
             is_preferred
@@ -148,9 +148,17 @@ impl Track<'_> {
     /// Returns whether the source paused, or a fault may have delayed its records, at or after `time`.
     fn may_appear_stalled(&self, time: Timestamp) -> bool {
         let now = self.context.now;
-        let start = subtract_duration(time, SOURCE_RECOVERY_TIME);
-        self.get_source().has_pause(start..self.publication.stopped_at.unwrap_or(now))
-            || !self.get_paths().is_undisturbed(start..now)
+        self.get_source().has_pause(time..self.publication.stopped_at.unwrap_or(now))
+            || !self.get_paths().is_undisturbed(subtract_duration(time, RECOVERY_TIMEOUT)..now)
+    }
+
+    /// A live epoch beats an ended one, so one that ends before it can replace a lower rank is never selected.
+    fn may_end_before_selection(&self) -> bool {
+        let Publication { created_at, stopped_at: Some(stopped_at), .. } = *self.publication else {
+            return false;
+        };
+        stopped_at < created_at + OVERLAP_TIME + self.context.conditions.path_delay
+            || self.may_appear_stalled(created_at)
     }
 
     fn iter_alternatives(&self) -> impl Iterator<Item = Track<'_>> {

@@ -11,6 +11,11 @@ use crate::millis;
 const MIN_PAUSE: Duration = millis(300);
 /// A source is stalled after this many of its usual intervals without a record.
 const STALL_INTERVAL_COUNT: u32 = 3;
+/// A source has a usual interval after this many bursts of writes. Until then, it may be a catalog.
+const MIN_BURST_COUNT: usize = 5;
+const BURST_DURATION: Duration = millis(100);
+/// After a pause, a source returns once all its tracks have started a group, or after this long.
+pub(super) const RECOVERY_TIMEOUT: Duration = millis(5_000).saturating_add(MIN_PAUSE);
 
 pub(super) struct SourceHistory {
     /// `source_priority`, and the publisher's wall clock at its first track.
@@ -53,14 +58,17 @@ impl SourceHistory {
         write.map_or(Timestamp::MAX, |(time, _)| *time)
     }
 
+    /// Returns whether the source may have been stalled, or recovering from a stall, at some time in `span`.
     pub fn has_pause(&self, span: Period) -> bool {
         self.get_last_write().0 + MIN_PAUSE <= span.end
-            || self.pauses.iter().any(|pause| pause.start + MIN_PAUSE <= span.end && span.start <= pause.end)
+            || self.pauses.iter().any(|pause| {
+                pause.start + MIN_PAUSE <= span.end && span.start <= pause.end + RECOVERY_TIMEOUT
+            })
     }
 
-    /// Returns since when the source has written without a pause, unless it is in one.
+    /// Returns since when the source must have counted as sending, unless it is in a pause.
     pub fn find_steady_start(&self, now: Timestamp) -> Option<Timestamp> {
-        let start = self.pauses.last().map_or(self.writes[0].0, |pause| pause.end);
+        let start = self.pauses.last().map_or(self.writes[0].0, |pause| pause.end + RECOVERY_TIMEOUT);
         (now < self.get_last_write().0 + MIN_PAUSE).then_some(start)
     }
 
@@ -68,6 +76,13 @@ impl SourceHistory {
     pub fn is_stalled(&self, time: Timestamp) -> bool {
         let intervals = self.pauses.iter().map(|pause| pause.end.duration_since(pause.start));
         self.get_last_write().0 + STALL_INTERVAL_COUNT * intervals.max().unwrap_or(MIN_PAUSE) < time
+            && self.iter_bursts().nth(MIN_BURST_COUNT).is_some()
+    }
+
+    fn iter_bursts(&self) -> impl Iterator<Item = Timestamp> {
+        let find_write =
+            |start| Some(self.writes.get(self.writes.partition_point(|(time, _)| *time < start))?.0);
+        std::iter::successors(find_write(Timestamp::ZERO), move |time| find_write(*time + BURST_DURATION))
     }
 
     fn get_last_write(&self) -> (Timestamp, usize) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trackmesh_proto::{Epoch, Timestamp};
 
-use super::network::FAILOVER_TIME;
+use super::network::{FAILOVER_TIME, subtract_duration};
 use super::{CheckResult, Context, is_within};
 use crate::{NodeConfig, NodeId, parse_path, seconds};
 
@@ -95,8 +95,10 @@ impl TrafficMonitor {
                 |relay: &NodeId| network.iter_relays(backup.publisher).all(|origin| origin != *relay);
             for relay in world.iter_relays().filter(|_| is_unselected).filter(is_remote) {
                 let tracks = world.list_relay_tracks(relay, &parse_path(&backup.path));
-                let track = tracks.iter().find(|track| track.epoch == backup.epoch.to_string());
-                let (key, byte_count) = ((relay, backup.epoch), track.map_or(0, |track| track.cached_bytes));
+                let Some(track) = tracks.iter().find(|track| track.epoch == backup.epoch.to_string()) else {
+                    continue;
+                };
+                let (key, byte_count) = ((relay, backup.epoch), track.cached_bytes);
                 ensure!(
                     old_bytes.get(&key).is_none_or(|old_count| byte_count <= *old_count),
                     "unselected backup is forwarded",
@@ -140,7 +142,11 @@ impl TrafficMonitor {
         let may_change_origin = |node| {
             matches!(world.get_config(node), NodeConfig::Publisher(_))
                 && network.iter_relays(node).count() > 1
-                && network.iter_relays(node).any(has_path_change)
+                && (network.iter_relays(node).any(has_path_change)
+                    || network
+                        .get_paths([node; 2])
+                        .iter_failed_links(subtract_duration(self.sampled_at, settling_time)..now)
+                        .any(|ends| ends[0] == node))
         };
         for relay in duplicates {
             let is_justified = has_path_change(relay) || world.iter_nodes().any(may_change_origin);
