@@ -88,9 +88,12 @@ impl TrafficMonitor {
         let old_bytes = std::mem::take(&mut self.backup_bytes);
         let Some(horizon) = context.get_horizon() else { return Ok(()) };
         for backup in history.iter_publications().filter(|publication| publication.is_live()) {
-            let is_unselected = history.iter_epochs(&backup.path).any(|main| {
-                main.source != backup.source && main.outranks(backup) && context.is_healthy(main, horizon)
-            });
+            // While one higher rank stops or stalls, the origin cannot yet see which other one replaces it.
+            let mut higher_epochs = history
+                .iter_epochs(&backup.path)
+                .filter(|main| main.outranks(backup) && main.stopped_at.is_none_or(|time| time > horizon));
+            let is_unselected = higher_epochs.clone().any(|main| main.source != backup.source)
+                && higher_epochs.all(|main| context.is_healthy(main, horizon));
             let is_remote =
                 |relay: &NodeId| network.iter_relays(backup.publisher).all(|origin| origin != *relay);
             for relay in world.iter_relays().filter(|_| is_unselected).filter(is_remote) {
