@@ -37,10 +37,12 @@ fn unpark_of_any_size_keeps_its_runs() {
             next_alias = alias + count;
             UnparkRun { alias: Alias(alias), count, join }
         }));
-        let (message, mut decoded) =
-            (PlaneMessage::Unpark { origin: OriginFilter(7), runs: runs.clone() }, Vec::new());
-        visit_parts(Message::Plane(PlaneKind::Watch, message), |part| match part {
-            Message::Plane(PlaneKind::Watch, PlaneMessage::Unpark { origin: OriginFilter(7), runs }) => {
+        let (message, mut decoded) = (
+            TrackMessage::Unpark { scope: Scope(7), state: RouteState::Held, runs: runs.clone() },
+            Vec::new(),
+        );
+        visit_parts(Message::Track(message), |part| match part {
+            Message::Track(TrackMessage::Unpark { scope: Scope(7), state: RouteState::Held, runs }) => {
                 decoded.extend(runs)
             }
             _ => panic!("seed {seed} yields {part:?}"),
@@ -57,13 +59,11 @@ fn edit_of_any_size_keeps_its_prefixes_and_ends_once() {
             let lengths = (0..generate_number(rng, 12)).map(|_| generate_number(rng, 10) as usize);
             lengths.map(|length| format!("/{}", "a".repeat(length)).parse().unwrap()).collect()
         });
-        let (edit, is_last) = (Edit { origin: OriginFilter(7), remove, add }, rng.bool());
-        let message = PlaneMessage::Edit { edit_id: EditId(MAX_SEQ), is_last, edit: edit.clone() };
-        let (mut decoded, mut has_ended) = (Edit::new(edit.origin), false);
-        visit_parts(Message::Plane(PlaneKind::Data, message), |part| match part {
-            Message::Plane(_, PlaneMessage::Edit { edit_id: EditId(MAX_SEQ), is_last, edit })
-                if !has_ended =>
-            {
+        let (edit, is_last) = (Edit { remove, add, ..Edit::new(Scope(7)) }, rng.bool());
+        let message = TrackMessage::Edit { edit_id: EditId(MAX_SEQ), is_last, edit: edit.clone() };
+        let (mut decoded, mut has_ended) = (Edit::new(edit.scope), false);
+        visit_parts(Message::Track(message), |part| match part {
+            Message::Track(TrackMessage::Edit { edit_id: EditId(MAX_SEQ), is_last, edit }) if !has_ended => {
                 decoded.remove.extend(edit.remove);
                 decoded.add.extend(edit.add);
                 has_ended = is_last;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use trackmesh_proto::wire::*;
 use trackmesh_proto::{
-    Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, OriginFilter, OriginId, Path, PeerKind,
-    PrefixSet, Seq,
+    Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, OriginId, Path, PeerKind, PrefixSet,
+    Scope, Seq,
 };
 
 fn parse_path(text: &str) -> Path {
@@ -65,7 +65,7 @@ fn encodes_session_messages() {
 
 #[test]
 fn encodes_plane_messages() {
-    let (origin, path, epoch, alias) = (OriginFilter(9), parse_path("/a"), Epoch(5), Alias(4));
+    let (origin, path, epoch, alias) = (Scope(9), parse_path("/a"), Epoch(5), Alias(4));
     let (join, age) = (JoinPoint { seq: Seq(60), group: 2 }, Duration::from_micros(100));
     let edit = Edit { origin, remove: vec![path.clone()], add: vec![parse_path("/a/b")] };
     let announce = Announce {
@@ -92,35 +92,32 @@ fn encodes_plane_messages() {
     let gap = GapRange { seqs: Seq(10)..Seq(13), first_group: 1, last_group: 3, reason: GapReason::Overload };
     for (message, expected) in [
         (
-            PlaneMessage::Edit { edit_id: EditId(2), is_last: true, edit },
+            TrackMessage::Edit { edit_id: EditId(2), is_last: true, edit },
             &b"\x20\x14\x02\x01\x09\0\0\0\0\0\0\0\x01\x02/a\x01\x04/a/b"[..],
         ),
-        (PlaneMessage::Marker { edit_id: EditId(2) }, b"\x21\x01\x02"),
-        (PlaneMessage::Synced { origin, prefix: path.clone() }, b"\x22\x0b\x09\0\0\0\0\0\0\0\x02/a"),
-        (PlaneMessage::Resume { path, epoch, seq: Seq(61) }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
+        (TrackMessage::Marker { edit_id: EditId(2) }, b"\x21\x01\x02"),
+        (TrackMessage::Synced { origin, prefix: path.clone() }, b"\x22\x0b\x09\0\0\0\0\0\0\0\x02/a"),
+        (TrackMessage::Resume { path, epoch, seq: Seq(61) }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
         (
-            PlaneMessage::Announce(announce),
+            TrackMessage::Announce(announce),
             b"\x24\x19\x09\0\0\0\0\0\0\0\x04\x02/a\x05\0\0\0\0\0\0\0\x64\x3c\x02\x02\x3d",
         ),
         (
-            PlaneMessage::Unpark { origin, runs: runs.into() },
+            TrackMessage::Unpark { origin, runs: runs.into() },
             b"\x25\x0f\x09\0\0\0\0\0\0\0\x02\x05\x03\x01\0\x3c\x02",
         ),
-        (PlaneMessage::Withdraw { origin, alias }, b"\x26\x09\x09\0\0\0\0\0\0\0\x04"),
-        (PlaneMessage::Fetch(fetch), b"\x27\x16\x01\x09\0\0\0\0\0\0\0\x02/a\x05\0\0\0\0\0\0\0\x0a\x03"),
+        (TrackMessage::Withdraw { origin, alias }, b"\x26\x09\x09\0\0\0\0\0\0\0\x04"),
+        (TrackMessage::Fetch(fetch), b"\x27\x16\x01\x09\0\0\0\0\0\0\0\x02/a\x05\0\0\0\0\0\0\0\x0a\x03"),
         (
-            PlaneMessage::Repair { fetch_id: FetchId(1), alias, seqs: Seq(10)..Seq(13) },
+            TrackMessage::Repair { fetch_id: FetchId(1), alias, seqs: Seq(10)..Seq(13) },
             b"\x28\x04\x01\x04\x0a\x03",
         ),
-        (PlaneMessage::Gap { fetch_id: None, alias, gap }, b"\x29\x07\0\x04\x0a\x03\x01\x03\x02"),
-        (PlaneMessage::Cancelled { fetch_id: FetchId(1) }, b"\x2a\x01\x01"),
+        (TrackMessage::Gap { fetch_id: None, alias, gap }, b"\x29\x07\0\x04\x0a\x03\x01\x03\x02"),
+        (TrackMessage::Cancelled { fetch_id: FetchId(1) }, b"\x2a\x01\x01"),
     ] {
-        assert_encoding(Message::Plane(PlaneKind::Data, message), expected);
+        assert_encoding(Message::Track(message), expected);
     }
-    assert_encoding(
-        Message::Plane(PlaneKind::Watch, PlaneMessage::Marker { edit_id: EditId(2) }),
-        b"\x61\x01\x02",
-    );
+    assert_encoding(Message::Track(TrackMessage::Marker { edit_id: EditId(2) }), b"\x61\x01\x02");
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn relay_redials_a_peer_that_has_never_answered() {
         driver.run_for(6_000);
 
         assert!(expected_counts.contains(&driver.list_connect_times(0).len()), "{:?}", driver.actions);
-        assert!(!driver.list_times(DialAction::ReportFailedRound).is_empty());
+        assert!(!driver.list_times(DialAction::ReportFailure).is_empty());
     }
 }
 

@@ -6,7 +6,7 @@ use super::{Cut, CutStep, InterestSet};
 use crate::wire::Edit;
 use crate::{Path, PrefixSet, Scope};
 
-const ORIGIN: Scope = Scope::ANY;
+const SCOPE: Scope = Scope::ANY;
 
 /// Lists every path of up to three segments. The segments sort on both sides of `a/`.
 pub(crate) fn list_paths() -> Vec<Path> {
@@ -24,7 +24,7 @@ fn choose_paths(rng: &mut Rng, paths: &[Path], max_count: usize) -> Vec<Path> {
 
 fn to_interest_set(prefixes: &PrefixSet) -> InterestSet {
     let mut set = InterestSet::default();
-    set.update(ORIGIN, |set| *set = prefixes.clone());
+    set.update(SCOPE, |set| *set = prefixes.clone());
     set
 }
 
@@ -35,7 +35,7 @@ fn cut_matches_the_set_operations() {
         let rng = &mut Rng::with_seed(seed);
         let [old, target, listed] = [(); 3].map(|()| PrefixSet::from_iter(choose_paths(rng, &paths, 10)));
         let old_synced = old.intersect(&listed);
-        let mut edit = Edit::between(&old, &target);
+        let mut edit = Edit::between(SCOPE, &old, &target);
         for prefix in old.iter().filter(|prefix| target.contains(prefix) && rng.bool()) {
             edit.remove.push(prefix.clone());
             edit.add.push(prefix.clone());
@@ -48,7 +48,7 @@ fn cut_matches_the_set_operations() {
         let expected_result = new.apply_edit(&edit.remove, &edit.add);
 
         let (mut interest, mut synced) = (to_interest_set(&old), to_interest_set(&old_synced));
-        let (mut cut, mut uncovered, mut reported) = (Cut::new(edit.clone()), Vec::new(), Edit::new(ORIGIN));
+        let (mut cut, mut uncovered, mut reported) = (Cut::new(edit.clone()), Vec::new(), Edit::new(SCOPE));
         let result = loop {
             match cut.advance(&mut interest, &mut synced) {
                 Ok(None) => {}
@@ -67,8 +67,8 @@ fn cut_matches_the_set_operations() {
             assert!(uncovered.is_empty() && reported.count_prefixes() == 0, "seed {seed}");
             continue;
         }
-        assert_eq!((&reported, interest.get(ORIGIN)), (&edit, &new), "seed {seed}");
-        assert_eq!(*synced.get(ORIGIN), old_synced.intersect(&new), "seed {seed}");
+        assert_eq!((&reported, interest.get(SCOPE)), (&edit, &new), "seed {seed}");
+        assert_eq!(*synced.get(SCOPE), old_synced.intersect(&new), "seed {seed}");
         assert!(uncovered.iter().all(|range| range.start <= range.end), "seed {seed}");
         for path in &paths {
             let range_count = uncovered.iter().filter(|range| range.contains(path)).count();

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use trackmesh_proto::status::SessionStatus;
-use trackmesh_proto::wire::{Announce, Edit, Hello, Message, PlaneKind, PlaneMessage, SessionMessage};
+use trackmesh_proto::wire::{Announce, Edit, Hello, Message, SessionMessage, TrackMessage};
 use trackmesh_proto::{
-    Alias, ClientConfig, CloseCode, EditId, Epoch, Event, Gap, Limits, OriginFilter, OriginId, PeerKind,
-    RelayConfig, SessionEvent, TrackHandle,
+    Alias, ClientConfig, CloseCode, EditId, Epoch, Event, Gap, Limits, OriginId, PeerKind, RelayConfig,
+    Scope, SessionEvent, TrackHandle,
 };
 use trackmesh_sim::oracle::Position;
 pub use trackmesh_sim::oracle::mesh;
@@ -71,31 +71,24 @@ pub fn encode_hello(kind: PeerKind) -> Vec<u8> {
     )))
 }
 
-pub fn encode_data(message: PlaneMessage) -> Vec<u8> {
-    encode_message(Message::Plane(PlaneKind::Data, message))
+pub fn encode_data(message: TrackMessage) -> Vec<u8> {
+    encode_message(Message::Track(message))
 }
 
 /// Encodes the announcement of the epoch `alias` of `/a`.
 pub fn encode_announce(alias: u64) -> Vec<u8> {
-    let (origin, path, epoch) = (OriginFilter::ANY, parse_path("/a"), Epoch(alias));
-    let (age, join, is_ended, is_detached, next_seq) = Default::default();
-    encode_data(PlaneMessage::Announce(Announce {
-        origin,
-        alias: Alias(alias),
-        path,
-        epoch,
-        age,
-        join,
-        is_ended,
-        is_detached,
-        next_seq,
-    }))
+    encode_data(TrackMessage::Announce(Announce::new(
+        Scope::ANY,
+        Alias(alias),
+        parse_path("/a"),
+        Epoch(alias),
+    )))
 }
 
 pub fn encode_edit(edit_id: u64, remove: &[&str], add: &[&str]) -> Vec<u8> {
     let [remove, add] = [remove, add].map(|prefixes| prefixes.iter().copied().map(parse_path).collect());
-    let edit = Edit { origin: OriginFilter::ANY, remove, add };
-    encode_data(PlaneMessage::Edit { edit_id: EditId(edit_id), is_last: true, edit })
+    let edit = Edit { remove, add, ..Edit::new(Scope::ANY) };
+    encode_data(TrackMessage::Edit { edit_id: EditId(edit_id), is_last: true, edit })
 }
 
 /// Publishes tracks without frames and without the oracle, for tables of realistic size.

@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use trackmesh_proto::wire::{Announce, PlaneMessage};
+use trackmesh_proto::wire::{Announce, TrackMessage};
 use trackmesh_proto::*;
 
 use crate::common::*;
@@ -116,14 +116,12 @@ fn aliases_that_collide_under_an_unseeded_hash_are_served() {
     let inverse = (0..6)
         .fold(factor, |inverse, _| inverse.wrapping_mul(2u64.wrapping_sub(factor.wrapping_mul(inverse))));
     let aliases = (0u64..).map(|index| (index << 32).rotate_right(26).wrapping_mul(inverse));
-    let mut output = encode_data(PlaneMessage::Marker { edit_id: EditId(1) });
+    let mut output = encode_data(TrackMessage::Marker { edit_id: EditId(1) });
     for alias in aliases.filter(|alias| *alias < limits::MAX_SEQ).take(TRACK_COUNT as usize) {
         assert_eq!(compute_hash(alias) as u32, 0);
-        let (origin, path, epoch, alias) =
-            (OriginFilter::ANY, parse_path(&format!("/a/b/{alias}")), Epoch(0), Alias(alias));
-        let (age, join, is_ended, is_detached, next_seq) = Default::default();
-        let announce = Announce { origin, alias, path, epoch, age, join, is_ended, is_detached, next_seq };
-        output.extend(encode_data(PlaneMessage::Announce(announce)));
+        let announce =
+            Announce::new(Scope::ANY, Alias(alias), parse_path(&format!("/a/b/{alias}")), Epoch(0));
+        output.extend(encode_data(TrackMessage::Announce(announce)));
     }
     let world = &mut World::new(1);
     world.enable_profiling();

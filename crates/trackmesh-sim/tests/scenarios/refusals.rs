@@ -48,7 +48,7 @@ impl Listener {
         let id = relay.open_session(now, SessionOptions { credential, ..Default::default() });
         relay.handle_input(now, id, &encode_message(Message::Session(SessionMessage::Hello(hello.into()))));
         relay.poll_output(now, id, &mut Vec::new(), MAX_BATCH_BYTES);
-        relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: EditId(1) }));
+        relay.handle_input(now, id, &encode_data(TrackMessage::Marker { edit_id: EditId(1) }));
         id
     }
 
@@ -121,8 +121,6 @@ fn encode_unchecked_edit(text: &[u8]) -> Vec<u8> {
 
 #[test]
 fn invalid_edits_and_messages_close_with_their_own_codes() {
-    let record =
-        Record { alias: Alias(0), kind: RecordKind::Continuation, has_more_fragments: false, payload: b"" };
     let cases = [
         (encode_edit(2, &["/cup"], &[]), UnknownPrefix),
         (encode_edit(2, &["/league/match-17"], &[]), UnknownPrefix),
@@ -133,12 +131,9 @@ fn invalid_edits_and_messages_close_with_their_own_codes() {
         (encode_edit(2, &["/league"], &["/cup/final", "/cup"]), NestedPrefix),
         (encode_edit(1, &[], &["/cup"]), EditOutOfOrder),
         (encode_edit(3, &[], &["/cup"]), EditOutOfOrder),
-        (encode_data(PlaneMessage::Marker { edit_id: EditId(1) }), MarkerOutOfOrder),
-        (
-            encode_data(PlaneMessage::Withdraw { origin: OriginFilter::ANY, alias: Alias(0) }),
-            ProtocolViolation,
-        ),
-        (encode_message(Message::Record(record)), ProtocolViolation),
+        (encode_data(TrackMessage::Marker { edit_id: EditId(1) }), MarkerOutOfOrder),
+        (encode_data(TrackMessage::Withdraw { scope: Scope::ANY, alias: Alias(0) }), ProtocolViolation),
+        (encode_message(Message::Chunk(Chunk::new(Alias(0), 1, &[0]))), ProtocolViolation),
         (encode_message(Message::Session(SessionMessage::Routing(&[]))), ProtocolViolation),
         (encode_hello(PeerKind::Subscriber), ProtocolViolation),
         (b"GET / HTTP/1.1\r\n".to_vec(), MalformedMessage),
@@ -166,14 +161,12 @@ fn malformed_paths_and_paths_past_a_limit_are_refused() {
 #[test]
 fn prefix_count_is_limited_for_clients_and_relays() {
     let limits = Limits::default().with_max_client_prefixes(10).with_max_relay_entries(20);
-    for (kind, origin, limit) in
-        [(PeerKind::Subscriber, OriginFilter::ANY, 10), (PeerKind::Relay, OriginFilter(7), 20)]
-    {
+    for (kind, scope, limit) in [(PeerKind::Subscriber, Scope::ANY, 10), (PeerKind::Relay, Scope(7), 20)] {
         // The parts of an edit that never ends count too.
         for is_last in [true, false] {
             let encode_addition = |index: usize| {
-                let edit = Edit { origin, remove: vec![], add: vec![parse_path(&format!("/{index}"))] };
-                encode_data(PlaneMessage::Edit {
+                let edit = Edit { add: vec![parse_path(&format!("/{index}"))], ..Edit::new(scope) };
+                encode_data(TrackMessage::Edit {
                     edit_id: EditId(if is_last { index as u64 } else { 1 }),
                     is_last,
                     edit,
@@ -268,7 +261,7 @@ fn resume_cursors_of_a_client_are_bounded_inside_its_grant_and_ignored_outside()
     for (prefix, expected_bytes) in [("/league", 1 << 20..3 << 20), ("/cup", 0..16 << 10)] {
         let encode_resume = |index| {
             let path = parse_path(&format_track_path(prefix, index));
-            encode_data(PlaneMessage::Resume { path, epoch: Epoch(index as u64), seq: Seq(1) })
+            encode_data(TrackMessage::Resume { path, epoch: Epoch(index as u64), seq: Seq(1) })
         };
         let mut input = encode_hello(PeerKind::Subscriber);
         input.extend((0..200_000).flat_map(encode_resume));
@@ -290,13 +283,9 @@ fn unanswered_fetches_are_limited() {
         let fetch = Fetch {
             path: parse_path("/a"),
             epoch: Epoch(1),
-            range: FetchRange {
-                fetch_id: FetchId(fetch_id),
-                origin: OriginFilter::ANY,
-                seqs: Seq(0)..Seq(1),
-            },
+            range: FetchRange { fetch_id: FetchId(fetch_id), scope: Scope::ANY, seqs: Seq(0)..Seq(1) },
         };
-        encode_data(PlaneMessage::Fetch(fetch))
+        encode_data(TrackMessage::Fetch(fetch))
     };
     let limits = Limits::default().with_max_client_routes(1_000);
     assert_limit(limits, PeerKind::Subscriber, 1_000, TooManyFetches, |count| {

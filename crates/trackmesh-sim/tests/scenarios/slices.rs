@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
-use trackmesh_proto::wire::{Message, PlaneMessage, SessionMessage};
+use trackmesh_proto::wire::{Message, SessionMessage, TrackMessage};
 use trackmesh_proto::{
     Authorizer, ClientConfig, CloseCode, CloseReason, Credential, EditId, Endpoint, Event, Grant, PeerKind,
     RelayConfig, RelayCore, SessionId, SessionOptions, SubscriberCore, Timestamp,
@@ -25,7 +25,7 @@ fn open_session(relay: &mut RelayCore, kind: PeerKind) -> SessionId {
 fn create_origin() -> (RelayCore, SessionId) {
     let mut relay = RelayCore::new(NOW, RelayConfig::new("origin".parse().unwrap()), 1);
     let publisher = open_session(&mut relay, PeerKind::Publisher);
-    let marker = encode_data(PlaneMessage::Marker { edit_id: EditId(1) });
+    let marker = encode_data(TrackMessage::Marker { edit_id: EditId(1) });
     relay.handle_input(NOW, publisher, &[marker, encode_announce(0)].concat());
     (relay, publisher)
 }
@@ -54,7 +54,7 @@ fn drain_waits_for_the_tracks_of_a_closing_publisher() {
     // One of these counts makes `CLOSE` spend the last of a work budget.
     for ping_count in 0..300 {
         let (mut relay, publisher) = create_origin();
-        relay.start_drain(NOW);
+        relay.start_drain(NOW, seconds(5));
         let close = SessionMessage::Close(CloseReason::new(CloseCode::Shutdown, ""));
         let [ping, close] =
             [SessionMessage::Ping, close].map(|message| encode_message(Message::Session(message)));

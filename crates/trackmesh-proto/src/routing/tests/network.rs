@@ -148,7 +148,7 @@ impl Network {
     }
 
     pub fn add_track(&mut self, node: usize, path: &str) {
-        self.update_router(node, |router, now| router.add_local_track(now, &parse_path(path)));
+        self.update_router(node, |router, now| _ = router.add_local_track(now, &parse_path(path)));
     }
 
     pub fn remove_track(&mut self, node: usize, path: &str) {
