@@ -1,5 +1,7 @@
 //! Whatever the encoder is given, a decoder accepts the size of what it writes.
 
+use std::time::Duration;
+
 use fastrand::Rng;
 use trackmesh_proto::limits::*;
 use trackmesh_proto::wire::*;
@@ -24,6 +26,105 @@ fn visit_parts(message: Message<'_>, mut visit: impl FnMut(Message<'_>)) {
 fn generate_number(rng: &mut Rng, max_bits: u32) -> u64 {
     let bit_count = rng.u32(0..=max_bits);
     rng.u64(..1 << bit_count)
+}
+
+/// Returns one parameter whose encoding has `byte_count` bytes, which must exceed 130.
+fn build_parameters(byte_count: usize) -> Parameters {
+    Parameters::new(200, &vec![7; byte_count - 3])
+}
+
+fn build_longest_path() -> Path {
+    format!("/{}", "a".repeat(MAX_PATH_BYTES - 1)).parse().unwrap()
+}
+
+/// Returns the decoder's error, or asserts that `message` decodes unchanged from one message.
+fn check_round_trip(message: Message<'_>) -> Result<(), WireError> {
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    assert!(Message::decode(&bytes)? == Some((message, bytes.len())));
+    Ok(())
+}
+
+#[test]
+fn unknown_parameters_are_limited_in_the_largest_edit_and_announce() {
+    let (scope, age) = (Scope::new(OriginId::MAX, InterestClass::MAX), Duration::from_micros(MAX_SEQ));
+    let (epoch, join) = (Epoch(u64::MAX), JoinPoint { seq: Seq(MAX_SEQ), group: MAX_SEQ });
+    let error = WireError::MessageTooLarge { byte_count: 257, max_bytes: MAX_PARAMETER_BYTES };
+    for (byte_count, expected) in [(256, Ok(())), (257, Err(error))] {
+        let parameters = build_parameters(byte_count);
+        let edit =
+            Edit { parameters: parameters.clone(), add: vec![build_longest_path(); 31], ..Edit::new(scope) };
+        let announce = Announce {
+            start_offset: MAX_SEQ,
+            age,
+            join,
+            join_age: age,
+            next_seq: join.seq,
+            end_seq: join.seq,
+            metadata: TrackMetadata {
+                source: Source { priority: u8::MAX, start_time: MAX_SEQ, id: u64::MAX },
+                priority: u8::MAX,
+                predecessor: Some(Predecessor { epoch, end: join }),
+                parameters,
+            },
+            ..Announce::new(scope, Alias(MAX_SEQ - 1), build_longest_path(), epoch)
+        };
+        for message in [
+            TrackMessage::Edit { edit_id: EditId(MAX_SEQ), is_last: true, edit },
+            TrackMessage::Announce(announce),
+        ] {
+            assert_eq!(check_round_trip(Message::Track(message)), expected);
+        }
+    }
+}
+
+#[test]
+fn hello_holds_its_longest_fields_and_large_unknown_parameters() {
+    let hello = Hello {
+        admin_address: "a".repeat(MAX_NAME_BYTES),
+        token: Token("t".repeat(MAX_TOKEN_BYTES)),
+        parameters: build_parameters(15_000),
+        ..Hello::new(PeerKind::Relay, &"n".repeat(MAX_NAME_BYTES))
+    };
+    assert_eq!(check_round_trip(Message::Session(SessionMessage::Hello(hello.into()))), Ok(()));
+}
+
+#[test]
+fn return_path_of_a_query_is_limited() {
+    let error = WireError::InvalidValue { field: "return_path length", value: MAX_QUERY_HOPS as u64 + 1 };
+    for (hop_count, expected) in [(MAX_QUERY_HOPS, Ok(())), (MAX_QUERY_HOPS + 1, Err(error))] {
+        let query = Query {
+            query_id: MAX_SEQ,
+            scope: Scope::ANY,
+            return_path: vec![SessionId(u64::MAX); hop_count],
+            body: QueryBody::Seek {
+                path: build_longest_path(),
+                epoch: Epoch(1),
+                target: SeekTarget::Group(MAX_SEQ),
+            },
+        };
+        assert_eq!(check_round_trip(Message::Session(SessionMessage::Query(query.into()))), expected);
+    }
+}
+
+#[test]
+fn records_of_a_chunk_are_limited_in_total() {
+    let error = WireError::MessageTooLarge { byte_count: 32_769, max_bytes: MAX_MESSAGE_BYTES };
+    for (byte_count, expected) in [(32_768, Ok(())), (32_769, Err(error))] {
+        let (mut bytes, header_bytes) = (Vec::new(), 3);
+        for length in [MAX_FRAGMENT_BYTES, byte_count - MAX_FRAGMENT_BYTES - 2 * header_bytes] {
+            Record { kind: RecordKind::Continuation, has_more_fragments: false, payload: &vec![0; length] }
+                .encode(&mut bytes);
+        }
+        assert_eq!(check_round_trip(Message::Chunk(Chunk::new(Alias(0), 2, &bytes))), expected);
+    }
+}
+
+#[test]
+fn duration_of_any_size_saturates() {
+    let [message, expected] = [Duration::MAX, Duration::from_micros(MAX_SEQ)]
+        .map(|deadline| Message::Session(SessionMessage::GoAway { deadline }));
+    visit_parts(message, |part| assert_eq!(part, expected));
 }
 
 #[test]
@@ -59,11 +160,15 @@ fn edit_of_any_size_keeps_its_prefixes_and_ends_once() {
             let lengths = (0..generate_number(rng, 12)).map(|_| generate_number(rng, 10) as usize);
             lengths.map(|length| format!("/{}", "a".repeat(length)).parse().unwrap()).collect()
         });
-        let (edit, is_last) = (Edit { remove, add, ..Edit::new(Scope(7)) }, rng.bool());
+        let parameters =
+            if rng.bool() { build_parameters(MAX_PARAMETER_BYTES) } else { Parameters::default() };
+        let (edit, is_last) =
+            (Edit { scope: Scope(7), remove, add, parameters: parameters.clone() }, rng.bool());
         let message = TrackMessage::Edit { edit_id: EditId(MAX_SEQ), is_last, edit: edit.clone() };
-        let (mut decoded, mut has_ended) = (Edit::new(edit.scope), false);
+        let (mut decoded, mut has_ended) = (Edit { parameters, ..Edit::new(edit.scope) }, false);
         visit_parts(Message::Track(message), |part| match part {
             Message::Track(TrackMessage::Edit { edit_id: EditId(MAX_SEQ), is_last, edit }) if !has_ended => {
+                assert_eq!(edit.parameters, decoded.parameters, "seed {seed}");
                 decoded.remove.extend(edit.remove);
                 decoded.add.extend(edit.add);
                 has_ended = is_last;

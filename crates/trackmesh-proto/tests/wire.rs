@@ -3,135 +3,282 @@
 use std::time::Duration;
 
 use trackmesh_proto::wire::*;
-use trackmesh_proto::{
-    Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, OriginId, Path, PeerKind, PrefixSet,
-    Scope, Seq,
-};
+use trackmesh_proto::*;
+
+const SCOPE: Scope = Scope(9).with_class(InterestClass::ROUTES_ONLY);
+const JOIN: JoinPoint = JoinPoint { seq: Seq(60), group: 2 };
+const AGE: Duration = Duration::from_micros(100);
 
 fn parse_path(text: &str) -> Path {
     text.parse().unwrap()
 }
 
+#[track_caller]
+fn assert_decoding(input: &[u8], expected: Message) {
+    for length in 0..input.len() {
+        assert_eq!(Message::decode(&input[..length]), Ok(None), "{length} bytes of {expected:?}");
+    }
+    assert_eq!(Message::decode(input), Ok(Some((expected, input.len()))));
+}
+
+#[track_caller]
 fn assert_encoding(message: Message, expected: &[u8]) {
     let mut bytes = Vec::new();
     message.encode(&mut bytes);
     assert_eq!(bytes, expected, "{message:?}");
-    for length in 0..expected.len() {
-        assert_eq!(Message::decode(&expected[..length]), Ok(None), "{length} bytes of {message:?}");
-    }
-    assert_eq!(Message::decode(expected), Ok(Some((message, expected.len()))));
+    assert_decoding(expected, message);
 }
 
 #[test]
-fn encodes_records() {
-    for (kind, has_more_fragments, payload, expected) in [
-        (RecordKind::Continuation, false, &b"ab"[..], &b"\x80\xac\x02\x02ab"[..]),
-        (RecordKind::GroupStart { group: 7 }, true, b"a", b"\x85\xac\x02\x07\x01a"),
-        (RecordKind::End { group_count: 8 }, false, b"", b"\x82\xac\x02\x08\0"),
+fn encodes_records_and_chunks() {
+    let records = [
+        (RecordKind::GroupStart { group: 7 }, true, &b"a"[..]),
+        (RecordKind::Continuation, false, b"bc"),
+        (RecordKind::End { group_count: 8 }, false, b""),
+    ]
+    .map(|(kind, has_more_fragments, payload)| Record { kind, has_more_fragments, payload });
+    let mut bytes = Vec::new();
+    records.iter().for_each(|record| record.encode(&mut bytes));
+    assert_eq!(bytes, b"\x0d\x07a\x10bc\x02\x08");
+    let chunk = Chunk::new(Alias(300), 3, &bytes);
+    assert_eq!(Vec::from_iter(chunk.iter_records()), records);
+
+    for (first_seq, queue_delay, header) in [
+        (None, 0, &b"\x82\xac\x02"[..]),
+        (Some(Seq(61)), 0, b"\xc2\xac\x02\x3d"),
+        (None, 255, b"\xa2\xac\x02\xff"),
+        (Some(Seq(0)), 4, b"\xe2\xac\x02\0\x04"),
     ] {
         assert_encoding(
-            Message::Record(Record { alias: Alias(300), kind, has_more_fragments, payload }),
-            expected,
+            Message::Chunk(Chunk { first_seq, queue_delay, ..chunk }),
+            &[header, &bytes].concat(),
         );
     }
+    let chunk = Chunk::new(Alias(0), Chunk::MAX_RECORD_COUNT, &[0; 32]);
+    assert_encoding(Message::Chunk(chunk), &[&b"\x9f\0"[..], &[0; 32]].concat());
 }
 
 #[test]
-fn encodes_session_messages() {
-    let hello = Hello {
+fn encodes_hello_and_omits_its_absent_parameters() {
+    let minimal = Hello::new(PeerKind::Relay, "r1");
+    let complete = Hello {
+        max_version: 4,
         origin: Some(OriginId(9)),
         session_number: 3,
         link_cost: Some(10),
         max_lag: Some(Duration::from_millis(1)),
         admin_address: "h:1".into(),
-        ..Hello::new(PeerKind::Relay, "r1")
+        token: Token("t".into()),
+        heartbeat_interval: Some(AGE),
+        max_entries: Some(60),
+        partition: Some(OriginId(5)),
+        parameters: Parameters::new(200, b"xy"),
+        ..minimal.clone()
     };
-    for (message, expected) in [
+    for (hello, expected) in [
+        (minimal, &b"\x01\x06\x03\x03\0\x02r1"[..]),
         (
-            SessionMessage::Hello(hello.into()),
-            &b"\x01\x1e\x02\0\x02r1\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x0a\xe8\x07\0\x03h:1\0"[..],
+            complete,
+            b"\x01\x46\x03\x04\0\x02r1\
+              \0\x08\x09\0\0\0\0\0\0\0\
+              \x01\x08\x03\0\0\0\0\0\0\0\
+              \x02\x01\x0a\
+              \x03\x02\xe8\x07\
+              \x04\x04\x03h:1\
+              \x05\x02\x01t\
+              \x06\x01\x64\
+              \x07\x08\x3c\0\0\0\0\0\0\0\
+              \x08\x08\x05\0\0\0\0\0\0\0\
+              \xc8\x02xy",
         ),
-        (SessionMessage::Close(CloseReason::new(CloseCode::NestedPrefix, "x")), b"\x02\x03\x07\x01x"),
+    ] {
+        assert_encoding(Message::Session(SessionMessage::Hello(hello.into())), expected);
+    }
+}
+
+#[test]
+fn encodes_session_messages() {
+    let (path, reason) = (parse_path("/a"), PrefixGapReason::OriginLost);
+    for (message, expected) in [
+        (SessionMessage::Close(CloseReason::new(CloseCode::NestedPrefix, "x")), &b"\x02\x03\x07\x01x"[..]),
         (SessionMessage::Ack { bytes_read: 300 }, b"\x03\x02\xac\x02"),
         (SessionMessage::Ping, b"\x04\0"),
         (SessionMessage::Token(Token("t".into())), b"\x05\x02\x01t"),
         (SessionMessage::Grant(PrefixSet::all()), b"\x06\x03\x01\x01/"),
         (SessionMessage::LinkCost(None), b"\x07\x01\0"),
         (SessionMessage::Routing(&[7; 200]), &[&b"\x08\xc8\x01"[..], &[7; 200]].concat()),
+        (SessionMessage::GoAway { deadline: AGE }, b"\x09\x01\x64"),
+        (SessionMessage::Flush { flush_id: 7 }, b"\x0a\x01\x07"),
+        (SessionMessage::Confirm { flush_id: 7, is_complete: true }, b"\x0b\x02\x07\x01"),
+        (SessionMessage::Partition(None), b"\x40\x08\0\0\0\0\0\0\0\0"),
+        (SessionMessage::Partition(Some(OriginId::MAX)), b"\x40\x08\xff\xff\xff\xff\xff\xff\xff\0"),
+        (SessionMessage::Refuse { scope: SCOPE, path: path.clone() }, b"\x41\x0b\x09\0\0\0\0\0\0\x02\x02/a"),
+        (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
+        (SessionMessage::Unknown { message_type: 0x47, body: b"" }, b"\x47\0"),
+        (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),
     ] {
         assert_encoding(Message::Session(message), expected);
     }
 }
 
 #[test]
-fn encodes_plane_messages() {
-    let (origin, path, epoch, alias) = (Scope(9), parse_path("/a"), Epoch(5), Alias(4));
-    let (join, age) = (JoinPoint { seq: Seq(60), group: 2 }, Duration::from_micros(100));
-    let edit = Edit { origin, remove: vec![path.clone()], add: vec![parse_path("/a/b")] };
+fn encodes_queries() {
+    let (path, epoch) = (parse_path("/a"), Epoch(5));
+    let build_seek = |target| QueryBody::Seek { path: path.clone(), epoch, target };
+    let entries = vec![Tombstone { path: path.clone(), epoch, group_count: 8, end_age: AGE }];
+    for (body, header, fields) in [
+        (build_seek(SeekTarget::Age(AGE)), b"\x42\x1f", &b"\x02/a\x05\0\0\0\0\0\0\0\0\x64"[..]),
+        (build_seek(SeekTarget::Group(2)), b"\x42\x1f", b"\x02/a\x05\0\0\0\0\0\0\0\x01\x02"),
+        (
+            QueryBody::Position { path: path.clone(), epoch, start: JOIN, is_retained: true },
+            b"\x43\x20",
+            b"\x02/a\x05\0\0\0\0\0\0\0\x3c\x02\x01",
+        ),
+        (QueryBody::Recall { prefix: path.clone(), max_age: AGE, cursor: 3 }, b"\x44\x17", b"\x02/a\x64\x03"),
+        (
+            QueryBody::Tombstones { entries, next_cursor: 3, complete_age: 2 * AGE },
+            b"\x45\x23",
+            b"\x01\x02/a\x05\0\0\0\0\0\0\0\x08\x64\x03\xc8\x01",
+        ),
+    ] {
+        let query = Query { query_id: 7, scope: SCOPE, return_path: vec![SessionId(6)], body };
+        let expected = [header, &b"\x07\x09\0\0\0\0\0\0\x02\x01\x06\0\0\0\0\0\0\0"[..], fields].concat();
+        assert_encoding(Message::Session(SessionMessage::Query(query.into())), &expected);
+    }
+}
+
+#[test]
+fn encodes_announce_in_each_state() {
     let announce = Announce {
-        origin,
-        alias,
-        path: path.clone(),
-        epoch,
-        age,
-        join,
-        is_ended: false,
-        is_detached: true,
+        is_ended: true,
+        start_offset: 7,
+        age: AGE,
+        join: JOIN,
+        join_age: AGE / 2,
         next_seq: Seq(61),
+        end_seq: Seq(62),
+        metadata: TrackMetadata {
+            source: Source { priority: 200, start_time: 300, id: 6 },
+            priority: 128,
+            predecessor: Some(Predecessor { epoch: Epoch(3), end: JOIN }),
+            parameters: Parameters::new(1, b"xy"),
+        },
+        ..Announce::new(SCOPE, Alias(4), parse_path("/a"), Epoch(5))
     };
-    let runs = [(1, 1, None), (4, 3, None), (7, 1, Some(join))].map(|(alias, count, join)| UnparkRun {
+    let states = [RouteState::Detached, RouteState::Stalled, RouteState::Held, RouteState::Live];
+    for (state, state_byte) in states.into_iter().zip(1..) {
+        let expected = [
+            &b"\x24\x39\x09\0\0\0\0\0\0\x02\x04\x02/a\x05\0\0\0\0\0\0\0"[..],
+            &[state_byte],
+            b"\x01\x07\x64\x3c\x02\x32\x3d\x3e",
+            b"\x80\xc8\xac\x02\x06\0\0\0\0\0\0\0",
+            b"\0\x0a\x03\0\0\0\0\0\0\0\x3c\x02\x01\x02xy",
+        ];
+        let message = TrackMessage::Announce(Announce { state, ..announce.clone() });
+        assert_encoding(Message::Track(message), &expected.concat());
+    }
+}
+
+#[test]
+fn encodes_track_messages() {
+    let (scope, path, epoch, alias, seqs) = (SCOPE, parse_path("/a"), Epoch(5), Alias(4), Seq(10)..Seq(13));
+    let (fetch_id, parameters) = (FetchId(1), Parameters::new(0, b"xy"));
+    let edit = Edit { scope, remove: vec![path.clone()], add: vec![parse_path("/a/b")], parameters };
+    let runs = [(1, 1, None), (4, 3, None), (7, 1, Some(JOIN))].map(|(alias, count, join)| UnparkRun {
         alias: Alias(alias),
         count,
         join,
     });
-    let fetch = Fetch {
-        path: path.clone(),
-        epoch,
-        range: FetchRange { fetch_id: FetchId(1), origin, seqs: Seq(10)..Seq(13) },
+    let fetch =
+        Fetch { path: path.clone(), epoch, range: FetchRange { fetch_id, scope, seqs: seqs.clone() } };
+    let build_gap = |fetch_id, reason| {
+        let gap = GapRange { seqs: seqs.clone(), first_group: 1, last_group: 3, reason };
+        TrackMessage::Gap { fetch_id, alias, gap }
     };
-    let gap = GapRange { seqs: Seq(10)..Seq(13), first_group: 1, last_group: 3, reason: GapReason::Overload };
     for (message, expected) in [
         (
             TrackMessage::Edit { edit_id: EditId(2), is_last: true, edit },
-            &b"\x20\x14\x02\x01\x09\0\0\0\0\0\0\0\x01\x02/a\x01\x04/a/b"[..],
+            &b"\x20\x18\x02\x01\x09\0\0\0\0\0\0\x02\x01\x02/a\x01\x04/a/b\0\x02xy"[..],
         ),
         (TrackMessage::Marker { edit_id: EditId(2) }, b"\x21\x01\x02"),
-        (TrackMessage::Synced { origin, prefix: path.clone() }, b"\x22\x0b\x09\0\0\0\0\0\0\0\x02/a"),
+        (TrackMessage::Synced { scope, prefix: path.clone() }, b"\x22\x0b\x09\0\0\0\0\0\0\x02\x02/a"),
+        (
+            TrackMessage::Synced { scope: Scope::ANY.with_class(InterestClass::MAX), prefix: path.clone() },
+            b"\x22\x0b\0\0\0\0\0\0\0\x1f\x02/a",
+        ),
         (TrackMessage::Resume { path, epoch, seq: Seq(61) }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
         (
-            TrackMessage::Announce(announce),
-            b"\x24\x19\x09\0\0\0\0\0\0\0\x04\x02/a\x05\0\0\0\0\0\0\0\x64\x3c\x02\x02\x3d",
+            TrackMessage::Unpark { scope, state: RouteState::Live, runs: runs.into() },
+            b"\x25\x10\x09\0\0\0\0\0\0\x02\x04\x02\x05\x03\x01\0\x3c\x02",
         ),
-        (
-            TrackMessage::Unpark { origin, runs: runs.into() },
-            b"\x25\x0f\x09\0\0\0\0\0\0\0\x02\x05\x03\x01\0\x3c\x02",
-        ),
-        (TrackMessage::Withdraw { origin, alias }, b"\x26\x09\x09\0\0\0\0\0\0\0\x04"),
-        (TrackMessage::Fetch(fetch), b"\x27\x16\x01\x09\0\0\0\0\0\0\0\x02/a\x05\0\0\0\0\0\0\0\x0a\x03"),
-        (
-            TrackMessage::Repair { fetch_id: FetchId(1), alias, seqs: Seq(10)..Seq(13) },
-            b"\x28\x04\x01\x04\x0a\x03",
-        ),
-        (TrackMessage::Gap { fetch_id: None, alias, gap }, b"\x29\x07\0\x04\x0a\x03\x01\x03\x02"),
-        (TrackMessage::Cancelled { fetch_id: FetchId(1) }, b"\x2a\x01\x01"),
+        (TrackMessage::Withdraw { scope, alias }, b"\x26\x09\x09\0\0\0\0\0\0\x02\x04"),
+        (TrackMessage::Fetch(fetch), b"\x27\x16\x01\x09\0\0\0\0\0\0\x02\x02/a\x05\0\0\0\0\0\0\0\x0a\x03"),
+        (TrackMessage::Repair { fetch_id, alias, seqs: seqs.clone() }, b"\x28\x04\x01\x04\x0a\x03"),
+        (build_gap(None, GapReason::Overload), b"\x29\x07\0\x04\x0a\x03\x01\x03\x02"),
+        (TrackMessage::Cancelled { fetch_id }, b"\x2a\x01\x01"),
+        (build_gap(Some(fetch_id), GapReason::PublisherLost), b"\x2b\x06\x01\x04\x0a\x03\x01\x03"),
     ] {
         assert_encoding(Message::Track(message), expected);
     }
-    assert_encoding(Message::Track(TrackMessage::Marker { edit_id: EditId(2) }), b"\x61\x01\x02");
+}
+
+#[test]
+fn accepts_the_codes_and_version_ranges_of_other_versions() {
+    let hello = Hello { max_version: 9, ..Hello::new(PeerKind::Relay, "r1") };
+    for (input, expected) in [
+        (&b"\x01\x06\x01\x09\0\x02r1"[..], SessionMessage::Hello(hello.into())),
+        (b"\x02\x03\xff\x01x", SessionMessage::Close(CloseReason::new(CloseCode::Unknown, "x"))),
+        (
+            b"\x46\x03\0\x64\xff",
+            SessionMessage::PrefixGap { prefixes: vec![], age: AGE, reason: PrefixGapReason::Expired },
+        ),
+    ] {
+        assert_decoding(input, Message::Session(expected));
+    }
+    assert!(!CloseCode::Unknown.is_refusal(), "a client redials after an unknown close code");
+
+    let gap = GapRange { seqs: Seq(10)..Seq(13), first_group: 1, last_group: 3, reason: GapReason::Expired };
+    let expected = TrackMessage::Gap { fetch_id: None, alias: Alias(4), gap };
+    assert_decoding(b"\x29\x07\0\x04\x0a\x03\x01\x03\xff", Message::Track(expected));
+}
+
+#[test]
+fn refuses_a_hello_without_this_version() {
+    // The second field was the peer's kind in version 2, and is now `max_version`.
+    let fields = b"\x02r1\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x0a\xe8\x07\0\x03h:1\0";
+    for (version, second_field) in [(2, 0), (2, 1), (2, 2), (4, 5)] {
+        let error =
+            Message::decode(&[&[0x01, 0x1e, version, second_field], &fields[..]].concat()).unwrap_err();
+        assert_eq!(error, WireError::UnsupportedVersion { version: version.into() });
+        assert_eq!(CloseReason::from(error).code, CloseCode::UnsupportedVersion);
+    }
 }
 
 #[test]
 fn names_the_cause_of_malformed_input() {
     for (input, expected) in [
         (&b"\x21\0"[..], "message ends inside a field"),
-        (b"\x01\x01\x01", "protocol `version` is 1, expected 2"),
+        (b"\x01\x02\x01\x02", "the peer's protocol versions start at 1, and do not include 3"),
+        (b"\x01\x07\x03\x03\0\0\xc8\x02x", "message ends inside a field"),
+        (b"\x01\x08\x03\x03\0\0\x02\x02\x0a\x0a", "message has 1 bytes after its last field"),
         (b"\x29\x07\x01\x04\x0a\x03\x01\x03\x03", "`gap reason` has the invalid value 3"),
         (b"\x21\x02\x01\x01", "message has 1 bytes after its last field"),
-        (b"\x43", "`message type` has the invalid value 67"),
-        (b"\x86\0", "`record flags` has the invalid value 134"),
+        (b"\x3f", "`message type` has the invalid value 63"),
+        (b"\x0b\x02\x07\x02", "`is_complete` has the invalid value 2"),
+        (b"\x25\x09\0\0\0\0\0\0\0\0\0", "`state` has the invalid value 0"),
+        (b"\x25\x09\0\0\0\0\0\0\0\0\x05", "`state` has the invalid value 5"),
+        (b"\x26\x09\0\0\0\0\0\0\0\x20\0", "`scope` has the invalid value 2305843009213693952"),
+        (b"\x40\x08\0\0\0\0\0\0\0\x01", "`origin` has the invalid value 72057594037927936"),
+        (b"\x80\0\x06", "`record flags` has the invalid value 6"),
+        (b"\x81\0\0\x03", "`record flags` has the invalid value 3"),
+        (
+            b"\xc0\0\x81\x80\x80\x80\x80\x80\x80\x80\x40",
+            "`first_seq` has the invalid value 4611686018427387905",
+        ),
         (b"\x28\x04\x01\x04\x0a\0", "`record_count` has the invalid value 0"),
         (b"\x20\x81\x80\x02", "message declares 32769 bytes, the limit is 32768"),
-        (b"\x82\0\0\x02", "message declares 2 bytes, the limit is 0"),
+        (b"\x7f\x81\x80\x02", "message declares 32769 bytes, the limit is 32768"),
+        (b"\x80\0\x12\0", "message declares 2 bytes, the limit is 0"),
         (&[0x80; 10], "integer exceeds 63 bits"),
     ] {
         assert_eq!(Message::decode(input).unwrap_err().to_string(), expected);

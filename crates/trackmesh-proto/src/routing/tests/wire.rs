@@ -10,8 +10,8 @@ use crate::wire::{Reader, Writer};
 use crate::{CloseCode, OriginId, RelayConfig, SessionId, Timestamp};
 
 const SESSION: SessionId = SessionId(0);
-const ORIGIN: OriginId = OriginId(0x0807_0605_0403_0201);
-const LOCAL_ORIGIN: OriginId = OriginId(u64::MAX);
+const ORIGIN: OriginId = OriginId(0x0007_0605_0403_0201);
+const LOCAL_ORIGIN: OriginId = OriginId::MAX;
 
 fn add_neighbour(router: &mut Router, now: Timestamp, session: SessionId) {
     let id = format!("peer-{session}").parse().unwrap();
@@ -54,22 +54,26 @@ fn build_claims(origin: OriginId, base: u64, start_index: u16, prefixes: &[&str]
 #[test]
 fn entries_match_their_fixtures() {
     let [hops, path] = build_path(ORIGIN, &[HopTag(0xaabb)]);
-    let fixtures: [(Entry<'_>, &[u8]); 9] = [
-        (hops, &[0, 2, 1, 0xbb, 0xaa, 0, 0, 0, 0, 0, 0]),
-        (path, &[1, 1, 2, 3, 4, 5, 6, 7, 8, 3, 0xac, 2, 0, 7]),
-        (Entry::Retract { origin: ORIGIN }, &[2, 1, 2, 3, 4, 5, 6, 7, 8]),
-        (Entry::SeqnoRequest { origin: ORIGIN, seqno: 4 }, &[3, 1, 2, 3, 4, 5, 6, 7, 8, 4]),
+    let fixtures: [(Entry<'_>, &[u8]); 10] = [
+        (hops, &[0, 10, 2, 1, 0xbb, 0xaa, 0, 0, 0, 0, 0, 0]),
+        (path, &[1, 13, 1, 2, 3, 4, 5, 6, 7, 0, 3, 0xac, 2, 0, 7]),
+        (Entry::Retract { origin: ORIGIN }, &[2, 8, 1, 2, 3, 4, 5, 6, 7, 0]),
+        (Entry::SeqnoRequest { origin: ORIGIN, seqno: 4 }, &[3, 9, 1, 2, 3, 4, 5, 6, 7, 0, 4]),
         (
             build_claims(ORIGIN, 4, 1, &["/a", "/b"]),
-            b"\x04\x01\x02\x03\x04\x05\x06\x07\x08\x02r1\x04\x01\x02\x06\x02/a\x02/b",
+            b"\x04\x15\x01\x02\x03\x04\x05\x06\x07\0\x02r1\x04\x01\x02\x06\x02/a\x02/b",
         ),
-        (Entry::ClaimsRequest { origin: ORIGIN, claims_version: 5 }, &[5, 1, 2, 3, 4, 5, 6, 7, 8, 5]),
-        (Entry::TableEnd, &[6]),
-        (Entry::Ping { nonce: 3 }, &[7, 3]),
-        (Entry::Pong { nonce: 3 }, &[8, 3]),
+        (Entry::ClaimsRequest { origin: ORIGIN, claims_version: 5 }, &[5, 9, 1, 2, 3, 4, 5, 6, 7, 0, 5]),
+        (Entry::TableEnd, &[6, 0]),
+        (Entry::Ping { nonce: 3 }, &[7, 1, 3]),
+        (Entry::Pong { nonce: 3 }, &[8, 1, 3]),
+        (Entry::Unknown { entry_type: 200 }, &[200, 0]),
     ];
     for (entry, bytes) in fixtures {
-        assert_eq!(Entry::decode(&mut Reader::new(bytes)).as_ref(), Ok(&entry));
+        let with_appended_field = [&[bytes[0], bytes[1] + 1], &bytes[2..], &[0xff]].concat();
+        for mut reader in [bytes, &with_appended_field].map(Reader::new) {
+            assert_eq!((Entry::decode(&mut reader).as_ref(), reader.len()), (Ok(&entry), 0));
+        }
         assert_eq!(encode_entries(&[entry]), bytes);
         assert!((0..bytes.len()).all(|length| Entry::decode(&mut Reader::new(&bytes[..length])).is_err()));
     }
@@ -95,12 +99,20 @@ fn path_through_the_receiver_withdraws_the_previous_path() {
 }
 
 #[test]
+fn entries_around_an_unknown_one_apply() {
+    let (mut router, [hops, path]) = (build_router(), build_path(ORIGIN, &[]));
+    assert_eq!(send_entries(&mut router, &[hops, Entry::Unknown { entry_type: 9 }, path]), Ok(()));
+    assert_eq!(router.get_origin_status(ORIGIN).unwrap().cost, Some(310));
+}
+
+#[test]
 fn invalid_entries_give_named_close_codes() {
     let [_, path_without_hops] = build_path(ORIGIN, &[]);
     let long_prefix = "x".repeat(1_000);
     let cases = [
         (vec![path_without_hops], CloseCode::MalformedMessage),
         (build_path(OriginId(0), &[]).into(), CloseCode::MalformedMessage),
+        (build_path(OriginId(1 << 56), &[]).into(), CloseCode::MalformedMessage),
         (build_path(ORIGIN, &[HopTag(1); 3]).into(), CloseCode::MalformedMessage),
         (build_path(LOCAL_ORIGIN, &[]).into(), CloseCode::ProtocolViolation),
         (vec![build_claims(ORIGIN, 0, 0, &["/a//b"])], CloseCode::MalformedPath),
