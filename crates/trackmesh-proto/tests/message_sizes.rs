@@ -215,7 +215,8 @@ fn oversized_token_is_an_error_and_the_previous_one_stays() {
     assert_eq!(publisher.renew_token(now, "v".repeat(MAX_TOKEN_BYTES)), Ok(()));
     assert_eq!(publisher.renew_token(now, token), expected);
 
-    let (session, mut output) = (publisher.open_session(now, SessionOptions::default()), Vec::new());
+    let (session, mut output) =
+        (publisher.open_session(now, SessionOptions { is_dialler: true, ..Default::default() }), Vec::new());
     publisher.poll_output(now, session, &mut output, MAX_BATCH_BYTES);
     let (message, _) = Message::decode(&output).unwrap().unwrap();
     assert!(

@@ -15,6 +15,9 @@ pub use trackmesh_sim::*;
 /// A close timeout, a dial timeout, a redial delay and convergence.
 pub const RECOVERY_TIME: Duration = seconds(5);
 
+/// Exceeds the lifetime of any state: a lost origin is remembered for 60 s, and then for `tombstone_duration`.
+pub const RELEASE_TIME: Duration = seconds(400);
+
 /// Adds the relays `r0` to `r{N-1}`, each of which dials the one before it.
 pub fn add_chain<const N: usize>(world: &mut World, link: LinkConfig) -> [NodeId; N] {
     let relays: [NodeId; N] = std::array::from_fn(|index| world.add_relay(&format!("r{index}")));

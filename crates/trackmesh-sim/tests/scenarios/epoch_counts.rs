@@ -88,10 +88,10 @@ fn settled_epochs_need_no_timer() {
 }
 
 #[test]
-fn active_epoch_is_selected_among_silent_ones() {
-    let Mesh { mut world, subscriber, tracks, .. } = start_epochs(1, 1, 200);
+fn newest_epoch_of_the_active_source_is_selected_among_silent_ones() {
+    let Mesh { mut world, subscriber, tracks, .. } = start_epochs(3, 1, 67);
     collect_observations(&mut world, seconds(6));
-    for (publisher, track) in [tracks[100], tracks[0], tracks[150]] {
+    for (publisher, track) in [tracks[199], tracks[198], tracks[200]] {
         for _ in 0..30 {
             world.update_publisher(publisher, |core, now| core.write_frame(now, track, true, &[0])).unwrap();
             world.run_for(millis(100));

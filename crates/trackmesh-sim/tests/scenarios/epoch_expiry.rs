@@ -23,6 +23,14 @@ fn publish_epoch(core: &mut PublisherCore, now: Timestamp, path: &str) -> Result
     core.end_track(now, track)
 }
 
+/// An unread track is kept for `tombstone_duration`, unless its path has half the permitted epochs.
+fn assert_tracks_are_bounded(core: &PublisherCore, rate: u32, has_distinct_paths: bool) {
+    let (rate, max_unread_count) =
+        (u64::from(rate), if has_distinct_paths { u64::MAX } else { MAX_EPOCHS_PER_PATH as u64 / 2 });
+    let bound = (305 * rate).min(max_unread_count + 5 * rate).max(20 * rate);
+    assert_at_most("retained tracks", core.get_metrics().gauges["tracks"], bound);
+}
+
 impl Mesh {
     fn new(has_distinct_paths: bool) -> Self {
         let mut world = World::new(1);
@@ -56,12 +64,12 @@ impl Mesh {
         self.world.get_publisher(self.publisher)
     }
 
+    fn request_flush(&mut self) {
+        self.world.update_publisher(self.publisher, PublisherCore::request_flush);
+    }
+
     fn assert_tracks_are_bounded(&self, rate: u32) {
-        assert_at_most(
-            "retained tracks",
-            self.get_publisher().get_metrics().gauges["tracks"],
-            20 * u64::from(rate),
-        );
+        assert_tracks_are_bounded(self.get_publisher(), rate, self.has_distinct_paths);
     }
 
     fn assert_delivery_resumes(&mut self, rate: u32) {
@@ -69,6 +77,7 @@ impl Mesh {
         self.run_for(seconds(15));
         self.received_frame_count = 0;
         self.publish_epochs(rate, 5);
+        self.request_flush();
         self.run_for(seconds(3));
         assert_eq!(self.received_frame_count, 5 * rate as usize);
         assert!(self.get_publisher().is_flushed());
@@ -86,7 +95,14 @@ fn epochs_expire_without_a_relay_and_the_loss_is_reported() {
         mesh.assert_tracks_are_bounded(rate);
         assert!(mesh.get_publisher().has_lost_records());
         mesh.world.heal_link(mesh.publisher, mesh.relay);
+        mesh.run_for(RECOVERY_TIME);
+        assert_at_most("retained frames", mesh.received_frame_count, 20 * rate as usize);
         mesh.assert_delivery_resumes(rate);
+        assert_at_most(
+            "tracks after the outage",
+            mesh.get_publisher().get_metrics().gauges["tracks"],
+            20 * u64::from(rate),
+        );
     }
 }
 
@@ -95,6 +111,7 @@ fn flush_ends_with_a_loss_once_every_track_has_expired() {
     let mut mesh = Mesh::new(false);
     mesh.world.cut_link(mesh.publisher, mesh.relay);
     mesh.publish_epochs(1, 3);
+    mesh.request_flush();
     assert!(!mesh.get_publisher().is_flushed());
     mesh.run_for(seconds(17));
     assert!(mesh.get_publisher().is_flushed() && mesh.get_publisher().has_lost_records());
@@ -153,7 +170,7 @@ fn epochs_expire_at_a_relay_that_accepts_sessions_and_never_confirms() {
                 session.take_if(|_| matches!(event, SessionEvent::Closed { .. }));
             }
         }
-        assert_at_most("retained tracks", core.get_metrics().gauges["tracks"], 20 * 4);
+        assert_tracks_are_bounded(&core, 4, false);
         assert!(core.has_lost_records());
     }
 }
@@ -168,6 +185,7 @@ fn epoch_beyond_the_limit_is_an_error_that_changes_nothing() {
         (0..MAX_EPOCHS_PER_PATH).for_each(|_| publish(&mut mesh).unwrap());
         assert_eq!(publish(&mut mesh), Err(PublishError::TooManyEpochs { track: parse_path("/a") }));
         assert_eq!(mesh.get_publisher().get_metrics().gauges["tracks"], MAX_EPOCHS_PER_PATH as u64);
+        mesh.request_flush();
         mesh.run_for(seconds(15));
         assert_eq!(mesh.received_frame_count, round * MAX_EPOCHS_PER_PATH);
     }
@@ -188,7 +206,7 @@ fn publisher_is_accepted_once_the_epochs_of_its_predecessors_have_expired() {
     }
     let metrics = mesh.world.get_metrics(mesh.relay);
     assert_eq!(metrics.gauges["tracks"], MAX_CACHED_EPOCHS_PER_PATH as u64);
-    assert!(metrics.closes["too_many_sessions"] > 0);
+    assert!(metrics.closes["too_many_epochs"] > 0);
     mesh.run_for(seconds(20));
     mesh.assert_delivery_resumes(1);
 }

@@ -214,7 +214,11 @@ fn entries_that_await_removal_cause_no_refusal() {
     world.run_for(seconds(3));
 
     let metrics = world.get_metrics(edge);
-    assert_eq!((metrics.closes.values().sum::<u64>(), metrics.gauges["inbound_prefixes"]), (0, 2));
+    assert_eq!((metrics.closes.values().sum::<u64>(), metrics.gauges["inbound_prefixes"]), (0, 4));
+    // Each origin is asked for the viewer's prefix, and for the routes that the other origin watches.
+    for session in [near, far].map(|origin| get_session(world, edge, origin)) {
+        assert_eq!((session.inbound.interest.len(), session.watch_inbound.interest.len()), (1, 1));
+    }
 }
 
 #[test]
@@ -248,7 +252,7 @@ fn watches_and_closes_at_a_large_origin_are_sliced() {
     for node in [subscriber, publisher] {
         world.crash_node(node);
     }
-    collect_observations(world, seconds(120));
+    collect_observations(world, RELEASE_TIME);
     assert_calls_are_short(world);
     mesh::check_gauges(world, &baseline).unwrap();
 }

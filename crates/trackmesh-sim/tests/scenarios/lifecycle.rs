@@ -1,5 +1,7 @@
 //! Relays that start or drain, paths that improve, and publishers that finish.
 
+use trackmesh_proto::PublisherCore;
+
 use crate::common::*;
 
 const TRACK: &str = "/league/match-17/cam-4/720p";
@@ -71,6 +73,7 @@ fn publisher_reports_a_loss_only_after_an_outage_longer_than_retention() -> Chec
         simulation.world.cut_link(publisher, relay);
         simulation.run_for(outage)?;
         simulation.end_track(track);
+        simulation.world.update_publisher(publisher, PublisherCore::request_flush);
         simulation.world.heal_link(publisher, relay);
         simulation.run_for(seconds(6))?;
 
@@ -96,12 +99,8 @@ fn publisher_that_finishes_after_a_move_stays_for_repairs() -> CheckResult {
     simulation.run_for(seconds(4))?;
     simulation.world.crash_node(origin);
     simulation.end_track(track);
-    for _ in 0..500 {
-        simulation.run_for(millis(10))?;
-        if simulation.world.has_process(publisher) && simulation.world.get_publisher(publisher).is_flushed() {
-            simulation.world.shut_down_node(publisher);
-        }
-    }
+    simulation.world.flush_publisher(publisher, seconds(20));
+    simulation.run_for(seconds(5))?;
 
     assert!(!simulation.world.has_process(publisher));
     assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "interrupted", "finished"]);

@@ -136,7 +136,22 @@ fn invalid_edits_and_messages_close_with_their_own_codes() {
         (encode_message(Message::Chunk(Chunk::new(Alias(0), 1, &[0]))), ProtocolViolation),
         (encode_message(Message::Session(SessionMessage::Routing(&[]))), ProtocolViolation),
         (encode_hello(PeerKind::Subscriber), ProtocolViolation),
-        (b"GET / HTTP/1.1\r\n".to_vec(), MalformedMessage),
+        (
+            encode_message(Message::Session(SessionMessage::GoAway { deadline: seconds(1) })),
+            ProtocolViolation,
+        ),
+        (
+            encode_message(Message::Session(SessionMessage::Confirm { flush_id: 1, is_complete: true })),
+            ProtocolViolation,
+        ),
+        (
+            encode_message(Message::Session(SessionMessage::Refuse {
+                scope: Scope::ANY,
+                path: parse_path("/league"),
+            })),
+            ProtocolViolation,
+        ),
+        (vec![FIRST_OPTIONAL_TYPE - 1], MalformedMessage),
     ];
     for (input, code) in cases {
         let input = [encode_edit(1, &[], &["/league"]), input].concat();
@@ -295,11 +310,13 @@ fn unanswered_fetches_are_limited() {
 
 #[test]
 fn message_and_fragment_sizes_are_limited() {
-    let (edit_header, record_header) = (vec![encode_edit(1, &[], &[])[0]], vec![0x80, 0]);
-    for (header, limit) in [(edit_header, MAX_MESSAGE_BYTES), (record_header, MAX_FRAGMENT_BYTES)] {
+    let (edit_header, chunk_header) = (vec![encode_edit(1, &[], &[])[0]], vec![0x80, 0]);
+    for (header, flag_bits, limit) in
+        [(edit_header, 0, MAX_MESSAGE_BYTES), (chunk_header, 3, MAX_FRAGMENT_BYTES)]
+    {
         assert_limit(Limits::default(), PeerKind::Publisher, limit, MessageTooLarge, |byte_count| {
             let mut input = header.clone();
-            input.write_varint(byte_count as u64);
+            input.write_varint((byte_count as u64) << flag_bits);
             input
         });
     }
@@ -311,6 +328,11 @@ fn hello_is_checked_for_its_version_and_field_lengths() {
     let mut input = encode_hello(PeerKind::Subscriber);
     input[2] += 1;
     assert_eq!(send_hello(&input), Some(UnsupportedVersion));
+    let version_2_hello = [&b"\x01\x18\x02\x02"[..], &[0; 22]].concat();
+    assert_eq!(send_hello(&version_2_hello), Some(UnsupportedVersion));
+    // `G` is an optional message type, and `E` a length of 69.
+    let request = format!("GET /{} HTTP/1.1\r\n", "a".repeat(69));
+    assert_eq!(send_hello(request.as_bytes()), Some(ProtocolViolation));
     assert_eq!(send_hello(&encode_edit(1, &[], &[])), Some(ProtocolViolation));
 
     let hello = Hello {
@@ -398,7 +420,8 @@ fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
     simulation.begin_faults();
     simulation.world.drain_relay(first, seconds(5));
     simulation.run_for(seconds(2))?;
-    assert_eq!(list_close_codes(&simulation, client), [Draining]);
+    assert_eq!(list_close_codes(&simulation, client), [Shutdown]);
+    assert_eq!(simulation.world.list_sessions(client)[0].peer, "r1");
     assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Shutdown]);
     Ok(())
 }

@@ -83,7 +83,7 @@ fn run_soak(round_count: usize, run_round: impl Fn(&mut Soak, usize)) -> Soak {
     soak.collect_events(5_000);
     assert_eq!(soak.delivered_count, soak.written_count);
     soak.world.iter_nodes().skip(relays.len()).for_each(|client| soak.world.shut_down_node(client));
-    soak.world.run_for(seconds(200));
+    soak.world.run_for(RELEASE_TIME);
     mesh::check_gauges(&soak.world, &baseline).unwrap();
     soak
 }
@@ -164,7 +164,7 @@ macro_rules! define_soaks {
 
 define_soaks! {
     memory_is_bounded_under_unique_edits, full_soak_of_unique_edits: soak_unique_edits(10_000, 1_000_000);
-    memory_is_bounded_under_short_tracks, full_soak_of_short_tracks: soak_short_tracks(30_000, 1_000_000);
+    memory_is_bounded_under_short_tracks, full_soak_of_short_tracks: soak_short_tracks(70_000, 1_000_000);
     memory_is_bounded_under_sessions, full_soak_of_sessions: soak_sessions(2_000, 50_000);
     memory_is_bounded_under_failovers, full_soak_of_failovers: soak_failovers(100, 1_000);
     memory_is_bounded_under_origin_restarts, full_soak_of_origin_restarts: soak_origin_restarts(100, 1_000);

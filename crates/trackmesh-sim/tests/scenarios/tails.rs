@@ -63,7 +63,11 @@ fn start_tail(
     simulation.end_all_tracks();
     simulation.world.update_publisher(publisher, |core, now| core.request_flush(now));
     simulation.run_for(millis(200))?;
-    assert!(simulation.world.get_publisher(publisher).is_flushed());
+    // The publisher does not wait for its flush, so only the origin has the records.
+    assert_eq!(
+        get_session(&simulation.world, origin, publisher).inbound.frame_count,
+        30 * track_count as u64
+    );
 
     // The two closes cross, so the origin cannot know that the publisher will not reach its fallback.
     simulation.world.shut_down_node(publisher);
@@ -154,7 +158,7 @@ fn tail_of_a_drained_origin_survives_a_restart_of_any_other_relay() -> CheckResu
 }
 
 #[test]
-fn tail_that_a_crashed_origin_confirmed_goes_to_the_fallback() -> CheckResult {
+fn tail_that_a_crashed_origin_has_read_goes_to_the_fallback() -> CheckResult {
     let mut simulation = Simulation::new(1);
     let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
     let (publisher, subscriber) = add_clients(&mut simulation, &[origin, edge], edge)?;
@@ -164,7 +168,7 @@ fn tail_that_a_crashed_origin_confirmed_goes_to_the_fallback() -> CheckResult {
     simulation.write_frame(track, true, 100);
     simulation.end_track(track);
     simulation.run_for(millis(400))?;
-    assert!(simulation.world.get_publisher(publisher).is_flushed());
+    assert_eq!(get_session(&simulation.world, origin, publisher).inbound.frame_count, 1);
 
     simulation.world.crash_node(origin);
     simulation.run_for(millis(3))?;

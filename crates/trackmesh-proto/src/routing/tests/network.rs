@@ -73,7 +73,7 @@ impl Network {
     /// Adds a relay that does not advertise transit yet.
     pub fn add_starting_node(&mut self, id: &str) -> usize {
         let config = RelayConfig::new(id.parse().unwrap());
-        let origin = OriginId(fastrand::Rng::with_seed(self.nodes.len() as u64).u64(1..));
+        let origin = OriginId(fastrand::Rng::with_seed(self.nodes.len() as u64).u64(1..=OriginId::MAX.0));
         let router = Router::new(self.now, &config, origin);
         let (events, upstream_history) = Default::default();
         self.nodes.push(Node { router, config, origin, is_alive: true, events, upstream_history });
