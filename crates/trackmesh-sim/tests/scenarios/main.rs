@@ -14,6 +14,7 @@ mod failover;
 mod flapping;
 mod flushing;
 mod grid;
+mod interest_monitor;
 mod isolation;
 mod large_unpark;
 mod lifecycle;

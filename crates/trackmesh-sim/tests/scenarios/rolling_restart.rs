@@ -1,18 +1,14 @@
-//! Interest on every link during and after a rolling restart, with unequal costs and peer rings (P3, P6).
+//! Interest on every link during and after restarts, with unequal costs and peer rings (P3, P6).
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use trackmesh_proto::Timestamp;
-use trackmesh_sim::oracle::is_within;
 
 use crate::common::*;
 use crate::grid::*;
+use crate::interest_monitor::*;
 
-/// P3's bound.
-const CONVERGENCE_TIMEOUT: Duration = seconds(2);
-const SAMPLE_INTERVAL: Duration = millis(100);
+const CAMERA_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 struct Size {
@@ -21,8 +17,10 @@ struct Size {
     edges_per_region: usize,
     match_count: usize,
     subscriber_count: usize,
-    restart_count: usize,
 }
+
+const SMALL: Size = Size { region_count: 2, edges_per_region: 5, match_count: 2, subscriber_count: 10 };
+const LARGE: Size = Size { region_count: 4, edges_per_region: 48, match_count: 40, subscriber_count: 60 };
 
 #[derive(Clone, Copy, Debug)]
 enum Shutdown {
@@ -30,57 +28,89 @@ enum Shutdown {
     Crash,
 }
 
-/// One prefix in the interest set of one session.
-#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
-struct Request {
-    requester: String,
-    responder: String,
-    origin: String,
-    prefix: String,
+const SHUTDOWNS: [Shutdown; 2] = [Shutdown::Drain, Shutdown::Crash];
+
+struct Mesh {
+    rng: Rng,
+    /// The first relay of each match's publisher.
+    origins: Vec<NodeId>,
+    subscribers: Vec<NodeId>,
+    monitor: InterestMonitor,
 }
 
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-enum Defect {
-    /// No chain of requests leads from a subscriber to this one.
-    Unneeded,
-    /// The requester asks another neighbour for the same tracks.
-    Redundant,
-}
-
-impl Request {
-    fn covers(&self, other: &Self) -> bool {
-        (self.origin == "*" || self.origin == other.origin) && is_within(&other.prefix, &self.prefix)
-    }
-}
-
-fn list_defects(world: &World) -> BTreeSet<(Defect, Request)> {
-    let (mut needed, mut by_requester) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    for relay in world.iter_relays() {
-        for session in world.list_sessions(relay) {
-            let requests = match session.kind.as_str() {
-                "client" => &mut needed,
-                _ => by_requester.entry(session.peer.clone()).or_default(),
-            };
-            requests.extend(session.outbound.interest.into_iter().map(|interest| Request {
-                requester: session.peer.clone(),
-                responder: world.get_name(relay).into(),
-                origin: interest.origin,
-                prefix: interest.prefix,
-            }));
+impl Mesh {
+    /// Returns a mesh in which every subscriber has requested `/league` for longer than retention.
+    fn new(simulation: &mut Simulation, size: Size, seed: u64) -> Result<Self> {
+        let mut rng = Rng::with_seed(seed);
+        let relay_lists = add_regions(&mut simulation.world, &mut rng, size);
+        let (mut origins, mut subscribers) = (Vec::new(), Vec::new());
+        simulation.run_for(seconds(2))?;
+        for index in 0..size.match_count {
+            let relays = relay_lists[rng.usize(..relay_lists.len())];
+            let publisher = simulation.world.add_publisher(&format!("publisher-{index}"), &relays);
+            let pattern =
+                TrackPattern { frame_interval: millis(200), group_frames: 5, ..TrackPattern::VIDEO };
+            for camera in 0..CAMERA_COUNT {
+                simulation.publish_track(
+                    publisher,
+                    &format!("/league/match-{index}/cam-{camera}/720p"),
+                    pattern,
+                );
+            }
+            origins.push(relays[0]);
         }
-    }
-    let pairs = by_requester.values().flat_map(|requests| iproduct!(requests, requests));
-    let mut defects: BTreeSet<_> = pairs
-        .filter(|(request, other)| request.responder != other.responder && other.covers(request))
-        .map(|(request, _)| (Defect::Redundant, request.clone()))
-        .collect();
-    while let Some(request) = needed.pop() {
-        if let Some(requests) = by_requester.get_mut(&request.responder) {
-            needed.extend(requests.extract_if(.., |upstream_request| request.covers(upstream_request)));
+        for index in 0..size.subscriber_count {
+            let relays = relay_lists[rng.usize(..relay_lists.len())];
+            subscribers.push(simulation.world.add_subscriber(&format!("subscriber-{index}"), &relays));
+            simulation.set_interest(subscribers[index], &["/league"]);
         }
+        simulation.run_for(seconds(11))?;
+        simulation.begin_faults();
+        Ok(Self { rng, origins, subscribers, monitor: InterestMonitor::default() })
     }
-    defects.extend(by_requester.into_values().flatten().map(|request| (Defect::Unneeded, request)));
-    defects
+
+    /// Requests the first `segment_count` segments of a random camera's path.
+    fn edit_interest(&mut self, simulation: &mut Simulation, subscriber: NodeId, segment_count: usize) {
+        let (match_index, camera) = (self.rng.usize(..self.origins.len()), self.rng.usize(..CAMERA_COUNT));
+        let segments = ["/league".into(), format!("/match-{match_index}"), format!("/cam-{camera}")];
+        simulation.set_interest(subscriber, &[&segments[..segment_count].concat()]);
+    }
+
+    /// Stops `relay` and runs for `duration`, in which it restarts. Each subscriber has `edit_rate` edits a second.
+    fn restart_relay(
+        &mut self,
+        simulation: &mut Simulation,
+        relay: NodeId,
+        (shutdown, duration): (Shutdown, Duration),
+        edit_rate: f64,
+    ) -> Result<()> {
+        match shutdown {
+            Shutdown::Drain => simulation.world.drain_relay(relay, duration / 2),
+            Shutdown::Crash => simulation.world.crash_node(relay),
+        }
+        let deadline = simulation.world.now() + duration;
+        while simulation.world.now() < deadline {
+            for subscriber in self.subscribers.clone() {
+                if self.rng.f64() < edit_rate * SAMPLE_INTERVAL.as_secs_f64() {
+                    let segment_count = self.rng.usize(1..=3);
+                    self.edit_interest(simulation, subscriber, segment_count);
+                }
+            }
+            self.monitor.run_for(simulation, SAMPLE_INTERVAL)?;
+            if !simulation.world.has_process(relay) {
+                simulation.world.restart_node(relay);
+            }
+        }
+        Ok(())
+    }
+
+    /// Narrows every subscriber to one camera. Returns the duration of the longest defect.
+    fn finish_edits(mut self, simulation: &mut Simulation) -> Result<Duration> {
+        for subscriber in self.subscribers.clone() {
+            self.edit_interest(simulation, subscriber, 3);
+        }
+        self.monitor.check_convergence(simulation)
+    }
 }
 
 /// The hubs form a full mesh. Each edge dials both hubs of its region, and the next edge of a ring.
@@ -107,111 +137,40 @@ fn add_regions(world: &mut World, rng: &mut Rng, size: Size) -> Vec<[NodeId; 2]>
     ring_links
 }
 
-fn set_random_interest(simulation: &mut Simulation, rng: &mut Rng, subscriber: NodeId, match_count: usize) {
-    let match_prefix = format!("/league/match-{}", rng.usize(..match_count));
-    let prefix = match rng.usize(..10) {
-        0 => "/league".into(),
-        1..4 => match_prefix,
-        _ => format!("{match_prefix}/cam-{}", rng.usize(..3)),
-    };
-    simulation.set_interest(subscriber, &[&prefix]);
-}
-
-/// Restarts one relay each `restart_interval`. Returns how long the most persistent defect lasted.
-fn run_rolling_restart(
-    simulation: &mut Simulation,
-    size: Size,
-    &(shutdown, restart_interval, seed): &(Shutdown, Duration, u64),
-) -> Result<Duration> {
-    let rng = &mut Rng::with_seed(seed);
-    let relay_lists = add_regions(&mut simulation.world, rng, size);
-    let mut add_clients =
-        |name: &str, count: usize, add_client: fn(&mut World, &str, &[NodeId]) -> NodeId| {
-            let names = (0..count).map(|index| format!("{name}-{index}"));
-            names
-                .map(|name| {
-                    add_client(&mut simulation.world, &name, &relay_lists[rng.usize(..relay_lists.len())])
-                })
-                .collect_vec()
-        };
-    let publishers = add_clients("publisher", size.match_count, World::add_publisher);
-    let subscribers = add_clients("subscriber", size.subscriber_count, World::add_subscriber);
-    simulation.run_for(seconds(2))?;
-    for ((index, publisher), camera) in iproduct!(publishers.into_iter().enumerate(), 0..3) {
-        let pattern = TrackPattern { frame_interval: millis(200), group_frames: 5, ..TrackPattern::VIDEO };
-        simulation.publish_track(publisher, &format!("/league/match-{index}/cam-{camera}/720p"), pattern);
-    }
-    subscribers.iter().for_each(|node| set_random_interest(simulation, rng, *node, size.match_count));
-    simulation.run_for(seconds(11))?;
-
-    simulation.begin_faults();
-    let mut relays = simulation.world.iter_relays().collect_vec();
-    rng.shuffle(&mut relays);
-    let count_samples = |duration: Duration| duration.div_duration_f64(SAMPLE_INTERVAL).round() as usize;
-    let restart_samples = count_samples(restart_interval);
-    let last_edit_sample = size.restart_count * restart_samples + rng.usize(..count_samples(seconds(2)));
-    let (mut first_seen, mut longest_duration) = (BTreeMap::<_, Timestamp>::new(), Duration::ZERO);
-    for sample in 0..last_edit_sample + count_samples(seconds(8)) {
-        if let Some(&relay) = relays[..size.restart_count].get(sample / restart_samples) {
-            match (sample % restart_samples, shutdown) {
-                (0, Shutdown::Drain) => simulation.world.drain_relay(relay, restart_interval / 2),
-                (0, Shutdown::Crash) => simulation.world.crash_node(relay),
-                _ if !simulation.world.has_process(relay) => simulation.world.restart_node(relay),
-                _ => {}
-            }
+fn run_rolling_restarts(size: Size, restart_count: usize, seed_count: u64) {
+    let cases = iproduct!(SHUTDOWNS, [400, 1_000].map(millis), 0..seed_count);
+    let durations = run_cases(cases, |simulation, &(shutdown, interval, seed)| {
+        let mut mesh = Mesh::new(simulation, size, seed)?;
+        let mut relays = simulation.world.iter_relays().collect_vec();
+        mesh.rng.shuffle(&mut relays);
+        for relay in &relays[..restart_count] {
+            mesh.restart_relay(simulation, *relay, (shutdown, interval), 1.0)?;
         }
-        for subscriber in &subscribers {
-            if sample <= last_edit_sample && rng.usize(..10) == 0 {
-                set_random_interest(simulation, rng, *subscriber, size.match_count);
-            }
-        }
-        simulation.run_for(SAMPLE_INTERVAL)?;
-
-        let (now, defects) = (simulation.world.now(), list_defects(&simulation.world));
-        first_seen.retain(|defect, _| defects.contains(defect));
-        for defect in defects {
-            // The defect began at some time since the previous sample.
-            let duration =
-                now.duration_since(*first_seen.entry(defect.clone()).or_insert(now)) + SAMPLE_INTERVAL;
-            ensure!(duration <= CONVERGENCE_TIMEOUT, "{defect:?} has lasted {duration:?} at {now:?}");
-            longest_duration = longest_duration.max(duration);
-        }
-        if sample + 1 >= last_edit_sample + count_samples(CONVERGENCE_TIMEOUT) {
-            mesh::check_interest_is_minimal(&simulation.world)?;
-        }
-    }
-    simulation.end_faults(Duration::ZERO)?;
-    mesh::check_agreement(&simulation.world)?;
-    let defects = list_defects(&simulation.world);
-    ensure!(defects.is_empty(), "the mesh at rest has {defects:?}");
-    Ok(longest_duration)
-}
-
-fn run_grid(size: Size, seed_count: u64) {
-    let cases = iproduct!([Shutdown::Drain, Shutdown::Crash], [400, 1_000].map(millis), 0..seed_count);
-    let durations = run_cases(cases, |simulation, case| run_rolling_restart(simulation, size, case));
+        mesh.finish_edits(simulation)
+    });
     print_maximum("duration of an unneeded or redundant request", durations);
 }
 
 #[test]
 fn interest_converges_during_a_rolling_restart() {
-    run_grid(
-        Size { region_count: 2, edges_per_region: 5, match_count: 4, subscriber_count: 6, restart_count: 8 },
-        20,
-    );
+    run_rolling_restarts(SMALL, 8, 10);
 }
 
 #[test]
 #[ignore = "full size"]
 fn interest_converges_during_a_rolling_restart_of_200_relays() {
-    run_grid(
-        Size {
-            region_count: 4,
-            edges_per_region: 48,
-            match_count: 40,
-            subscriber_count: 60,
-            restart_count: 74,
-        },
-        3,
-    );
+    run_rolling_restarts(LARGE, 74, 3);
+}
+
+/// While the stopped origin's paths are retracted, relays on a ring can leave their interest with each other.
+/// The tracks continue from the publisher's fallback, so such a cycle also has records to carry.
+#[test]
+fn interest_in_a_stopped_origin_does_not_sustain_itself() {
+    let cases = iproduct!(SHUTDOWNS, [100, 600].map(millis), 0..100);
+    let durations = run_cases(cases, |simulation, &(shutdown, edit_delay, seed)| {
+        let mut mesh = Mesh::new(simulation, Size { match_count: 1, ..SMALL }, seed)?;
+        mesh.restart_relay(simulation, mesh.origins[0], (shutdown, edit_delay), 0.0)?;
+        mesh.finish_edits(simulation)
+    });
+    print_maximum("duration of an unneeded or redundant request", durations);
 }
