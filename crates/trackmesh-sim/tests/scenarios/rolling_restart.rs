@@ -162,15 +162,59 @@ fn interest_converges_during_a_rolling_restart_of_200_relays() {
     run_rolling_restarts(LARGE, 74, 3);
 }
 
-/// While the stopped origin's paths are retracted, relays on a ring can leave their interest with each other.
-/// The tracks continue from the publisher's fallback, so such a cycle also has records to carry.
+/// The restarted hub starts a rebalance, which the origin's restart interrupts.
 #[test]
-fn interest_in_a_stopped_origin_does_not_sustain_itself() {
-    let cases = iproduct!(SHUTDOWNS, [100, 600].map(millis), 0..100);
-    let durations = run_cases(cases, |simulation, &(shutdown, edit_delay, seed)| {
-        let mut mesh = Mesh::new(simulation, Size { match_count: 1, ..SMALL }, seed)?;
-        mesh.restart_relay(simulation, mesh.origins[0], (shutdown, edit_delay), 0.0)?;
+#[ignore = "full size"]
+fn interest_converges_when_an_origin_restarts_just_after_a_hub() {
+    let durations = run_cases(iproduct!(SHUTDOWNS, 0..1_000), |simulation, &(shutdown, seed)| {
+        let size = Size { region_count: 3, edges_per_region: 6, match_count: 1, ..SMALL };
+        let mut mesh = Mesh::new(simulation, size, seed)?;
+        for relay in [NodeId(0), mesh.origins[0]] {
+            mesh.restart_relay(simulation, relay, (shutdown, millis(400)), 0.0)?;
+        }
         mesh.finish_edits(simulation)
+    });
+    print_maximum("duration of an unneeded or redundant request", durations);
+}
+
+/// `far` has a new link to the origin and a new seqno, but its interest is still on `near`. When the origin
+/// crashes, `near` follows the stale path of `far`, so that each requests `/league` from the other. The tracks
+/// continue from the publisher's fallback, and each relay then has one that the other lacks.
+#[test]
+fn interest_in_a_crashed_origin_does_not_sustain_itself() {
+    let cases = iproduct!([5, 15, 30, 60].map(millis), [300, 1_500].map(millis), [0, 500, 1_500].map(millis));
+    let durations = run_cases(cases, |simulation, &(new_link_delay, crash_delay, edit_delay)| {
+        let world = &mut simulation.world;
+        let [origin, fallback, near, far, hub, edge] =
+            ["origin", "fallback", "near", "far", "hub", "edge"].map(|id| world.add_relay(id));
+        let links = [(near, origin, 10), (far, near, 20), (hub, origin, 1), (edge, hub, 1), (edge, far, 40)];
+        for (dialler, listener, cost) in links.into_iter().chain([(near, fallback, 30), (far, fallback, 30)])
+        {
+            world.add_link(dialler, listener, LinkConfig { cost: Some(cost), ..LinkConfig::default() });
+        }
+        let publisher = world.add_publisher("publisher", &[origin, fallback]);
+        let subscribers = [(near, "/league/match-17/cam-0"), (far, "/league/match-17/cam-1")]
+            .map(|(relay, path)| (world.add_subscriber(&format!("subscriber-{}", relay.0), &[relay]), path));
+        for (subscriber, path) in subscribers {
+            simulation.publish_track(publisher, path, TrackPattern::VIDEO);
+            simulation.set_interest(subscriber, &["/league"]);
+        }
+        simulation.run_for(seconds(11))?;
+
+        simulation.begin_faults();
+        simulation.world.add_link(
+            far,
+            origin,
+            LinkConfig { cost: Some(15), ..LinkConfig::with_delay(new_link_delay) },
+        );
+        simulation.run_for(millis(500))?;
+        simulation.world.crash_node(hub);
+        simulation.run_for(crash_delay)?;
+        simulation.world.restart_node(origin);
+        let mut monitor = InterestMonitor::default();
+        monitor.run_for(simulation, edit_delay)?;
+        subscribers.iter().for_each(|(subscriber, path)| simulation.set_interest(*subscriber, &[path]));
+        monitor.check_convergence(simulation)
     });
     print_maximum("duration of an unneeded or redundant request", durations);
 }
