@@ -5,12 +5,12 @@ use std::time::Duration;
 use trackmesh_sim::scenario::Fault;
 
 use crate::common::*;
+use crate::fixtures::finish_tracks;
 use crate::grid::*;
 use crate::reception::*;
 
 /// Long enough for unrepaired records to expire.
 const FAULT_DURATION: Duration = seconds(30);
-const NOTICE_TIMEOUT: Duration = seconds(3);
 
 /// The nodes that have a link to each of the two transit relays.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -84,9 +84,7 @@ fn run_flapping(
         simulation.run_for(period)?;
         fault.repair(&mut simulation.world);
     }
-    simulation.run_for(RECOVERY_TIME)?;
-    simulation.end_all_tracks();
-    simulation.end_faults(seconds(2))?;
+    finish_tracks(simulation)?;
 
     let (mut stall, mut silence) = (Duration::ZERO, Duration::ZERO);
     for track in tracks {
@@ -94,9 +92,9 @@ fn run_flapping(
         if allows_loss { reception.check_losses_reported() } else { reception.check_complete() }?;
         reception.check_last_transition(&["finished"])?;
         stall = stall.max(reception.get_longest_stall());
-        silence = silence.max(reception.get_longest_silence());
+        silence = silence.max(reception.check_silence()?);
     }
-    Ok([stall, check_at_most("time without a frame or a notice", silence, NOTICE_TIMEOUT)?])
+    Ok([stall, silence])
 }
 
 fn run_grid(cases: impl Iterator<Item = Case>, allows_loss: bool) {

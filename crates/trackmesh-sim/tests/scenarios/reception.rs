@@ -9,15 +9,19 @@ use trackmesh_sim::oracle::{Position, WrittenFrame};
 use crate::common::*;
 use crate::grid::*;
 
+const NOTICE_TIMEOUT: Duration = seconds(3);
+
 pub struct Reception<'a> {
     /// The subscriber, the path and the track, for error messages.
     label: String,
     written: &'a [WrittenFrame],
     events: Vec<(Timestamp, &'a Event)>,
     /// The arrival time and the index in `written` of each delivered frame.
-    pub frames: Vec<(Timestamp, usize)>,
+    frames: Vec<(Timestamp, usize)>,
     /// As [`list_transitions`] returns them.
     pub transitions: Vec<String>,
+    /// The index of the first frame that the checks require.
+    first_index: usize,
     now: Timestamp,
 }
 
@@ -39,10 +43,19 @@ impl<'a> Reception<'a> {
                 .collect(),
             frames: Vec::new(),
             transitions,
+            first_index: 0,
             now: simulation.world.now(),
         };
         reception.index_frames().with_context(|| reception.label.clone())?;
         Ok(reception)
+    }
+
+    /// Excludes from later checks the groups before the first `TrackStarted`, when the source was not selected.
+    pub fn skip_frames_before_start(mut self) -> Self {
+        if let Some((_, Event::TrackStarted { group, .. })) = self.events.first() {
+            self.first_index = self.written.partition_point(|frame| frame.position.group < *group);
+        }
+        self
     }
 
     pub fn check_transitions(&self, expected: &[&str]) -> Result<()> {
@@ -95,30 +108,40 @@ impl<'a> Reception<'a> {
         })
     }
 
+    /// Returns the time and the `frame` of the last `TrackStarted`.
+    pub fn find_last_start(&self) -> Result<(Timestamp, u64)> {
+        let start = self.events.iter().rev().find_map(|(time, event)| match event {
+            Event::TrackStarted { frame, .. } => Some((*time, *frame)),
+            _ => None,
+        });
+        start.with_context(|| format!("{}: no start", self.label))
+    }
+
     /// Returns the longest time between two frames.
     pub fn get_longest_stall(&self) -> Duration {
         self.frames.windows(2).map(|pair| pair[1].0.duration_since(pair[0].0)).max().unwrap_or_default()
     }
 
-    /// Returns the longest time from a frame to the next event of any kind, or to now.
-    pub fn get_longest_silence(&self) -> Duration {
+    /// Returns the longest time from a frame to the next event or to now, if it is within [`NOTICE_TIMEOUT`].
+    pub fn check_silence(&self) -> Result<Duration> {
         let next_times = self.events.iter().skip(1).map(|(time, _)| *time).chain([self.now]);
         let frames =
             self.events.iter().zip(next_times).filter(|(entry, _)| matches!(entry.1, Event::Frame(_)));
-        frames.map(|((time, _), next_time)| next_time.duration_since(*time)).max().unwrap_or_default()
+        let silence = frames.map(|((time, _), next_time)| next_time.duration_since(*time)).max();
+        check_at_most("time without a frame or a notice", silence.unwrap_or_default(), NOTICE_TIMEOUT)
+            .with_context(|| self.label.clone())
     }
 
-    /// Returns the arrival time of the first frame delivered at or after `time`, and that frame.
-    pub fn find_frame_after(&self, time: Timestamp) -> Result<(Timestamp, &'a WrittenFrame)> {
-        let frame = self.frames.iter().find(|frame| frame.0 >= time);
-        let (arrival_time, index) =
-            frame.with_context(|| format!("{}: no frame after {time:?}", self.label))?;
-        Ok((*arrival_time, &self.written[*index]))
+    /// Returns the arrival time of the first frame delivered at or after `time`.
+    pub fn find_arrival_after(&self, time: Timestamp) -> Result<Timestamp> {
+        let arrival_time = self.frames.iter().map(|frame| frame.0).find(|arrival_time| *arrival_time >= time);
+        arrival_time.with_context(|| format!("{}: no frame after {time:?}", self.label))
     }
 
     fn check_missing_frames(&self, description: &str, is_excused: impl Fn(usize) -> bool) -> Result<()> {
         let is_delivered = |index: &usize| self.frames.binary_search_by_key(index, |frame| frame.1).is_ok();
-        let missing = (0..self.written.len()).filter(|index| !is_delivered(index) && !is_excused(*index));
+        let missing = (self.first_index..self.written.len())
+            .filter(|index| !is_delivered(index) && !is_excused(*index));
         let missing = missing.map(|index| (index, self.written[index].written_at)).collect_vec();
         ensure!(
             missing.is_empty(),
@@ -216,6 +239,25 @@ pub fn check_starts(
         (list_starts(simulation, subscriber, tracks)?, simulation.world.get_name(subscriber));
     ensure!(starts == expected, "{name} starts {tracks:?} in the order {starts:?}, expected {expected:?}");
     Ok(())
+}
+
+/// Returns the index in `tracks` of the epoch that has delivered frames since `time`. Fails if several have.
+pub fn find_selected_epoch(
+    simulation: &Simulation,
+    subscriber: NodeId,
+    tracks: &[TrackId],
+    time: Timestamp,
+) -> Result<Option<usize>> {
+    let receptions: Vec<_> =
+        tracks.iter().map(|track| Reception::new(simulation, subscriber, *track)).try_collect()?;
+    let is_selected = |reception: &Reception| reception.frames.last().is_some_and(|frame| frame.0 >= time);
+    let indexes = receptions.iter().positions(is_selected).collect_vec();
+    ensure!(
+        indexes.len() <= 1,
+        "{} got the epochs {indexes:?} after {time:?}",
+        simulation.world.get_name(subscriber)
+    );
+    Ok(indexes.first().copied())
 }
 
 fn get_epoch(event: &Event) -> Option<Epoch> {

@@ -1,0 +1,167 @@
+//! One epoch of a path follows another, from the same source or from a second one (P1).
+
+use std::time::Duration;
+
+use trackmesh_proto::DEFAULT_PRIORITY;
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+use crate::reception::*;
+
+/// How far the clocks of the first and the second source are ahead.
+const SKEWS: [[Duration; 2]; 3] =
+    [[Duration::ZERO; 2], [CLOCK_SKEW, Duration::ZERO], [Duration::ZERO, CLOCK_SKEW]];
+
+fn add_sources(world: &mut World, relays: [NodeId; 2], skews: [Duration; 2]) -> [NodeId; 2] {
+    [0, 1].map(|index| {
+        Encoder { skew: skews[index], ..Encoder::DEFAULT }.add_publisher(
+            world,
+            &format!("source-{index}"),
+            relays[index],
+        )
+    })
+}
+
+/// The first epoch has twice the bit rate of the slow link, so it ends 3 s behind.
+#[test]
+fn lagging_tail_arrives_whole_before_the_next_epoch() {
+    let cases = iproduct!(HOPS, [None, Some(0), Some(2)], SKEWS, [0, 300].map(millis));
+    run_cases(cases, |simulation, &(slow_hop, successor_relay, skews, pause)| {
+        let [first_encoder, second_encoder] = skews.map(|skew| Encoder { skew, ..Encoder::DEFAULT });
+        let chain = Chain::start(simulation, first_encoder, &["/league"])?;
+        let [sender, receiver] = chain.get_ends(slow_hop);
+        simulation.world.update_link(sender, receiver, |link| link.bytes_per_second = Some(125_000));
+        let first = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::with_frame_bytes(10_000));
+        simulation.run_for(seconds(3))?;
+
+        simulation.end_track(first);
+        let successor = successor_relay.map_or(chain.publisher, |index: usize| {
+            simulation.world.flush_publisher(chain.publisher, RETENTION);
+            second_encoder.add_publisher(&mut simulation.world, "successor", chain.relays[index])
+        });
+        simulation.run_for(pause)?;
+        let second = simulation.publish_track(successor, CAMERA, TrackPattern::VIDEO);
+        finish_tracks(simulation)?;
+
+        for track in [first, second] {
+            let reception = Reception::new(simulation, chain.subscriber, track)?;
+            reception.check_complete()?;
+            reception.check_transitions(&["started at 0", "finished"])?;
+        }
+        check_starts(simulation, chain.subscriber, &[first, second], &[0, 1])
+    });
+}
+
+#[test]
+fn ended_epoch_from_a_distant_origin_never_follows_a_later_one() {
+    let cases = iproduct!(SKEWS, [false, true], [0, 30, 100, 300, 600].map(millis), [100, 2_000].map(millis));
+    run_cases(cases, |simulation, &(skews, has_claim, pause, later_duration)| {
+        let relays = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(250)));
+        let sources = add_sources(&mut simulation.world, relays, skews);
+        let subscriber = add_viewer(simulation, relays[1], "/league");
+        simulation.begin_faults();
+        if has_claim {
+            simulation.publish_track(sources[0], "/league/match-17/score", TrackPattern::VIDEO);
+        }
+        simulation.run_for(seconds(4))?;
+
+        let earlier = simulation.publish_track(sources[0], CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(millis(200))?;
+        simulation.end_track(earlier);
+        simulation.run_for(pause)?;
+        let later = simulation.publish_track(sources[1], CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(later_duration)?;
+        simulation.end_track(later);
+        simulation.end_faults(RECOVERY_TIME + RETENTION)?;
+
+        Reception::new(simulation, subscriber, later)?.check_complete()?;
+        let reception = Reception::new(simulation, subscriber, earlier)?;
+        if reception.transitions == ["skipped"] {
+            return check_starts(simulation, subscriber, &[earlier, later], &[1]);
+        }
+        reception.check_complete()?;
+        check_starts(simulation, subscriber, &[earlier, later], &[0, 1])
+    });
+}
+
+#[test]
+fn brief_second_source_causes_no_repeat_of_the_first() {
+    let priorities = [DEFAULT_PRIORITY, DEFAULT_PRIORITY + 1];
+    let cases = iproduct!(0..3, priorities, [200, 800, 3_000].map(millis), [50, 1_000], [false, true]);
+    run_cases(cases, |simulation, &(relay_index, priority, duration, group_frames, crashes)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let encoder = Encoder { priority, ..Encoder::DEFAULT };
+        let second_source =
+            encoder.add_publisher(&mut simulation.world, "second-source", chain.relays[relay_index]);
+        let pattern = TrackPattern { group_frames, ..TrackPattern::VIDEO };
+        let first = simulation.publish_track(chain.publisher, CAMERA, pattern);
+        simulation.run_for(millis(2_400))?;
+
+        let second = simulation.publish_track(second_source, CAMERA, pattern);
+        simulation.run_for(duration + pattern.frame_interval / 2)?;
+        if crashes {
+            simulation.world.crash_node(second_source)
+        } else {
+            simulation.end_track(second)
+        }
+        let stop_time = simulation.world.now();
+        finish_tracks(simulation)?;
+
+        let reception = Reception::new(simulation, chain.subscriber, first)?;
+        reception.check_delivered(stop_time..)?;
+        reception.check_losses_reported()?;
+        reception.check_last_transition(&["finished"])?;
+        Reception::new(simulation, chain.subscriber, second)?.check_losses_reported()?;
+        list_starts(simulation, chain.subscriber, &[first, second])
+    });
+}
+
+/// One link stalls for 300 ms, from just before the first source starts.
+#[test]
+fn subscribers_agree_on_one_of_two_racing_sources() {
+    let cases = iproduct!(SKEWS, [0, 20, 200].map(millis), [[0, 2], [0, 1], [1, 1]], 0..4, [false, true]);
+    run_cases(cases, |simulation, &(skews, start_delay, relay_indexes, link_index, has_claims)| {
+        let relays: [_; 3] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(20)));
+        let origins = relay_indexes.map(|index: usize| relays[index]);
+        let sources = add_sources(&mut simulation.world, origins, skews);
+        let mut viewers = relays.map(|relay| add_viewer(simulation, relay, "/league")).to_vec();
+        for source in sources.into_iter().filter(|_| has_claims) {
+            simulation.publish_track(
+                source,
+                &format!("/league/match-17/score-{}", source.0),
+                TrackPattern::VIDEO,
+            );
+        }
+        simulation.run_for(seconds(3))?;
+
+        simulation.begin_faults();
+        let links = [
+            [relays[0], relays[1]],
+            [relays[1], relays[2]],
+            [sources[0], origins[0]],
+            [sources[1], origins[1]],
+        ];
+        Break::Silent.inject(&mut simulation.world, links[link_index]);
+        let first = simulation.publish_track(sources[0], CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(start_delay)?;
+        let tracks = [first, simulation.publish_track(sources[1], CAMERA, TrackPattern::VIDEO)];
+        simulation.run_for(millis(300) - start_delay)?;
+        Break::Silent.repair(&mut simulation.world, links[link_index]);
+        simulation.run_for(seconds(1))?;
+        viewers.extend(relays.map(|relay| add_viewer(simulation, relay, "/league")));
+        simulation.run_for(seconds(1))?;
+        let settled_time = simulation.world.now();
+        simulation.end_faults(RETENTION)?;
+
+        let selections: Vec<_> = viewers
+            .iter()
+            .map(|viewer| find_selected_epoch(simulation, *viewer, &tracks, settled_time))
+            .try_collect()?;
+        ensure!(
+            selections[0].is_some() && selections.iter().all_equal(),
+            "the subscribers have {selections:?}"
+        );
+        Ok(())
+    });
+}
