@@ -137,7 +137,8 @@ fn explore_case(simulation: &mut Simulation, case: &Case) -> Result<()> {
     }
 
     simulation.end_all_tracks();
-    simulation.end_faults(RETENTION)?;
+    // An origin, and then a subscriber, may each wait for one retention for a crashed publisher.
+    simulation.end_faults(2 * RETENTION - RECOVERY_TIME)?;
     for (relay_index, viewer) in viewers.into_iter().enumerate() {
         check_order(simulation, viewer, &tracks)?;
         tracks
