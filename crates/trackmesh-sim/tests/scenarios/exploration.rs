@@ -156,11 +156,14 @@ fn has_stopped_before(simulation: &Simulation, earlier: TrackId, later: TrackId)
     earlier.stopped_at.is_some_and(|time| time <= later.created_at)
 }
 
-/// Checks that no epoch starts after one that was created when it had already stopped.
+/// Checks that no epoch starts after one that was created when it had already ended. A crash is no end: it looks
+/// like a pause at first.
 fn check_order(simulation: &Simulation, viewer: NodeId, tracks: &[TrackId]) -> Result<()> {
     let starts = list_starts(simulation, viewer, tracks)?;
-    let is_reversed =
-        |[first, second]: [&usize; 2]| has_stopped_before(simulation, tracks[*second], tracks[*first]);
+    let is_reversed = |[first, second]: [&usize; 2]| {
+        simulation.oracle.history.get_publication(tracks[*second]).is_finished
+            && has_stopped_before(simulation, tracks[*second], tracks[*first])
+    };
     let name = simulation.world.get_name(viewer);
     ensure!(
         !starts.iter().array_combinations().any(is_reversed),
