@@ -15,8 +15,8 @@ pub use trackmesh_sim::*;
 /// A close timeout, a dial timeout, a redial delay and convergence.
 pub const RECOVERY_TIME: Duration = seconds(5);
 
-/// Exceeds the lifetime of any state: a lost origin is remembered for 60 s, and then for `tombstone_duration`.
-pub const RELEASE_TIME: Duration = seconds(400);
+/// Exceeds the lifetime of any state: a track, then its tombstone, its claim and the distance of its origin.
+pub const RELEASE_TIME: Duration = seconds(420);
 
 /// Adds the relays `r0` to `r{N-1}`, each of which dials the one before it.
 pub fn add_chain<const N: usize>(world: &mut World, link: LinkConfig) -> [NodeId; N] {

@@ -25,9 +25,9 @@ fn publish_epoch(core: &mut PublisherCore, now: Timestamp, path: &str) -> Result
 
 /// An unread track is kept for `tombstone_duration`, unless its path has half the permitted epochs.
 fn assert_tracks_are_bounded(core: &PublisherCore, rate: u32, has_distinct_paths: bool) {
-    let (rate, max_unread_count) =
-        (u64::from(rate), if has_distinct_paths { u64::MAX } else { MAX_EPOCHS_PER_PATH as u64 / 2 });
-    let bound = (305 * rate).min(max_unread_count + 5 * rate).max(20 * rate);
+    let rate = u64::from(rate);
+    let path_bound = (MAX_EPOCHS_PER_PATH as u64 / 2 + 5 * rate).max(20 * rate);
+    let bound = if has_distinct_paths { 305 * rate } else { path_bound.min(305 * rate) };
     assert_at_most("retained tracks", core.get_metrics().gauges["tracks"], bound);
 }
 

@@ -195,7 +195,7 @@ fn origin_reports_what_left_with_the_publisher() -> CheckResult {
     simulation.world.heal_link(subscriber, origin);
     simulation.end_faults(RECOVERY_TIME)?;
 
-    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
+    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "interrupted", "finished"]);
     assert!(matches!(list_gaps(&simulation, subscriber)[..], [Gap { reason: GapReason::PublisherLost, .. }]));
     assert!(count_frames(&simulation, subscriber) > 0);
     Ok(())

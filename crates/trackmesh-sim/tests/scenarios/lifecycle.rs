@@ -103,7 +103,7 @@ fn publisher_that_finishes_after_a_move_stays_for_repairs() -> CheckResult {
     simulation.run_for(seconds(5))?;
 
     assert!(!simulation.world.has_process(publisher));
-    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "interrupted", "finished"]);
+    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
     Ok(())
 }
 
@@ -182,5 +182,23 @@ fn clients_return_to_a_draining_relay_if_their_fallback_is_down() -> CheckResult
     assert!(count_frames(&simulation, subscriber) > frame_count);
     simulation.run_for(seconds(8))?;
     assert!(!simulation.world.has_process(relay));
+    Ok(())
+}
+
+#[test]
+fn origin_whose_last_claim_expires_causes_no_prefix_gap() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, _, edge] = add_chain(world, LinkConfig::default());
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("subscriber", &[edge]));
+    simulation.set_interest(subscriber, &["/"]);
+    let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+    simulation.run_for(seconds(3))?;
+    simulation.end_track(track);
+    simulation.run_for(2 * RELEASE_TIME)?;
+
+    let last_event = iter_events(&simulation, subscriber).last();
+    assert!(matches!(last_event, Some(trackmesh_proto::Event::TrackEnded { .. })), "{last_event:?}");
     Ok(())
 }

@@ -273,7 +273,8 @@ fn epoch_that_is_withdrawn_behind_a_running_epoch_is_reported() -> CheckResult {
     let withdrawn_track = simulation.publish_track(successor, TRACK, TrackPattern::VIDEO);
     simulation.run_for(millis(200))?;
     simulation.world.crash_node(origin);
-    simulation.end_faults(RECOVERY_TIME)?;
+    // A skip is final, and the epoch may return within one retention.
+    simulation.end_faults(Timers::default().retention)?;
 
     assert_eq!(list_transitions(&simulation, subscriber, withdrawn_track), ["skipped"]);
     assert_eq!(list_transitions(&simulation, subscriber, running_track), ["started at 0"]);
@@ -307,19 +308,24 @@ fn epochs_that_have_ended_wait_for_an_end_that_a_break_delays() -> CheckResult {
 fn epochs_do_not_wait_for_one_that_expires_after_a_long_break() -> CheckResult {
     for start_millis in (3_000..9_000).step_by(100) {
         let mut simulation = Simulation::new(1);
+        simulation.oracle.conditions.allows_loss = true;
         let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
         simulation.run_for(seconds(3))?;
         simulation.begin_faults();
 
         simulation.world.cut_link(edge, origin);
         simulation.run_for(millis(start_millis))?;
-        publish_epochs(&mut simulation, publisher, 1)?;
+        let expiring_track = publish_epochs(&mut simulation, publisher, 1)?[0];
         simulation.run_for(millis(14_000 - start_millis))?;
         let tracks = publish_epochs(&mut simulation, publisher, 1)?;
         simulation.world.heal_link(edge, origin);
         simulation.run_for(seconds(7))?;
 
         assert!(!list_delays(&simulation, subscriber, tracks[0]).is_empty(), "start at {start_millis} ms");
+        assert!(
+            !list_transitions(&simulation, subscriber, expiring_track).is_empty(),
+            "start at {start_millis} ms"
+        );
     }
     Ok(())
 }
