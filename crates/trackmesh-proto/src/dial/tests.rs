@@ -50,16 +50,21 @@ impl Driver {
         let (start, end) = (self.now, self.now + Duration::from_millis(duration_ms));
         self.actions.clear();
         while self.now < end {
-            self.policy.handle_timeout(self.now);
-            while let Some(action) = self.policy.poll_action() {
+            while let Some(action) = self.poll_action() {
                 self.execute_action(&action);
-                // The first established session makes the redials of failed targets due.
-                self.policy.handle_timeout(self.now);
                 self.actions.push((self.now.duration_since(start).as_millis(), action));
             }
             assert!(self.policy.poll_timeout() > self.now, "{:?}", self.policy);
             self.now = self.policy.poll_timeout().min(end);
         }
+    }
+
+    /// The first established session makes overdue redials possible, so timers run again after the actions.
+    fn poll_action(&mut self) -> Option<DialAction> {
+        self.policy.poll_action().or_else(|| {
+            self.policy.handle_timeout(self.now);
+            self.policy.poll_action()
+        })
     }
 
     fn execute_action(&mut self, action: &DialAction) {

@@ -109,7 +109,11 @@ impl World {
     /// Lists the established sessions of a relay, publisher or subscriber.
     pub fn list_sessions(&self, node: NodeId) -> Vec<SessionStatus> {
         let process = self.get_process(node);
-        process.map(|process| process.core.list_sessions(process.read_clock(self.now))).unwrap_or_default()
+        let mut sessions = process
+            .map(|process| process.core.list_sessions(process.read_clock(self.now)))
+            .unwrap_or_default();
+        sessions.iter_mut().for_each(|session| self.mask_route_digests(node, session));
+        sessions
     }
 
     /// Lists the sessions of `node` with `peer`. The list is empty unless `node` is running.

@@ -10,6 +10,7 @@ mod dialler;
 mod driver;
 mod faults;
 mod inspection;
+mod later_version;
 mod node;
 mod pipe;
 mod raw_peer;
@@ -17,7 +18,7 @@ mod socket;
 mod tap;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::time::{Duration, Instant};
@@ -64,6 +65,7 @@ pub struct World {
     is_profiling: bool,
     call_meter: CallMeter,
     duplicate_detector: Option<DuplicateDetector>,
+    later_version_nodes: BTreeSet<NodeId>,
 }
 
 impl World {
@@ -87,6 +89,7 @@ impl World {
                 0
             },
             duplicate_detector: None,
+            later_version_nodes: BTreeSet::new(),
         }
     }
 

@@ -5,6 +5,7 @@ use std::hash::Hasher;
 use bytes::Bytes;
 use trackmesh_proto::{SessionId, Timestamp};
 
+use super::later_version::Rewriter;
 use super::pipe::Pipe;
 use super::{DiallerId, LinkConfig, NodeId, Task, World};
 
@@ -37,6 +38,7 @@ pub(super) struct Socket {
     pub output: Pipe,
     /// The start of a written message, kept only while messages are inspected.
     pub uninspected_output: Vec<u8>,
+    pub rewriter: Rewriter,
     /// `None` before the process accepts the connection and after it closes the socket.
     pub session: Option<SessionId>,
     pub is_closed: bool,
@@ -76,7 +78,14 @@ impl World {
         &self.links[self.get_connection(socket).link]
     }
 
+    /// Returns the node of `socket`, and that of its peer.
+    pub(super) fn get_end_nodes(&self, socket: SocketId) -> [NodeId; 2] {
+        [socket, socket.get_peer()].map(|end| self.get_link(end).nodes[end.get_side()])
+    }
+
     pub(super) fn write_bytes(&mut self, socket: SocketId, bytes: &[u8]) {
+        let rewritten_bytes = self.rewrite_batch(socket, bytes);
+        let bytes = rewritten_bytes.as_deref().unwrap_or(bytes);
         if bytes.is_empty() {
             return;
         }

@@ -50,8 +50,7 @@ impl World {
 
     /// Inspects the messages that `batch` completes.
     pub(super) fn inspect_batch(&mut self, socket: SocketId, batch: &[u8]) {
-        let [sender, receiver] =
-            [socket, socket.get_peer()].map(|end| self.get_link(end).nodes[end.get_side()]);
+        let [sender, receiver] = self.get_end_nodes(socket);
         let detects_duplicates = self.duplicate_detector.is_some() && self.is_relay(receiver);
         if !(self.is_verbose || detects_duplicates) {
             return;

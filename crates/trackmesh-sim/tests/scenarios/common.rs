@@ -123,6 +123,25 @@ pub fn collect_observations(world: &mut World, duration: Duration) -> Vec<(NodeI
     std::iter::from_fn(|| world.poll_observation()).collect()
 }
 
+pub fn count_events(
+    observations: &[(NodeId, Observation)],
+    subscriber: NodeId,
+    is_match: fn(&Event) -> bool,
+) -> usize {
+    let is_match =
+        |observation: &Observation| matches!(observation, Observation::Subscriber(event) if is_match(event));
+    observations.iter().filter(|(node, observation)| *node == subscriber && is_match(observation)).count()
+}
+
+pub fn list_closed_clients(
+    world: &World,
+    observations: &[(NodeId, Observation)],
+) -> Vec<(NodeId, CloseCode)> {
+    let closes =
+        observations.iter().filter_map(|(node, observation)| Some((*node, get_close_code(observation)?)));
+    closes.filter(|(node, _)| !world.is_relay(*node)).collect()
+}
+
 pub fn get_session(world: &World, node: NodeId, peer: NodeId) -> SessionStatus {
     let session = world.list_sessions(node).into_iter().find(|session| session.peer == world.get_name(peer));
     session.expect("the session is established")

@@ -26,22 +26,6 @@ fn request_cameras(world: &mut World, subscriber: NodeId, indexes: std::ops::Ran
     world.update_subscriber(subscriber, |core, now| core.set_interest(now, prefixes));
 }
 
-fn count_events(
-    observations: &[(NodeId, Observation)],
-    subscriber: NodeId,
-    is_match: fn(&Event) -> bool,
-) -> usize {
-    let is_match =
-        |observation: &Observation| matches!(observation, Observation::Subscriber(event) if is_match(event));
-    observations.iter().filter(|(node, observation)| *node == subscriber && is_match(observation)).count()
-}
-
-fn list_closed_clients(world: &World, observations: &[(NodeId, Observation)]) -> Vec<(NodeId, CloseCode)> {
-    let closes =
-        observations.iter().filter_map(|(node, observation)| Some((*node, get_close_code(observation)?)));
-    closes.filter(|(node, _)| !world.is_relay(*node)).collect()
-}
-
 /// Three subscribers each request `prefix_count` prefixes below a match that `origin_count` origins claim.
 /// A viewer on their relay watches one camera, while it edits and while a hub fails. Returns how many of
 /// the three are refused.

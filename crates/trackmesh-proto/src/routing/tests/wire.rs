@@ -57,7 +57,7 @@ fn entries_match_their_fixtures() {
     let fixtures: [(Entry<'_>, &[u8]); 10] = [
         (hops, &[0, 10, 2, 1, 0xbb, 0xaa, 0, 0, 0, 0, 0, 0]),
         (path, &[1, 13, 1, 2, 3, 4, 5, 6, 7, 0, 3, 0xac, 2, 0, 7]),
-        (Entry::Retract { origin: ORIGIN }, &[2, 8, 1, 2, 3, 4, 5, 6, 7, 0]),
+        (Entry::Retract { origin: ORIGIN, dropped_version: 6 }, &[2, 9, 1, 2, 3, 4, 5, 6, 7, 0, 6]),
         (Entry::SeqnoRequest { origin: ORIGIN, seqno: 4 }, &[3, 9, 1, 2, 3, 4, 5, 6, 7, 0, 4]),
         (
             build_claims(ORIGIN, 4, 1, &["/a", "/b"]),
@@ -143,7 +143,7 @@ fn generate_entry(rng: &mut fastrand::Rng) -> Entry<'static> {
     let seqno = rng.choice([0, 1, 2, u32::MAX]).unwrap();
     let [cost, claims_version] = [(); 2].map(|()| rng.choice([0, 1, 2, 3, 20, (1 << 56) - 1]).unwrap());
     match rng.u8(..8) {
-        0 => Entry::Retract { origin },
+        0 => Entry::Retract { origin, dropped_version: claims_version },
         1 => Entry::SeqnoRequest { origin, seqno },
         2 => Entry::ClaimsRequest { origin, claims_version },
         3 | 4 => {
