@@ -35,3 +35,6 @@ pub const MAX_PARAMETER_BYTES: usize = 256;
 
 /// Bounds the return path of a query, and so ends one that follows a transient loop.
 pub const MAX_QUERY_HOPS: usize = 1024;
+
+/// Bounds the tombstones of an origin, and the ended tracks that a publisher keeps while it has no relay.
+pub const MAX_TOMBSTONES: usize = 65_536;

@@ -7,6 +7,7 @@ use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::limits::MAX_EPOCHS_PER_PATH;
+use crate::limits::MAX_TOMBSTONES;
 use crate::node::Node;
 use crate::publisher::confirmations::Checkpoint;
 use crate::publisher::role::PublisherSession;
@@ -64,10 +65,12 @@ impl Publisher {
                 (self.tracks.get_store(), end.write_count <= self.acknowledged.write_count);
             let deadline = if is_read && is_listed {
                 end.time + timers.retention
-            } else if store.has_epochs(&store[id].path, MAX_EPOCHS_PER_PATH / 2) {
+            } else if self.ended_tracks.len() > MAX_TOMBSTONES
+                || store.has_epochs(&store[id].path, MAX_EPOCHS_PER_PATH / 2)
+            {
                 get_loss_deadline(&end, &timers)
             } else {
-                end.time + timers.tombstone_duration.max(timers.retention)
+                Timestamp::MAX
             };
             if now < deadline {
                 return node

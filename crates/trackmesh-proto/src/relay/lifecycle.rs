@@ -84,6 +84,7 @@ impl Relay {
             self.isolated_at.get_or_insert(node.now());
             self.schedule_isolation(&mut node.context);
         } else if let Some(time) = self.isolated_at.take() {
+            node.context.start_timer(Timer::Tombstones, node.context.timers.retention);
             self.recalls.handle_isolation_end(node, &self.forwarder, node.now().duration_since(time));
         }
     }

@@ -1,5 +1,6 @@
 //! The relay: it connects the router to the forwarder, and admits peers.
 
+mod absences;
 mod admission;
 mod client_demand;
 mod demand;

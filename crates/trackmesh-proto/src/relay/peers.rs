@@ -79,11 +79,7 @@ impl Relay {
         self.neighbours.insert(origin, id);
         let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
         self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
-        self.origin_tracks.confirmations.add_neighbour(
-            &mut node.context,
-            self.forwarder.get_supply(),
-            &peer.name,
-        );
+        self.report_return(&mut node.context, &peer.name);
         self.recalls.handle_new_path(&mut node.context);
         self.update_isolation(node);
         self.apply_routing_events(node);

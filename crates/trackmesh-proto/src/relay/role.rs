@@ -1,6 +1,7 @@
 //! The relay's state, and its reactions to session, forwarder and routing events.
 
 use crate::Scope;
+use crate::relay::absences::Absences;
 use crate::relay::queries::SeekAllowance;
 use crate::relay::recalls::Recalls;
 use crate::wire::Chunk;
@@ -44,6 +45,7 @@ pub(super) struct Relay {
     pub forwarder: Forwarder,
     pub origin_tracks: OriginTracks,
     pub recalls: Recalls,
+    pub absences: Absences,
     pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
     /// The value that clients have been sent (L5).
     partition: Option<OriginId>,
@@ -69,6 +71,7 @@ impl Relay {
             forwarder: Forwarder::new(&node.context, origin),
             recalls: Recalls::new(node.now()),
             seek_allowances: BTreeMap::new(),
+            absences: Absences::default(),
             partition: None,
             isolated_at: Some(node.now()),
             has_had_link: false,
@@ -172,6 +175,9 @@ impl Relay {
                 if self.origin_tracks.update_track(context, &mut self.forwarder, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }
+            }
+            ForwarderEvent::InterestRemoved(slot, origin, prefix) => {
+                self.absences.record_removal(context, slot, origin, prefix)
             }
             ForwarderEvent::TrackFreed(id) => self.origin_tracks.holds.remove_track(context, id),
             ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
@@ -342,9 +348,6 @@ impl Role for Relay {
         if let Some(origin) = neighbour {
             self.neighbours.remove(&origin);
             self.update_isolation(node);
-            if !self.iter_neighbours(node).any(|other| other.get_peer().name == session.get_peer().name) {
-                self.origin_tracks.confirmations.remove_neighbour(&node.context, &self.forwarder, session);
-            }
             if reason.code.is_timeout() {
                 self.hold_down_deadlines.retain(|_, deadline| node.now() < *deadline);
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
@@ -353,6 +356,10 @@ impl Role for Relay {
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
+        let is_replaced =
+            || self.iter_neighbours(node).any(|other| other.get_peer().name == session.get_peer().name);
+        let is_lost = neighbour.is_some() && reason.code != CloseCode::Shutdown && !is_replaced();
+        self.report_absence(node, session, is_lost);
         self.forwarder.start_close(&mut node.context, session.id.into(), neighbour);
         self.advance_session(&mut node.context, session.id.into());
     }
@@ -387,6 +394,8 @@ impl Role for Relay {
                 let is_standalone = self.is_standalone() && !matches!(self.phase, Phase::Starting);
                 self.origin_tracks.confirmations.advance(node, &self.forwarder, slot, is_standalone);
             }
+            // No subscriber could recall them, and their claims are the only sign of them (D12).
+            Timer::Tombstones if self.isolated_at.is_some() && !self.is_standalone() => {}
             Timer::Tombstones => {
                 self.origin_tracks.tombstones.expire(context, &mut self.router);
                 self.apply_routing_events(node);

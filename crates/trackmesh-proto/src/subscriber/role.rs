@@ -156,12 +156,7 @@ impl<C: Consumer> Receiver<C> {
         if context.now >= absent_since + context.timers.retention / 2 {
             let body =
                 QueryBody::Recall { prefix, max_age: context.now.duration_since(absent_since), cursor: 0 };
-            context.send_message(
-                slot,
-                SessionMessage::Query(
-                    Query { query_id: 0, scope: Scope::ANY, return_path: Vec::new(), body }.into(),
-                ),
-            );
+            context.send_message(slot, Query::new(0, Scope::ANY, body).into());
         }
     }
 

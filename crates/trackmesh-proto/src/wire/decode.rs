@@ -71,7 +71,11 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             scope: reader.read_scope()?,
             path: reader.read_path()?,
         }),
-        MessageType::Seek | MessageType::Position | MessageType::Recall | MessageType::Tombstones => {
+        MessageType::Seek
+        | MessageType::Position
+        | MessageType::Recall
+        | MessageType::Tombstones
+        | MessageType::Absence => {
             Message::Session(SessionMessage::Query(Query::decode(message_type, reader)?.into()))
         }
         MessageType::PrefixGap => Message::Session(SessionMessage::PrefixGap {

@@ -47,6 +47,7 @@ pub(super) enum MessageType {
     Recall = 0x44,
     Tombstones = 0x45,
     PrefixGap = 0x46,
+    Absence = 0x47,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]

@@ -1,5 +1,7 @@
 //! Questions to an origin or a publisher, and their answers (D10, D12).
 
+use crate::limits::MAX_RELAY_ID_BYTES;
+use crate::wire::SessionMessage;
 use std::time::Duration;
 
 use super::message::MessageType;
@@ -26,6 +28,8 @@ pub enum QueryBody {
     Position { path: Path, epoch: Epoch, start: JoinPoint, is_retained: bool },
     /// Asks for the tombstones within `prefix` that were created in the last `max_age`, from number `cursor`.
     Recall { prefix: Prefix, max_age: Duration, cursor: u64 },
+    /// Tells the origin that a relay with interest within `prefix` has lost its link or, without one, has returned (D9).
+    Absence { relay_id: String, prefix: Option<Prefix> },
     /// Answers `Recall`. `next_cursor` is 0 on the last page. Tombstones older than `complete_age` have been dropped.
     Tombstones { entries: Vec<Tombstone>, next_cursor: u64, complete_age: Duration },
 }
@@ -47,10 +51,20 @@ pub struct Tombstone {
     pub end_age: Duration,
 }
 
+impl From<Query> for SessionMessage<'_> {
+    fn from(query: Query) -> Self {
+        Self::Query(query.into())
+    }
+}
+
 impl Query {
+    pub fn new(query_id: u64, scope: Scope, body: QueryBody) -> Self {
+        Self { query_id, scope, return_path: Vec::new(), body }
+    }
+
     /// Returns whether it travels toward the origin.
     pub(crate) fn is_question(&self) -> bool {
-        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. })
+        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. } | QueryBody::Absence { .. })
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) -> MessageType {
@@ -73,6 +87,11 @@ impl Query {
                 body.write_join_point(*start);
                 body.push((*is_retained).into());
                 MessageType::Position
+            }
+            QueryBody::Absence { relay_id, prefix } => {
+                body.write_text(relay_id);
+                prefix.iter().for_each(|prefix| body.write_text(prefix.as_str()));
+                MessageType::Absence
             }
             QueryBody::Recall { prefix, max_age, cursor } => {
                 body.write_text(prefix.as_str());
@@ -112,6 +131,10 @@ impl Query {
                 epoch: Epoch(reader.read_u64()?),
                 start: reader.read_join_point()?,
                 is_retained: reader.read_bool("is_retained")?,
+            },
+            MessageType::Absence => QueryBody::Absence {
+                relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),
+                prefix: (!reader.is_empty()).then(|| reader.read_path()).transpose()?,
             },
             MessageType::Recall => QueryBody::Recall {
                 prefix: reader.read_path()?,

@@ -58,6 +58,8 @@ pub(super) enum ForwarderEvent {
     ClientRefused(Slot),
     /// The track's availability may have changed, or it has ended.
     TrackChanged(TrackId),
+    /// A neighbour no longer wants the records of the origin within the prefix.
+    InterestRemoved(Slot, OriginId, Prefix),
     /// The id may be reused after this.
     TrackFreed(TrackId),
     /// A publisher has announced a track whose first records its peers may have to fetch.

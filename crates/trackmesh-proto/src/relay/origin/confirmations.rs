@@ -1,12 +1,10 @@
 //! Answering a publisher's `FLUSH` once this relay's crash can no longer lose its records (D9).
 
 use crate::Prefix;
-use crate::PrefixSet;
 use crate::Scope;
 use crate::Seq;
 use crate::SessionId;
 use crate::Timestamp;
-use crate::budget::SLICE_LENGTH;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
@@ -28,8 +26,8 @@ pub(in crate::relay) struct Confirmations {
     flushes: BTreeMap<Slot, Flush>,
     /// Until this time, interest or fetches that a recent change has caused may be in flight.
     settled_at: Timestamp,
-    /// By relay id: the interest in local tracks of each neighbour whose session has closed, and until when it counts.
-    absent_neighbours: BTreeMap<String, (PrefixSet, Timestamp)>,
+    /// By relay id: a prefix that contains the interest of each relay that has lost its link, and until when it counts.
+    absent_relays: BTreeMap<String, (Prefix, Timestamp)>,
 }
 
 #[derive(Debug)]
@@ -95,34 +93,27 @@ impl Confirmations {
         context.schedule_work(Timer::Confirm(slot));
     }
 
-    pub fn add_neighbour(&mut self, context: &mut Context, supply: &Supply, relay_id: &str) {
-        if self.absent_neighbours.remove(relay_id).is_some() {
+    /// Handles `ABSENCE`.
+    pub fn set_absence(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        relay_id: &str,
+        prefix: Option<Prefix>,
+    ) {
+        self.absent_relays.retain(|_, (_, deadline)| context.now < *deadline);
+        if let Some(prefix) = prefix {
+            let prefix = self
+                .absent_relays
+                .get(relay_id)
+                .map_or(prefix.clone(), |(other, _)| other.find_common_ancestor(&prefix));
+            self.absent_relays.insert(relay_id.into(), (prefix, context.now + context.timers.retention));
+        } else if self.absent_relays.remove(relay_id).is_some() {
             // It adds its interest, and then fetches what it has missed.
             self.delay_by_round_trips(context, 2);
             for (slot, flush) in std::mem::take(&mut self.flushes) {
                 self.start_flush(context, supply, slot, flush.flush_id, flush.requested_at);
             }
-        }
-    }
-
-    pub fn remove_neighbour(&mut self, context: &Context, forwarder: &Forwarder, session: &Session) {
-        self.absent_neighbours.retain(|_, (_, deadline)| context.now < *deadline);
-        let (origin, interest) = (
-            forwarder.get_supply().local_origin,
-            forwarder.get_fan_out()[session.id.into()].get_state().get_interest(),
-        );
-        let mut prefixes = PrefixSet::new();
-        for (_, members) in interest.iter().filter(|(scope, _)| scope.has_records() && scope.matches(origin))
-        {
-            let ancestor = members.find_common_ancestor().filter(|_| members.len() > SLICE_LENGTH);
-            ancestor
-                .iter()
-                .chain(members.iter().take(SLICE_LENGTH))
-                .for_each(|prefix| _ = prefixes.insert(prefix.clone()));
-        }
-        if !prefixes.is_empty() {
-            self.absent_neighbours
-                .insert(session.get_peer().name.clone(), (prefixes, context.now + context.timers.retention));
         }
     }
 
@@ -136,12 +127,12 @@ impl Confirmations {
         let now = node.now();
         let is_settled = is_standalone || flush.prefix.is_none() || now >= flush.settled_at;
         if is_settled && flush.check_cursors(node, forwarder, slot) && flush.check_offsets(node, forwarder) {
-            let mut absent_neighbours =
-                self.absent_neighbours.values().filter(|(_, deadline)| now < *deadline);
+            let mut absent_relays = self.absent_relays.values().filter(|(_, deadline)| now < *deadline);
             let is_complete = now >= flush.requested_at + node.timers().retention
-                || flush.prefix.as_ref().is_none_or(|prefix| {
-                    absent_neighbours.all(|(prefixes, _)| prefixes.find_overlapping(prefix).is_none())
-                });
+                || flush
+                    .prefix
+                    .as_ref()
+                    .is_none_or(|prefix| absent_relays.all(|(other, _)| !other.overlaps(prefix)));
             if is_complete || !std::mem::replace(&mut flush.is_partly_confirmed, true) {
                 node.context
                     .send_message(slot, SessionMessage::Confirm { flush_id: flush.flush_id, is_complete });

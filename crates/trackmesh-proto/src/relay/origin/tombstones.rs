@@ -6,6 +6,7 @@ use crate::Prefix;
 use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
+use crate::limits::MAX_TOMBSTONES;
 use crate::routing::Router;
 use crate::store::Track;
 use crate::timer::Timer;
@@ -14,8 +15,6 @@ use crate::wire::Tombstone;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// With paths of the maximum length, this is 70 MiB.
-const MAX_TOMBSTONES: usize = 65_536;
 /// An answer is closed at this size. With the longest return path, it still fits in one message.
 const PAGE_BYTES: usize = 16 * 1024;
 /// Bounds the fields of an entry other than its path.

@@ -184,16 +184,17 @@ impl Recalls {
                 continue;
             }
             recall.retry_at = context.now + RETRY_INTERVAL;
-            let (prefix, max_age, cursor) =
-                (recall.prefix.clone(), recall.get_max_age(context), recall.cursor);
-            let to_query = |body| Query { query_id: recall.query_id, scope, return_path: Vec::new(), body };
+            let (prefix, max_age, cursor) = (
+                recall.prefix.clone(),
+                recall.absence.map_or(Duration::MAX, |_| recall.get_max_age(context)),
+                recall.cursor,
+            );
+            let to_query = |body| Query::new(recall.query_id, scope, body);
             if *origin == supply.local_origin {
                 answers.push(to_query(origin_tracks.tombstones.list_page(context, &prefix, max_age, cursor)));
             } else if let Some(slot) = supply.upstreams.get_slot(scope) {
-                context.try_send_message(
-                    slot,
-                    SessionMessage::Query(to_query(QueryBody::Recall { prefix, max_age, cursor }).into()),
-                );
+                context
+                    .try_send_message(slot, to_query(QueryBody::Recall { prefix, max_age, cursor }).into());
             }
         }
         answers.into_iter().for_each(|answer| self.handle_answer(node, forwarder, answer));
@@ -225,12 +226,7 @@ impl Recalls {
         for (slot, entries) in pages {
             node.context.budget.spend(Work::Visit, entries.len());
             let body = QueryBody::Tombstones { entries, next_cursor: 0, complete_age };
-            node.context.send_message(
-                slot,
-                SessionMessage::Query(
-                    Query { query_id: 0, scope: Scope::ANY, return_path: Vec::new(), body }.into(),
-                ),
-            );
+            node.context.send_message(slot, Query::new(0, Scope::ANY, body).into());
         }
         if next_cursor > 0 {
             self.last_query_id += 1;

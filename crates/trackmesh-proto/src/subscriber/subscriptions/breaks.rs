@@ -19,7 +19,6 @@ use crate::wire::JoinPoint;
 use crate::wire::Query;
 use crate::wire::QueryBody;
 use crate::wire::SeekTarget;
-use crate::wire::SessionMessage;
 use crate::wire::Tombstone;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -46,13 +45,8 @@ impl Subscriber {
                 target: SeekTarget::Age(now.duration_since(covered_since)),
             };
             // An answer for an earlier coverage of the path must not count.
-            let query = Query {
-                query_id: covered_since.as_micros(),
-                scope: Scope::ANY,
-                return_path: Vec::new(),
-                body,
-            };
-            context.send_message(slot, SessionMessage::Query(query.into()));
+            let query = Query::new(covered_since.as_micros(), Scope::ANY, body);
+            context.send_message(slot, query.into());
         }
         context.timer_table.set_if_earlier(Timer::Track(id), *retry_at);
     }
@@ -79,7 +73,7 @@ impl Subscriber {
             QueryBody::Tombstones { entries, .. } => {
                 entries.into_iter().for_each(|entry| self.handle_tombstone(context, feed, entry))
             }
-            QueryBody::Seek { .. } | QueryBody::Recall { .. } => {}
+            QueryBody::Seek { .. } | QueryBody::Recall { .. } | QueryBody::Absence { .. } => {}
         }
     }
 
