@@ -114,7 +114,7 @@ fn encodes_session_messages() {
         (SessionMessage::Partition(Some(OriginId::MAX)), b"\x40\x08\xff\xff\xff\xff\xff\xff\xff\0"),
         (SessionMessage::Refuse { scope: SCOPE, path: path.clone() }, b"\x41\x0b\x09\0\0\0\0\0\0\x02\x02/a"),
         (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
-        (SessionMessage::Unknown { message_type: 0x47, body: b"" }, b"\x47\0"),
+        (SessionMessage::Unknown { message_type: 0x60, body: b"" }, b"\x60\0"),
         (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),
     ] {
         assert_encoding(Message::Session(message), expected);
@@ -135,6 +135,12 @@ fn encodes_queries() {
             b"\x02/a\x05\0\0\0\0\0\0\0\x3c\x02\x01",
         ),
         (QueryBody::Recall { prefix: path.clone(), max_age: AGE, cursor: 3 }, b"\x44\x17", b"\x02/a\x64\x03"),
+        (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
+        (
+            QueryBody::Absence { relay_id: "r1".into(), prefix: Some(path.clone()) },
+            b"\x47\x18",
+            b"\x02r1\x02/a",
+        ),
         (
             QueryBody::Tombstones { entries, next_cursor: 3, complete_age: 2 * AGE },
             b"\x45\x23",

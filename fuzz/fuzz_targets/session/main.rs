@@ -5,13 +5,21 @@
 
 #![no_main]
 
-mod script;
+mod peer;
+mod session_script;
+mod track_script;
+mod values;
 
 use arbitrary::Arbitrary;
-use script::{Peer, ScriptedMessage, SmallPath};
-use trackmesh_proto::{Event, OriginId, PeerKind, Prefix, SessionEvent, TrackHandle};
+use peer::{Peer, ScriptedHello, ScriptedMessage, ScriptedSubject};
+use session_script::ScriptedSessionMessage;
+use track_script::{ScriptedAnnounce, ScriptedTrackMessage};
+use trackmesh_proto::{
+    CloseCode, Event, OriginId, PeerKind, Prefix, PublisherCore, SessionEvent, TrackHandle,
+};
 use trackmesh_sim::oracle::mesh;
 use trackmesh_sim::*;
+use values::{Number, ScriptedPath};
 
 /// No script can produce this byte, so none can publish under the bystanders' path.
 const RESERVED_BYTE: u8 = b'~';
@@ -19,17 +27,54 @@ const BYSTANDER_PATH: &str = "/~";
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
-    Send { peer: u8, message: ScriptedMessage<'a> },
-    Reconnect { peer: u8 },
-    Wait { centiseconds: u8 },
-    Edit { is_watch: bool, prefixes: [Option<SmallPath>; 2] },
-    WriteFrame { is_group_start: bool, byte_count: u16 },
+    Send {
+        peer: u8,
+        message: ScriptedMessage<'a>,
+    },
+    Reconnect {
+        peer: u8,
+        hello: ScriptedHello,
+    },
+    Wait {
+        centiseconds: u8,
+    },
+    Edit {
+        is_watch: bool,
+        prefixes: [Option<ScriptedPath>; 2],
+    },
+    WriteFrame {
+        is_group_start: bool,
+        byte_count: u16,
+    },
     EndTrack,
+    Flush,
+    /// Keeps the sessions open until tracks expire.
+    WaitForExpiry,
+}
+
+const PEER_COUNT: usize = 9;
+/// The index of the peer that is the real relay's neighbour.
+const NEIGHBOUR: usize = 2;
+
+impl Step<'_> {
+    fn may_refuse_interest(&self) -> bool {
+        match self {
+            Self::Send {
+                peer,
+                message:
+                    ScriptedMessage::Bytes(_) | ScriptedMessage::Session(_, ScriptedSessionMessage::Refuse),
+            }
+            | Self::Reconnect { peer, hello: ScriptedHello { max_entries: Some(_), .. } } => {
+                usize::from(*peer) % PEER_COUNT == NEIGHBOUR
+            }
+            _ => false,
+        }
+    }
 }
 
 struct Fixture {
     world: World,
-    /// Three peers that dial the relay, then three that act as the relays of real clients.
+    /// Three peers that dial the relay, then the first relays of three real clients, then their fallbacks.
     peers: Vec<(NodeId, Peer)>,
     /// The subscriber and the watcher of scripted relays.
     clients: [NodeId; 2],
@@ -39,14 +84,17 @@ struct Fixture {
 
 impl Fixture {
     fn new(mut world: World, relay: NodeId) -> Self {
-        let nodes = [(); 6].map(|()| world.add_node(NodeConfig::Raw("raw".into())));
+        let nodes = [(); PEER_COUNT].map(|()| world.add_node(NodeConfig::Raw("raw".into())));
         for node in &nodes[..3] {
             let link = LinkConfig { send_buffer_bytes: 100, split_probability: 0.2, ..LinkConfig::default() };
             world.add_link(*node, relay, link);
         }
-        let clients =
-            [world.add_subscriber("subscriber", &nodes[3..4]), world.add_watcher("watcher", &nodes[4..5])];
-        let tracks = [relay, nodes[5]].map(|relay| add_track(&mut world, relay, "/a/a"));
+        let clients = [
+            world.add_subscriber("subscriber", &[nodes[3], nodes[6]]),
+            world.add_watcher("watcher", &[nodes[4], nodes[7]]),
+        ];
+        let tracks =
+            [&[relay][..], &[nodes[5], nodes[8]]].map(|relays| add_track(&mut world, relays, "/a/a"));
         let viewer = world.add_subscriber("viewer", &[relay]);
         world.update_subscriber(viewer, |core, now| core.set_interest(now, parse_prefixes(&["/a"])));
         world.run_for(millis(20));
@@ -60,32 +108,43 @@ impl Fixture {
 
     /// Gives the sessions routes and interest, which a script would take long to find by itself.
     fn open_routes(&mut self) {
-        self.run_step(Step::Edit { is_watch: false, prefixes: [Some(SmallPath(0)), None] });
-        let message =
-            ScriptedMessage::Advertise { origin: 1, seqno: 1, cost: 1, claims_base: 0, claim: SmallPath(1) };
+        self.run_step(Step::Edit { is_watch: false, prefixes: [Some(ScriptedPath(0)), None] });
+        let message = ScriptedMessage::Advertise {
+            origin: 1,
+            seqno: 1,
+            cost: 1,
+            claims_base: 0,
+            claim: ScriptedPath(1),
+        };
         self.run_step(Step::Send { peer: 2, message });
         self.run_step(Step::Wait { centiseconds: 10 });
-        for (peer, indices) in [(0, 2..3), (1, 0..2), (2, 0..3), (3, 0..2), (5, 2..3)] {
-            for message in ScriptedMessage::list_opening((peer == 2).into())
-                .into_iter()
-                .take(indices.end)
-                .skip(indices.start)
-            {
-                self.run_step(Step::Send { peer, message });
-            }
+        let mut send_message = |peer, origin, path, message| {
+            let subject = ScriptedSubject { origin, class: 0, path: ScriptedPath(path), epoch: 2 };
+            self.run_step(Step::Send { peer, message: ScriptedMessage::Track(subject, message) });
+        };
+        // The relay asks its neighbour for records and, as an origin, for routes.
+        [1, 2, 2, 3].into_iter().for_each(|peer| send_message(peer, 0, 0, ScriptedTrackMessage::Marker));
+        for (peer, origin) in [(1, 0), (2, 1), (3, 0)] {
+            let announce = ScriptedAnnounce { seqs: [Number(2); 2], ..ScriptedAnnounce::default() };
+            send_message(peer, origin, 3, ScriptedTrackMessage::Announce(announce));
+        }
+        for (peer, origin) in [(0, 0), (2, 3), (5, 0), (8, 0)] {
+            let edit =
+                ScriptedTrackMessage::Edit { is_last: true, remove: None, add: Some(0), parameters: 0 };
+            send_message(peer, origin, 1, edit);
         }
     }
 
     fn run_step(&mut self, step: Step) {
-        let (world, peer_count) = (&mut self.world, self.peers.len());
+        let world = &mut self.world;
         match step {
             Step::Send { peer, message } => {
-                let (node, peer) = &mut self.peers[usize::from(peer) % peer_count];
+                let (node, peer) = &mut self.peers[usize::from(peer) % PEER_COUNT];
                 world.update_raw_peer(*node, |raw, _| peer.write_message(raw, message));
             }
-            Step::Reconnect { peer } => {
-                let (node, peer) = &mut self.peers[usize::from(peer) % peer_count];
-                peer.reset_session();
+            Step::Reconnect { peer, hello } => {
+                let (node, peer) = &mut self.peers[usize::from(peer) % PEER_COUNT];
+                peer.reset_session(hello);
                 world.restart_node(*node);
             }
             Step::Wait { centiseconds } => {
@@ -95,7 +154,7 @@ impl Fixture {
                 world.run_for(millis(10 * u64::from(centiseconds)));
             }
             Step::Edit { is_watch, prefixes } => {
-                let prefixes = prefixes.into_iter().flatten().map(SmallPath::to_path).collect();
+                let prefixes = prefixes.into_iter().flatten().map(ScriptedPath::to_path).collect();
                 if is_watch {
                     world.update_watcher(self.clients[1], |core, now| core.set_interest(now, prefixes));
                 } else {
@@ -110,6 +169,14 @@ impl Fixture {
                     });
                 }
             }
+            Step::Flush => {
+                for (publisher, _) in self.tracks {
+                    world.update_publisher(publisher, PublisherCore::request_flush);
+                }
+            }
+            Step::WaitForExpiry => {
+                return (0..16).for_each(|_| self.run_step(Step::Wait { centiseconds: 70 }));
+            }
             Step::EndTrack => {
                 for (publisher, track) in self.tracks {
                     world.update_publisher(publisher, |core, now| core.end_track(now, track).ok());
@@ -120,8 +187,8 @@ impl Fixture {
     }
 }
 
-fn add_track(world: &mut World, relay: NodeId, path: &str) -> (NodeId, TrackHandle) {
-    let publisher = world.add_publisher("publisher", &[relay]);
+fn add_track(world: &mut World, relays: &[NodeId], path: &str) -> (NodeId, TrackHandle) {
+    let publisher = world.add_publisher("publisher", relays);
     (
         publisher,
         world.update_publisher(publisher, |core, now| core.create_track(now, parse_path(path)).unwrap()),
@@ -130,13 +197,14 @@ fn add_track(world: &mut World, relay: NodeId, path: &str) -> (NodeId, TrackHand
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
     let (has_routes, steps) = input;
+    let may_refuse = steps.iter().any(Step::may_refuse_interest);
     let mut world = World::new(0);
     let relay = world.add_relay("relay");
     world.run_for(millis(1));
     let baseline = mesh::read_gauges(&world, [relay]);
     let bystander = world.add_subscriber("bystander", &[relay]);
     world.update_subscriber(bystander, |core, now| core.set_interest(now, parse_prefixes(&["/"])));
-    let (publisher, track) = add_track(&mut world, relay, BYSTANDER_PATH);
+    let (publisher, track) = add_track(&mut world, &[relay], BYSTANDER_PATH);
     let (mut fixture, step_count) = (Fixture::new(world, relay), steps.len());
 
     if has_routes {
@@ -152,15 +220,23 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
 
     let world = &mut fixture.world;
     world.run_for(millis(50));
+    let mut is_refused = false;
     let frames =
         std::iter::from_fn(|| world.poll_observation()).filter(|(node, observation)| match observation {
             _ if *node != bystander => false,
+            // A neighbouring relay may have no capacity for the prefix (E10).
+            Observation::Session(SessionEvent::Closed { reason, .. })
+                if may_refuse && reason.code == CloseCode::TooManyPrefixes =>
+            {
+                is_refused = true;
+                false
+            }
             Observation::Session(event @ SessionEvent::Closed { .. }) => panic!("bystander: {event:?}"),
             Observation::Subscriber(Event::Frame(frame)) => frame.track.as_str() == BYSTANDER_PATH,
             _ => false,
         });
-    assert_eq!(frames.count(), step_count);
+    assert!(frames.count() == step_count || is_refused);
     world.iter_nodes().filter(|node| *node != relay).for_each(|node| world.crash_node(node));
-    world.run_for(seconds(100));
+    world.run_for(seconds(420));
     mesh::check_gauges(world, &baseline).unwrap();
 });

@@ -194,8 +194,8 @@ fn queue_delay_accumulates_over_congested_links() -> CheckResult {
     simulation.publish_track(publisher, TRACK, TrackPattern::with_frame_bytes(16_000));
     simulation.run_for(seconds(8))?;
 
-    // The source writes 400 kB/s, so the two links lag by a quarter and by half of the time.
-    for (relay, expected_ms) in relays.into_iter().zip([0, 2_000, 4_000, 4_000]) {
+    // The source writes 400 kB/s, so the links lag by a quarter and by a further third of the time.
+    for (relay, expected_ms) in relays.into_iter().zip([0, 2_000, 4_667, 4_667]) {
         let delay_ms = get_track(&mut simulation.world, relay).queue_delay_ms;
         assert_at_most(&format!("error of {delay_ms} ms"), delay_ms.abs_diff(expected_ms), expected_ms / 10);
     }
@@ -209,7 +209,7 @@ fn seek_finds_a_group_by_number_or_age_with_and_without_its_publisher() {
         let relays = add_chain(&mut world, LinkConfig::default());
         let upstream = world.add_publisher("publisher", &relays[..1]);
         let (track, path) = (
-            create_idle_tracks(&mut world, upstream, "/league", 1)[0],
+            create_idle_tracks(&mut world, upstream, "/league", 2)[0],
             parse_path(&format_track_path("/league", 0)),
         );
         for index in 0..200 {
@@ -230,11 +230,8 @@ fn seek_finds_a_group_by_number_or_age_with_and_without_its_publisher() {
         let mut seek_group = |target| {
             let body = QueryBody::Seek { path: path.clone(), epoch: track.epoch(), target };
             let query_id = chain.world.now().as_micros();
-            let query = Query { query_id, scope: Scope::ANY, return_path: Vec::new(), body };
-            chain.send_bytes(
-                subscriber,
-                encode_message(Message::Session(SessionMessage::Query(query.into()))),
-            );
+            let query = Query::new(query_id, Scope::ANY, body);
+            chain.send_bytes(subscriber, encode_message(Message::Session(query.into())));
             let answer = chain.iter_messages(subscriber).find_map(|message| match message {
                 Message::Session(SessionMessage::Query(query)) if query.query_id == query_id => {
                     Some(query.body)

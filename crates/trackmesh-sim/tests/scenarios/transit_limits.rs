@@ -92,7 +92,7 @@ fn client_whose_prefixes_do_not_fit_is_refused() {
         let mut mesh = Mesh::new(limits);
         mesh.publish_tracks("/league", 4);
         let [first, second, third, fourth] = [(0, 60), (1, 60), (2, 40), (3, 1)]
-            .map(|(index, count)| mesh.add_subscriber(index % 2, &list_prefixes(index, count)));
+            .map(|(index, count)| mesh.add_subscriber(index.min(1), &list_prefixes(index, count)));
         mesh.assert_outcome(&[second, fourth], &[(first, 1), (third, 1)]);
     }
 }

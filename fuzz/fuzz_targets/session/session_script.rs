@@ -1,0 +1,131 @@
+//! Scripted queries, and messages about the session as a whole.
+
+use arbitrary::Arbitrary;
+use trackmesh_proto::limits::{MAX_MESSAGE_BYTES, MAX_QUERY_HOPS, MAX_TOKEN_BYTES};
+use trackmesh_proto::wire::*;
+use trackmesh_proto::{PrefixGapReason, SessionId};
+use trackmesh_sim::world::take_message;
+
+use crate::values::*;
+
+#[derive(Arbitrary, Debug)]
+pub enum ScriptedSessionMessage {
+    Ping,
+    Token,
+    Grant {
+        paths: u8,
+    },
+    LinkCost(u32),
+    GoAway {
+        deadline: Number,
+    },
+    Flush {
+        flush_id: Number,
+    },
+    Confirm {
+        flush_id: Number,
+        is_complete: bool,
+    },
+    Partition,
+    Refuse,
+    PrefixGap {
+        paths: u8,
+        age: Number,
+        reason: u8,
+    },
+    Query {
+        query_id: Number,
+        hop_count: u8,
+        hop: u32,
+        body: ScriptedQueryBody,
+    },
+    /// Has the id, the scope and the return path of the last query received.
+    Answer(ScriptedQueryBody),
+    Unknown {
+        byte_count: u16,
+    },
+}
+
+#[derive(Arbitrary, Debug)]
+pub enum ScriptedQueryBody {
+    SeekAge(Number),
+    SeekGroup(Number),
+    Position { start: [Number; 2], is_retained: bool },
+    Recall { max_age: Number, cursor: Number },
+    Tombstones { paths: u8, group_count: Number, ages: [Number; 2], next_cursor: Number },
+    Absence { relay_id: u8, has_prefix: bool },
+}
+
+impl ScriptedSessionMessage {
+    /// `input` has every byte that the peer has received.
+    pub fn build(self, subject: Subject, input: &[u8]) -> SessionMessage<'static> {
+        let (scope, path) = (subject.scope, subject.path.clone());
+        match self {
+            Self::Ping => SessionMessage::Ping,
+            Self::Token => SessionMessage::Token(Token("t".repeat(MAX_TOKEN_BYTES))),
+            Self::Grant { paths } => SessionMessage::Grant(expand_path(path, paths).into_iter().collect()),
+            Self::LinkCost(cost) => SessionMessage::LinkCost(Some(cost)),
+            Self::GoAway { deadline } => SessionMessage::GoAway { deadline: deadline.to_duration() },
+            Self::Flush { flush_id } => SessionMessage::Flush { flush_id: flush_id.to_u64() },
+            Self::Confirm { flush_id, is_complete } => {
+                SessionMessage::Confirm { flush_id: flush_id.to_u64(), is_complete }
+            }
+            Self::Partition => SessionMessage::Partition(scope.get_origin()),
+            Self::Refuse => SessionMessage::Refuse { scope, path },
+            Self::PrefixGap { paths, age, reason } => SessionMessage::PrefixGap {
+                prefixes: expand_path(path, paths),
+                age: age.to_duration(),
+                reason: choose_item(&[PrefixGapReason::OriginLost, PrefixGapReason::Expired], reason),
+            },
+            Self::Query { query_id, hop_count, hop, body } => {
+                let hop_count = choose_item(&[0, 1, 2, MAX_QUERY_HOPS - 1, MAX_QUERY_HOPS], hop_count);
+                let return_path = vec![SessionId(hop.into()); hop_count];
+                Query { return_path, ..Query::new(query_id.to_u64(), scope, body.build(subject)) }.into()
+            }
+            Self::Answer(body) => find_last_query(input)
+                .map_or(SessionMessage::Ping, |query| Query { body: body.build(subject), ..query }.into()),
+            Self::Unknown { byte_count } => {
+                let body = &[0; MAX_MESSAGE_BYTES][..MAX_MESSAGE_BYTES.min(byte_count.into())];
+                SessionMessage::Unknown { message_type: 0x7f, body }
+            }
+        }
+    }
+}
+
+fn find_last_query(mut input: &[u8]) -> Option<Query> {
+    let queries = std::iter::from_fn(|| take_message(&mut input)).filter_map(|message| match message {
+        Message::Session(SessionMessage::Query(query)) => Some(*query),
+        _ => None,
+    });
+    queries.last()
+}
+
+impl ScriptedQueryBody {
+    fn build(self, Subject { path, epoch, .. }: Subject) -> QueryBody {
+        /// This many fit in one message with the longest return path.
+        const MAX_TOMBSTONE_COUNT: usize = 23;
+        match self {
+            Self::SeekAge(age) => QueryBody::Seek { path, epoch, target: SeekTarget::Age(age.to_duration()) },
+            Self::SeekGroup(group) => {
+                QueryBody::Seek { path, epoch, target: SeekTarget::Group(group.to_u64()) }
+            }
+            Self::Position { start, is_retained } => {
+                QueryBody::Position { path, epoch, start: build_join_point(start), is_retained }
+            }
+            Self::Recall { max_age, cursor } => {
+                QueryBody::Recall { prefix: path, max_age: max_age.to_duration(), cursor: cursor.to_u64() }
+            }
+            Self::Tombstones { paths, group_count, ages, next_cursor } => {
+                let ([end_age, complete_age], group_count) =
+                    (ages.map(Number::to_duration), group_count.to_u64());
+                let paths = expand_path(path, paths).into_iter().take(MAX_TOMBSTONE_COUNT);
+                let entries = paths.map(|path| Tombstone { path, epoch, group_count, end_age }).collect();
+                QueryBody::Tombstones { entries, next_cursor: next_cursor.to_u64(), complete_age }
+            }
+            Self::Absence { relay_id, has_prefix } => QueryBody::Absence {
+                relay_id: choose_item(&["raw", "relay", "other", ""], relay_id).into(),
+                prefix: has_prefix.then_some(path),
+            },
+        }
+    }
+}
