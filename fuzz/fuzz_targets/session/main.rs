@@ -1,7 +1,7 @@
 //! Scripted peers of every kind talk to a real relay and to real clients.
 //!
 //! Nothing may panic or loop, a track between two well-behaved clients of the relay must arrive
-//! whole, and the relay must release all its state afterwards.
+//! whole, and the relay and its real neighbour must release all their state afterwards.
 
 #![no_main]
 
@@ -15,7 +15,8 @@ use peer::{Peer, ScriptedHello, ScriptedMessage, ScriptedSubject};
 use session_script::ScriptedSessionMessage;
 use track_script::{ScriptedAnnounce, ScriptedTrackMessage};
 use trackmesh_proto::{
-    CloseCode, Event, OriginId, PeerKind, Prefix, PublisherCore, SessionEvent, TrackHandle,
+    CloseCode, Event, OriginId, PeerKind, Prefix, PublisherCore, RelayConfig, SessionEvent, Timers,
+    TrackHandle,
 };
 use trackmesh_sim::oracle::mesh;
 use trackmesh_sim::*;
@@ -27,33 +28,17 @@ const BYSTANDER_PATH: &str = "/~";
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
-    Send {
-        peer: u8,
-        message: ScriptedMessage<'a>,
-    },
-    Reconnect {
-        peer: u8,
-        hello: ScriptedHello,
-    },
-    Wait {
-        centiseconds: u8,
-    },
-    Edit {
-        is_watch: bool,
-        prefixes: [Option<ScriptedPath>; 2],
-    },
-    WriteFrame {
-        is_group_start: bool,
-        byte_count: u16,
-    },
+    Send { peer: u8, message: ScriptedMessage<'a> },
+    Reconnect { peer: u8, hello: ScriptedHello },
+    Wait { centiseconds: u8 },
+    Edit { is_watch: bool, prefixes: [Option<ScriptedPath>; 2] },
+    WriteFrame { is_group_start: bool, byte_count: u16 },
     EndTrack,
     Flush,
-    /// Keeps the sessions open until tracks expire.
-    WaitForExpiry,
 }
 
 const PEER_COUNT: usize = 9;
-/// The index of the peer that is the real relay's neighbour.
+/// The index of the peer that dials the real relay as a relay.
 const NEIGHBOUR: usize = 2;
 
 impl Step<'_> {
@@ -83,7 +68,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new(mut world: World, relay: NodeId) -> Self {
+    fn new(mut world: World, [relay, edge]: [NodeId; 2]) -> Self {
         let nodes = [(); PEER_COUNT].map(|()| world.add_node(NodeConfig::Raw("raw".into())));
         for node in &nodes[..3] {
             let link = LinkConfig { send_buffer_bytes: 100, split_probability: 0.2, ..LinkConfig::default() };
@@ -95,7 +80,7 @@ impl Fixture {
         ];
         let tracks =
             [&[relay][..], &[nodes[5], nodes[8]]].map(|relays| add_track(&mut world, relays, "/a/a"));
-        let viewer = world.add_subscriber("viewer", &[relay]);
+        let viewer = world.add_subscriber("viewer", &[edge]);
         world.update_subscriber(viewer, |core, now| core.set_interest(now, parse_prefixes(&["/a"])));
         world.run_for(millis(20));
         let origin = &world.get_relay(relay).list_origins(&Prefix::root())[0].origin;
@@ -195,23 +180,31 @@ fn add_track(world: &mut World, relays: &[NodeId], path: &str) -> (NodeId, Track
     )
 }
 
-libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
-    let (has_routes, steps) = input;
+libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Step>)| {
+    let (has_routes, expiry_index, steps) = input;
     let may_refuse = steps.iter().any(Step::may_refuse_interest);
     let mut world = World::new(0);
-    let relay = world.add_relay("relay");
-    world.run_for(millis(1));
-    let baseline = mesh::read_gauges(&world, [relay]);
+    let relays @ [relay, edge] = ["relay", "edge"].map(|id| {
+        let timers = Timers::default().with_tombstone_duration(seconds(15));
+        world.add_node(NodeConfig::Relay(RelayConfig { timers, ..RelayConfig::new(id.parse().unwrap()) }))
+    });
+    world.add_link(edge, relay, LinkConfig::default());
+    world.run_for(millis(20));
+    let baseline = mesh::read_gauges(&world, relays);
     let bystander = world.add_subscriber("bystander", &[relay]);
     world.update_subscriber(bystander, |core, now| core.set_interest(now, parse_prefixes(&["/"])));
     let (publisher, track) = add_track(&mut world, &[relay], BYSTANDER_PATH);
-    let (mut fixture, step_count) = (Fixture::new(world, relay), steps.len());
+    let (mut fixture, step_count) = (Fixture::new(world, relays), steps.len());
 
     if has_routes {
         fixture.open_routes();
         assert_eq!(fixture.world.get_metrics(relay).gauges["inbound_routes"], 4);
     }
-    for step in steps {
+    for (index, step) in steps.into_iter().enumerate() {
+        // One long wait with open sessions lets tracks expire. More would dominate the run time.
+        if index == usize::from(expiry_index) {
+            (0..16).for_each(|_| fixture.run_step(Step::Wait { centiseconds: 70 }));
+        }
         fixture
             .world
             .update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame").unwrap());
@@ -236,7 +229,10 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
             _ => false,
         });
     assert!(frames.count() == step_count || is_refused);
-    world.iter_nodes().filter(|node| *node != relay).for_each(|node| world.crash_node(node));
-    world.run_for(seconds(420));
+    world.iter_nodes().filter(|node| !relays.contains(node)).for_each(|node| world.crash_node(node));
+    let deadline = world.now() + seconds(150);
+    while world.now() < deadline && mesh::check_gauges(world, &baseline).is_err() {
+        world.run_for(seconds(10));
+    }
     mesh::check_gauges(world, &baseline).unwrap();
 });

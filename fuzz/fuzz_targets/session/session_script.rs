@@ -123,7 +123,7 @@ impl ScriptedQueryBody {
                 QueryBody::Tombstones { entries, next_cursor: next_cursor.to_u64(), complete_age }
             }
             Self::Absence { relay_id, has_prefix } => QueryBody::Absence {
-                relay_id: choose_item(&["raw", "relay", "other", ""], relay_id).into(),
+                relay_id: choose_item(&["raw", "relay", "edge", ""], relay_id).into(),
                 prefix: has_prefix.then_some(path),
             },
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::limits::{MAX_CACHED_EPOCHS_PER_PATH, MAX_EPOCHS_PER_PATH};
+use trackmesh_proto::limits::{MAX_CACHED_EPOCHS_PER_PATH, MAX_EPOCHS_PER_PATH, MAX_TOMBSTONES};
 use trackmesh_proto::wire::SessionMessage;
 use trackmesh_proto::*;
 
@@ -23,11 +23,11 @@ fn publish_epoch(core: &mut PublisherCore, now: Timestamp, path: &str) -> Result
     core.end_track(now, track)
 }
 
-/// An unread track is kept for `tombstone_duration`, unless its path has half the permitted epochs.
+/// An unread track is kept without its records, unless its path has half the permitted epochs.
 fn assert_tracks_are_bounded(core: &PublisherCore, rate: u32, has_distinct_paths: bool) {
     let rate = u64::from(rate);
-    let path_bound = (MAX_EPOCHS_PER_PATH as u64 / 2 + 5 * rate).max(20 * rate);
-    let bound = if has_distinct_paths { 305 * rate } else { path_bound.min(305 * rate) };
+    let max_unread_count = if has_distinct_paths { MAX_TOMBSTONES } else { MAX_EPOCHS_PER_PATH / 2 };
+    let bound = (max_unread_count as u64 + 5 * rate).max(20 * rate);
     assert_at_most("retained tracks", core.get_metrics().gauges["tracks"], bound);
 }
 
@@ -87,7 +87,7 @@ impl Mesh {
 #[test]
 fn epochs_expire_without_a_relay_and_the_loss_is_reported() {
     for (rate, second_count, has_distinct_paths) in
-        [(1, 1_100, false), (1, 1_100, true), (50, 60, false), (500, 40, true)]
+        [(1, 1_100, false), (1, 1_100, true), (50, 60, false), (500, 40, true), (500, 160, true)]
     {
         let mut mesh = Mesh::new(has_distinct_paths);
         mesh.world.cut_link(mesh.publisher, mesh.relay);

@@ -65,7 +65,9 @@ impl Chain {
             }
             _ => Vec::new(),
         });
-        additions.collect()
+        let mut additions = Vec::from_iter(additions);
+        additions.sort_by(|left, right| left.0.cmp(&right.0));
+        additions
     }
 }
 
