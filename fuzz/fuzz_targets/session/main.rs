@@ -159,9 +159,6 @@ impl Fixture {
                     world.update_publisher(publisher, PublisherCore::request_flush);
                 }
             }
-            Step::WaitForExpiry => {
-                return (0..16).for_each(|_| self.run_step(Step::Wait { centiseconds: 70 }));
-            }
             Step::EndTrack => {
                 for (publisher, track) in self.tracks {
                     world.update_publisher(publisher, |core, now| core.end_track(now, track).ok());
