@@ -58,13 +58,17 @@ fn get_shared_state(direction: &DirectionStatus) -> impl PartialEq + std::fmt::D
     (&direction.interest, direction.route_count, &direction.route_digest)
 }
 
+pub(super) fn list_relay_sessions(world: &World) -> Vec<(NodeId, SessionStatus)> {
+    let relays = world.iter_relays();
+    relays
+        .flat_map(|relay| world.list_sessions(relay).into_iter().map(move |status| (relay, status)))
+        .collect()
+}
+
 /// Checks that no relay asks another for a prefix that no client asks for (P3, P6). This must hold
 /// 2 s after the last edit. An origin may also list the routes within its own claims, to find other sources.
 pub fn check_interest_is_minimal(world: &World) -> CheckResult {
-    let sessions: Vec<(NodeId, SessionStatus)> = world
-        .iter_relays()
-        .flat_map(|relay| world.list_sessions(relay).into_iter().map(move |status| (relay, status)))
-        .collect();
+    let sessions = list_relay_sessions(world);
     let claims = Vec::from_iter(world.iter_relays().flat_map(|relay| world.list_local_claims(relay)));
     let directions: [fn(&SessionStatus) -> &DirectionStatus; 2] =
         [|status| &status.outbound, |status| &status.watch_outbound];

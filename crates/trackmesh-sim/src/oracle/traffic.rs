@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use trackmesh_proto::status::SessionStatus;
 use trackmesh_proto::{Epoch, Timestamp};
 
-use super::network::{FAILOVER_TIME, subtract_duration};
+use super::mesh::list_relay_sessions;
+use super::network::FAILOVER_TIME;
 use super::{CheckResult, Context, is_within};
-use crate::{NodeConfig, NodeId, parse_path, seconds};
+use crate::{NodeId, parse_path, seconds};
 
 /// Sends for a removed prefix stop within this time (P3).
 pub const STOP_BOUND: Duration = seconds(2);
@@ -31,6 +33,8 @@ pub(super) struct TrafficMonitor {
     /// The prefixes that healthy sessions requested in the last sample.
     requested_prefixes: BTreeSet<String>,
     relays: BTreeMap<NodeId, RelaySample>,
+    /// When each relay last had routes from each publisher, by the publisher's name.
+    origin_times: BTreeMap<String, BTreeMap<NodeId, Timestamp>>,
     /// The cached bytes of each unselected backup, on each relay that its publisher does not dial.
     backup_bytes: BTreeMap<(NodeId, Epoch), u64>,
 }
@@ -42,14 +46,15 @@ impl TrafficMonitor {
     }
 
     pub fn check_sample(&mut self, context: &Context) -> CheckResult {
-        self.check_interest(context)?;
-        self.check_duplicates(context)?;
+        let sessions = list_relay_sessions(context.world);
+        self.check_interest(context, &sessions)?;
+        self.check_duplicates(context, &sessions)?;
         self.check_backups(context)?;
         self.sampled_at = context.now;
         Ok(())
     }
 
-    fn check_interest(&mut self, context: &Context) -> CheckResult {
+    fn check_interest(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) -> CheckResult {
         let Context { world, network, now, .. } = *context;
         let healthy_sessions: BTreeSet<(NodeId, u64)> = world
             .iter_connections()
@@ -57,14 +62,12 @@ impl TrafficMonitor {
             .flat_map(|ends| ends.map(|(node, session)| (node, session.0)))
             .collect();
         let mut requests = BTreeMap::new();
-        for relay in world.iter_relays() {
-            for session in world.list_sessions(relay) {
-                let prefixes = session.outbound.interest.into_iter().map(|interest| interest.prefix);
-                if healthy_sessions.contains(&(relay, session.id)) {
-                    requests.extend(prefixes.map(|prefix| (prefix, (session.peer.clone(), relay))));
-                } else {
-                    self.demand_times.extend(prefixes.map(|prefix| (prefix, now)));
-                }
+        for (relay, session) in sessions {
+            let prefixes = session.outbound.interest.iter().map(|interest| interest.prefix.clone());
+            if healthy_sessions.contains(&(*relay, session.id)) {
+                requests.extend(prefixes.map(|prefix| (prefix, (&session.peer, *relay))));
+            } else {
+                self.demand_times.extend(prefixes.map(|prefix| (prefix, now)));
             }
         }
         self.demand_times.retain(|_, time| *time + STOP_BOUND >= now);
@@ -116,7 +119,7 @@ impl TrafficMonitor {
         Ok(())
     }
 
-    fn check_duplicates(&mut self, context: &Context) -> CheckResult {
+    fn check_duplicates(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) -> CheckResult {
         let Context { world, network, now, .. } = *context;
         let settling_time = FAILOVER_TIME + context.conditions.propagation_bound;
         let mut duplicates = Vec::new();
@@ -141,18 +144,20 @@ impl TrafficMonitor {
             }
         }
         let has_path_change = |relay| self.relays[&relay].path_changed_at + settling_time >= self.sampled_at;
-        // A publisher that changes relay changes the path of its tracks to every relay.
-        let may_change_origin = |node| {
-            matches!(world.get_config(node), NodeConfig::Publisher(_))
-                && network.iter_relays(node).count() > 1
-                && (network.iter_relays(node).any(has_path_change)
-                    || network
-                        .get_paths([node; 2])
-                        .iter_failed_links(subtract_duration(self.sampled_at, settling_time)..now)
-                        .any(|ends| ends[0] == node))
-        };
+        for (relay, session) in sessions {
+            if session.kind == "client" && session.inbound.route_count > 0 {
+                self.origin_times.entry(session.peer.clone()).or_default().insert(*relay, now);
+            }
+        }
+        // A publisher that changes relay changes the path of its tracks to every relay. Its former origin offers
+        // them for one retention, and caches them for another (D1, D6).
+        let copy_lifetime = 2 * context.conditions.retention + settling_time;
+        let has_origin_change = self
+            .origin_times
+            .values()
+            .any(|times| times.values().filter(|time| **time + copy_lifetime >= now).count() > 1);
         for relay in duplicates {
-            let is_justified = has_path_change(relay) || world.iter_nodes().any(may_change_origin);
+            let is_justified = has_path_change(relay) || has_origin_change;
             ensure!(
                 is_justified,
                 "duplicate bytes without a path change",
