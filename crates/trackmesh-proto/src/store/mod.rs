@@ -67,7 +67,8 @@ impl TrackStore {
             index,
             epochs: EpochIndex::default(),
             next_alias,
-            max_segment_bytes,
+            // Unused capacity counts against the budget, so a small cache needs small segments.
+            max_segment_bytes: max_segment_bytes.min(context.limits.cache_bytes / 64),
             cache_bytes,
             withdrawn_gaps,
             evictor,
