@@ -5,6 +5,7 @@ use std::time::Duration;
 use trackmesh_proto::{EndReason, Timestamp};
 
 use super::delivery::Track;
+use super::network::FAILOVER_TIME;
 use super::{CheckResult, Context, Position, Publication, SubscriberModel, is_within};
 use crate::seconds;
 
@@ -152,7 +153,12 @@ fn get_report_deadline(track: &Track) -> Timestamp {
     let timeout = if lifetimes.any(|lifetime| lifetime.end <= now) {
         LOST_ORIGIN_TIMEOUT
     } else {
-        conditions.retention
+        // Its origin offers a detached track for one retention, and the subscriber awaits it for another.
+        if track.publication.is_finished {
+            conditions.retention
+        } else {
+            2 * conditions.retention + FAILOVER_TIME
+        }
     };
     stopped_at.max(conditions.stable_since).unwrap_or(now) + timeout
 }

@@ -95,10 +95,10 @@ impl Track<'_> {
             let is_outranked = !publication.outranks(other.publication)
                 && other.publication.created_at < end
                 && other.may_appear_live(recent_time);
-            is_outranked
-                || other.publication.source != publication.source
-                    && self.may_appear_stalled(recent_time)
-                    && other.may_appear_live(recent_time.min(end))
+            let is_next = other.publication.created_at > publication.created_at && publication.is_live();
+            let is_backup =
+                other.publication.source != publication.source && other.may_appear_live(recent_time.min(end));
+            is_outranked || (is_next || is_backup) && self.may_appear_stalled(recent_time)
         });
         if is_unselected {
             return Ok(());

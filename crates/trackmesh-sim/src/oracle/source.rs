@@ -15,7 +15,7 @@ const STALL_INTERVAL_COUNT: u32 = 3;
 const MIN_BURST_COUNT: usize = 5;
 const BURST_DURATION: Duration = millis(100);
 /// After a pause, a source returns once all its tracks have started a group, or after this long.
-pub(super) const RECOVERY_TIMEOUT: Duration = millis(5_000).saturating_add(MIN_PAUSE);
+pub(super) const RECOVERY_TIMEOUT: Duration = millis(2_500).saturating_add(MIN_PAUSE);
 
 pub(super) struct SourceHistory {
     /// `source_priority`, and the publisher's wall clock at its first track.

@@ -21,6 +21,8 @@ struct RelaySample {
     path_counts: [u64; 4],
     /// When `path_counts` last changed, or a slow link last delayed the effects of that change.
     path_changed_at: Timestamp,
+    route_change_count: u64,
+    routes_changed_at: Timestamp,
 }
 
 /// Compares consecutive samples of every relay's status.
@@ -33,8 +35,10 @@ pub(super) struct TrafficMonitor {
     /// The prefixes that healthy sessions requested in the last sample.
     requested_prefixes: BTreeSet<String>,
     relays: BTreeMap<NodeId, RelaySample>,
-    /// When each relay last had routes from each publisher, by the publisher's name.
-    origin_times: BTreeMap<String, BTreeMap<NodeId, Timestamp>>,
+    /// The session on which each publisher, by name, last had routes: the relay, the id and the relay's start.
+    origin_sessions: BTreeMap<String, (NodeId, u64, Timestamp)>,
+    /// When a publisher last had routes on another session than before.
+    origin_changed_at: Option<Timestamp>,
     /// The cached bytes of each unselected backup, on each relay that its publisher does not dial.
     backup_bytes: BTreeMap<(NodeId, Epoch), u64>,
 }
@@ -138,26 +142,36 @@ impl TrafficMonitor {
             if std::mem::replace(&mut sample.path_counts, path_counts) != path_counts || is_delayed {
                 sample.path_changed_at = now;
             }
+            let own_sessions = sessions.iter().filter(|(node, _)| *node == relay);
+            let change_count = own_sessions.map(|(_, session)| session.inbound.route_change_count).sum();
+            if std::mem::replace(&mut sample.route_change_count, change_count) != change_count {
+                sample.routes_changed_at = now;
+            }
             let byte_count = get_value("duplicate_bytes_received");
             if byte_count > std::mem::replace(&mut sample.duplicate_bytes, byte_count) {
                 duplicates.push(relay);
             }
         }
-        let has_path_change = |relay| self.relays[&relay].path_changed_at + settling_time >= self.sampled_at;
         for (relay, session) in sessions {
             if session.kind == "client" && session.inbound.route_count > 0 {
-                self.origin_times.entry(session.peer.clone()).or_default().insert(*relay, now);
+                let started_at =
+                    network.iter_lifetimes(*relay, now..now).next().map_or(now, |lifetime| lifetime.start);
+                let key = (*relay, session.id, started_at);
+                if self
+                    .origin_sessions
+                    .insert(session.peer.clone(), key)
+                    .is_some_and(|old_key| old_key != key)
+                {
+                    self.origin_changed_at = Some(now);
+                }
             }
         }
-        // A publisher that changes relay changes the path of its tracks to every relay. Its former origin offers
-        // them for one retention, and caches them for another (D1, D6).
-        let copy_lifetime = 2 * context.conditions.retention + settling_time;
-        let has_origin_change = self
-            .origin_times
-            .values()
-            .any(|times| times.values().filter(|time| **time + copy_lifetime >= now).count() > 1);
         for relay in duplicates {
-            let is_justified = has_path_change(relay) || has_origin_change;
+            // A change of origin is a path change for every relay. It reaches one when that next activates a route.
+            let sample = &self.relays[&relay];
+            let origin_changed_at = self.origin_changed_at.map(|time| time.max(sample.routes_changed_at));
+            let changed_at = sample.path_changed_at.max(origin_changed_at.unwrap_or_default());
+            let is_justified = changed_at + settling_time >= self.sampled_at;
             ensure!(
                 is_justified,
                 "duplicate bytes without a path change",
