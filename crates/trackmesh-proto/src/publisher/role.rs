@@ -83,6 +83,12 @@ impl PublisherSession {
 impl Readers for BTreeMap<Slot, PublisherSession> {
     fn list_read_seqs(&self, id: TrackId, track: &Track, seqs: &mut Vec<Seq>) {
         self.values().for_each(|session| session.responder.list_read_seqs(id, track, seqs));
+        // No record of a track has been sent before its announcement.
+        if self.values().any(|session| session.activated_at.is_some())
+            && self.values().all(|session| session.responder.find_cursor(id).is_none())
+        {
+            seqs.push(Seq::ZERO);
+        }
     }
 }
 

@@ -79,8 +79,10 @@ impl Forwarder {
     }
 
     /// Returns false for a track that nobody offers or reads, which no change of upstream affects.
+    /// One of several epochs may be the reason for a hold (S2).
     fn needs_refresh(&self, id: TrackId) -> bool {
-        self.supply.local_tracks.get_state(id) != LocalState::Absent
+        self.supply.store[id].path_id.is_some()
+            || self.supply.local_tracks.get_state(id) != LocalState::Absent
             || self.supply.fan_in.iter_suppliers(id).any(|(_, inbound)| inbound.routes.has_active())
             || self.fan_out.iter_readers(id).any(|(_, cursor)| cursor.routes.has_active())
     }
