@@ -143,7 +143,9 @@ impl TrafficMonitor {
                 sample.path_changed_at = now;
             }
             let own_sessions = sessions.iter().filter(|(node, _)| *node == relay);
-            let change_count = own_sessions.map(|(_, session)| session.inbound.route_change_count).sum();
+            let change_count =
+                own_sessions.map(|(_, session)| session.inbound.route_change_count).sum::<u64>()
+                    + get_value("routes_announced");
             if std::mem::replace(&mut sample.route_change_count, change_count) != change_count {
                 sample.routes_changed_at = now;
             }
