@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use trackmesh_proto::status::SessionStatus;
 use trackmesh_proto::{Epoch, Timestamp};
 
-use super::network::{FAILOVER_TIME, subtract_duration};
+use super::mesh::list_relay_sessions;
+use super::network::FAILOVER_TIME;
 use super::{CheckResult, Context, is_within};
-use crate::{NodeConfig, NodeId, parse_path, seconds};
+use crate::{NodeId, parse_path, seconds};
 
 /// Sends for a removed prefix stop within this time (P3).
 pub const STOP_BOUND: Duration = seconds(2);
@@ -19,6 +21,8 @@ struct RelaySample {
     path_counts: [u64; 4],
     /// When `path_counts` last changed, or a slow link last delayed the effects of that change.
     path_changed_at: Timestamp,
+    route_change_count: u64,
+    routes_changed_at: Timestamp,
 }
 
 /// Compares consecutive samples of every relay's status.
@@ -31,6 +35,10 @@ pub(super) struct TrafficMonitor {
     /// The prefixes that healthy sessions requested in the last sample.
     requested_prefixes: BTreeSet<String>,
     relays: BTreeMap<NodeId, RelaySample>,
+    /// The session on which each publisher, by name, last had routes: the relay, the id and the relay's start.
+    origin_sessions: BTreeMap<String, (NodeId, u64, Timestamp)>,
+    /// When a publisher last had routes on another session than before.
+    origin_changed_at: Option<Timestamp>,
     /// The cached bytes of each unselected backup, on each relay that its publisher does not dial.
     backup_bytes: BTreeMap<(NodeId, Epoch), u64>,
 }
@@ -42,14 +50,15 @@ impl TrafficMonitor {
     }
 
     pub fn check_sample(&mut self, context: &Context) -> CheckResult {
-        self.check_interest(context)?;
-        self.check_duplicates(context)?;
+        let sessions = list_relay_sessions(context.world);
+        self.check_interest(context, &sessions)?;
+        self.check_duplicates(context, &sessions)?;
         self.check_backups(context)?;
         self.sampled_at = context.now;
         Ok(())
     }
 
-    fn check_interest(&mut self, context: &Context) -> CheckResult {
+    fn check_interest(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) -> CheckResult {
         let Context { world, network, now, .. } = *context;
         let healthy_sessions: BTreeSet<(NodeId, u64)> = world
             .iter_connections()
@@ -57,14 +66,12 @@ impl TrafficMonitor {
             .flat_map(|ends| ends.map(|(node, session)| (node, session.0)))
             .collect();
         let mut requests = BTreeMap::new();
-        for relay in world.iter_relays() {
-            for session in world.list_sessions(relay) {
-                let prefixes = session.outbound.interest.into_iter().map(|interest| interest.prefix);
-                if healthy_sessions.contains(&(relay, session.id)) {
-                    requests.extend(prefixes.map(|prefix| (prefix, (session.peer.clone(), relay))));
-                } else {
-                    self.demand_times.extend(prefixes.map(|prefix| (prefix, now)));
-                }
+        for (relay, session) in sessions {
+            let prefixes = session.outbound.interest.iter().map(|interest| interest.prefix.clone());
+            if healthy_sessions.contains(&(*relay, session.id)) {
+                requests.extend(prefixes.map(|prefix| (prefix, (&session.peer, *relay))));
+            } else {
+                self.demand_times.extend(prefixes.map(|prefix| (prefix, now)));
             }
         }
         self.demand_times.retain(|_, time| *time + STOP_BOUND >= now);
@@ -116,7 +123,7 @@ impl TrafficMonitor {
         Ok(())
     }
 
-    fn check_duplicates(&mut self, context: &Context) -> CheckResult {
+    fn check_duplicates(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) -> CheckResult {
         let Context { world, network, now, .. } = *context;
         let settling_time = FAILOVER_TIME + context.conditions.propagation_bound;
         let mut duplicates = Vec::new();
@@ -135,24 +142,38 @@ impl TrafficMonitor {
             if std::mem::replace(&mut sample.path_counts, path_counts) != path_counts || is_delayed {
                 sample.path_changed_at = now;
             }
+            let own_sessions = sessions.iter().filter(|(node, _)| *node == relay);
+            let change_count =
+                own_sessions.map(|(_, session)| session.inbound.route_change_count).sum::<u64>()
+                    + get_value("routes_announced");
+            if std::mem::replace(&mut sample.route_change_count, change_count) != change_count {
+                sample.routes_changed_at = now;
+            }
             let byte_count = get_value("duplicate_bytes_received");
             if byte_count > std::mem::replace(&mut sample.duplicate_bytes, byte_count) {
                 duplicates.push(relay);
             }
         }
-        let has_path_change = |relay| self.relays[&relay].path_changed_at + settling_time >= self.sampled_at;
-        // A publisher that changes relay changes the path of its tracks to every relay.
-        let may_change_origin = |node| {
-            matches!(world.get_config(node), NodeConfig::Publisher(_))
-                && network.iter_relays(node).count() > 1
-                && (network.iter_relays(node).any(has_path_change)
-                    || network
-                        .get_paths([node; 2])
-                        .iter_failed_links(subtract_duration(self.sampled_at, settling_time)..now)
-                        .any(|ends| ends[0] == node))
-        };
+        for (relay, session) in sessions {
+            if session.kind == "client" && session.inbound.route_count > 0 {
+                let started_at =
+                    network.iter_lifetimes(*relay, now..now).next().map_or(now, |lifetime| lifetime.start);
+                let key = (*relay, session.id, started_at);
+                if self
+                    .origin_sessions
+                    .insert(session.peer.clone(), key)
+                    .is_some_and(|old_key| old_key != key)
+                {
+                    self.origin_changed_at = Some(now);
+                }
+            }
+        }
         for relay in duplicates {
-            let is_justified = has_path_change(relay) || world.iter_nodes().any(may_change_origin);
+            // A change of origin is a path change for every relay. It reaches one when that next activates a route.
+            let sample = &self.relays[&relay];
+            let origin_changed_at = self.origin_changed_at.map(|time| time.max(sample.routes_changed_at));
+            let changed_at = sample.path_changed_at.max(origin_changed_at.unwrap_or_default());
+            let is_justified = changed_at + settling_time >= self.sampled_at;
             ensure!(
                 is_justified,
                 "duplicate bytes without a path change",
