@@ -253,15 +253,16 @@ fn new_subscriber_starts_with_the_selected_encoder() {
     });
 }
 
+/// The measured minute includes the backup's start, when it sends until its origin has seen the main encoder.
 #[test]
 fn unselected_backup_adds_at_most_one_percent_to_each_link() {
     let ratios = run_cases(iter_layouts().filter(|layout| !layout.is_backup_first), |simulation, &layout| {
         let broadcast = Broadcast::new(simulation, layout)?;
         let main = run_encoder(simulation, broadcast.main, millis(2_700))?;
         let start = broadcast.count_link_bytes(&simulation.world);
-        simulation.run_for(seconds(20))?;
+        simulation.run_for(seconds(60))?;
         let middle = broadcast.count_link_bytes(&simulation.world);
-        let backup = run_encoder(simulation, broadcast.backup, seconds(20))?;
+        let backup = run_encoder(simulation, broadcast.backup, seconds(60))?;
         let end = broadcast.count_link_bytes(&simulation.world);
         simulation.stop_writing(broadcast.backup, true);
         finish_tracks(simulation)?;

@@ -176,8 +176,10 @@ impl<'a> Reception<'a> {
                         index == next_index || frame.index == 0,
                         "{position:?} lacks the frame before it"
                     );
+                    // A subscriber that continues after the last frame of a group cannot know that it is the last.
+                    let find_index = |start| self.written.partition_point(|frame| frame.position < start);
                     ensure!(
-                        start.take().is_none_or(|start| start == position),
+                        start.take().is_none_or(|start| find_index(start) == index),
                         "{position:?} is not the start"
                     );
                     self.frames.push((time, index));
