@@ -106,6 +106,8 @@ fn brief_second_source_causes_no_repeat_of_the_first() {
             simulation.end_track(second)
         }
         let stop_time = simulation.world.now();
+        // An origin, and then a subscriber, may each wait for one retention for a crashed publisher.
+        simulation.run_for(2 * RETENTION)?;
         finish_tracks(simulation)?;
 
         let reception = Reception::new(simulation, chain.subscriber, first)?;
