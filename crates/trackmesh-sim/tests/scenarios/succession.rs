@@ -55,9 +55,13 @@ fn lagging_tail_arrives_whole_before_the_next_epoch() {
 
 #[test]
 fn ended_epoch_from_a_distant_origin_never_follows_a_later_one() {
+    let (link_delay, earlier_duration) = (millis(250), millis(200));
     let cases = iproduct!(SKEWS, [false, true], [0, 30, 100, 300, 600].map(millis), [100, 2_000].map(millis));
+    // Without a common clock, starts that are closer than the link's delay cannot be ordered.
+    let cases =
+        cases.filter(|(skews, _, pause, _)| skews[0] == skews[1] || earlier_duration + *pause > link_delay);
     run_cases(cases, |simulation, &(skews, has_claim, pause, later_duration)| {
-        let relays = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(250)));
+        let relays = add_chain(&mut simulation.world, LinkConfig::with_delay(link_delay));
         let sources = add_sources(&mut simulation.world, relays, skews);
         let subscriber = add_viewer(simulation, relays[1], "/league");
         simulation.begin_faults();
@@ -67,7 +71,7 @@ fn ended_epoch_from_a_distant_origin_never_follows_a_later_one() {
         simulation.run_for(seconds(4))?;
 
         let earlier = simulation.publish_track(sources[0], CAMERA, TrackPattern::VIDEO);
-        simulation.run_for(millis(200))?;
+        simulation.run_for(earlier_duration)?;
         simulation.end_track(earlier);
         simulation.run_for(pause)?;
         let later = simulation.publish_track(sources[1], CAMERA, TrackPattern::VIDEO);
