@@ -159,8 +159,20 @@ impl Requester {
     ) {
         let next_seq = self.get_track(id).expect("the caller found a route").next_seq;
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
-        if self.fetches.request(id, scope, seqs.start..end, store.has_evicted_unread_records()) {
+        let is_under_pressure = store.has_evicted_unread_records();
+        if self.fetches.request(id, scope, seqs.start..end, is_under_pressure) {
             context.urgent.push(self.slot);
+            // With one hole for each round trip, the later ones would expire.
+            let later_holes = store[id].log.iter_holes().skip_while(|hole| hole.start < end);
+            for hole in
+                later_holes.take_while(|hole| !is_under_pressure && hole.end <= seqs.end.min(next_seq))
+            {
+                if self.get_gaps(id).and_then(|gaps| gaps.find(hole.start, false)).is_none()
+                    && self.find_cache_miss(id, scope, hole.start).is_none()
+                {
+                    self.fetches.request(id, scope, hole, false);
+                }
+            }
         }
     }
 

@@ -43,7 +43,9 @@ impl Requester {
             Some((id, entry)) => {
                 let (track, inbound) = (&store[id], &self.tracks[entry]);
                 let is_same_track = track.epoch == epoch && track.path == *path;
-                let is_change = inbound.routes.get(scope) != Some(state) || announce.is_ended;
+                let is_change = inbound.routes.get(scope) != Some(state)
+                    || announce.is_ended
+                    || announce.end_seq > next_seq;
                 (is_same_track && is_change && inbound.next_seq <= next_seq).then_some(entry)
             }
             None => {
@@ -62,6 +64,10 @@ impl Requester {
             return Err(CloseReason::violation(detail));
         };
         store.observe_announce(context.now, self.tracks[entry].id, announce);
+        if self.tracks[entry].routes.get(scope) == Some(state) && scope.has_records() {
+            // A repeated announcement means that the live stream waits for a repair.
+            store.observe_inbound_route(self.tracks[entry].id, announce.end_seq);
+        }
         self.activate_route(store, entry, scope, next_seq, state);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use crate::wire::RouteState;
 use smallvec::SmallVec;
 
-use super::cursor::{CursorState, QueueState};
+use super::cursor::{AnnouncedExtent, CursorState, QueueState};
 use super::scheduler::Class;
 use super::{Cursor, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
@@ -181,7 +181,8 @@ impl Responder {
                 output.unparked.push(((scope, state), run));
                 context.statistics.increment(Counter::RoutesUnparked);
             } else {
-                self.cursors[entry].is_end_announced = track.is_ended;
+                self.cursors[entry].announced_extent =
+                    if track.is_ended { AnnouncedExtent::End } else { AnnouncedExtent::Unknown };
                 let announce = track.to_announce(context.now, scope, state, next_seq);
                 output.batch.write_message(TrackMessage::Announce(announce));
                 context.statistics.increment(Counter::RoutesAnnounced);
@@ -252,6 +253,20 @@ impl Responder {
             });
             context.statistics.add(Counter::ResumeCursorsUsed, (resume_seq > start_seq).into());
             cursor.next_seq = start_seq.max(resume_seq);
+            // A new session may not last for another round trip, so the peer's fetch is anticipated.
+            if (Seq(1)..start_seq).contains(&resume_seq)
+                && self.state.totals.payload_bytes == 0
+                && scope.has_records()
+                && track.log.get(resume_seq).is_none()
+            {
+                let (scopes, seqs) = (smallvec::smallvec![scope], resume_seq..start_seq);
+                self.events.push_back(ResponderEvent::RecordsMissing(super::MissingRecords {
+                    track: cursor.track,
+                    scopes,
+                    seqs,
+                    is_joining: false,
+                }));
+            }
             cursor.state = if cursor.next_seq == join.seq { CursorState::Joining } else { CursorState::Live };
         }
         // `UNPARK` cannot say that a track has ended, so the peer must have its end record.

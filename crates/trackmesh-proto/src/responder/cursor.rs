@@ -21,8 +21,18 @@ pub(crate) struct Cursor {
     pub(super) state: CursorState,
     pub(super) queue_state: QueueState,
     pub has_fetches: bool,
-    /// Whether an `ANNOUNCE` has said that the track has ended.
-    pub(super) is_end_announced: bool,
+    pub(super) announced_extent: AnnouncedExtent,
+}
+
+/// What an `ANNOUNCE` has said of the records from `next_seq` on.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(super) enum AnnouncedExtent {
+    #[default]
+    Unknown,
+    /// Some exist, and the live stream waits for a repair of the first.
+    Hole,
+    /// The track has ended.
+    End,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -71,7 +81,9 @@ impl Cursor {
     /// Returns whether the peer lacks the `state` of its route in `scope`, or the end of `track` (S3).
     pub(super) fn needs_announcement(&self, track: &Track, scope: Scope, state: RouteState) -> bool {
         self.routes.get(scope) != Some(state)
-            || (track.is_ended && !self.is_end_announced && self.next_seq <= track.join.seq)
+            || (track.is_ended
+                && self.announced_extent != AnnouncedExtent::End
+                && self.next_seq <= track.join.seq)
     }
 
     /// Returns whether [`Responder::expire_cursor`] will at some time change the cursor.

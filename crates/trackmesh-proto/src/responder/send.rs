@@ -1,6 +1,6 @@
 //! Copying the live stream of one track from the store to the batch, or skipping part of it (D1, D2, D11).
 
-use super::cursor::CursorState;
+use super::cursor::{AnnouncedExtent, CursorState};
 use super::{Cursor, MissingRecords, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
 use crate::cache::{CachedRecord, RecordRun};
@@ -57,12 +57,36 @@ impl Responder {
                     seqs: cursor.next_seq..Seq::MAX,
                     is_joining: cursor.state == CursorState::Joining,
                 };
-                let Some(gap) = self.resolve_missing(context, provider, missing) else { return false };
+                let Some(gap) = self.resolve_missing(context, provider, missing) else {
+                    self.announce_hole(context, track, entry, batch);
+                    return false;
+                };
                 gap
             };
             self.events.push_back(ResponderEvent::RecordsSkipped(gap.reason));
             self.cursors[entry].next_seq = self.write_gap(context, track, None, gap, batch);
             self.cursors[entry].state = CursorState::Live;
+        }
+    }
+
+    /// Repeats the announcement of a live stream that has long waited for a repair. Its `end_seq` lets a subscriber
+    /// tell that from an idle track (P4).
+    #[cold]
+    fn announce_hole(&mut self, context: &Context, track: &Track, entry: EntryId, batch: &mut Batch<'_>) {
+        let cursor = &mut self.cursors[entry];
+        let last_record = cursor.next_seq.0.checked_sub(1).and_then(|seq| track.log.get(Seq(seq)));
+        let blocked_at = last_record.map_or(cursor.changed_at, |record| record.get_arrival());
+        if context.now >= blocked_at + context.timers.unusable_timeout
+            && let Some((scope, state)) = cursor.routes.iter_active().find(|route| route.0.has_records())
+            && cursor.announced_extent == AnnouncedExtent::Unknown
+        {
+            cursor.announced_extent = AnnouncedExtent::Hole;
+            batch.write_message(TrackMessage::Announce(track.to_announce(
+                context.now,
+                scope,
+                state,
+                cursor.next_seq,
+            )));
         }
     }
 
@@ -86,6 +110,10 @@ impl Responder {
             &mut context.statistics,
         );
         cursor.next_seq += run.record_count;
+        if cursor.announced_extent == AnnouncedExtent::Hole {
+            // The wait for the repair is not the reader's lag (D11).
+            (cursor.announced_extent, cursor.changed_at) = (AnnouncedExtent::Unknown, context.now);
+        }
         if cursor.state == CursorState::Joining && run.frame_count > 0 {
             cursor.state = CursorState::Live;
             if self.policy.measures_joins {
@@ -118,6 +146,7 @@ impl Responder {
         record: CachedRecord<'_>,
     ) -> Option<GapRange> {
         if !record.is_boundary()
+            || cursor.announced_extent == AnnouncedExtent::Hole
             || cursor.next_seq >= track.join.seq
             || now.duration_since(record.get_arrival().max(cursor.changed_at)) < self.policy.max_lag
         {
