@@ -27,11 +27,15 @@ const MIN_INTERVAL: Duration = Duration::from_millis(50);
 const HISTORY_LENGTH: usize = 16;
 /// Fewer intervals say nothing of a source's rate.
 const MIN_HISTORY_LENGTH: usize = 4;
+/// Bounds the search for each new source.
+const MAX_ABSENT_SOURCES: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct StallDetector {
     /// By session and source id. A publisher chooses its ids, so they count only within its session.
     sources: HashMap<(Slot, u64), Activity>,
+    /// The last sources that lost their tracks while stalled, by id. One that returns must still recover.
+    absent_sources: VecDeque<(u64, Activity)>,
 }
 
 #[derive(Debug)]
@@ -49,7 +53,10 @@ enum State {
     /// It has announced tracks, and has never had a record.
     Starting,
     Sending,
-    Stalled,
+    /// It `has_slowed` if only one arrival followed its last stall.
+    Stalled {
+        has_slowed: bool,
+    },
     Recovering {
         since: Timestamp,
         arrival_count: usize,
@@ -101,12 +108,21 @@ impl StallDetector {
         has_records: bool,
     ) -> Option<Range<Path>> {
         let (path, state) = (&track.path, if has_records { State::Sending } else { State::Starting });
-        let source = self.sources.entry((slot, track.metadata.source.id)).or_insert_with(|| Activity {
-            state,
-            track_count: 0,
-            paths: path.clone()..=path.clone(),
-            last_arrival: now,
-            intervals: VecDeque::new(),
+        let source = self.sources.entry((slot, track.metadata.source.id)).or_insert_with(|| {
+            let index = self
+                .absent_sources
+                .iter()
+                .position(|(id, source)| *id == track.metadata.source.id && source.paths.contains(path));
+            index
+                .and_then(|index| self.absent_sources.remove(index))
+                .map(|(_, source)| source)
+                .unwrap_or_else(|| Activity {
+                    state,
+                    track_count: 0,
+                    paths: path.clone()..=path.clone(),
+                    last_arrival: now,
+                    intervals: VecDeque::new(),
+                })
         });
         source.track_count += 1;
         source.paths = source.paths.start().min(path).clone()..=source.paths.end().max(path).clone();
@@ -118,7 +134,14 @@ impl StallDetector {
         let source = self.sources.get_mut(&(slot, source_id)).expect("the track was inserted");
         source.track_count -= 1;
         if source.track_count == 0 {
-            self.sources.remove(&(slot, source_id));
+            let source = self.sources.remove(&(slot, source_id)).expect("the source was found");
+            if !track.is_ended && matches!(source.state, State::Stalled { .. } | State::Recovering { .. }) {
+                self.absent_sources.truncate(MAX_ABSENT_SOURCES - 1);
+                self.absent_sources.push_front((
+                    source_id,
+                    Activity { state: State::Stalled { has_slowed: false }, ..source },
+                ));
+            }
             context.timer_table.stop(Timer::Stall(slot, source_id));
         }
     }
@@ -138,14 +161,17 @@ impl StallDetector {
             return None;
         }
         let interval = now.duration_since(std::mem::replace(&mut source.last_arrival, now));
-        if source.intervals.len() == HISTORY_LENGTH {
-            source.intervals.pop_front();
+        // A stall must not lengthen the timeout for the next.
+        if !matches!(source.state, State::Starting | State::Stalled { has_slowed: false }) {
+            if source.intervals.len() == HISTORY_LENGTH {
+                source.intervals.pop_front();
+            }
+            source.intervals.push_back(interval);
         }
-        source.intervals.extend((source.state != State::Starting).then_some(interval));
         context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), source.get_deadline());
         source.set_state(match source.state {
             State::Starting | State::Sending => State::Sending,
-            State::Stalled => State::Recovering { since: now, arrival_count: 1 },
+            State::Stalled { .. } => State::Recovering { since: now, arrival_count: 1 },
             State::Recovering { since, arrival_count } => {
                 // A subscriber that returns to the source needs a group start.
                 let mut tracks = store
@@ -182,6 +208,8 @@ impl StallDetector {
             return None;
         }
         context.statistics.increment(Counter::SourcesStalled);
-        source.set_state(State::Stalled)
+        source.set_state(State::Stalled {
+            has_slowed: matches!(source.state, State::Recovering { arrival_count: 1, .. }),
+        })
     }
 }

@@ -80,7 +80,12 @@ impl Forwarder {
             self.set_local_state(
                 context,
                 id,
-                if is_complete { LocalState::Detached } else { LocalState::Interrupted },
+                // A silent publisher has already had the grace period.
+                if is_complete || !self.supply.fan_in.is_usable(slot) {
+                    LocalState::Detached
+                } else {
+                    LocalState::Interrupted
+                },
             );
         } else if is_complete
             && neighbour
