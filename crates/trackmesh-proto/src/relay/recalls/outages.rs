@@ -22,6 +22,8 @@ pub(super) struct Outages {
     absent_origins: BTreeMap<OriginId, Outage>,
     /// The claims of the origins that have been reported as lost, with the time of the report.
     lost_claims: VecDeque<(Timestamp, Vec<Prefix>)>,
+    /// When each of those became unreachable. It is still recalled if it returns.
+    lost_origins: BTreeMap<OriginId, Timestamp>,
 }
 
 #[derive(Debug)]
@@ -69,8 +71,9 @@ impl Recalls {
                 });
             }
             (Upstream::Session(_), _) => {
-                if let Some(outage) = absent_origins.remove(&origin) {
-                    self.recall_origin(context, supply, origin, now.duration_since(outage.started_at));
+                let started_at = absent_origins.remove(&origin).map(|outage| outage.started_at);
+                if let Some(started_at) = self.outages.lost_origins.remove(&origin).or(started_at) {
+                    self.recall_origin(context, supply, origin, now.duration_since(started_at));
                 } else if let Some(relay_id) = router.get_relay_id(origin) {
                     // After so quick a restart, the origin's publishers still have all that it had not forwarded.
                     absent_origins.retain(|_, outage| {
@@ -124,7 +127,7 @@ impl Recalls {
 
     pub(super) fn report_lost_origins(&mut self, node: &mut Node, forwarder: &Forwarder) {
         let (now, duration, outages) = (node.now(), node.timers().tombstone_duration, &mut self.outages);
-        for (_, outage) in outages.absent_origins.extract_if(.., |_, outage| outage.deadline <= now) {
+        for (origin, outage) in outages.absent_origins.extract_if(.., |_, outage| outage.deadline <= now) {
             send_prefix_gap(
                 node,
                 forwarder,
@@ -134,11 +137,13 @@ impl Recalls {
                 PrefixGapReason::OriginLost,
             );
             outages.lost_claims.push_back((now, outage.claims));
+            outages.lost_origins.entry(origin).or_insert(outage.started_at);
             if !node.context.budget.has_capacity() {
                 break;
             }
         }
         outages.lost_claims.retain(|(time, _)| now < *time + duration);
+        outages.lost_origins.retain(|_, time| now < *time + duration);
         let deadlines = outages.absent_origins.values().map(|outage| outage.deadline);
         if let Some(deadline) =
             deadlines.chain(outages.lost_claims.front().map(|(time, _)| *time + duration)).min()
