@@ -60,19 +60,23 @@ impl Progress {
     }
 }
 
-/// When an epoch began, on its publisher's clock and on the local one. The first orders epochs.
+/// When an epoch began, on its publisher's clock and on the local one, and its source's id. The first orders epochs.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub(super) struct EpochStart(u64, i64);
+pub(super) struct EpochStart(u64, i64, u64);
 
 impl EpochStart {
     pub fn from_track(track: &Track) -> Self {
-        Self(track.get_start_time(), track.start_micros)
+        Self(track.get_start_time(), track.start_micros, track.metadata.source.id)
     }
 
     /// Returns whether this is certain to be before `other`. No delay in transit explains clocks that differ by a retention.
     pub fn precedes(self, other: Self, timers: &Timers) -> bool {
         let skew = (i128::from(other.0) - i128::from(other.1)) - (i128::from(self.0) - i128::from(self.1));
-        if skew.unsigned_abs() > timers.retention.as_micros() { self.1 < other.1 } else { self.0 < other.0 }
+        if self.2 != other.2 && skew.unsigned_abs() > timers.retention.as_micros() {
+            self.1 < other.1
+        } else {
+            self.0 < other.0
+        }
     }
 }
 

@@ -176,11 +176,7 @@ impl Subscriber {
     /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
     fn is_passed_over(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
         let (track, subscription, epochs) = (&feed[id], &self.subscriptions[&id], self.get_epochs(feed, id));
-        let is_too_late = || {
-            let latest_start = epochs.find_latest_start().max(self.tombstones.get_latest_start(&track.path));
-            latest_start.is_some_and(|start| EpochStart::from_track(track).precedes(start, &context.timers))
-        };
-        if subscription.has_stopped(track) && is_too_late() {
+        if subscription.has_stopped(track) && self.precedes_started_epoch(context, feed, id) {
             return true;
         }
         if subscription.state == Availability::Held {
@@ -221,8 +217,24 @@ impl Subscriber {
         is_superseded
     }
 
+    fn precedes_started_epoch(&self, context: &Context, feed: &Feed, id: TrackId) -> bool {
+        let latest_start = self
+            .get_epochs(feed, id)
+            .find_latest_start()
+            .max(self.tombstones.get_latest_start(&feed[id].path));
+        latest_start.is_some_and(|start| EpochStart::from_track(&feed[id]).precedes(start, &context.timers))
+    }
+
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
+        // The end of an epoch that was announced too late may be in flight.
+        let Subscription { progress, announced_at, .. } = &self.subscriptions[&id];
+        if matches!(progress, Progress::Due(_))
+            && self.precedes_started_epoch(context, feed, id)
+            && !check_deadline(context, id, *announced_at + OVERLAP_TIMEOUT)
+        {
+            return false;
+        }
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
         let progress = &mut self.subscriptions.get_mut(&id).expect("it was selected").progress;
         *progress = Progress::Delivering(match progress {
