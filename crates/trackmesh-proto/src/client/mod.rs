@@ -37,6 +37,8 @@ struct Link {
     /// Whether its relay cannot confirm a flush, so that another is needed beside it.
     is_degraded: bool,
     is_draining: bool,
+    /// When its relay lost the last origin that it could reach, unless it has found another.
+    partition_lost_at: Option<Timestamp>,
     /// When it is activated or closed, unless the partitions change again.
     change_at: Option<Timestamp>,
 }
@@ -92,6 +94,7 @@ impl Client {
             is_active: false,
             is_degraded: false,
             is_draining: false,
+            partition_lost_at: None,
             change_at: None,
         });
         self.has_changed = true;
@@ -130,6 +133,7 @@ impl Client {
         match message {
             SessionMessage::GoAway { .. } => link.is_draining = true,
             SessionMessage::Partition(partition) => {
+                link.partition_lost_at = partition.is_none().then(|| node.now());
                 node.sessions[slot].peer.as_mut().expect("the session is established").partition = partition
             }
             message => return Err(CloseReason::unexpected_message(&message)),
@@ -175,7 +179,16 @@ impl Client {
                 Some(now)
             }
             false if !is_working(link) || is_redundant => None,
-            false => Some(if others.count() == 0 { now } else { settled_at }),
+            false => {
+                // The publisher's fallback may have become an origin only after the same delay.
+                let get_deadline = |other: &Link| {
+                    other
+                        .partition_lost_at
+                        .filter(|time| now < *time + node.timers().retention)
+                        .map_or(settled_at, |time| settled_at.min(time + node.timers().unusable_timeout))
+                };
+                Some(others.map(|(_, other)| get_deadline(other)).fold(now, Ord::max))
+            }
         };
         let link = &mut self.links[index];
         link.change_at = change_at.filter(|time| *time > now);
