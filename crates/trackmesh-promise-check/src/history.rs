@@ -57,6 +57,8 @@ pub enum Event {
         track: String,
         epoch: String,
         group: usize,
+        #[serde(default)]
+        frame: usize,
     },
     Frame {
         track: String,

@@ -125,7 +125,7 @@ fn run_case(case: &Case, binary: &Path, arguments: &Arguments, lines: &mut Vec<S
     let history =
         run::run_plan(&plan, binary, &output_directory).inspect_err(|_| lines.push(log_line.clone()))?;
     let violations = judge::judge_history(&plan, &history);
-    lines.push(report::format_measurements(&history));
+    lines.push(report::format_measurements(&plan, &history));
     lines.extend(report::summarize_violations(&violations));
 
     if violations.is_empty() && !arguments.keep_logs {

@@ -17,7 +17,7 @@ pub const LOAD_PREFIX: &str = "/load";
 #[derive(Debug, Default, Serialize)]
 pub struct Plan {
     pub relay_count: usize,
-    pub publisher_count: usize,
+    pub publishers: Vec<Publisher>,
     /// A client's links, in order, are its relay list.
     pub links: Vec<Link>,
     pub publications: Vec<Publication>,
@@ -51,12 +51,19 @@ pub struct Link {
     pub cost: u32,
 }
 
+#[derive(Debug, Default, Serialize)]
+pub struct Publisher {
+    pub source_priority: Option<u8>,
+}
+
 /// One epoch of a path, with a constant frame rate.
 #[derive(Clone, Debug, Serialize)]
 pub struct Publication {
     pub publisher: usize,
     pub path: String,
     pub period: Range<Seconds>,
+    /// No frame is written in this part of `period`.
+    pub idle_period: Range<Seconds>,
     pub format: Format,
 }
 
@@ -148,8 +155,8 @@ impl Plan {
     }
 
     pub fn add_publisher(&mut self, relays: &[usize]) -> usize {
-        let publisher = self.publisher_count;
-        self.publisher_count += 1;
+        let publisher = self.publishers.len();
+        self.publishers.push(Publisher::default());
         for &relay in relays {
             self.add_link(Node::Publisher(publisher), relay);
         }
@@ -157,7 +164,13 @@ impl Plan {
     }
 
     pub fn add_publication(&mut self, publisher: usize, path: &str, period: Range<Seconds>, format: Format) {
-        self.publications.push(Publication { publisher, path: path.into(), period, format });
+        self.publications.push(Publication {
+            publisher,
+            path: path.into(),
+            period,
+            idle_period: 0.0..0.0,
+            format,
+        });
     }
 
     pub fn add_subscriber(&mut self, relays: &[usize], prefixes: &[&str]) -> usize {
@@ -204,6 +217,7 @@ impl Link {
 impl Publication {
     pub fn list_frame_times(&self) -> impl Iterator<Item = Seconds> {
         list_ticks(self.period.clone(), self.format.frame_rate)
+            .filter(|time| !self.idle_period.contains(time))
     }
 }
 

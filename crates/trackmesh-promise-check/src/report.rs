@@ -5,11 +5,13 @@ use std::collections::HashMap;
 use crate::history::History;
 use crate::judge::Violation;
 use crate::payload::FrameId;
+use crate::plan::{Plan, Seconds};
 
 /// Describes a run in figures, none of which is judged.
 ///
-/// A stall is how much longer two consecutive frames were apart on arrival than on publication.
-pub fn format_measurements(history: &History) -> String {
+/// A stall is how much longer two consecutive frames were apart on arrival than on publication. A source
+/// switch is the time between the frames of two publishers of a path, if the first had several frames.
+pub fn format_measurements(plan: &Plan, history: &History) -> String {
     let (mut frame_count, mut max_stall, mut max_lag) = (0, 0.0_f64, 0.0_f64);
     for record in &history.subscribers {
         let mut previous_frames = HashMap::new();
@@ -31,10 +33,32 @@ pub fn format_measurements(history: &History) -> String {
         "{frame_count} frames, worst stall {max_stall:.2} s, worst lag {max_lag:.2} s, {} reconnects",
         history.reconnect_count
     );
+    if let Some(duration) = list_source_switches(plan, history).into_iter().reduce(f64::max) {
+        text += &format!(", worst source switch {duration:.2} s");
+    }
     if history.failed_load_client_count > 0 {
         text += &format!(", {} load clients failed", history.failed_load_client_count);
     }
     text
+}
+
+fn list_source_switches(plan: &Plan, history: &History) -> Vec<Seconds> {
+    let get_publisher =
+        |frame: FrameId| plan.publications.get(frame.publication).map(|entry| entry.publisher);
+    let mut durations = Vec::new();
+    for record in &history.subscribers {
+        let mut previous_frames = HashMap::new();
+        for (time, event) in &record.events {
+            if let Some(((path, _), frame)) = event.get_track().zip(event.get_frame_id())
+                && let Some((previous_time, previous)) = previous_frames.insert(path, (time, frame))
+                && previous.index > 0
+                && get_publisher(previous) != get_publisher(frame)
+            {
+                durations.push(time - previous_time);
+            }
+        }
+    }
+    durations
 }
 
 pub fn format_violation(violation: &Violation) -> String {

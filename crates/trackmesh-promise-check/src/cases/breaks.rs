@@ -25,6 +25,24 @@ pub fn build_track_inside_break(rng: &mut Rng, duration: Seconds) -> Plan {
     plan
 }
 
+/// The origin restarts after the track has expired, so that no relay can name it.
+pub fn build_origin_restart_inside_break(rng: &mut Rng) -> Plan {
+    let mut plan = build_track_inside_break(rng, 17.0);
+    plan.add_outage(17.5..18.0, Fault::Kill(Node::Relay(0)));
+    plan
+}
+
+/// Moves the cut of a plan from [`build_break`] to the link of `client`.
+pub fn move_break(mut plan: Plan, client: Node) -> Plan {
+    let (client_link, _) = plan.list_links(client).next().expect("a client has a link");
+    for (_, fault) in &mut plan.faults {
+        if let Fault::Cut { link, .. } | Fault::Heal { link } = fault {
+            *link = client_link;
+        }
+    }
+    plan
+}
+
 pub fn build_edit_inside_break(rng: &mut Rng) -> Plan {
     let mut plan = build_break(rng, 5.0, VIDEO);
     plan.add_publication(0, "/cup/camera", 0.0..12.0, VIDEO);

@@ -50,6 +50,40 @@ pub fn build_second_source(period: Range<Seconds>, fault: Option<Fault>) -> Plan
     plan
 }
 
+/// A main encoder on relay 0 and a later backup on `backup_relay` each publish video, audio and a catalog of
+/// one frame. Each relay of a chain has a subscriber. `fault` lasts from 3.3 to 6.3 s.
+pub fn build_backup(backup_relay: usize, fault: Option<Fault>) -> Plan {
+    let mut plan = create_chain(3);
+    let formats = [
+        ("video", Format { group_frames: 60, ..VIDEO }),
+        ("audio", Format { frame_rate: 47.0, ..VIDEO }),
+        ("catalog", Format { frame_rate: 0.01, ..VIDEO }),
+    ];
+    for (relay, start, priority) in [(0, 0.0, 200), (backup_relay, 1.0, 100)] {
+        let publisher = plan.add_publisher(&[relay]);
+        plan.publishers[publisher].source_priority = Some(priority);
+        for (name, format) in formats {
+            plan.add_publication(publisher, &format!("/league/camera/{name}"), start..12.0, format);
+        }
+    }
+    for relay in 0..3 {
+        plan.add_subscriber(&[relay], &["/league"]);
+    }
+    if let Some(fault) = fault {
+        plan.add_outage(3.3..6.3, fault);
+    }
+    plan
+}
+
+/// The main encoder stays connected, but writes nothing for 3 s.
+pub fn build_frozen_encoder() -> Plan {
+    let mut plan = build_backup(2, None);
+    for publication in plan.publications.iter_mut().filter(|publication| publication.publisher == 0) {
+        publication.idle_period = 3.3..6.3;
+    }
+    plan
+}
+
 /// Two sources start 200 ms apart at opposite ends of a chain, while one link stalls for 330 ms.
 pub fn build_racing_sources() -> Plan {
     let mut plan = create_chain(3);

@@ -18,15 +18,7 @@ pub fn check_agreement(evidence: &Evidence, violations: &mut Vec<Violation>) {
             let outbound = list_flows(evidence, sender, receiver, &period, |session| &session.outbound);
             let inbound = list_flows(evidence, receiver, sender, &period, |session| &session.inbound);
             let difference = if let Node::Subscriber(subscriber) = receiver {
-                // A subscriber has no admin API, and has a session with only one relay of its list.
-                let list_prefixes =
-                    |flow: &Flow| flow.interest.iter().map(|entry| entry.prefix.clone()).collect();
-                let request = evidence.interests[subscriber].list_requests(period.clone()).next();
-                let actual: Option<Option<BTreeSet<_>>> = find_stable_value(&outbound, list_prefixes);
-                describe_difference(
-                    actual.filter(Option::is_some),
-                    Some(request.map(|request| request.prefixes.clone())),
-                )
+                compare_with_request(evidence, sender, subscriber, &period)
             } else {
                 compare_ends(&outbound, &inbound, |flow| flow.interest.clone()).or_else(|| {
                     compare_ends(&outbound, &inbound, |flow| (flow.route_count, flow.route_digest.clone()))
@@ -38,6 +30,35 @@ pub fn check_agreement(evidence: &Evidence, violations: &mut Vec<Violation>) {
             }
         }
     }
+}
+
+/// A subscriber has no admin API, so its end is its last request. A session with no interest is a standby,
+/// provided that another relay of the list has some.
+fn compare_with_request(
+    evidence: &Evidence,
+    relay: Node,
+    subscriber: usize,
+    period: &Range<Seconds>,
+) -> Option<String> {
+    let node = Node::Subscriber(subscriber);
+    let find_prefixes = |relay| {
+        let flows = list_flows(evidence, relay, node, period, |session| &session.outbound);
+        find_stable_value(&flows, |flow| {
+            BTreeSet::from_iter(flow.interest.iter().map(|entry| entry.prefix.clone()))
+        })
+    };
+    // A relay with too few samples may have any interest.
+    let may_be_active = |relay| {
+        find_prefixes(relay).is_none_or(|session| session.is_some_and(|prefixes| !prefixes.is_empty()))
+    };
+    let prefixes = find_prefixes(relay)??;
+    if prefixes.is_empty()
+        && evidence.plan.list_links(node).any(|(_, link)| may_be_active(Node::Relay(link.relay)))
+    {
+        return None;
+    }
+    let request = evidence.interests[subscriber].list_requests(period.clone()).next();
+    describe_difference(Some(Some(&prefixes)), Some(request.map(|request| &request.prefixes)))
 }
 
 /// Returns the times that are not shortly after an edit, a fault, or the start or end of a track.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use super::interest::Subscription;
-use super::physics::Physics;
+use super::physics::{Physics, is_other_source_selected};
 use super::{Evidence, RETENTION, Rule, SCHEDULING_TOLERANCE, Violation};
 use crate::history::Event;
 use crate::payload::FrameId;
@@ -38,14 +38,13 @@ pub fn check_losses(evidence: &Evidence, violations: &mut Vec<Violation>) {
             let mut undecodable_group = None;
             for index in required_frames.filter(|index| !delivery.received.contains_key(index)) {
                 let group = Some(index / delivery.group_frames);
-                if group != undecodable_group
-                    && physics.is_deliverable(subscription, FrameId { publication, index })
-                {
+                let frame = FrameId { publication, index };
+                if group != undecodable_group && physics.is_deliverable(subscription, frame) {
                     avoidable.push(index);
                 } else {
                     undecodable_group = group;
                 }
-                if !delivery.has_notice(index) {
+                if !delivery.has_notice(index, || is_other_source_selected(evidence, subscription, frame)) {
                     silent.push(index);
                 }
             }
@@ -108,14 +107,21 @@ impl<'a> Delivery<'a> {
     }
 
     /// Returns whether an event between the neighbouring received frames reports the loss of `index`.
-    fn has_notice(&self, index: usize) -> bool {
+    ///
+    /// A start at or before `index` cancels earlier notices. A later start is a notice only if the frame
+    /// `is_unselected`.
+    fn has_notice(&self, index: usize, is_unselected: impl Fn() -> bool) -> bool {
         let start = self.received.range(..index).next_back().map_or(0, |(_, &event_index)| event_index);
         let end = self
             .received
             .range(index..)
             .next()
             .map_or(self.subscription.events.len(), |(_, &event_index)| event_index);
-        self.list_events(start..end).any(|(time, event)| match event {
+        self.list_events(start..end).fold(false, |has_notice, (time, event)| match event {
+            Event::TrackStarted { group, frame, .. } => {
+                index < group * self.group_frames + frame && (has_notice || is_unselected())
+            }
+            _ if has_notice => true,
             Event::Gap { first_group, last_group, .. } => {
                 (*first_group..=*last_group).contains(&(index / self.group_frames))
             }

@@ -26,7 +26,7 @@ fn list_frame_errors<'a>(
 ) -> Vec<(Rule, &'a (Seconds, Event))> {
     let mut errors = Vec::new();
     let mut received = HashSet::new();
-    let mut previous_indices = HashMap::new();
+    let mut next_indices = HashMap::new();
     let mut newest_epoch_start = Seconds::NEG_INFINITY;
     for &entry in &subscription.events {
         let Event::Frame { group, frame: index_in_group, payload, .. } = entry.1 else { continue };
@@ -42,9 +42,11 @@ fn list_frame_errors<'a>(
             continue;
         };
         let record = &evidence.history.publications[frame.publication];
+        let next_index = next_indices.insert(frame.publication, frame.index + 1).unwrap_or(0);
         if !received.insert(frame) {
             errors.push((Rule::Duplicate, entry));
-        } else if previous_indices.insert(frame.publication, frame.index) > Some(frame.index)
+        } else if frame.index < next_index
+            || (frame.index > next_index && index_in_group > 0)
             || record.end_time.is_some_and(|end_time| end_time <= newest_epoch_start)
         {
             errors.push((Rule::OutOfOrder, entry));

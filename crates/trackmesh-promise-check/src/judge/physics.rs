@@ -41,7 +41,7 @@ impl<'a> Physics<'a> {
         !has_requested_skips
             && queue_delay <= MAX_QUEUE_DELAY
             && has_live_path(evidence, subscription, publisher, send_time, queue_delay)
-            && !is_other_source_selected(evidence, subscription, publisher, send_time)
+            && !is_other_source_selected(evidence, subscription, frame)
     }
 }
 
@@ -73,13 +73,10 @@ fn has_live_path(
         })
 }
 
-/// Returns whether the subscriber got a frame that another publisher sent at about `send_time`.
-fn is_other_source_selected(
-    evidence: &Evidence,
-    subscription: &Subscription,
-    publisher: usize,
-    send_time: Seconds,
-) -> bool {
+/// Returns whether the subscriber got a frame that another publisher sent at about the time of `frame`.
+pub fn is_other_source_selected(evidence: &Evidence, subscription: &Subscription, frame: FrameId) -> bool {
+    let publisher = evidence.get_publisher(frame);
+    let send_time = evidence.history.publications[frame.publication].frame_times[frame.index];
     subscription.list_frames().any(|(_, frame)| {
         evidence
             .history

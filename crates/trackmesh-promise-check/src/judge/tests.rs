@@ -339,6 +339,60 @@ fn excuses_unselected_source_only_if_subscribers_agree() {
 }
 
 #[test]
+fn accepts_late_start_as_notice_only_for_unselected_source() {
+    for (has_other_source, expected) in
+        [(true, &[][..]), (false, &[("P1", Rule::AvoidableLoss), ("P4", Rule::SilentLoss)])]
+    {
+        let mut fixture = Fixture::new(|plan| {
+            if has_other_source {
+                let publisher = plan.add_publisher(&[1]);
+                plan.add_publication(publisher, PATH, 0.0..5.0, FORMAT);
+            }
+        });
+        fixture.remove_frames(0, 0, 0.0..5.0);
+        fixture.add_event(5.0, "track_started", json!({"group": 5, "frame": 0}));
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn requires_gap_for_loss_after_second_track_started() {
+    for (start, expected) in [
+        (json!({"group": 11, "frame": 0}), &[][..]),
+        (json!({"group": 10, "frame": 1}), &[("P4", Rule::SilentLoss)]),
+    ] {
+        let mut fixture = Fixture::new(|plan| cut_link(plan, 5.0..20.0));
+        fixture.remove_frames(0, 0, 5.0..11.0);
+        fixture.add_event(6.0, "track_ended", json!({"reason": "lost"}));
+        fixture.add_event(11.0, "track_started", start);
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn rejects_frame_whose_group_lacks_its_predecessor() {
+    let mut fixture = Fixture::new(|plan| cut_link(plan, 5.0..20.0));
+    fixture.replace_with_gap(5..11);
+    fixture.add_frame(11.0, 0, 21);
+    fixture.assert_violations(&[("P1", Rule::OutOfOrder)]);
+}
+
+#[test]
+fn accepts_standby_session_only_beside_active_one() {
+    for (active_relays, expected) in
+        [(&[1][..], &[][..]), (&[0, 1], &[]), (&[], &[("P3", Rule::Disagreement)])]
+    {
+        let mut fixture = Fixture::new(|plan| _ = plan.add_link(Node::Subscriber(0), 0));
+        fixture.add_samples(|relay, _, sample| {
+            let mut session = Session { peer: Node::Subscriber(0).to_string(), ..Session::default() };
+            session.outbound.interest.extend(active_relays.contains(&relay).then(create_interest_entry));
+            sample.sessions.push(session);
+        });
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn rejects_lasting_disagreement_on_routes() {
     for (end_time, expected) in [(1.5, &[][..]), (END_TIME, &[("P3", Rule::Disagreement)])] {
         let mut fixture = Fixture::new(|_| {});

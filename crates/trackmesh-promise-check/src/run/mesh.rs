@@ -62,13 +62,13 @@ impl Mesh {
         for relay in 0..mesh.plan.relay_count {
             mesh.wait_until_ready(relay).await?;
             for (_, link) in mesh.plan.list_links(Node::Relay(relay)) {
-                mesh.wait_for_session(link.dialler, &[link.relay]).await?;
+                mesh.wait_for_session(link.dialler, link.relay).await?;
             }
         }
         Ok(mesh)
     }
 
-    /// Starts a client with `arguments`, and waits until a relay has its session.
+    /// Starts a client with `arguments`, and waits until its first relay has its session.
     pub async fn start_client(&mut self, node: Node, arguments: &str) -> Result<(ChildStdin, ChildStdout)> {
         let (addresses, relays): (Vec<_>, Vec<_>) = self
             .plan
@@ -79,7 +79,7 @@ impl Mesh {
         let mut child = self.launcher.spawn_command(&node.to_string(), &arguments, Stdio::piped())?;
         let pipes = child.stdin.take().zip(child.stdout.take()).expect("stdin and stdout are piped");
         self.processes.insert(node, Process::new(child, node, self.recorder.clone()));
-        self.wait_for_session(node, &relays).await?;
+        self.wait_for_session(node, relays[0]).await?;
         Ok(pipes)
     }
 
@@ -173,16 +173,12 @@ impl Mesh {
         wait_until(&format!("{} is ready", Node::Relay(relay)), async || Ok(admin.is_ready().await)).await
     }
 
-    /// Waits until one of `relays` has a session with `dialler`.
-    async fn wait_for_session(&self, dialler: Node, relays: &[usize]) -> Result<()> {
+    async fn wait_for_session(&self, dialler: Node, relay: usize) -> Result<()> {
         let has_session = async || {
-            let mut sessions = Vec::new();
-            for &relay in relays {
-                sessions.extend(self.relays[relay].admin.list_sessions().await?.unwrap_or_default());
-            }
+            let sessions = self.relays[relay].admin.list_sessions().await?.unwrap_or_default();
             Ok(sessions.iter().any(|session| session.peer == dialler.to_string()))
         };
-        wait_until(&format!("{dialler} is connected to one of the relays {relays:?}"), has_session).await
+        wait_until(&format!("{dialler} is connected to {}", Node::Relay(relay)), has_session).await
     }
 }
 

@@ -59,8 +59,13 @@ pub fn run_plan(plan: &Arc<Plan>, binary: &Path, output_directory: &Path) -> Res
 /// Connects all publishers and subscribers, and then starts the clock and their schedules.
 async fn start_clients(plan: &Arc<Plan>, mesh: &mut Mesh, recorder: &Recorder) -> Result<Tasks> {
     let mut publisher_pipes = Vec::new();
-    for index in 0..plan.publisher_count {
-        publisher_pipes.push(mesh.start_client(Node::Publisher(index), "pub --json").await?);
+    for (index, publisher) in plan.publishers.iter().enumerate() {
+        let flags = publisher
+            .source_priority
+            .map(|priority| format!("--source-priority {priority}"))
+            .unwrap_or_default();
+        publisher_pipes
+            .push(mesh.start_client(Node::Publisher(index), &format!("pub --json {flags}")).await?);
     }
     let mut subscriber_pipes = Vec::new();
     for (index, subscriber) in plan.subscribers.iter().enumerate() {
