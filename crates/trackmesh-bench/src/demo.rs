@@ -73,7 +73,11 @@ fn create_viewers(trace: &Trace) -> Vec<Client> {
         .collect();
     let regions = relays_by_region.into_iter();
     regions
-        .map(|(region, relays)| Client { id: format!("viewer-{region}"), relays: relays.clone() })
+        .map(|(region, relays)| Client {
+            id: format!("viewer-{region}"),
+            relays: relays.clone(),
+            max_lag: None,
+        })
         .collect()
 }
 
@@ -88,7 +92,7 @@ fn build_layout(shard: &Shard, first_viewer: usize) -> Layout {
     Layout {
         relays: relays.collect(),
         links: trace.links.iter().map(|link| (link.from, link.to)).collect(),
-        viewers: viewers.map(|Client { id, relays }| Viewer { name: id, relays }).collect(),
+        viewers: viewers.map(|Client { id, relays, .. }| Viewer { name: id, relays }).collect(),
     }
 }
 

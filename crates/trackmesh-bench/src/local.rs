@@ -95,7 +95,7 @@ pub(crate) async fn choose_start_time() -> Result<SystemTime> {
 fn count_descriptors(trace: &Trace, emulates_delay: bool) -> Vec<u64> {
     let mut counts = vec![1; trace.relays.len()];
     for client in trace.publishers.iter().chain(&trace.subscribers) {
-        counts[client.relays[0]] += 1;
+        counts[client.relays[0]] += client.relays.len() as u64;
     }
     for (link, conditions) in trace.links.iter().zip(list_link_conditions(trace, emulates_delay)) {
         counts[link.from] += conditions.map_or(0, |_| PROXY_DESCRIPTORS);

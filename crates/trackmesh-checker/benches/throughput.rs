@@ -39,9 +39,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let paths: Vec<&str> = publications.iter().map(|publication| &*publication.track).collect();
         subscriber.record_edit(0, &build_prefixes(paths.iter().copied().map(Arc::from).collect()));
         subscriber.record_event(0, Event::EditApplied { prefixes: &paths });
-        paths
-            .iter()
-            .for_each(|track| subscriber.record_event(0, Event::TrackStarted { track, epoch: 0, group: 0 }));
+        paths.iter().for_each(|track| {
+            subscriber.record_event(0, Event::TrackStarted { track, epoch: 0, group: 0, frame: 0 })
+        });
         subscribers.push((subscriber, publications));
     }
     let frame_count = (SUBSCRIBER_COUNT * TRACKS_PER_SUBSCRIBER) as u64 * FRAMES_PER_TRACK;

@@ -4,9 +4,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, RwLockRea
 
 use trackmesh_trace::{Action, Fault, InvalidEdit, Micros, Prefixes, SECOND, Trace, to_milliseconds};
 
-use crate::oracle::{Catalog, EditIndex, FaultState, Interval, Outages, Overloads, Topology};
+use crate::oracle::{Catalog, EditIndex, FaultState, Outages, Overloads, PathFaultCache, Sources, Topology};
 use crate::tolerance::*;
-use crate::violation::Shortfall;
 use crate::{PartialReport, ViolationKind};
 
 /// What follows from a trace and from the faults added to it. Clones share their state.
@@ -22,11 +21,16 @@ impl Checker {
         let faults: Vec<_> = trace.events.iter().filter_map(get_fault).collect();
         let topology = Topology::new(&trace);
         let longest_rtt = estimate_longest_rtt(&trace, &topology);
-        let catalog = Catalog::new(&trace, ORDER_TOLERANCE + longest_rtt);
+        let longest_link_rtt = trace.links.iter().map(|link| link.rtt).max().unwrap_or(0);
+        let min_uptime = CONVERGENCE_TIME + (RECOVERY_ROUND_TRIPS - 1) * longest_link_rtt + longest_rtt;
+        let catalog = Catalog::new(&trace);
         let edits = EditIndex::new(&trace);
         Self(Arc::new(Oracle {
             overloads: Overloads::new(&trace, &topology, &catalog, &edits, &faults),
-            outages: RwLock::new(Outages::new(&trace, &topology, faults)),
+            outages: RwLock::new(Outages::new(&trace, &topology, faults, min_uptime)),
+            sources: Sources::new(&trace),
+            path_faults: PathFaultCache::default(),
+            min_uptime,
             round_trips: vec![OnceLock::new(); trace.relays.len()],
             last_edits: (0..trace.subscribers.len())
                 .map(|index| Mutex::new(edits.get_last_edit(index)))
@@ -44,7 +48,13 @@ impl Checker {
     pub fn add_fault(&self, at: Micros, fault: Fault) {
         let mut outages = self.0.outages.write().unwrap_or_else(PoisonError::into_inner);
         outages.faults.push((at, fault));
-        *outages = Outages::new(&self.0.trace, &self.0.topology, std::mem::take(&mut outages.faults));
+        *outages = Outages::new(
+            &self.0.trace,
+            &self.0.topology,
+            std::mem::take(&mut outages.faults),
+            self.0.min_uptime,
+        );
+        self.0.path_faults.clear();
     }
 
     /// Returns the time from which the mesh must be at rest, so that its sessions agree (P3).
@@ -55,8 +65,9 @@ impl Checker {
     /// Returns how long to repeat sampling at rest while sessions disagree. Two ends are never
     /// sampled at one instant, and the routes of ended tracks keep expiring for one retention.
     pub fn get_agreement_timeout(&self) -> Micros {
-        let last_unpublish =
-            self.0.trace.events.iter().rfind(|event| matches!(event.action, Action::Unpublish { .. }));
+        let last_unpublish = self.0.trace.events.iter().rfind(|event| {
+            matches!(event.action, Action::Unpublish { .. } | Action::Fault(Fault::Publisher { .. }))
+        });
         let last_expiry = last_unpublish.map_or(0, |event| event.at + RETENTION + self.0.delay_allowance);
         last_expiry.saturating_sub(self.get_rest_time()) + DELIVERY_TIMEOUT
     }
@@ -96,8 +107,12 @@ pub(crate) struct Oracle {
     pub edits: EditIndex,
     /// Added to every timeout, for link delay.
     pub delay_allowance: Micros,
+    pub sources: Sources,
+    pub overloads: Overloads,
+    pub path_faults: PathFaultCache,
     outages: RwLock<Outages>,
-    overloads: Overloads,
+    /// The time for a handshake on one link and a fetch along a whole path.
+    min_uptime: Micros,
     /// For each relay, the round-trip time of the cheapest fault-free path to each other relay.
     round_trips: Vec<OnceLock<Box<[Micros]>>>,
     /// Each subscriber's last edit, from the trace or added while it runs.
@@ -113,17 +128,25 @@ impl Oracle {
         self.last_edits[subscriber].lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub fn get_delivery_timeout(&self) -> Micros {
+        DELIVERY_TIMEOUT + self.delay_allowance
+    }
+
+    /// Returns the time, not before the end of the trace, by which every removed prefix must have stopped.
+    pub fn get_stop_time(&self) -> Micros {
+        let edit_times = (0..self.last_edits.len()).map(|subscriber| self.lock_last_edit(subscriber).0);
+        (edit_times.max().unwrap_or(0) + self.get_delivery_timeout()).max(self.trace.end)
+    }
+
+    /// Returns the time by which the mesh must have recovered from its last fault.
+    pub fn get_recovery_time(&self) -> Option<Micros> {
+        self.read_outages()
+            .get_last_fault_time()
+            .map(|at| at.saturating_add(RECOVERY_TIMEOUT + self.delay_allowance))
+    }
+
     pub fn get_rest_time(&self) -> Micros {
-        let edit_deadlines =
-            (0..self.last_edits.len()).map(|subscriber| self.lock_last_edit(subscriber).0 + DELIVERY_TIMEOUT);
-        let fault_deadline =
-            self.read_outages().get_last_change_time().map(|at| at.saturating_add(RECOVERY_TIMEOUT));
-        edit_deadlines
-            .chain(fault_deadline)
-            .max()
-            .unwrap_or(0)
-            .saturating_add(self.delay_allowance)
-            .max(self.trace.end)
+        self.get_stop_time().max(self.get_recovery_time().unwrap_or(0))
     }
 
     /// Exceeds every tolerance, so that whatever is then missing needs an outage or an overload.
@@ -137,35 +160,6 @@ impl Oracle {
         }
         self.round_trips[relay].get_or_init(|| measure_round_trips(&self.trace, &self.topology, relay))
             [other_relay]
-    }
-
-    /// Returns whether the tolerances, an outage or an overload explain `shortfall`.
-    pub fn is_excused(&self, shortfall: &Shortfall) -> bool {
-        let Shortfall { kind, subscriber, publisher, first_due, last_due, until } = *shortfall;
-        let delay = until.saturating_sub(first_due).saturating_sub(self.delay_allowance);
-        if delay <= DELIVERY_TIMEOUT {
-            return true;
-        }
-        let outages = self.read_outages();
-        if delay <= RECOVERY_TIMEOUT
-            && outages.has_change_between(first_due.saturating_sub(RECOVERY_TIMEOUT), until)
-        {
-            return true;
-        }
-        let recovery_time = RECOVERY_TIMEOUT + self.delay_allowance;
-        let is_explained_by = |interval: &Interval, is_lossy: bool| {
-            let last_time = if is_lossy { until.min(last_due) } else { until };
-            interval.start.saturating_sub(DELIVERY_TIMEOUT + self.delay_allowance) <= first_due
-                && last_time <= interval.end.saturating_add(recovery_time)
-        };
-        let is_explained_by_outage = |outage: &Interval| {
-            is_explained_by(outage, (outage.end - outage.start).saturating_add(recovery_time) >= RETENTION)
-        };
-        let overloads =
-            publisher.map_or(&[][..], |publisher| self.overloads.get_intervals(subscriber, publisher));
-        overloads.iter().any(|overload| is_explained_by(overload, true))
-            // An outage is what the subscriber should have been told about.
-            || kind != ViolationKind::SilentStall && outages.list_outages(subscriber, publisher).iter().any(is_explained_by_outage)
     }
 }
 

@@ -5,8 +5,8 @@
 pub enum Event<'a> {
     /// The oldest outstanding edit is in force. `prefixes` may be in any order.
     EditApplied { prefixes: &'a [&'a str] },
-    /// Delivery begins with frame 0 of `group`, or with a gap that starts at `group`.
-    TrackStarted { track: &'a str, epoch: u64, group: u64 },
+    /// Delivery begins with index `frame` of `group`, or with a gap that starts at `group`.
+    TrackStarted { track: &'a str, epoch: u64, group: u64, frame: u64 },
     /// Frame `index` of `group`.
     Frame { track: &'a str, epoch: u64, group: u64, index: u64, payload: &'a [u8] },
     /// An inclusive range of groups was lost in whole or in part.
@@ -15,6 +15,10 @@ pub enum Event<'a> {
     TrackInterrupted { track: &'a str, epoch: u64 },
     /// Delivery is over.
     TrackEnded { track: &'a str, epoch: u64, reason: EndReason },
+    /// The epoch is never delivered.
+    TrackSkipped { track: &'a str, epoch: u64 },
+    /// Tracks below `prefix` may have been missed, and cannot be named.
+    PrefixGap { prefix: &'a str },
     /// The subscriber has stopped permanently, because its relay refused it.
     Refused { reason: &'a str },
 }

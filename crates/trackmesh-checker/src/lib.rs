@@ -9,6 +9,7 @@
 
 mod checker;
 mod event;
+mod excuse;
 mod histogram;
 mod mesh;
 mod oracle;
@@ -22,7 +23,8 @@ pub use event::{EndReason, Event};
 pub use histogram::Distribution;
 pub use mesh::{AdminError, Endpoint, LinkInterval, MeshChecker, MonitoredLink, RestartSummary, Sample};
 pub use report::{
-    BlackScreen, FaultSummary, PartialReport, RelayUsage, Report, SecondSummary, ViolationSummary,
+    BackupTimes, BlackScreen, FaultSummary, PartialReport, RelayUsage, Report, SecondSummary,
+    ViolationSummary,
 };
 pub use subscriber::SubscriberChecker;
 pub use violation::{Promise, ViolationKind};

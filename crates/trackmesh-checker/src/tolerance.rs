@@ -5,10 +5,15 @@ use trackmesh_trace::{MILLISECOND, Micros, SECOND};
 /// How long a frame, a marker or the stop of a removed prefix may be outstanding without a fault.
 /// It is the bound that P3 states for an edit to reach the origin.
 pub(crate) const DELIVERY_TIMEOUT: Micros = 2 * SECOND;
-/// The same near a fault. L4 bounds close timeout + redial + convergence by half of retention.
+/// The same near a fault on the path. L4 bounds close timeout + redial + convergence by half of retention.
 pub(crate) const RECOVERY_TIMEOUT: Micros = RETENTION / 2;
-/// How long a publisher keeps a frame. An outage that ends, recovery included, within this time
-/// excuses no loss.
+/// How long a frame may be overdue before the subscriber is told, or gets another source.
+pub(crate) const NOTICE_TIMEOUT: Micros = 3 * SECOND;
+/// How long routes and interest take to spread, apart from link delay.
+pub(crate) const CONVERGENCE_TIME: Micros = 500 * MILLISECOND;
+/// From the end of a break to the fetch of what it held back: a redial interval and convergence.
+pub(crate) const RECONNECT_TIMEOUT: Micros = SECOND + CONVERGENCE_TIME;
+/// How long a publisher keeps a frame.
 pub(crate) const RETENTION: Micros = 10 * SECOND;
 /// Round trips that are added to each timeout on a mesh with link delay: TCP, TLS, edit and fetch.
 pub(crate) const RECOVERY_ROUND_TRIPS: u64 = 4;

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize, Serializer};
 use trackmesh_trace::Micros;
 
+use crate::checker::Oracle;
+use crate::oracle::Interval;
 use crate::tolerance::RETENTION;
 
 const MAX_EXAMPLES_PER_KIND: usize = 5;
@@ -56,10 +58,17 @@ define_kinds! {
     DuplicateFrame => [P1, P4],
     /// Frames were skipped without a gap notice.
     SkippedFrames => [P1, P4],
-    /// An event is outside the span from a track's start to its end, or two such spans overlap.
+    /// An event is outside the span from a track's start to its end, two such spans overlap, a finished
+    /// or skipped epoch is named again, or an ended epoch follows a later one.
     EventOutOfOrder => [P1],
     /// A gap notice for groups that a live path with enough capacity could have carried.
     NeedlessGap => [P1],
+    /// A prefix gap before any fault.
+    NeedlessPrefixGap => [P1],
+    /// A source was delivered in place of a higher one that was live and had a path.
+    WrongSource => [P1],
+    /// Of two sources that began together, each was preferred to the other.
+    SourceDisagreement => [P1],
     /// A covered track never started.
     MissingTrack => [P1],
     /// A track started at a later group than required.
@@ -90,6 +99,8 @@ define_kinds! {
     StaleInterest => [P3, P6],
     /// A track stalled and the subscriber was not told.
     SilentStall => [P4],
+    /// A covered track never started, and no notice names it or its prefix.
+    UnreportedTrack => [P4],
     /// A gap notice names a group that was delivered or not published, or omits a lost one.
     InexactGap => [P4],
     /// An invalid edit did not close its session with the matching reason.
@@ -98,7 +109,7 @@ define_kinds! {
     OutsideInterest => [P6],
     /// A relay requests one origin's tracks from two neighbours at rest.
     DuplicateUpstream => [P6],
-    /// A relay received bytes that it had, before any fault or path change.
+    /// A relay received bytes that it had, with no fault on its paths and no path change.
     DuplicateBytes => [P6],
 }
 
@@ -108,13 +119,35 @@ pub(crate) struct Shortfall {
     pub kind: ViolationKind,
     pub subscriber: usize,
     /// `None` if only the subscriber's own relay is involved.
-    pub publisher: Option<usize>,
+    pub publication: Option<usize>,
     /// When the first missing item was due.
     pub first_due: Micros,
     /// When the last missing item was due.
     pub last_due: Micros,
     /// The time at which the items were still missing; `Micros::MAX` if they never arrive.
     pub until: Micros,
+    /// If another source took over, the time up to which a fault must justify that.
+    pub switched_at: Option<Micros>,
+}
+
+impl Shortfall {
+    /// Returns a shortfall of items that never arrive.
+    pub fn new(kind: ViolationKind, subscriber: usize, publication: Option<usize>, due: Interval) -> Self {
+        Self {
+            kind,
+            subscriber,
+            publication,
+            first_due: due.start,
+            last_due: due.end,
+            until: Micros::MAX,
+            switched_at: None,
+        }
+    }
+
+    /// Returns the part of the shortfall that is known at `until`.
+    pub fn end_at(self, until: Micros) -> Self {
+        Self { until, switched_at: self.switched_at.map(|at| at.min(until)), ..self }
+    }
 }
 
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -138,16 +171,25 @@ impl Violations {
 
     /// Counts `shortfall`, and keeps its times for [`Self::remove_excused`]. Similar shortfalls
     /// share the smallest time span that contains them all, which is never easier to excuse.
-    pub fn record_shortfall(&mut self, shortfall: Shortfall, describe: impl FnOnce() -> String) {
+    pub fn record_shortfall(
+        &mut self,
+        oracle: &Oracle,
+        shortfall: Shortfall,
+        describe: impl FnOnce() -> String,
+    ) {
         self.count_violation(shortfall.kind, Some(shortfall), describe);
-        let get_key =
-            |entry: &Shortfall| (entry.kind, entry.subscriber, entry.publisher, entry.first_due / RETENTION);
+        let get_key = |entry: &Shortfall| {
+            let source =
+                entry.publication.map(|index| oracle.sources.get_source(&oracle.trace.publications[index]));
+            (entry.kind, entry.subscriber, source, entry.first_due / RETENTION, entry.switched_at.is_some())
+        };
         if let Some((span, count)) =
             self.shortfalls.iter_mut().find(|(span, _)| get_key(span) == get_key(&shortfall))
         {
             span.first_due = span.first_due.min(shortfall.first_due);
             span.last_due = span.last_due.max(shortfall.last_due);
             span.until = span.until.max(shortfall.until);
+            span.switched_at = span.switched_at.max(shortfall.switched_at);
             *count += 1;
         } else if self.shortfalls.len() < MAX_SHORTFALLS {
             self.shortfalls.push((shortfall, 1));

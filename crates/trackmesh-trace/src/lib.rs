@@ -28,4 +28,4 @@ mod writer;
 
 pub use error::{RecordError, TraceError};
 pub use model::*;
-pub use publication::{FrameFormat, Publication, identify_payload};
+pub use publication::{DEFAULT_PRIORITY, FrameFormat, Publication, identify_payload};

@@ -77,6 +77,8 @@ pub struct Client {
     pub id: String,
     /// The relay to connect to, followed by fallbacks. Never empty.
     pub relays: Vec<usize>,
+    /// The lag at which a subscriber asks to skip to the newest group.
+    pub max_lag: Option<Micros>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -97,7 +99,7 @@ pub enum Action {
     InvalidEdit(Box<InvalidEdit>),
     /// Gives the relay a new certificate and makes it reload.
     RotateCertificate { relay: usize },
-    /// Changes the topology.
+    /// Changes the topology, or stops a publisher.
     Fault(Fault),
 }
 
@@ -141,4 +143,17 @@ pub enum Fault {
     /// Imposed by another tool, and healed no later than `until`: `relays`, and the clients whose
     /// first relay is among them, are separated from all others.
     Partition { relays: Box<[usize]>, until: Micros },
+    /// A signal to the publisher's process with this [`Publication::process`] number.
+    Publisher { publisher: usize, process: usize, kind: PublisherFault },
+}
+
+/// What happens to a publisher's process.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum PublisherFault {
+    /// Its connections close, and its tracks get no end.
+    Kill,
+    /// Its connections stay open and silent.
+    Pause,
+    /// It writes the frames that became due during the pause, and continues.
+    Resume,
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde_json::Number;
 
 use crate::error::check_range;
-use crate::{MILLISECOND, Micros, RecordError, SECOND, to_milliseconds};
+use crate::{DEFAULT_PRIORITY, MILLISECOND, Micros, RecordError, SECOND, to_milliseconds};
 
 /// 30 days. A larger `at_ms` is probably a Unix time.
 const MAX_TIME: Micros = 30 * 86_400 * SECOND;
@@ -25,6 +25,10 @@ pub(crate) fn parse_integer(
             Err(RecordError::from_value(field, format_args!("{number}"), expected))
         }
     }
+}
+
+pub(crate) fn parse_priority(field: &'static str, number: Option<Number>) -> Result<u8, RecordError> {
+    Ok(parse_integer(field, number.unwrap_or(DEFAULT_PRIORITY.into()), 0..=u8::MAX.into())? as u8)
 }
 
 pub(crate) fn parse_float(

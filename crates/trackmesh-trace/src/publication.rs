@@ -1,11 +1,14 @@
 //! The frame schedule and the payloads of one epoch of a track.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{Micros, SECOND};
 
 /// A payload starts with the publication index and the frame number, each a little-endian `u32`.
 pub(crate) const PAYLOAD_HEADER_BYTES: usize = 8;
+/// The `priority` and the `source_priority` of a `publish` record that omits them.
+pub const DEFAULT_PRIORITY: u8 = 128;
 
 /// The rate and sizes of a track's frames.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,31 +26,55 @@ pub struct Publication {
     /// The index in [`crate::Trace::publications`].
     pub index: usize,
     pub publisher: usize,
+    /// The number of times that the publisher was killed before `start`.
+    pub process: usize,
     pub track: Arc<str>,
     pub format: FrameFormat,
+    /// A congested link serves higher priorities first.
+    pub priority: u8,
+    /// The publications of one process with one `source_priority` are one source.
+    pub source_priority: u8,
     pub start: Micros,
-    /// The time of the `unpublish` event, or the end of the trace.
+    /// The time of the `unpublish` event, the time since which the process does not run, or the end of the trace.
     pub end: Micros,
     /// Counts frame 0 and every later frame that is scheduled before `end`.
     pub frame_count: u64,
+    /// The pauses of the process between `start` and `end`, in ascending time.
+    pub pauses: Vec<Range<Micros>>,
 }
 
 impl Publication {
-    /// Returns the scheduled time of frame `frame_number`, rounded to a microsecond.
-    #[inline]
-    pub fn get_frame_time(&self, frame_number: u64) -> Micros {
-        self.start.saturating_add((frame_number as f64 * SECOND as f64 / self.format.fps + 0.5) as Micros)
+    /// Returns a publication with default priorities, which is not yet in a trace.
+    pub(crate) fn new(publisher: usize, track: Arc<str>, format: FrameFormat) -> Self {
+        let (index, process, start, end, frame_count, pauses) = Default::default();
+        let [priority, source_priority] = [DEFAULT_PRIORITY; 2];
+        Self {
+            index,
+            publisher,
+            process,
+            track,
+            format,
+            priority,
+            source_priority,
+            start,
+            end,
+            frame_count,
+            pauses,
+        }
     }
 
-    /// Returns the number of frames that are scheduled at or before `now`.
+    /// Returns when frame `frame_number` is written: on schedule, or at the end of a pause.
+    #[inline]
+    pub fn get_frame_time(&self, frame_number: u64) -> Micros {
+        let defer_time = |time, pause: &Range<Micros>| if pause.contains(&time) { pause.end } else { time };
+        self.pauses.iter().fold(self.get_scheduled_time(frame_number), defer_time)
+    }
+
+    /// Returns the number of frames that are written at or before `now`.
     pub fn count_frames_due(&self, now: Micros) -> u64 {
-        let elapsed_seconds = now.saturating_sub(self.start) as f64 / SECOND as f64;
-        // The estimate is never too high; the loop makes it consistent with `get_frame_time`.
-        let mut count = ((elapsed_seconds * self.format.fps) as u64).min(self.frame_count);
-        while count < self.frame_count && self.get_frame_time(count) <= now {
-            count += 1;
-        }
-        count
+        let rewind_limit =
+            |limit, pause: &Range<Micros>| if limit <= pause.end { pause.start.min(limit) } else { limit };
+        self.count_frames_before(self.pauses.iter().rfold(now.saturating_add(1), rewind_limit))
     }
 
     pub fn is_group_start(&self, frame_number: u64) -> bool {
@@ -104,7 +131,23 @@ impl Publication {
     pub(crate) fn set_end(&mut self, end: Micros) {
         self.end = end;
         self.frame_count = u64::from(u32::MAX);
-        self.frame_count = self.count_frames_due(end.saturating_sub(1)).max(1);
+        self.frame_count = self.count_frames_before(end).max(1);
+    }
+
+    /// Rounds to a microsecond.
+    #[inline]
+    fn get_scheduled_time(&self, frame_number: u64) -> Micros {
+        self.start.saturating_add((frame_number as f64 * SECOND as f64 / self.format.fps + 0.5) as Micros)
+    }
+
+    fn count_frames_before(&self, limit: Micros) -> u64 {
+        let elapsed_seconds = limit.saturating_sub(self.start) as f64 / SECOND as f64;
+        // The estimate is never too high; the loop makes it consistent with `get_scheduled_time`.
+        let mut count = ((elapsed_seconds * self.format.fps) as u64).min(self.frame_count);
+        while count < self.frame_count && self.get_scheduled_time(count) < limit {
+            count += 1;
+        }
+        count
     }
 }
 

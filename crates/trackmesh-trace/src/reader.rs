@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::builder::TraceBuilder;
 use crate::error::truncate_text;
-use crate::number::{parse_float, parse_integer, parse_time};
+use crate::number::{parse_float, parse_integer, parse_priority, parse_time};
 use crate::path::{build_prefixes, normalize_path};
 use crate::publication::PAYLOAD_HEADER_BYTES;
 use crate::record::{Record, RecordType};
@@ -170,7 +170,13 @@ impl Reader {
     }
 
     fn add_client(&mut self, record: Record) -> Result<(), RecordError> {
-        let client = Client { id: require!(record.id), relays: self.get_relays(&require!(record.relays))? };
+        let max_lag_ms = record.max_lag_ms.filter(|_| record.record_type == RecordType::Subscriber);
+        let max_lag_ms = max_lag_ms.map(|number| parse_float("max_lag_ms", number, 1.0..=1e9)).transpose()?;
+        let client = Client {
+            id: require!(record.id),
+            relays: self.get_relays(&require!(record.relays))?,
+            max_lag: max_lag_ms.map(|max_lag_ms| (max_lag_ms * MILLISECOND as f64).round() as Micros),
+        };
         if !(1..=255).contains(&client.id.len()) {
             return Err(RecordError::from_value("id", client.id, "1 to 255 bytes"));
         }
@@ -196,6 +202,11 @@ impl Reader {
                 self.builder.add_action(self.now, Action::Interest { subscriber, prefixes });
             }
             RecordType::End => self.has_ended = true,
+            RecordType::Kill | RecordType::Restart | RecordType::Pause | RecordType::Resume
+                if record.relay.is_none() && record.publisher.is_some() =>
+            {
+                self.add_publisher_event(record)?
+            }
             _ => self.add_relay_event(record)?,
         }
         Ok(())
@@ -217,9 +228,26 @@ impl Reader {
                 frame_bytes: parse_integer("frame_bytes", frame_bytes, FRAME_BYTES_RANGE)? as usize,
                 keyframe_bytes: parse_integer("keyframe_bytes", keyframe_bytes, FRAME_BYTES_RANGE)? as usize,
             };
-            self.builder.publish_track(self.now, publisher, track, format);
+            let publication = Publication {
+                priority: parse_priority("priority", record.priority)?,
+                source_priority: parse_priority("source_priority", record.source_priority)?,
+                ..Publication::new(publisher, track, format)
+            };
+            self.builder.publish_track(self.now, publication);
         } else if !self.builder.unpublish_track(self.now, publisher, track.clone()) {
             return Err(RecordError::from_value("track", track, "a track that `publisher` has published"));
+        }
+        Ok(())
+    }
+
+    fn add_publisher_event(&mut self, record: Record) -> Result<(), RecordError> {
+        let publisher = self.publisher_ids.get_index("publisher", &require!(record.publisher))?;
+        let (builder, now) = (&mut self.builder, self.now);
+        match record.record_type {
+            RecordType::Kill => builder.add_publisher_fault(now, publisher, PublisherFault::Kill),
+            RecordType::Pause => builder.add_publisher_fault(now, publisher, PublisherFault::Pause),
+            RecordType::Resume => builder.add_publisher_fault(now, publisher, PublisherFault::Resume),
+            _ => builder.restart_publisher(now, publisher),
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ impl Trace {
         });
         let encode_client = |record_type, client: &Client| Record {
             id: Some(client.id.clone()),
+            max_lag_ms: client.max_lag.and_then(encode_time),
             ..self.encode_relays(record_type, &client.relays)
         };
         let records =
@@ -67,6 +68,8 @@ impl Trace {
                     group_frames: Some(group_frames.into()),
                     frame_bytes: Some(frame_bytes.into()),
                     keyframe_bytes: (keyframe_bytes != frame_bytes).then_some(keyframe_bytes.into()),
+                    priority: encode_priority(publication.priority),
+                    source_priority: encode_priority(publication.source_priority),
                     ..encode_track(RecordType::Publish, publication)
                 }
             }
@@ -103,6 +106,14 @@ impl Trace {
             Fault::Heal { link } => self.encode_link_ends(RecordType::Heal, &self.links[link]),
             Fault::PowerLoss { ref relays, until } => encode_window(RecordType::PowerLoss, relays, until),
             Fault::Partition { ref relays, until } => encode_window(RecordType::Partition, relays, until),
+            Fault::Publisher { publisher, kind, .. } => Record {
+                publisher: Some(self.publishers[publisher].id.clone()),
+                ..create_record(match kind {
+                    PublisherFault::Kill => RecordType::Kill,
+                    PublisherFault::Pause => RecordType::Pause,
+                    PublisherFault::Resume => RecordType::Resume,
+                })
+            },
         }
     }
 
@@ -127,6 +138,10 @@ fn create_record(record_type: RecordType) -> Record {
 
 fn encode_paths(paths: &[Arc<str>]) -> Option<Vec<String>> {
     Some(paths.iter().map(|path| String::from(&**path)).collect())
+}
+
+fn encode_priority(priority: u8) -> Option<Number> {
+    (priority != DEFAULT_PRIORITY).then_some(priority.into())
 }
 
 fn encode_time(time: Micros) -> Option<Number> {

@@ -9,7 +9,7 @@ const DECLARATIONS: &str = r#"{"type":"relay","id":"r1","region":"eu","transit_c
 {"type":"relay","id":"r2","region":"us","comment":"declared after its link"}
 {"type":"publisher","id":"p1","relays":["r1"]}
 {"type":"publisher","id":"p2","relays":["r2"]}
-{"type":"subscriber","id":"s1","relays":["r2","r1"]}
+{"type":"subscriber","id":"s1","relays":["r2","r1"],"max_lag_ms":500}
 "#;
 
 fn create_text(events: &str) -> String {
@@ -33,7 +33,7 @@ fn parse_publication(format: &str) -> Publication {
 #[test]
 fn round_trips_every_record_type() {
     let trace = parse_events(
-        r#"{"at_ms":0.25,"type":"publish","publisher":"p1","track":"/a \"b\"","fps":29.97,"group_frames":30.0,"frame_bytes":48,"keyframe_bytes":999}
+        r#"{"at_ms":0.25,"type":"publish","publisher":"p1","track":"/a \"b\"","fps":29.97,"group_frames":30.0,"frame_bytes":48,"keyframe_bytes":999,"priority":0,"source_priority":255}
         {"at_ms":1,"type":"interest","subscriber":"s1","prefixes":[]}
         {"at_ms":2,"type":"unpublish","publisher":"p1","track":"/a \"b\""}
         {"at_ms":3,"type":"invalid_edit","relay":"r1","add":["/a","/a/b"]}
@@ -45,10 +45,15 @@ fn round_trips_every_record_type() {
         {"at_ms":6,"type":"kill","relay":"r1"}
         {"at_ms":7,"type":"cut","from":"r1","to":"r2"}
         {"at_ms":7,"type":"heal","from":"r2","to":"r1"}
+        {"at_ms":7,"type":"pause","publisher":"p1"}
+        {"at_ms":7,"type":"resume","publisher":"p1"}
+        {"at_ms":7,"type":"kill","publisher":"p1"}
         {"at_ms":8,"type":"partition","region":"us","until_ms":9}
         {"at_ms":9,"type":"power_loss","relays":["r2"],"until_ms":10}"#,
     );
-    assert_eq!((trace.events.len(), trace.events[0].at), (14, 250));
+    assert_eq!((trace.events.len(), trace.events[0].at), (17, 250));
+    let Publication { priority, source_priority, .. } = trace.publications[0];
+    assert_eq!((priority, source_priority, trace.subscribers[0].max_lag), (0, 255, Some(500 * MILLISECOND)));
     assert_eq!((trace.links[0].from, trace.links[0].cost, trace.links[0].rtt), (1, 10, 500));
     let mut text = Vec::new();
     trace.write(&mut text).unwrap();
@@ -86,6 +91,53 @@ fn republishing_ends_only_epoch_of_same_publisher() {
     assert_eq!(trace.events[2].action, Action::Unpublish { publication: 0 });
 }
 
+/// Returns the trace of `p1`'s events, which publish at 10 fps.
+fn parse_publisher_events(events: &[(u64, &str)]) -> Trace {
+    let format = r#""fps":10,"group_frames":5,"frame_bytes":48"#;
+    let create_event =
+        |(at_ms, name): &(u64, &str)| create_publish(*at_ms, "p1", format).replacen("publish", name, 1);
+    parse_events(&events.iter().map(create_event).collect::<String>())
+}
+
+/// Returns the process, the start in seconds and the frame count of each publication.
+fn list_epochs(trace: &Trace) -> Vec<(usize, u64, u64)> {
+    trace.publications.iter().map(|epoch| (epoch.process, epoch.start / SECOND, epoch.frame_count)).collect()
+}
+
+#[test]
+fn starts_new_process_at_restart_or_publish_after_kill() {
+    for name in ["restart", "publish"] {
+        let trace = parse_publisher_events(&[
+            (0, "publish"),
+            (1_000, "kill"),
+            (2_000, "kill"),
+            (3_000, name),
+            (5_000, "restart"),
+            (9_000, "pause"),
+        ]);
+        assert_eq!(list_epochs(&trace), [(0, 0, 10), (1, 3, 20), (2, 5, 40)]);
+    }
+}
+
+#[test]
+fn defers_frames_and_events_of_paused_publisher() {
+    let trace = parse_publisher_events(&[
+        (0, "publish"),
+        (1_000, "pause"),
+        (2_000, "publish"),
+        (3_000, "resume"),
+        (4_000, "pause"),
+        (9_000, "kill"),
+    ]);
+    assert_eq!(list_epochs(&trace), [(0, 0, 30), (0, 3, 10)]);
+    let epoch = &trace.publications[0];
+    assert_eq!([9, 10, 29].map(|frame| epoch.get_frame_time(frame) / MILLISECOND), [900, 3_000, 3_000]);
+    assert_eq!(
+        [0, SECOND, 3 * SECOND - 1, 3 * SECOND].map(|now| epoch.count_frames_due(now)),
+        [1, 10, 10, 30]
+    );
+}
+
 #[test]
 fn keeps_only_applicable_faults() {
     let events = ["resume", "restart", "kill", "kill", "pause", "rotate_certificate", "restart"];
@@ -110,6 +162,9 @@ fn names_line_and_value_of_invalid_record() {
             r#"line 7: `cost`: invalid type: string "ten""#,
         ),
         (r#"{"type":"subscriber","id":"s2","relays":[]}"#, "line 7: `relays` is []"),
+        (r#"{"type":"subscriber","id":"s2","relays":["r1"],"max_lag_ms":0}"#, "line 7: `max_lag_ms` is 0"),
+        (r#"{"at_ms":0,"type":"kill","publisher":"r1"}"#, r#"line 7: `publisher` is "r1""#),
+        (&publish(r#""fps":1,"group_frames":1,"frame_bytes":8,"priority":256"#), "line 7: `priority` is 256"),
         (r#"{"at_ms":0,"type":"explode"}"#, "line 7: `type`: unknown variant `explode`"),
         (r#"{"at_ms":0,"type":"kill""#, "line 7: invalid JSON"),
         (r#"{"type":"kill","relay":"r1"}"#, "line 7: field `at_ms` is missing"),

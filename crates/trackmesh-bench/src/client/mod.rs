@@ -1,23 +1,27 @@
 //! The publishers and subscribers of one shard, and the thread that issues their events.
 
+mod process;
 mod publisher;
 mod subscriber;
 
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::sync::{Arc, mpsc as blocking};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use process::EmulatedProcess;
 use publisher::{PublisherCommand, PublisherTask};
 use rustc_hash::FxHashMap;
 use subscriber::{SubscriberCommand, SubscriberTask, send_invalid_edit};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use trackmesh::{ClientOptions, Publisher, Subscriber};
 use trackmesh_checker::{PartialReport, SubscriberChecker};
-use trackmesh_trace::{Action, Client, Event, InvalidEdit, Micros, Trace};
+use trackmesh_trace::{Action, Client, Event, Fault, InvalidEdit, Micros, Trace};
 
 use crate::clock::TraceClock;
 use crate::pool::RuntimePool;
@@ -31,11 +35,15 @@ pub(crate) struct ConnectedClients {
     subscribers: Vec<(Connection<Subscriber>, SubscriberChecker)>,
     /// Publishers have their own threads, so that a burst of frames delays no subscriber.
     pools: [RuntimePool; 2],
+    processes: FxHashMap<ProcessId, EmulatedProcess>,
 }
 
-/// A client with its index in the trace, and the runtime that drives its session.
+/// A client's index in the trace, and the number of its process.
+type ProcessId = (usize, usize);
+
+/// A client, and the runtime that drives its sessions.
 struct Connection<C> {
-    index: usize,
+    id: ProcessId,
     client: C,
     runtime: Handle,
 }
@@ -52,31 +60,66 @@ pub(crate) struct RunningClients {
 /// The command queues of the local clients. The trace's events bound them.
 #[derive(Default)]
 struct Dispatcher {
-    publishers: FxHashMap<usize, UnboundedSender<PublisherCommand>>,
+    publishers: FxHashMap<ProcessId, UnboundedSender<PublisherCommand>>,
+    /// The publishers that have a fault in the trace.
+    processes: FxHashMap<ProcessId, EmulatedProcess>,
     subscribers: FxHashMap<usize, UnboundedSender<SubscriberCommand>>,
 }
 
 impl ConnectedClients {
+    /// Connects the clients whose first relay is in `shard`. A publisher's later processes connect too, and
+    /// are idle until their first track.
     pub async fn connect(shard: &Shard) -> Result<Self> {
-        let (publishers, publisher_pool) =
-            connect_clients(shard, "publisher", &shard.trace.publishers, Publisher::connect).await?;
-        let (subscribers, subscriber_pool) =
-            connect_clients(shard, "subscriber", &shard.trace.subscribers, Subscriber::connect).await?;
+        let trace = &*shard.trace;
+        let is_local = |client: &Client| shard.has_relay(client.relays[0]);
+        let mut processes = FxHashMap::default();
+        for event in &trace.events {
+            if let Action::Fault(Fault::Publisher { publisher, process, .. }) = event.action
+                && is_local(&trace.publishers[publisher])
+                && let Entry::Vacant(entry) = processes.entry((publisher, process))
+            {
+                entry.insert(EmulatedProcess::start()?);
+            }
+        }
+        let mut pools = ["publisher", "subscriber"].map(|role| RuntimePool::new(role, shard.thread_count));
+
+        let first_processes = (0..trace.publishers.len()).map(|index| (index, 0));
+        let ids: BTreeSet<ProcessId> = first_processes
+            .chain((0..trace.publications.len()).map(|index| get_process_id(trace, index)))
+            .collect();
+        let runtimes =
+            ids.into_iter().filter(|id| is_local(&trace.publishers[id.0])).map(|id| {
+                match processes.get(&id) {
+                    Some(process) => Ok((id, process.runtime.clone())),
+                    None => Ok((id, pools[0].select_runtime()?)),
+                }
+            });
+        let runtimes = runtimes.collect::<Result<_>>()?;
+        let publishers =
+            connect_clients(shard, "publisher", &trace.publishers, runtimes, Publisher::connect).await?;
+
+        let indexes = (0..trace.subscribers.len()).filter(|index| is_local(&trace.subscribers[*index]));
+        let runtimes =
+            indexes.map(|index| Ok(((index, 0), pools[1].select_runtime()?))).collect::<Result<_>>()?;
+        let subscribers =
+            connect_clients(shard, "subscriber", &trace.subscribers, runtimes, Subscriber::connect).await?;
         let subscribers = subscribers.into_iter().map(|connection| {
-            let checker = SubscriberChecker::new(&shard.checker, connection.index);
+            let checker = SubscriberChecker::new(&shard.checker, connection.id.0);
             (connection, checker)
         });
-        Ok(Self { publishers, subscribers: subscribers.collect(), pools: [publisher_pool, subscriber_pool] })
+        Ok(Self { publishers, subscribers: subscribers.collect(), pools, processes })
     }
 
     pub fn start(self, shard: &Shard, clock: TraceClock) -> Result<RunningClients> {
-        let (mut dispatcher, mut tasks) = (Dispatcher::default(), JoinSet::new());
-        for Connection { index, client, runtime } in self.publishers {
+        let mut dispatcher = Dispatcher { processes: self.processes, ..Dispatcher::default() };
+        let mut tasks = JoinSet::new();
+        for Connection { id, client, runtime } in self.publishers {
             let (sender, commands) = unbounded_channel();
-            dispatcher.publishers.insert(index, sender);
-            tasks.spawn_on(PublisherTask::new(client, shard.trace.clone(), clock).run(commands), &runtime);
+            dispatcher.publishers.insert(id, sender);
+            let task = PublisherTask::new(client, shard.trace.clone(), clock, shard.progress.clone());
+            tasks.spawn_on(task.run(commands).map_ok(|()| PartialReport::default()), &runtime);
         }
-        for (Connection { index, client, runtime }, checker) in self.subscribers {
+        for (Connection { id: (index, _), client, runtime }, checker) in self.subscribers {
             let (sender, commands) = unbounded_channel();
             dispatcher.subscribers.insert(index, sender);
             let task = SubscriberTask::new(client, checker, clock, shard.progress.clone());
@@ -90,29 +133,32 @@ impl ConnectedClients {
     }
 }
 
-/// Connects those of `clients` whose first relay is in the shard, on a new pool of threads.
+fn get_process_id(trace: &Trace, publication: usize) -> ProcessId {
+    (trace.publications[publication].publisher, trace.publications[publication].process)
+}
+
+/// Connects one of `clients` on each of `runtimes`.
 async fn connect_clients<C: Send + 'static, F>(
     shard: &Shard,
     role: &str,
     clients: &[Client],
+    runtimes: Vec<(ProcessId, Handle)>,
     connect: fn(Vec<String>, ClientOptions) -> F,
-) -> Result<(Vec<Connection<C>>, RuntimePool)>
+) -> Result<Vec<Connection<C>>>
 where
     F: Future<Output = Result<C, trackmesh::Error>> + Send + 'static,
 {
-    let indexes =
-        Vec::from_iter((0..clients.len()).filter(|index| shard.has_relay(clients[*index].relays[0])));
-    let mut pool = RuntimePool::new(role, shard.thread_count);
-    let runtimes = indexes.iter().map(|_| pool.select_runtime()).collect::<Result<Vec<_>>>()?;
     let options = &shard.credentials.build_client_options()?;
-    let connections = stream::iter(indexes.into_iter().zip(runtimes)).map(|(index, runtime)| async move {
-        let Client { id, relays } = &clients[index];
+    let connections = stream::iter(runtimes).map(|(id, runtime)| async move {
+        let Client { id: name, relays, max_lag } = &clients[id.0];
         let addresses = relays.iter().map(|relay| shard.locations[*relay].address.to_string()).collect();
-        let client = runtime.spawn(connect(addresses, options.clone().with_name(id)));
-        let client = client.await?.with_context(|| format!("{role} {id:?} cannot connect"))?;
-        anyhow::Ok(Connection { index, client, runtime })
+        let mut options = options.clone().with_name(name);
+        options.max_lag = max_lag.map(Duration::from_micros);
+        let client = runtime.spawn(connect(addresses, options));
+        let client = client.await?.with_context(|| format!("{role} {name:?} cannot connect"))?;
+        anyhow::Ok(Connection { id, client, runtime })
     });
-    Ok((connections.buffer_unordered(MAX_CONCURRENT_CONNECTS).try_collect().await?, pool))
+    connections.buffer_unordered(MAX_CONCURRENT_CONNECTS).try_collect().await
 }
 
 impl RunningClients {
@@ -159,7 +205,10 @@ impl RunningClients {
         drop(self.dispatcher);
         let mut report = PartialReport::default();
         while let Some(result) = self.tasks.join_next().await {
-            report.merge(result?.context("a client failed")?);
+            // Killing an `EmulatedProcess` cancels its task.
+            if !result.as_ref().is_err_and(JoinError::is_cancelled) {
+                report.merge(result?.context("a client failed")?);
+            }
         }
         Ok(report)
     }
@@ -181,7 +230,10 @@ impl Dispatcher {
     fn has_client(&self, trace: &Trace, action: &Action) -> bool {
         match action {
             Action::Publish { publication } | Action::Unpublish { publication } => {
-                self.publishers.contains_key(&trace.publications[*publication].publisher)
+                self.publishers.contains_key(&get_process_id(trace, *publication))
+            }
+            Action::Fault(Fault::Publisher { publisher, process, .. }) => {
+                self.processes.contains_key(&(*publisher, *process))
             }
             Action::Interest { subscriber, .. } => self.subscribers.contains_key(subscriber),
             _ => false,
@@ -190,13 +242,16 @@ impl Dispatcher {
 
     /// A send fails only if the client's task has failed, which `RunningClients::finish` reports.
     fn dispatch_event(&self, trace: &Trace, event: &Event) {
-        let get_publisher = |publication: usize| &self.publishers[&trace.publications[publication].publisher];
+        let get_publisher = |publication: usize| &self.publishers[&get_process_id(trace, publication)];
         match event.action {
             Action::Publish { publication } => {
                 _ = get_publisher(publication).send(PublisherCommand::Publish { publication });
             }
             Action::Unpublish { publication } => {
                 _ = get_publisher(publication).send(PublisherCommand::Unpublish { publication });
+            }
+            Action::Fault(Fault::Publisher { publisher, process, kind }) => {
+                self.processes[&(publisher, process)].impose_fault(kind)
             }
             Action::Interest { subscriber, ref prefixes } => {
                 let command = SubscriberCommand::SetInterest { at: event.at, prefixes: prefixes.clone() };

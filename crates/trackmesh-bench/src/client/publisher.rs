@@ -11,6 +11,7 @@ use trackmesh_checker::PartialReport;
 use trackmesh_trace::{MILLISECOND, Micros, Publication, Trace};
 
 use crate::clock::TraceClock;
+use crate::progress::Progress;
 
 /// The connection's task runs after this many payload bytes, which is about one write.
 const MAX_BATCH_BYTES: usize = 48 * 1024;
@@ -30,6 +31,8 @@ pub(super) struct PublisherTask {
     schedule: BTreeMap<Micros, Vec<usize>>,
     payload: Vec<u8>,
     report: PartialReport,
+    /// Receives `report` when the task ends or is killed.
+    progress: Arc<Progress>,
 }
 
 struct LiveTrack {
@@ -39,13 +42,13 @@ struct LiveTrack {
 }
 
 impl PublisherTask {
-    pub fn new(publisher: Publisher, trace: Arc<Trace>, clock: TraceClock) -> Self {
+    pub fn new(publisher: Publisher, trace: Arc<Trace>, clock: TraceClock, progress: Arc<Progress>) -> Self {
         let (tracks, schedule, payload, report) = Default::default();
-        Self { publisher, trace, clock, tracks, schedule, payload, report }
+        Self { publisher, trace, clock, tracks, schedule, payload, report, progress }
     }
 
     /// Runs until `commands` closes.
-    pub async fn run(mut self, mut commands: UnboundedReceiver<PublisherCommand>) -> Result<PartialReport> {
+    pub async fn run(mut self, mut commands: UnboundedReceiver<PublisherCommand>) -> Result<()> {
         loop {
             let due_time = self.schedule.first_key_value().map(|(time, _)| *time);
             tokio::select! {
@@ -58,7 +61,7 @@ impl PublisherTask {
                             tokio::task::coop::consume_budget().await;
                         }
                     }
-                    None => return Ok(self.report),
+                    None => return Ok(()),
                 },
                 () = self.clock.sleep_until(due_time.unwrap_or(0)), if due_time.is_some() => {
                     self.write_due_frames()?;
@@ -100,7 +103,7 @@ impl PublisherTask {
                     continue;
                 };
                 let Some(track) = self.tracks.get_mut(&index) else { continue };
-                oldest_time = oldest_time.min(track.get_next_frame_time().unwrap_or(now));
+                oldest_time = oldest_time.min(track.get_lag_start(now));
                 track.write_next_frame(writer, &mut self.payload)?;
                 byte_count += self.payload.len();
                 if let Some(time) = track.get_next_frame_time() {
@@ -113,7 +116,20 @@ impl PublisherTask {
     }
 }
 
+impl Drop for PublisherTask {
+    fn drop(&mut self) {
+        self.report.record_published_frames(self.tracks.values().map(|track| track.next_frame).sum());
+        self.progress.lock_state().report.merge(std::mem::take(&mut self.report));
+    }
+}
+
 impl LiveTrack {
+    /// Returns the time since which the next frame has been due, not counting a pause.
+    fn get_lag_start(&self, now: Micros) -> Micros {
+        let resume_times = self.publication.pauses.iter().map(|pause| pause.end).filter(|at| *at <= now);
+        resume_times.fold(self.get_next_frame_time().unwrap_or(now), Micros::max)
+    }
+
     fn get_next_frame_time(&self) -> Option<Micros> {
         (self.next_frame < self.publication.frame_count)
             .then(|| self.publication.get_frame_time(self.next_frame))

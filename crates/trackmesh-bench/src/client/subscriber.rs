@@ -123,10 +123,17 @@ impl SubscriberTask {
                 applied_prefixes = prefixes.iter().map(Prefix::as_str).collect();
                 checker::Event::EditApplied { prefixes: &applied_prefixes }
             }
-            Event::Synced { .. } | Event::TrackSkipped { .. } => return,
-            Event::TrackStarted { track, epoch, group, .. } => {
-                checker::Event::TrackStarted { track: track.as_str(), epoch: epoch.0, group: *group }
+            Event::Synced { .. } => return,
+            Event::TrackStarted { track, epoch, group, frame, .. } => checker::Event::TrackStarted {
+                track: track.as_str(),
+                epoch: epoch.0,
+                group: *group,
+                frame: *frame,
+            },
+            Event::TrackSkipped { track, epoch, .. } => {
+                checker::Event::TrackSkipped { track: track.as_str(), epoch: epoch.0 }
             }
+            Event::PrefixGap { prefix, .. } => checker::Event::PrefixGap { prefix: prefix.as_str() },
             Event::Gap(gap) => {
                 self.progress.lock_state().gap_count += 1;
                 checker::Event::Gap {

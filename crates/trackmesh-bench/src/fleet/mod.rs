@@ -94,7 +94,7 @@ impl<'a> Fleet<'a> {
                     proxy.set_cut(matches!(fault, Fault::Cut { .. }));
                 }
             }
-            Fault::PowerLoss { .. } | Fault::Partition { .. } => {}
+            Fault::PowerLoss { .. } | Fault::Partition { .. } | Fault::Publisher { .. } => {}
         }
         Ok(())
     }

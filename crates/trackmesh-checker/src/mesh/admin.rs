@@ -43,6 +43,8 @@ pub(super) struct Direction {
 pub(super) struct DirectionTotals {
     pub route_count: u64,
     pub frame_count: u64,
+    pub payload_bytes: u64,
+    pub header_bytes: u64,
     pub control_bytes: u64,
     pub edit_count: u64,
     pub crossing_edit_count: u64,

@@ -3,22 +3,26 @@
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_trace::Prefixes;
 use trackmesh_trace::path::{compare_paths, list_covering_prefixes};
+use trackmesh_trace::{Micros, Prefixes};
 
 use super::admin::{Direction, Interest, Session, SessionKind};
 use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
+use crate::tolerance::{RECOVERY_TIMEOUT, RETENTION};
 
 /// The origin of a client's interest.
 const ANY_ORIGIN: &str = "*";
+const UNREQUESTED: &str = "but no subscriber requests it";
 
 pub(super) type Finding = (ViolationKind, String);
 
 /// The subscribers' last interest sets.
 pub(super) struct FinalDemand {
-    /// By client name. Omits names that a publisher also has.
-    sets: FxHashMap<String, Prefixes>,
+    pub stop_time: Micros,
+    pub rest_time: Micros,
+    /// By client name, with whether the client has a fallback. Omits names that a publisher also has.
+    sets: FxHashMap<String, (Prefixes, bool)>,
     prefixes: FxHashSet<Arc<str>>,
 }
 
@@ -26,13 +30,50 @@ impl FinalDemand {
     pub fn new(oracle: &Oracle) -> Self {
         let subscribers = oracle.trace.subscribers.iter().enumerate();
         let mut sets: FxHashMap<_, _> = subscribers
-            .map(|(index, client)| (client.id.clone(), oracle.lock_last_edit(index).1.clone()))
+            .map(|(index, client)| {
+                (client.id.clone(), (oracle.lock_last_edit(index).1.clone(), client.relays.len() > 1))
+            })
             .collect();
-        let prefixes = sets.values().flat_map(|prefixes| prefixes.iter().cloned()).collect();
+        let prefixes = sets.values().flat_map(|(prefixes, _)| prefixes.iter().cloned()).collect();
         for publisher in &oracle.trace.publishers {
             sets.remove(&publisher.id);
         }
-        Self { sets, prefixes }
+        Self { stop_time: oracle.get_stop_time(), rest_time: oracle.get_rest_time(), sets, prefixes }
+    }
+
+    /// Returns the prefixes that `relay` requests for nobody while the mesh recovers from a fault. Only a
+    /// fault on the way from a former subscriber to the neighbour can hold back their removal.
+    pub fn list_late_stops(
+        &self,
+        oracle: &Oracle,
+        relay: usize,
+        at: Micros,
+        sessions: &[Session],
+    ) -> Vec<Finding> {
+        let fault_times = at.saturating_sub(RECOVERY_TIMEOUT + oracle.delay_allowance)..at;
+        let has_fault =
+            |relays: &[usize]| oracle.find_path_fault(&[relay], relays, fault_times.clone()).is_some();
+        let mut findings = Vec::new();
+        for Session { peer, inbound, .. } in
+            sessions.iter().filter(|session| session.kind == SessionKind::Relay)
+        {
+            for entry in inbound.interest.iter().filter(|entry| !self.is_requested(&entry.prefix)) {
+                let was_requested_by = |subscriber: usize| {
+                    let prefixes =
+                        oracle.edits.list_prefixes_during(subscriber, &(at.saturating_sub(RETENTION)..at));
+                    list_covering_prefixes(&entry.prefix).any(|prefix| prefixes.contains(prefix))
+                };
+                let neighbour = oracle.trace.relays.iter().position(|relay| relay.id == *peer);
+                let mut subscribers = oracle.trace.subscribers.iter().enumerate();
+                if !has_fault(neighbour.as_slice())
+                    && !subscribers
+                        .any(|(index, client)| was_requested_by(index) && has_fault(&client.relays))
+                {
+                    findings.push((StaleInterest, describe_request(entry, peer, UNREQUESTED)));
+                }
+            }
+        }
+        findings
     }
 
     /// Returns what is wrong with the interest sets and routes of one relay's `sessions`.
@@ -46,7 +87,7 @@ impl FinalDemand {
         for Session { peer, inbound, outbound, .. } in relay_sessions {
             let reflected = count_entries([outbound].into_iter());
             let mut track_count = 0;
-            for Interest { origin, prefix } in &inbound.interest {
+            for entry @ Interest { origin, prefix } in &inbound.interest {
                 track_count +=
                     oracle.catalog.get_publications(oracle.catalog.find_covered_tracks(prefix)).len() as u64;
                 let count_covering = |entries: &EntryCounts<'_>| -> usize {
@@ -54,12 +95,11 @@ impl FinalDemand {
                         .flat_map(|prefix| [(&**origin, prefix), (ANY_ORIGIN, prefix)]);
                     keys.filter_map(|key| entries.get(&key).copied()).sum()
                 };
-                let describe =
-                    |problem| format!("requests {prefix} of origin {origin} from {peer}, {problem}");
+                let describe = |problem| describe_request(entry, peer, problem);
                 if count_covering(&downstream) == count_covering(&reflected) {
                     findings.push((StaleInterest, describe("but no other session requests it")));
-                } else if !list_covering_prefixes(prefix).any(|prefix| self.prefixes.contains(prefix)) {
-                    findings.push((StaleInterest, describe("but no subscriber requests it")));
+                } else if !self.is_requested(prefix) {
+                    findings.push((StaleInterest, describe(UNREQUESTED)));
                 } else if count_covering(&upstream) > 1 {
                     findings.push((DuplicateUpstream, describe("and also from another neighbour")));
                 }
@@ -75,14 +115,24 @@ impl FinalDemand {
         findings
     }
 
+    fn is_requested(&self, prefix: &str) -> bool {
+        list_covering_prefixes(prefix).any(|prefix| self.prefixes.contains(prefix))
+    }
+
+    /// A client with a fallback has standby sessions, which request nothing.
     fn check_client(&self, session: &Session) -> Option<Finding> {
-        let expected = self.sets.get(&session.peer)?;
+        let (expected, has_fallback) = self.sets.get(&session.peer)?;
         let mut actual: Vec<&str> = session.outbound.interest.iter().map(|entry| &*entry.prefix).collect();
         actual.sort_by(|left, right| compare_paths(left, right));
         let is_equal = actual.iter().copied().eq(expected.iter().map(|prefix| &**prefix));
-        (!is_equal)
+        let is_standby = *has_fallback && actual.is_empty();
+        (!is_equal && !is_standby)
             .then(|| (WrongInterest, format!("has {actual:?} for {}, expected {expected:?}", session.peer)))
     }
+}
+
+fn describe_request(Interest { origin, prefix }: &Interest, peer: &str, problem: &str) -> String {
+    format!("requests {prefix} of origin {origin} from {peer}, {problem}")
 }
 
 /// The number of sessions that have each (origin, prefix).

@@ -2,6 +2,7 @@
 
 mod admin;
 mod agreement;
+mod duplicates;
 mod interest;
 mod monitor;
 mod sampling;
@@ -15,11 +16,14 @@ use trackmesh_trace::{MILLISECOND, Micros};
 
 pub use self::admin::AdminError;
 pub(crate) use self::admin::Counters;
-use self::admin::{DirectionTotals, Session, SessionKind};
+use self::admin::{Session, SessionKind};
 pub(crate) use self::agreement::LinkStates;
 pub use self::agreement::RestartSummary;
 use self::agreement::{Fingerprint, TimedState};
+use self::duplicates::CounterSample;
+pub(crate) use self::duplicates::{Duplicates, check_duplicates};
 use self::interest::{FinalDemand, Finding};
+use self::monitor::LinkSample;
 pub use self::monitor::{LinkInterval, MonitoredLink};
 pub use self::sampling::{Endpoint, Sample};
 use self::sampling::{RESTART_WINDOW, list_sampled_restarts};
@@ -32,8 +36,7 @@ const MAX_STATES: usize = 6;
 
 #[derive(Default)]
 struct RelayState {
-    /// The last counters of the running process.
-    counters: Counters,
+    sample: CounterSample,
     usage: RelayUsage,
     /// What was wrong in the last sample at rest.
     last_findings: BTreeSet<Finding>,
@@ -41,24 +44,16 @@ struct RelayState {
     confirmed_findings: BTreeSet<Finding>,
 }
 
-/// The last sample of what a relay sends to one peer.
-struct OutboundSample {
-    at: Micros,
-    session_id: u64,
-    has_interest: bool,
-    totals: DirectionTotals,
-}
-
 /// Checks the relays of one host. Agreement with other hosts is checked when reports merge.
 pub struct MeshChecker {
     oracle: Arc<Oracle>,
     relay_indices: FxHashMap<String, usize>,
     sampled_restarts: Vec<(Micros, usize)>,
-    /// The rest time and the final demand. They are fixed once the trace has ended.
-    rest: Option<(Micros, FinalDemand)>,
+    /// Fixed once the trace has ended.
+    final_demand: Option<FinalDemand>,
     relays: BTreeMap<usize, RelayState>,
     /// Keyed by (relay, peer), as is `monitored_intervals`.
-    outbound_samples: FxHashMap<(usize, usize), OutboundSample>,
+    outbound_samples: FxHashMap<(usize, usize), LinkSample>,
     monitored_intervals: BTreeMap<(usize, usize), Vec<LinkInterval>>,
     report: PartialReport,
 }
@@ -72,7 +67,7 @@ impl MeshChecker {
             oracle: checker.0.clone(),
             relay_indices: trace.relays.iter().map(|relay| relay.id.clone()).zip(0..).collect(),
             sampled_restarts: list_sampled_restarts(&checker.0),
-            rest: None,
+            final_demand: None,
             relays: BTreeMap::new(),
             outbound_samples: FxHashMap::default(),
             monitored_intervals: monitored_ends.map(|ends| (ends, Vec::new())).collect(),
@@ -103,9 +98,11 @@ impl MeshChecker {
         if at < self.oracle.trace.end {
             return Ok(());
         }
-        let (rest_time, demand) =
-            self.rest.get_or_insert_with(|| (self.oracle.get_rest_time(), FinalDemand::new(&self.oracle)));
-        if at >= *rest_time {
+        let demand = self.final_demand.get_or_insert_with(|| FinalDemand::new(&self.oracle));
+        if (demand.stop_time..demand.rest_time).contains(&at) {
+            let findings = demand.list_late_stops(&self.oracle, relay, at, &sessions);
+            self.relays.entry(relay).or_default().confirmed_findings.extend(findings);
+        } else if at >= demand.rest_time {
             findings.extend(demand.check_sessions(&self.oracle, &sessions));
             self.record_rest_state(relay, fingerprints, findings);
         }
@@ -115,20 +112,16 @@ impl MeshChecker {
     /// Records the body of `GET /metrics`.
     pub fn record_metrics(&mut self, relay: usize, at: Micros, text: &str) -> Result<(), AdminError> {
         let counters = Counters::parse(text)?;
-        self.relays.entry(relay).or_default().counters = counters;
-        if counters.duplicate_bytes_received > 0 {
-            self.report.first_duplicates.entry(relay).or_insert((at, counters.duplicate_bytes_received));
-        }
-        if counters.upstream_changes > 0 {
-            self.report.first_path_changes.entry(relay).or_insert(at);
-        }
+        self.report
+            .duplicates
+            .extend(self.relays.entry(relay).or_default().sample.update_counters(relay, at, counters));
         Ok(())
     }
 
     /// Records the resources that one process of `relay` used. Call it once for every process.
     pub fn record_process_exit(&mut self, relay: usize, cpu_s: f64, peak_rss_bytes: u64) {
         let state = self.relays.entry(relay).or_default();
-        self.report.counters.merge(std::mem::take(&mut state.counters));
+        self.report.counters.merge(std::mem::take(&mut state.sample).counters);
         state.usage.cpu_s += cpu_s;
         state.usage.rss_max_bytes = state.usage.rss_max_bytes.max(peak_rss_bytes);
     }
@@ -146,7 +139,7 @@ impl MeshChecker {
             for (kind, detail) in state.confirmed_findings.union(&state.last_findings) {
                 self.report.violations.record(*kind, || format!("{} {detail}", get_id(relay)));
             }
-            self.report.counters.merge(state.counters);
+            self.report.counters.merge(state.sample.counters);
             self.report.relay_usages.push(RelayUsage { id: get_id(relay), ..state.usage });
         }
         let monitored_ends =
@@ -157,16 +150,14 @@ impl MeshChecker {
     }
 
     fn record_outbound_traffic(&mut self, relay: usize, peer: usize, at: Micros, session: &Session) {
-        // An edit costs its requester bytes too: the prefixes and the resume cursors.
-        let control_bytes = session.outbound.totals.control_bytes + session.inbound.totals.control_bytes;
-        let totals = DirectionTotals { control_bytes, ..session.outbound.totals };
-        let sample = OutboundSample {
+        let sample = LinkSample {
             at,
             session_id: session.id,
             has_interest: !session.outbound.interest.is_empty(),
-            totals,
+            outbound: session.outbound.totals,
+            inbound_control_bytes: session.inbound.totals.control_bytes,
         };
-        let is_same_session = |previous: &OutboundSample| {
+        let is_same_session = |previous: &LinkSample| {
             previous.session_id == session.id
                 && previous.at < at
                 && previous.at + session.uptime_ms * MILLISECOND >= at
@@ -175,8 +166,11 @@ impl MeshChecker {
         else {
             return;
         };
-        let interval = LinkInterval::new(previous.at, previous.totals, at, totals);
-        if !previous.has_interest && interval.edits == 0 && totals.frame_count > previous.totals.frame_count {
+        let interval = LinkInterval::new(&previous, &sample);
+        if !previous.has_interest
+            && interval.edits == 0
+            && sample.outbound.frame_count > previous.outbound.frame_count
+        {
             let detail = format!("sent frames to {}, which requested nothing", session.peer);
             self.relays
                 .entry(relay)

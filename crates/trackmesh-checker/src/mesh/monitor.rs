@@ -1,4 +1,4 @@
-//! The control traffic of monitored links, over time.
+//! The traffic of monitored links, over time.
 
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{MILLISECOND, Micros};
@@ -13,6 +13,16 @@ const MIN_EDITS_FOR_COST: u64 = 10;
 const STORM_EDIT_RATE: u64 = 50;
 const STORM_ROUTE_CHANGE_RATE: u64 = 5_000;
 
+/// One sample of what a relay sends to one peer.
+#[derive(Clone, Copy)]
+pub(super) struct LinkSample {
+    pub at: Micros,
+    pub session_id: u64,
+    pub has_interest: bool,
+    pub outbound: DirectionTotals,
+    pub inbound_control_bytes: u64,
+}
+
 /// The traffic of one direction of a link between two samples of the sending relay.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct LinkInterval {
@@ -23,19 +33,28 @@ pub struct LinkInterval {
     pub route_changes: u64,
     /// The sum of both directions.
     pub control_bytes: u64,
+    /// Payload, header and control bytes from the sender to the receiver.
+    pub bytes: u64,
     /// The route count at the end of the interval.
     pub routes: u64,
 }
 
 impl LinkInterval {
-    pub(super) fn new(start: Micros, before: DirectionTotals, end: Micros, after: DirectionTotals) -> Self {
+    pub(super) fn new(start: &LinkSample, end: &LinkSample) -> Self {
+        let (before, after) = (start.outbound, end.outbound);
+        let count_bytes =
+            |totals: DirectionTotals| totals.payload_bytes + totals.header_bytes + totals.control_bytes;
+        // An edit costs its requester bytes too: the prefixes and the resume cursors.
+        let count_control_bytes =
+            |sample: &LinkSample| sample.outbound.control_bytes + sample.inbound_control_bytes;
         Self {
-            at_ms: start / MILLISECOND,
-            duration_ms: end.saturating_sub(start) / MILLISECOND,
+            at_ms: start.at / MILLISECOND,
+            duration_ms: end.at.saturating_sub(start.at) / MILLISECOND,
             edits: after.edit_count.saturating_sub(before.edit_count),
             crossing_edits: after.crossing_edit_count.saturating_sub(before.crossing_edit_count),
             route_changes: after.route_change_count.saturating_sub(before.route_change_count),
-            control_bytes: after.control_bytes.saturating_sub(before.control_bytes),
+            control_bytes: count_control_bytes(end).saturating_sub(count_control_bytes(start)),
+            bytes: count_bytes(after).saturating_sub(count_bytes(before)),
             routes: after.route_count,
         }
     }

@@ -58,9 +58,20 @@ impl Checker {
                 samples.extend(times.skip(1).map(|at| Sample { at, relay, endpoint: Endpoint::Sessions }));
             }
         }
+        let stop_time = oracle.get_stop_time();
+        if stop_time < oracle.get_rest_time() {
+            samples.extend((0..trace.relays.len()).map(|relay| Sample {
+                at: stop_time,
+                relay,
+                endpoint: Endpoint::Sessions,
+            }));
+        }
+        let recovery_time = oracle.get_recovery_time().filter(|at| at + SECOND < trace.end);
         let outages = oracle.read_outages();
-        // Duplicates before the first fault violate P6. The requests are spread over one second.
-        if let Some(start) = outages.faults.first().and_then(|(at, _)| at.checked_sub(3 * SECOND / 2)) {
+        // Duplicates before the first fault and after the last recovery violate P6. The requests are
+        // spread over one second.
+        let fault_free_time = outages.faults.first().and_then(|(at, _)| at.checked_sub(3 * SECOND / 2));
+        for start in fault_free_time.into_iter().chain(recovery_time) {
             let get_time = |relay| start + relay as u64 * SECOND / trace.relays.len() as u64;
             samples.extend((0..trace.relays.len()).map(|relay| Sample {
                 at: get_time(relay),

@@ -123,13 +123,22 @@ struct Router<'a> {
     trace: &'a Trace,
     topology: &'a Topology,
     state: FaultState,
+    components: Vec<usize>,
     distances: FxHashMap<usize, Vec<Option<Distance>>>,
     channels: FxHashMap<(usize, usize), FxHashSet<Channel>>,
 }
 
 impl<'a> Router<'a> {
     fn new(trace: &'a Trace, topology: &'a Topology, state: FaultState) -> Self {
-        Self { trace, topology, state, distances: FxHashMap::default(), channels: FxHashMap::default() }
+        let components = topology.label_components(&state);
+        Self {
+            trace,
+            topology,
+            state,
+            components,
+            distances: FxHashMap::default(),
+            channels: FxHashMap::default(),
+        }
     }
 
     /// Returns the channels on any cheapest path from `publisher` to `subscriber`.
@@ -137,25 +146,31 @@ impl<'a> Router<'a> {
         let Self { trace, topology, state, .. } = self;
         self.channels.entry((subscriber, publisher)).or_insert_with(|| {
             let mut channels = FxHashSet::default();
-            for origin in state.list_client_relays(&trace.publishers[publisher]) {
+            let clients = [&trace.publishers[publisher], &trace.subscribers[subscriber]];
+            let [first_origin, first_edge] = clients.map(|client| client.relays[0]);
+            let is_separated = self.components[first_origin] != self.components[first_edge];
+            // A fallback carries no traffic while the first relay has a path and has never stopped.
+            let [origins, edge_relays] = clients.map(|client| {
+                let count =
+                    if is_separated || state.was_stopped[client.relays[0]] { client.relays.len() } else { 1 };
+                Vec::from_iter(
+                    client.relays[..count]
+                        .iter()
+                        .copied()
+                        .filter(|relay| state.is_available_to(client, *relay)),
+                )
+            });
+            for origin in origins {
                 let distances =
                     self.distances.entry(origin).or_insert_with(|| topology.measure_distances(state, origin));
-                let get_cost = |relay: usize| distances[relay].map(|(cost, _)| cost);
-                let mut stack: Vec<usize> =
-                    state.list_client_relays(&trace.subscribers[subscriber]).collect();
-                let mut visited_relays = FxHashSet::default();
+                let (mut stack, mut visited_relays) = (edge_relays.clone(), FxHashSet::default());
                 while let Some(relay) = stack.pop() {
-                    if get_cost(relay).is_none() || !visited_relays.insert(relay) {
+                    if !visited_relays.insert(relay) {
                         continue;
                     }
-                    for edge in topology.list_live_edges(state, relay) {
-                        if get_cost(edge.neighbour)
-                            .map(|cost| topology.extend_cost(cost, edge.neighbour, edge))
-                            == get_cost(relay)
-                        {
-                            channels.extend(trace.links[edge.link].mbit_s.map(|_| (edge.link, relay)));
-                            stack.push(edge.neighbour);
-                        }
+                    for edge in topology.list_previous_hops(state, distances, relay) {
+                        channels.extend(trace.links[edge.link].mbit_s.map(|_| (edge.link, relay)));
+                        stack.push(edge.neighbour);
                     }
                 }
             }

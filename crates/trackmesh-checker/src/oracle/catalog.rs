@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use trackmesh_trace::path::{compare_paths, covers_path};
-use trackmesh_trace::{Action, Micros, Publication, Trace};
-
-use super::Interval;
+use trackmesh_trace::{Action, Publication, Trace};
 
 /// The tracks that an interest set covers, as ascending, disjoint, non-empty ranges.
 #[derive(Clone, Debug, Default)]
@@ -21,18 +19,10 @@ impl TrackRanges {
     }
 }
 
-/// An interval in which one publication is live and no other epoch of its path is clearly younger.
-pub(crate) struct RequiredInterval {
-    pub interval: Interval,
-    /// When another epoch may supersede this one and cut off its tail; `Micros::MAX` if never.
-    pub superseded_at: Micros,
-}
-
 pub(crate) struct PublicationFacts {
     pub track: usize,
-    /// Indices of the trace events that are issued while the publication is live.
+    /// Indices of the trace events that are issued from its `publish` to its `unpublish`.
     pub live_events: Range<usize>,
-    pub required_intervals: Box<[RequiredInterval]>,
 }
 
 pub(crate) struct Catalog {
@@ -44,19 +34,13 @@ pub(crate) struct Catalog {
     offsets: Vec<usize>,
     /// Indexed by publication.
     pub facts: Vec<PublicationFacts>,
-    age_tolerance: Micros,
 }
 
 impl Catalog {
-    /// Either of two epochs that start within `age_tolerance` may appear to be the younger one.
-    pub fn new(trace: &Trace, age_tolerance: Micros) -> Self {
+    pub fn new(trace: &Trace) -> Self {
         let mut sorted: Vec<&Publication> = trace.publications.iter().collect();
         sorted.sort_by(|left, right| compare_paths(&left.track, &right.track));
-        let facts = sorted.iter().map(|_| PublicationFacts {
-            track: 0,
-            live_events: 0..usize::MAX,
-            required_intervals: [].into(),
-        });
+        let facts = sorted.iter().map(|_| PublicationFacts { track: 0, live_events: 0..usize::MAX });
         let publications = sorted.iter().map(|publication| publication.index).collect();
         let mut catalog = Self {
             paths: Vec::new(),
@@ -64,15 +48,12 @@ impl Catalog {
             publications,
             offsets: vec![0],
             facts: facts.collect(),
-            age_tolerance,
         };
         for (track, epochs) in sorted.chunk_by(|left, right| left.track == right.track).enumerate() {
             catalog.paths.push(epochs[0].track.clone());
             catalog.tracks_by_path.insert(epochs[0].track.clone(), track);
             catalog.offsets.push(catalog.offsets[track] + epochs.len());
-            for (index, &publication) in epochs.iter().enumerate() {
-                catalog.facts[publication.index].required_intervals =
-                    catalog.list_required_intervals(publication, &epochs[index + 1..]);
+            for publication in epochs {
                 catalog.facts[publication.index].track = track;
             }
         }
@@ -112,43 +93,5 @@ impl Catalog {
     /// Returns the publications of `tracks`. Those of one track are in the order of their starts.
     pub fn get_publications(&self, tracks: Range<usize>) -> &[usize] {
         &self.publications[self.offsets[tracks.start]..self.offsets[tracks.end]]
-    }
-
-    /// Returns whether a subscriber may prefer `other` to `publication` without any fault (D10):
-    /// it is younger, or its groups are shorter than the frame interval of `publication`.
-    pub fn can_supersede(&self, other: &Publication, publication: &Publication) -> bool {
-        other.index != publication.index
-            && (other.start + self.age_tolerance > publication.start
-                || other.format.fps >= publication.format.fps * other.format.group_frames as f64)
-    }
-
-    /// Subtracts from the lifetime of `publication` those of the `later_epochs` that are certain
-    /// to appear younger.
-    fn list_required_intervals(
-        &self,
-        publication: &Publication,
-        later_epochs: &[&Publication],
-    ) -> Box<[RequiredInterval]> {
-        let get_lifetime = |epoch: &Publication| epoch.start..epoch.end.max(epoch.start + 1);
-        let Range { mut start, end } = get_lifetime(publication);
-        let lifetimes = later_epochs
-            .iter()
-            .copied()
-            .filter(|other| other.start >= publication.start + self.age_tolerance)
-            .map(get_lifetime);
-        let mut intervals = Vec::new();
-        for other in lifetimes.chain(std::iter::once(Micros::MAX..Micros::MAX)) {
-            if start < other.start {
-                intervals.push(RequiredInterval {
-                    interval: start..end.min(other.start),
-                    superseded_at: other.start,
-                });
-            }
-            start = start.max(other.end);
-            if start >= end {
-                break;
-            }
-        }
-        intervals.into()
     }
 }

@@ -4,12 +4,16 @@ mod capacity;
 mod catalog;
 mod edits;
 mod outages;
+mod path_faults;
+mod sources;
 mod topology;
 
 pub(crate) use capacity::Overloads;
-pub(crate) use catalog::{Catalog, RequiredInterval, TrackRanges};
+pub(crate) use catalog::{Catalog, TrackRanges};
 pub(crate) use edits::EditIndex;
-pub(crate) use outages::Outages;
+pub(crate) use outages::{Outages, Target, get_fault_end};
+pub(crate) use path_faults::PathFaultCache;
+pub(crate) use sources::{Downtime, Rank, Sources};
 pub(crate) use topology::{FaultState, Topology};
 
 use trackmesh_trace::{Micros, Publication};

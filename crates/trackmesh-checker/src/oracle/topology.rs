@@ -5,11 +5,37 @@ use std::collections::BinaryHeap;
 
 use trackmesh_trace::{Client, Fault, Micros, Trace};
 
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub(super) enum Element {
+    Relay(usize),
+    Link(usize),
+}
+
+/// What a fault that the replayer imposes does to the mesh.
+pub(super) enum Change {
+    Failure(Element),
+    Recovery(Element),
+}
+
+impl Change {
+    pub fn from_fault(fault: &Fault) -> Option<Self> {
+        match *fault {
+            Fault::Kill { relay } | Fault::Drain { relay } | Fault::Pause { relay } => {
+                Some(Self::Failure(Element::Relay(relay)))
+            }
+            Fault::Restart { relay } | Fault::Resume { relay } => Some(Self::Recovery(Element::Relay(relay))),
+            Fault::Cut { link } => Some(Self::Failure(Element::Link(link))),
+            Fault::Heal { link } => Some(Self::Recovery(Element::Link(link))),
+            Fault::PowerLoss { .. } | Fault::Partition { .. } | Fault::Publisher { .. } => None,
+        }
+    }
+}
+
 /// The relays and links that are certain to work after a sequence of faults.
 #[derive(Clone)]
 pub(crate) struct FaultState {
     is_stopped: Vec<bool>,
-    was_stopped: Vec<bool>,
+    pub was_stopped: Vec<bool>,
     /// For each relay that loses power, the time by which it certainly has.
     pub power_loss_times: Vec<Option<Micros>>,
     is_cut: Vec<bool>,
@@ -50,6 +76,7 @@ impl FaultState {
                     relays.iter().for_each(|relay| is_inside[*relay] = true);
                     self.partitions.push((until, is_inside));
                 }
+                Fault::Publisher { .. } => {}
             }
         }
         self.partitions.extract_if(.., |(until, _)| *until <= now).count() + due_faults.len() > 0
@@ -59,15 +86,9 @@ impl FaultState {
         !self.is_stopped[relay] && self.power_loss_times[relay].is_none()
     }
 
-    /// Iterates over the running relays to which `client` may be connected: its first relay, and
-    /// also its fallbacks once that relay has stopped.
-    pub fn list_client_relays<'a>(&'a self, client: &'a Client) -> impl Iterator<Item = usize> + 'a {
-        let first_relay = client.relays[0];
-        let count = if self.was_stopped[first_relay] { client.relays.len() } else { 1 };
-        let is_available = move |relay: &usize| {
-            self.power_loss_times[first_relay].is_none() && self.is_reachable(first_relay, *relay)
-        };
-        client.relays[..count].iter().copied().filter(is_available)
+    /// Returns whether `client`, which is on the host of its first relay, can reach `relay`.
+    pub fn is_available_to(&self, client: &Client, relay: usize) -> bool {
+        self.power_loss_times[client.relays[0]].is_none() && self.is_reachable(client.relays[0], relay)
     }
 
     fn is_reachable(&self, from: usize, to: usize) -> bool {
@@ -148,8 +169,43 @@ impl Topology {
         distances
     }
 
+    /// Iterates over the edges of `relay` that lead back along a cheapest path to the source of `distances`.
+    pub fn list_previous_hops<'a>(
+        &'a self,
+        state: &'a FaultState,
+        distances: &'a [Option<Distance>],
+        relay: usize,
+    ) -> impl Iterator<Item = Edge> + 'a {
+        self.list_live_edges(state, relay).filter(move |edge| {
+            (distances[edge.neighbour].zip(distances[relay])).is_some_and(|((cost, _), (own_cost, _))| {
+                self.extend_cost(cost, edge.neighbour, *edge) == own_cost
+            })
+        })
+    }
+
+    /// Returns the relays to which a cheapest path from `source` includes one of `elements`.
+    pub(super) fn list_relays_behind(
+        &self,
+        state: &FaultState,
+        source: usize,
+        elements: &[Element],
+    ) -> Vec<usize> {
+        let distances = self.measure_distances(state, source);
+        let mut relays: Vec<usize> =
+            (0..distances.len()).filter(|relay| distances[*relay].is_some()).collect();
+        relays.sort_by_key(|relay| distances[*relay]);
+        let mut is_behind = vec![false; distances.len()];
+        relays.retain(|&relay| {
+            is_behind[relay] = elements.contains(&Element::Relay(relay))
+                || (self.list_previous_hops(state, &distances, relay))
+                    .any(|edge| is_behind[edge.neighbour] || elements.contains(&Element::Link(edge.link)));
+            is_behind[relay]
+        });
+        relays
+    }
+
     /// Returns the cost of a path that reaches `relay` with `cost` and continues over `edge`.
-    pub fn extend_cost(&self, cost: u64, relay: usize, edge: Edge) -> u64 {
+    fn extend_cost(&self, cost: u64, relay: usize, edge: Edge) -> u64 {
         cost + edge.cost + if cost == 0 { 0 } else { self.transit_costs[relay] }
     }
 }

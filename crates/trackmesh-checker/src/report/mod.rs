@@ -11,6 +11,7 @@ use trackmesh_trace::{Fault, Micros, SECOND, to_milliseconds};
 
 pub use self::partial::{PartialReport, SecondSummary};
 use crate::checker::Oracle;
+use crate::mesh::check_duplicates;
 use crate::tolerance::{ORDER_TOLERANCE, RECOVERY_TIMEOUT};
 use crate::{Checker, Distribution, MonitoredLink, Promise, RestartSummary, ViolationKind};
 
@@ -30,6 +31,7 @@ pub struct Report {
     pub frames_delivered: u64,
     pub gap_count: u64,
     pub gap_reasons: BTreeMap<String, u64>,
+    pub prefix_gap_count: u64,
     pub invalid_edit_count: u64,
     pub black_screen_ms: BlackScreen,
     pub marker_ms: Distribution,
@@ -38,6 +40,7 @@ pub struct Report {
     pub schedule_lag_ms: Distribution,
     /// The largest `stall_ms` in `faults`.
     pub failover_stall_ms: f64,
+    pub backup_ms: BackupTimes,
     pub duplicate_byte_ratio: f64,
     /// Record header bytes over frames that relays sent. A large frame has several records.
     pub header_bytes_per_frame: f64,
@@ -83,6 +86,13 @@ pub struct BlackScreen {
     pub cold_excess: Distribution,
 }
 
+/// The time from an encoder's fault to the first frame of another source, for each subscriber and track.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BackupTimes {
+    pub crash: Distribution,
+    pub freeze: Distribution,
+}
+
 /// The resources of one relay, over all its processes.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct RelayUsage {
@@ -109,7 +119,8 @@ impl Checker {
         partial.link_states.check_agreement(oracle, &mut partial.violations);
         partial.link_states.check_completeness(oracle, &mut partial.violations);
         check_subscriber_results(oracle, &mut partial);
-        check_duplicate_bytes(oracle, &mut partial);
+        check_source_agreement(oracle, &mut partial);
+        check_duplicates(oracle, &partial.duplicates, &mut partial.violations);
 
         let mut violations: BTreeMap<Promise, u64> =
             Promise::VARIANTS.iter().map(|promise| (*promise, 0)).collect();
@@ -133,6 +144,7 @@ impl Checker {
             frames_published: partial.frames_published,
             frames_delivered: partial.frames_delivered,
             gap_count: partial.gap_counts.values().sum(),
+            prefix_gap_count: partial.prefix_gap_count,
             invalid_edit_count: partial.invalid_edit_count,
             black_screen_ms: summarize_black_screen(&partial, &seconds),
             marker_ms: partial.marker_times.summarize(),
@@ -140,6 +152,10 @@ impl Checker {
             delivery_ms: partial.delivery_times.summarize(),
             schedule_lag_ms: partial.schedule_lags.summarize(),
             failover_stall_ms: faults.iter().map(|fault| fault.stall_ms).fold(0.0, f64::max),
+            backup_ms: BackupTimes {
+                crash: partial.crash_backup_times.summarize(),
+                freeze: partial.freeze_backup_times.summarize(),
+            },
             duplicate_byte_ratio: counters.duplicate_bytes_received as f64
                 / counters.payload_bytes_received.max(1) as f64,
             header_bytes_per_frame: counters.header_bytes_sent as f64 / counters.frames_sent.max(1) as f64,
@@ -173,17 +189,14 @@ fn check_subscriber_results(oracle: &Oracle, partial: &mut PartialReport) {
     }
 }
 
-/// A relay may receive what it already has only after a fault or a change of its own upstream (P6).
-fn check_duplicate_bytes(oracle: &Oracle, partial: &mut PartialReport) {
-    let outages = oracle.read_outages();
-    for (&relay, &(at, byte_count)) in &partial.first_duplicates {
-        let has_path_change =
-            partial.first_path_changes.get(&relay).is_some_and(|changed_at| *changed_at <= at);
-        if !has_path_change && !outages.has_change_between(0, at + ORDER_TOLERANCE) {
-            let id = &oracle.trace.relays[relay].id;
-            let describe =
-                || format!("{id} had received {byte_count} duplicate bytes by {} ms", to_milliseconds(at));
-            partial.violations.record(ViolationKind::DuplicateBytes, describe);
+fn check_source_agreement(oracle: &Oracle, partial: &mut PartialReport) {
+    let (trace, preferences) = (&oracle.trace, &partial.source_preferences);
+    for &(source, other_source) in preferences {
+        if source < other_source && preferences.contains(&(other_source, source)) {
+            let [id, other_id] =
+                [source, other_source].map(|index| &trace.publishers[trace.publications[index].publisher].id);
+            let describe = || format!("{id} and {other_id} were each preferred to the other");
+            partial.violations.record(ViolationKind::SourceDisagreement, describe);
         }
     }
 }

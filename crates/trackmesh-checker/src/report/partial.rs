@@ -1,12 +1,12 @@
 //! Results of a part of a replay, which merge in any order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Micros, SECOND, to_milliseconds};
 
 use crate::histogram::Histogram;
-use crate::mesh::{Counters, LinkStates};
+use crate::mesh::{Counters, Duplicates, LinkStates};
 use crate::violation::Violations;
 use crate::{Distribution, MonitoredLink, RelayUsage};
 
@@ -37,6 +37,7 @@ pub struct PartialReport {
     pub(crate) invalid_edit_count: u64,
     pub(crate) censored_join_count: u64,
     pub(crate) incomplete_join_count: u64,
+    pub(crate) prefix_gap_count: u64,
     pub(crate) violations: Violations,
     pub(crate) gap_counts: BTreeMap<String, u64>,
     pub(crate) cached_join_times: Histogram,
@@ -45,15 +46,16 @@ pub struct PartialReport {
     pub(crate) marker_times: Histogram,
     pub(crate) stop_times: Histogram,
     pub(crate) delivery_times: Histogram,
+    pub(crate) crash_backup_times: Histogram,
+    pub(crate) freeze_backup_times: Histogram,
     pub(crate) schedule_lags: Histogram,
     pub(crate) seconds: BTreeMap<u64, SecondTotals>,
     pub(crate) checked_subscribers: Vec<usize>,
     pub(crate) counters: Counters,
     pub(crate) relay_usages: Vec<RelayUsage>,
-    /// By relay: the time of the first sample that showed duplicate bytes, and their count.
-    pub(crate) first_duplicates: BTreeMap<usize, (Micros, u64)>,
-    /// By relay: the time of the first sample that showed a change of upstream.
-    pub(crate) first_path_changes: BTreeMap<usize, Micros>,
+    pub(crate) duplicates: Vec<Duplicates>,
+    /// Pairs of tied sources of which a subscriber preferred the first.
+    pub(crate) source_preferences: BTreeSet<(usize, usize)>,
     pub(crate) link_states: LinkStates,
     pub(crate) monitored_links: Vec<MonitoredLink>,
 }
@@ -65,6 +67,7 @@ impl PartialReport {
         self.invalid_edit_count += other.invalid_edit_count;
         self.censored_join_count += other.censored_join_count;
         self.incomplete_join_count += other.incomplete_join_count;
+        self.prefix_gap_count += other.prefix_gap_count;
         self.violations.merge(other.violations);
         for (reason, count) in other.gap_counts {
             *self.gap_counts.entry(reason).or_default() += count;
@@ -75,6 +78,8 @@ impl PartialReport {
         self.marker_times.merge(other.marker_times);
         self.stop_times.merge(other.stop_times);
         self.delivery_times.merge(other.delivery_times);
+        self.crash_backup_times.merge(other.crash_backup_times);
+        self.freeze_backup_times.merge(other.freeze_backup_times);
         self.schedule_lags.merge(other.schedule_lags);
         for (second, other_totals) in other.seconds {
             let totals = self.seconds.entry(second).or_default();
@@ -85,8 +90,8 @@ impl PartialReport {
         self.checked_subscribers.extend(other.checked_subscribers);
         self.counters.merge(other.counters);
         self.relay_usages.extend(other.relay_usages);
-        self.first_duplicates.extend(other.first_duplicates);
-        self.first_path_changes.extend(other.first_path_changes);
+        self.duplicates.extend(other.duplicates);
+        self.source_preferences.extend(other.source_preferences);
         self.link_states.merge(other.link_states);
         self.monitored_links.extend(other.monitored_links);
     }

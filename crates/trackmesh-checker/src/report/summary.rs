@@ -49,6 +49,13 @@ impl fmt::Display for Report {
                 self.failover_stall_ms
             );
         }
+        for (label, times) in
+            [("backup, crash", self.backup_ms.crash), ("backup, freeze", self.backup_ms.freeze)]
+        {
+            if times.count > 0 {
+                write_row!(label, "{times}");
+            }
+        }
         for restart in &self.restarts {
             let agreement = restart
                 .agreement_ms

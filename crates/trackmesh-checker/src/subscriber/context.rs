@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt::Arguments;
+use std::ops::Range;
 use std::sync::Arc;
 
 use trackmesh_trace::{Micros, Prefixes, to_milliseconds};
@@ -25,6 +26,8 @@ pub(super) struct Context {
     /// Edits that are requested and not yet applied, oldest first.
     pub pending_edits: VecDeque<PendingEdit>,
     pub applied_edit_count: u64,
+    /// The time and the tracks of each prefix gap.
+    pub prefix_gaps: Vec<(Micros, Range<usize>)>,
     pub report: PartialReport,
 }
 
@@ -39,28 +42,24 @@ impl Context {
             .record(kind, || describe_violation(&self.oracle, self.subscriber, self.now, detail));
     }
 
-    /// Checks items from `publisher` that were due during `due` and still missing at `until`.
-    /// Returns whether that is a violation.
-    pub fn check_shortfall(
-        &mut self,
-        kind: ViolationKind,
-        publisher: Option<usize>,
-        due: Interval,
-        until: Micros,
-        detail: Arguments<'_>,
-    ) -> bool {
-        let shortfall = Shortfall {
-            kind,
-            subscriber: self.subscriber,
-            publisher,
-            first_due: due.start,
-            last_due: due.end.min(until),
-            until,
-        };
+    pub fn has_prefix_gap(&self, track: usize, since: Micros) -> bool {
+        self.prefix_gaps.iter().any(|(at, tracks)| *at >= since && tracks.contains(&track))
+    }
+
+    /// Checks something that the subscriber's own relay should have done at the start of `wait`.
+    pub fn check_wait(&mut self, kind: ViolationKind, wait: Interval, detail: Arguments<'_>) {
+        self.check_shortfall(
+            Shortfall::new(kind, self.subscriber, None, wait.clone()).end_at(wait.end),
+            detail,
+        );
+    }
+
+    /// Records `shortfall` unless it is excused. Returns whether it is a violation.
+    pub fn check_shortfall(&mut self, shortfall: Shortfall, detail: Arguments<'_>) -> bool {
         let is_violation = !self.oracle.is_excused(&shortfall);
         if is_violation {
             let describe = || describe_violation(&self.oracle, self.subscriber, self.now, detail);
-            self.report.violations.record_shortfall(shortfall, describe);
+            self.report.violations.record_shortfall(&self.oracle, shortfall, describe);
         }
         is_violation
     }

@@ -1,54 +1,47 @@
 //! Whether the trace supports the reason for which a track ended (P1).
 
-use trackmesh_trace::{Micros, Publication};
-
 use super::context::Context;
-use super::missing::Cursor;
+use super::missing::Obligation;
 use crate::EndReason;
-use crate::ViolationKind::FalseEnd;
-use crate::checker::Oracle;
-use crate::tolerance::{ORDER_TOLERANCE, RECOVERY_TIMEOUT};
+use crate::ViolationKind::{FalseEnd, WrongSource};
+use crate::tolerance::ORDER_TOLERANCE;
+use crate::violation::Shortfall;
 
-/// Checks a delivery that ended at `cursor`. `epochs` are all publications of its path.
-pub(super) fn check_end_reason<'a>(
-    oracle: &Oracle,
+/// Checks a delivery that ended before `next_frame`.
+pub(super) fn check_end_reason(
+    obligation: Obligation<'_>,
     context: &mut Context,
-    cursor: Cursor,
+    next_frame: u64,
     reason: EndReason,
-    epochs: impl Iterator<Item = &'a Publication>,
 ) {
-    let publication = &oracle.trace.publications[cursor.publication];
-    let (publisher, now) = (Some(publication.publisher), context.now);
-    let detail = format_args!("{} ended as {reason:?}", publication.track);
-    let mut other_epochs = epochs
+    let Obligation { oracle, publication, history, .. } = obligation;
+    let (frame_count, now) = (publication.frame_count, context.now);
+    let detail =
+        format_args!("{} ended as {reason:?} after {next_frame} of {frame_count} frames", publication.track);
+    let mut successors = (history.list_publications(oracle))
         .filter(|other| other.index != publication.index && other.start <= now + ORDER_TOLERANCE)
+        .filter(|other| other.index > publication.index || other.end > publication.start)
+        .filter(|other| {
+            history
+                .find_cursor(other)
+                .is_none_or(|cursor| !matches!(cursor.end, Some((_, EndReason::Finished))))
+        })
         .peekable();
     match reason {
-        EndReason::Finished if cursor.next_frame < publication.frame_count => {
-            let frame_count = publication.frame_count;
-            context.record_violation(
-                FalseEnd,
-                format_args!("{detail} after {} of {frame_count} frames", cursor.next_frame),
-            );
+        EndReason::Finished if next_frame < frame_count => context.record_violation(FalseEnd, detail),
+        EndReason::Superseded if successors.peek().is_none() => {
+            context.record_violation(FalseEnd, format_args!("{detail}, but has no successor"));
         }
-        EndReason::Superseded if other_epochs.peek().is_none() => {
-            context.record_violation(FalseEnd, format_args!("{detail}, but has no other epoch"));
-        }
-        // After its last frame an epoch is silent, so any other may replace it (D10).
-        EndReason::Superseded if cursor.next_frame >= publication.frame_count => {}
-        // Only an interruption justifies an older epoch. This delay is excused only near a fault.
+        // After its last frame an epoch is silent, so any other may replace it.
         EndReason::Superseded
-            if !other_epochs.any(|other| oracle.catalog.can_supersede(other, publication)) =>
+            if next_frame < frame_count && successors.all(|other| obligation.outranks(other)) =>
         {
-            context.check_shortfall(
-                FalseEnd,
-                publisher,
-                now..now,
-                now + RECOVERY_TIMEOUT + oracle.delay_allowance,
-                detail,
-            );
+            let shortfall = obligation.create_shortfall(WrongSource, now..now);
+            context.check_shortfall(Shortfall { switched_at: Some(now), ..shortfall }, detail);
         }
-        EndReason::Lost => _ = context.check_shortfall(FalseEnd, publisher, now..now, Micros::MAX, detail),
+        EndReason::Lost => {
+            _ = context.check_shortfall(obligation.create_shortfall(FalseEnd, now..now), detail)
+        }
         _ => {}
     }
 }

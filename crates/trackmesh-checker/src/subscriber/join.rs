@@ -13,7 +13,7 @@ const MIN_VIDEO_FPS: f64 = 25.0;
 pub(super) struct Join<'a> {
     oracle: &'a Oracle,
     track: usize,
-    /// The youngest epoch that was live at the edit.
+    /// The epoch of the highest source that was live at the edit.
     publication: &'a Publication,
     requested_at: Micros,
 }
@@ -21,9 +21,15 @@ pub(super) struct Join<'a> {
 impl<'a> Join<'a> {
     /// Returns the join that `edit` caused by newly covering `track`, if it was live video.
     pub fn find(oracle: &'a Oracle, track: usize, edit: CoveringEdit) -> Option<Self> {
-        let is_live = |index: &&usize| oracle.catalog.facts[**index].live_events.contains(&edit.event_index);
-        let publication = &oracle.trace.publications
-            [*oracle.catalog.get_publications(track..track + 1).iter().rfind(is_live)?];
+        let is_live = |index: &&usize| {
+            oracle.catalog.facts[**index].live_events.contains(&edit.event_index)
+                && edit.requested_at <= oracle.trace.publications[**index].end
+        };
+        let publication = (oracle.catalog.get_publications(track..track + 1).iter().filter(is_live))
+            .map(|index| &oracle.trace.publications[*index])
+            .max_by_key(|publication| {
+                (publication.source_priority, oracle.sources.get_source(publication))
+            })?;
         (publication.format.fps >= MIN_VIDEO_FPS).then_some(Self {
             oracle,
             track,

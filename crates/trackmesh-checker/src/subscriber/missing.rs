@@ -2,124 +2,116 @@
 
 use trackmesh_trace::{Micros, Publication};
 
-use super::coverage::CoveringEdit;
-use crate::EndReason;
+use super::history::History;
+use super::selection::Replacement;
+use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
-use crate::oracle::{Interval, RequiredInterval};
-use crate::tolerance::ORDER_TOLERANCE;
+use crate::oracle::Interval;
+use crate::tolerance::{CONVERGENCE_TIME, ORDER_TOLERANCE};
+use crate::violation::Shortfall;
 
-/// How far one publication has been delivered.
-#[derive(Clone, Copy)]
-pub(super) struct Cursor {
-    pub publication: usize,
-    pub epoch: u64,
-    /// The first frame that is neither delivered nor inside a gap notice.
-    pub next_frame: u64,
-    /// When the first delivery of the publication started, and when the latest did.
-    pub first_started_at: Micros,
-    pub started_at: Micros,
-    /// When and why the latest delivery ended.
-    pub end: Option<(Micros, EndReason)>,
-}
-
-/// When missing frames were due, and the time after which their absence no longer counts.
-pub(super) type RequiredFrames = (Interval, Micros);
-
-/// One publication of a covered path, and the deliveries of that path that have ended.
+/// One publication of a covered path, and what the subscriber has received of that path.
 #[derive(Clone, Copy)]
 pub(super) struct Obligation<'a> {
     pub oracle: &'a Oracle,
+    pub subscriber: usize,
     pub publication: &'a Publication,
-    pub edit: CoveringEdit,
-    pub cursors: &'a [Cursor],
+    pub history: &'a History,
+    /// A source that ties with the publication's, and is assumed to rank lower.
+    pub lower_tied_source: Option<usize>,
+}
+
+/// Consecutive frames that were not delivered.
+struct Absence {
+    kind: ViolationKind,
+    /// The times of the first frame and of the last group.
+    due: Interval,
+    /// When the last group ceased to be the newest.
+    end: Micros,
+    /// Whether any group will do that is the newest within the delivery timeout.
+    is_join: bool,
 }
 
 impl<'a> Obligation<'a> {
-    pub fn find_cursor(self) -> Option<Cursor> {
-        self.cursors.iter().copied().find(|cursor| cursor.publication == self.publication.index)
+    pub fn new(
+        oracle: &'a Oracle,
+        subscriber: usize,
+        history: &'a History,
+        publication: &'a Publication,
+    ) -> Self {
+        Self { oracle, subscriber, publication, history, lower_tied_source: None }
     }
 
-    /// Returns the required parts of the frames from the cursor, or from the start, to `end_frame`.
-    ///
-    /// A running track requires every frame. A join requires only whichever group is the newest when
-    /// its edit reaches a relay that has the track, so a skipped group counts until the next begins.
-    pub fn list_required_frames(self, end_frame: u64) -> Vec<RequiredFrames> {
-        let (publication, cursor) = (self.publication, self.find_cursor());
+    /// Returns the required frames that a delivery omits by starting at `start_frame`.
+    pub fn list_omitted_frames(self, start_frame: u64) -> Vec<Shortfall> {
+        self.list_frames_before(LateStart, start_frame.min(self.publication.frame_count))
+    }
+
+    /// Returns the required frames after the last delivery.
+    pub fn list_missing_frames(self) -> Vec<Shortfall> {
+        let kind =
+            if self.history.find_cursor(self.publication).is_some() { MissingTail } else { MissingTrack };
+        self.list_frames_before(kind, self.publication.frame_count)
+    }
+
+    /// Returns the required groups of a gap. The bounds of `due` are reversed for a gap of one group.
+    pub fn list_lost_groups(self, due: Interval) -> Vec<Shortfall> {
+        let due = due.start.max(self.history.edit.requested_at)..due.end;
+        self.subtract_replacements(Absence {
+            kind: NeedlessGap,
+            end: due.start.max(due.end),
+            due,
+            is_join: false,
+        })
+    }
+
+    /// Returns whether the path was certain to be requested when the publication began.
+    pub fn is_covered_from_start(self) -> bool {
+        let edit = self.history.edit;
+        edit.applied_at.min(edit.requested_at + CONVERGENCE_TIME) + ORDER_TOLERANCE <= self.publication.start
+    }
+
+    pub fn create_shortfall(self, kind: ViolationKind, due: Interval) -> Shortfall {
+        Shortfall::new(kind, self.subscriber, Some(self.publication.index), due)
+    }
+
+    fn list_frames_before(self, kind: ViolationKind, end_frame: u64) -> Vec<Shortfall> {
+        let (publication, cursor) = (self.publication, self.history.find_cursor(self.publication));
         let first_frame = cursor.map_or(0, |cursor| cursor.next_frame);
-        let mut parts = Vec::new();
-        for required in self.get_required_intervals().iter().filter(|_| first_frame < end_frame) {
-            let Interval { start, end } = required.interval;
-            let first_time = publication.get_frame_time(first_frame);
-            let first_due =
-                first_time.max(start).max(cursor.map_or(self.edit.requested_at, |cursor| cursor.started_at));
-            let join_end = if end_frame < publication.frame_count {
-                publication.get_frame_time(end_frame).min(end)
-            } else {
-                end
-            };
-            let replacement = self.find_replacement(first_due..required.superseded_at);
-            let last_due = publication.get_frame_time(end_frame - 1).min(end);
-            let create_join = |due: Interval| (!due.is_empty()).then_some((due.clone(), due.end));
-            if !self.is_running(required, cursor) {
-                parts.extend(create_join(first_due..join_end.min(replacement.start)));
-            } else if first_time <= end && last_due >= start {
-                parts.push((first_due..last_due, required.superseded_at.min(replacement.start)));
-            }
-            parts.extend(create_join(replacement.end..join_end));
+        if first_frame >= end_frame {
+            return Vec::new();
         }
-        parts
+        let last_group_start = publication.get_first_frame((end_frame - 1) / publication.format.group_frames);
+        let [first_due, last_due] = [first_frame, last_group_start.max(first_frame)]
+            .map(|frame| publication.get_frame_time(frame).max(self.history.edit.requested_at));
+        let end = publication.get_frame_time(end_frame).min(publication.end);
+        let is_join = cursor.is_none() && !self.is_covered_from_start();
+        self.subtract_replacements(Absence { kind, due: first_due..last_due, end, is_join })
     }
 
-    /// Iterates over the parts of a gap, due during `due`, in which the publication was the required
-    /// epoch. Groups that were published before the edit became due with it.
-    pub fn list_required_parts(self, due: Interval) -> impl Iterator<Item = Interval> {
-        // The bounds are reversed for a gap of one group.
-        let (earliest, latest) = (due.start.min(due.end), due.start.max(due.end));
-        let last_due = due.end.min(self.find_replacement(due.clone()).start.max(due.start));
-        let required_intervals = self.get_required_intervals().iter().map(|required| &required.interval);
-        required_intervals.filter(move |required| required.start <= latest && earliest < required.end).map(
-            move |required| {
-                due.start.max(required.start).max(self.edit.requested_at)..last_due.min(required.end)
-            },
-        )
-    }
-
-    fn is_running(self, required: &RequiredInterval, cursor: Option<Cursor>) -> bool {
-        let start = required.interval.start;
-        match cursor {
-            None => {
-                start == self.publication.start
-                    && self.edit.applied_at.saturating_add(ORDER_TOLERANCE) <= start
+    /// Returns the parts of `absence` in which the subscriber had no source, or a lower one. After
+    /// another source, the publication is required as after a join.
+    fn subtract_replacements(self, absence: Absence) -> Vec<Shortfall> {
+        let Absence { kind, due, end, is_join } = absence;
+        let (mut shortfalls, mut start) = (Vec::new(), due.start);
+        let mut add_part = |kind, part: Interval, switched_at| {
+            let is_running = !is_join && part.start == due.start;
+            if is_running || part.end.min(end).saturating_sub(part.start) > self.oracle.get_delivery_timeout()
+            {
+                let due = part.start..part.end.min(due.end);
+                shortfalls.push(Shortfall { switched_at, ..self.create_shortfall(kind, due) });
             }
-            Some(Cursor { end: Some((_, EndReason::Superseded)), started_at, .. }) => {
-                start <= started_at + ORDER_TOLERANCE && required.superseded_at < Micros::MAX
-            }
-            Some(_) => true,
-        }
-    }
-
-    /// Returns the span of the deliveries that overlap `interval` and that rightly took the
-    /// publication's place, since a subscriber gets one epoch at a time (D10). Without any, both
-    /// bounds are `Micros::MAX`.
-    fn find_replacement(self, interval: Interval) -> Interval {
-        // The reason for which the publication ended has a check of its own.
-        let end = self.find_cursor().and_then(|cursor| cursor.end);
-        let has_yielded = matches!(end, Some((_, EndReason::Superseded | EndReason::Lost)));
-        let is_replacement = |cursor: &&Cursor| {
-            let other = &self.oracle.trace.publications[cursor.publication];
-            other.index > self.publication.index
-                || other.index < self.publication.index
-                    && other.end > self.publication.start
-                    && (has_yielded || self.oracle.catalog.can_supersede(other, self.publication))
         };
-        (self.cursors.iter().filter(is_replacement))
-            .map(|cursor| cursor.first_started_at..cursor.end.map_or(Micros::MAX, |(at, _)| at))
-            .filter(|span| span.start < interval.end && interval.start < span.end)
-            .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
-            .unwrap_or(Micros::MAX..Micros::MAX)
-    }
-
-    fn get_required_intervals(self) -> &'a [RequiredInterval] {
-        &self.oracle.catalog.facts[self.publication.index].required_intervals
+        for Replacement { interval, is_lower } in self.list_replacements() {
+            if start < interval.start {
+                add_part(kind, start..interval.start, Some(interval.start));
+            }
+            if is_lower && start < interval.end {
+                add_part(WrongSource, start.max(interval.start)..interval.end, Some(interval.end.min(end)));
+            }
+            start = start.max(interval.end);
+        }
+        add_part(kind, start..Micros::MAX, None);
+        shortfalls
     }
 }

@@ -1,10 +1,14 @@
 //! Checks one subscriber's events as they arrive.
 
+mod completeness;
 mod context;
 mod coverage;
 mod end;
+mod failover;
+mod history;
 mod join;
 mod missing;
+mod selection;
 mod track;
 
 use std::collections::VecDeque;
@@ -41,6 +45,7 @@ impl SubscriberChecker {
             now: 0,
             pending_edits: VecDeque::new(),
             applied_edit_count: 0,
+            prefix_gaps: Vec::new(),
             report: PartialReport::default(),
         };
         // Fills the lazy tables now, so that building them is not measured as black-screen time.
@@ -75,7 +80,17 @@ impl SubscriberChecker {
             Event::TrackStarted { track, epoch, .. }
             | Event::Gap { track, epoch, .. }
             | Event::TrackInterrupted { track, epoch }
+            | Event::TrackSkipped { track, epoch }
             | Event::TrackEnded { track, epoch, .. } => self.check_track_event(track, epoch, event),
+            Event::PrefixGap { prefix } => {
+                self.context.report.prefix_gap_count += 1;
+                self.context.prefix_gaps.push((now, self.oracle.catalog.find_covered_tracks(prefix)));
+                self.context.check_wait(
+                    NeedlessPrefixGap,
+                    now..Micros::MAX,
+                    format_args!("{prefix} has a gap"),
+                );
+            }
             Event::Refused { reason } => {
                 self.context.record_violation(SubscriberRefused, format_args!("{reason}"))
             }
@@ -84,9 +99,14 @@ impl SubscriberChecker {
 
     /// Returns whether every edit is applied and every required track has been delivered to its end.
     pub fn is_drained(&self) -> bool {
+        let until = self.oracle.trace.end + self.oracle.get_drain_timeout();
         self.context.pending_edits.is_empty()
             && self.coverage.list_tracks().all(|(track, edit)| {
-                self.tracks.get(&track).unwrap_or(&TrackState::new(track, edit)).is_drained(&self.oracle)
+                self.tracks.get(&track).unwrap_or(&TrackState::new(track, edit)).is_drained(
+                    &self.oracle,
+                    &self.context,
+                    until,
+                )
             })
     }
 
@@ -136,7 +156,7 @@ impl SubscriberChecker {
         context.report.marker_times.record(context.now.saturating_sub(requested_at));
         let edit_name = format_args!("the edit at {} ms", to_milliseconds(requested_at));
         let detail = format_args!("{edit_name} had no marker until now");
-        context.check_shortfall(EditNotApplied, None, requested_at..applied_at, applied_at, detail);
+        context.check_wait(EditNotApplied, requested_at..applied_at, detail);
 
         let event_index = (oracle.edits.find_event_index(context.subscriber, requested_at, &prefixes))
             .unwrap_or_else(|| oracle.trace.events.partition_point(|event| event.at <= requested_at));
@@ -155,7 +175,7 @@ impl SubscriberChecker {
                 "frames removed by {edit_name} arrived until {} ms",
                 to_milliseconds(last_frame_at)
             );
-            context.check_shortfall(LateStop, None, requested_at..last_frame_at, last_frame_at, detail);
+            context.check_wait(LateStop, requested_at..last_frame_at, detail);
         }
     }
 
@@ -207,7 +227,10 @@ impl SubscriberChecker {
         };
         let state = self.tracks.entry(track).or_insert_with(|| TrackState::new(track, edit));
         match event {
-            Event::TrackStarted { group, .. } => state.start_delivery(context, epoch, group),
+            Event::TrackStarted { group, frame, .. } => {
+                state.start_delivery(oracle, context, epoch, group, frame)
+            }
+            Event::TrackSkipped { .. } => state.skip_epoch(oracle, context, epoch),
             _ if state.get_epoch() != Some(epoch) => {
                 context.record_violation(EventOutOfOrder, format_args!("{event:?} has no `TrackStarted`"));
             }
@@ -215,7 +238,7 @@ impl SubscriberChecker {
                 state.check_gap(oracle, context, first_group..=last_group, reason)
             }
             Event::TrackEnded { reason, .. } => state.end_delivery(oracle, context, reason),
-            _ => state.is_interrupted = true,
+            _ => state.interrupt_delivery(oracle, context),
         }
     }
 }

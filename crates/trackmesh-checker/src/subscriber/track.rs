@@ -6,58 +6,51 @@ use std::ops::RangeInclusive;
 
 use trackmesh_trace::{Micros, Publication, to_milliseconds};
 
+use super::completeness::{check_completeness, list_violations};
 use super::context::Context;
 use super::coverage::CoveringEdit;
 use super::end::check_end_reason;
+use super::failover::record_failover;
+use super::history::{Cursor, Entry, History, Start};
 use super::join::Join;
-use super::missing::{Cursor, Obligation};
+use super::missing::Obligation;
 use crate::EndReason;
 use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
 use crate::oracle::count_bytes_due;
-use crate::tolerance::{DELIVERY_TIMEOUT, MAX_GROUP_BYTES, ORDER_TOLERANCE};
+use crate::tolerance::{DELIVERY_TIMEOUT, MAX_GROUP_BYTES, NOTICE_TIMEOUT, ORDER_TOLERANCE};
+use crate::violation::Shortfall;
 
-/// The span from `TrackStarted` to `TrackEnded`.
 #[derive(Clone, Copy)]
 enum Delivery {
     Idle,
-    /// Epochs are random, so the publication is unknown until a payload identifies it.
-    /// `next_group` exceeds `start_group` after a gap notice.
-    Starting {
-        epoch: u64,
-        started_at: Micros,
-        start_group: u64,
-        next_group: u64,
-    },
+    Starting(Start),
     Running(Cursor),
 }
 
 pub(super) struct TrackState {
-    track: usize,
-    edit: CoveringEdit,
+    history: History,
     delivery: Delivery,
-    /// The last delivery of each publication other than the running one.
-    ended_cursors: Vec<Cursor>,
     pub last_frame_at: Option<Micros>,
-    /// Whether an interruption notice has arrived since the last frame.
-    pub is_interrupted: bool,
+    /// The time of the delivery's last event, or `Micros::MAX` from an interruption notice to the next frame.
+    silent_since: Micros,
     /// The subscriber's number of applied edits at the last frame or start.
     edit_count: u64,
     is_join_pending: bool,
+    /// Whether the delivery has had a frame.
+    has_frame: bool,
 }
 
 impl TrackState {
     pub fn new(track: usize, edit: CoveringEdit) -> Self {
-        let (ended_cursors, last_frame_at, is_interrupted, edit_count) = Default::default();
         Self {
-            track,
-            edit,
+            history: History { track, edit, entries: Vec::new() },
             delivery: Delivery::Idle,
-            ended_cursors,
-            last_frame_at,
-            is_interrupted,
-            edit_count,
+            last_frame_at: None,
+            silent_since: Micros::MAX,
+            edit_count: 0,
             is_join_pending: true,
+            has_frame: false,
         }
     }
 
@@ -65,33 +58,71 @@ impl TrackState {
     pub fn get_epoch(&self) -> Option<u64> {
         match self.delivery {
             Delivery::Idle => None,
-            Delivery::Starting { epoch, .. } | Delivery::Running(Cursor { epoch, .. }) => Some(epoch),
+            Delivery::Starting(Start { epoch, .. }) | Delivery::Running(Cursor { epoch, .. }) => Some(epoch),
         }
     }
 
-    pub fn is_drained(&self, oracle: &Oracle) -> bool {
-        self.get_epoch().is_none()
-            && self.list_publications(oracle).all(|publication| {
-                let required_frames =
-                    self.get_obligation(oracle, publication).list_required_frames(publication.frame_count);
-                required_frames.into_iter().all(|(_, deadline)| deadline < oracle.trace.end)
-            })
+    /// Returns whether nothing would be missing at `until`.
+    pub fn is_drained(&self, oracle: &Oracle, context: &Context, until: Micros) -> bool {
+        self.get_epoch().is_none() && list_violations(oracle, context, &self.history, until).is_empty()
     }
 
-    pub fn start_delivery(&mut self, context: &mut Context, epoch: u64, group: u64) {
-        let is_finished =
-            |cursor: &Cursor| cursor.epoch == epoch && matches!(cursor.end, Some((_, EndReason::Finished)));
-        if self.get_epoch().is_some() || self.ended_cursors.iter().any(is_finished) {
-            let path = context.oracle.catalog.get_path(self.track).to_owned();
-            self.record_discontinuity(
-                context,
-                EventOutOfOrder,
-                format_args!("{path} started again at group {group}"),
-            );
+    pub fn start_delivery(
+        &mut self,
+        oracle: &Oracle,
+        context: &mut Context,
+        epoch: u64,
+        group: u64,
+        frame: u64,
+    ) {
+        let is_overlapping = self.get_epoch().is_some();
+        self.close_delivery(oracle, context, None);
+        let entry = self.history.find_entry(epoch);
+        let is_final = matches!(
+            entry,
+            Some(
+                Entry::Skipped { .. } | Entry::Delivered(Cursor { end: Some((_, EndReason::Finished)), .. })
+            )
+        );
+        if is_overlapping || is_final {
+            let detail = format_args!("{} started again at group {group}", self.get_path(oracle));
+            self.record_discontinuity(context, EventOutOfOrder, detail);
         }
-        self.delivery =
-            Delivery::Starting { epoch, started_at: context.now, start_group: group, next_group: group };
-        (self.is_interrupted, self.edit_count) = (false, context.applied_edit_count);
+        let mut start = Start { epoch, started_at: context.now, group, frame, next_group: group };
+        if let Some(Entry::Unidentified(previous)) = entry {
+            self.history.entries.retain(|entry| entry.get_epoch() != epoch);
+            if previous.next_group == group {
+                start.group = previous.group;
+            }
+        }
+        self.delivery = Delivery::Starting(start);
+        (self.silent_since, self.edit_count, self.has_frame) =
+            (context.now, context.applied_edit_count, false);
+    }
+
+    pub fn skip_epoch(&mut self, oracle: &Oracle, context: &mut Context, epoch: u64) {
+        let history = &self.history;
+        let is_undelivered = |publication: &&Publication| {
+            publication.start <= context.now + ORDER_TOLERANCE && history.find_cursor(publication).is_none()
+        };
+        let named_count = history.entries.len() - history.list_cursors().count()
+            + usize::from(self.get_epoch().is_some_and(|current| history.find_entry(current).is_none()));
+        if self.get_epoch() == Some(epoch)
+            || history.find_entry(epoch).is_some()
+            || history.list_publications(oracle).filter(is_undelivered).count() <= named_count
+        {
+            let path = self.get_path(oracle);
+            let detail =
+                format_args!("{path} skipped epoch {epoch:016x}, which was already named or never published");
+            return context.record_violation(EventOutOfOrder, detail);
+        }
+        self.history.add_entry(Entry::Skipped { epoch });
+        self.edit_count = context.applied_edit_count;
+    }
+
+    pub fn interrupt_delivery(&mut self, oracle: &Oracle, context: &mut Context) {
+        self.check_silence(oracle, context, context.now);
+        self.silent_since = Micros::MAX;
     }
 
     /// Checks the order of a frame of the current epoch, whose payload is already verified.
@@ -102,8 +133,11 @@ impl TrackState {
         publication: &Publication,
         frame_number: u64,
     ) {
-        self.identify_publication(oracle, context, publication);
-        let path = &publication.track;
+        if !self.has_frame {
+            self.check_first_frame(oracle, context, publication);
+        }
+        let (path, now) = (&publication.track, context.now);
+        self.check_silence(oracle, context, now);
         let cursor = match &mut self.delivery {
             Delivery::Running(cursor) if cursor.publication == publication.index => cursor,
             _ => {
@@ -114,21 +148,21 @@ impl TrackState {
             }
         };
         let (expected, started_at) = (cursor.next_frame, cursor.started_at);
-        cursor.next_frame = expected.max(frame_number + 1);
+        (cursor.next_frame, cursor.advanced_at, self.silent_since) =
+            (expected.max(frame_number + 1), now, now);
         let detail = format_args!("{path} has frame number {frame_number}, expected {expected}");
         match frame_number.cmp(&expected) {
             Ordering::Less => return self.record_discontinuity(context, DuplicateFrame, detail),
             Ordering::Greater => self.record_discontinuity(context, SkippedFrames, detail),
             Ordering::Equal => {}
         }
-        (self.last_frame_at, self.is_interrupted, self.edit_count) =
-            (Some(context.now), false, context.applied_edit_count);
+        (self.last_frame_at, self.edit_count) = (Some(now), context.applied_edit_count);
         let published_at = publication.get_frame_time(frame_number);
         if published_at >= started_at {
-            context.report.record_delivery(published_at, context.now);
+            context.report.record_delivery(published_at, now);
         }
         if self.is_join_pending && publication.is_group_start(frame_number) {
-            let join = Join::find(oracle, self.track, self.edit);
+            let join = Join::find(oracle, self.history.track, self.history.edit);
             self.is_join_pending =
                 join.is_some_and(|join| !join.try_complete(context, publication, frame_number));
         }
@@ -143,60 +177,88 @@ impl TrackState {
     ) {
         *context.report.gap_counts.entry(reason.into()).or_default() += 1;
         self.infer_publication(oracle, context);
+        self.check_silence(oracle, context, context.now);
+        self.silent_since = self.silent_since.max(context.now);
         match &mut self.delivery {
-            Delivery::Starting { next_group, .. } if groups.start() == next_group && !groups.is_empty() => {
-                *next_group = groups.end().saturating_add(1);
+            Delivery::Starting(start) if *groups.start() == start.next_group && !groups.is_empty() => {
+                start.next_group = groups.end().saturating_add(1);
             }
             _ => self.skip_groups(oracle, context, groups, reason),
         }
     }
 
     pub fn end_delivery(&mut self, oracle: &Oracle, context: &mut Context, reason: EndReason) {
-        let path = oracle.catalog.get_path(self.track);
         if reason == EndReason::Uncovered
-            && context.pending_edits.front().is_none_or(|edit| edit.ranges.contains(self.track))
+            && context.pending_edits.front().is_none_or(|edit| edit.ranges.contains(self.history.track))
         {
-            context.record_violation(DiscontinuityAtEdit, format_args!("{path} ended, but stays covered"));
+            let detail = format_args!("{} ended, but stays covered", self.get_path(oracle));
+            context.record_violation(DiscontinuityAtEdit, detail);
         }
+        self.check_silence(oracle, context, context.now);
         let Some(cursor) = self.close_delivery(oracle, context, Some(reason)) else { return };
-        check_end_reason(oracle, context, cursor, reason, self.list_publications(oracle));
+        let obligation = self.get_obligation(oracle, context, &oracle.trace.publications[cursor.publication]);
+        check_end_reason(obligation, context, cursor.next_frame, reason);
     }
 
     /// Checks what is missing at `until`, when an edit uncovers the track or the replay ends.
     pub fn finish(mut self, oracle: &Oracle, context: &mut Context, until: Micros, is_uncovered: bool) {
+        self.check_silence(oracle, context, until);
         self.close_delivery(oracle, context, None);
+        let History { track, edit, .. } = self.history;
         // Nothing can be overdue sooner, and an edit storm uncovers thousands of tracks at a time.
-        if until > self.edit.requested_at + DELIVERY_TIMEOUT {
-            self.check_missing_frames(oracle, context, until);
+        if until > edit.requested_at + DELIVERY_TIMEOUT {
+            check_completeness(oracle, context, &self.history, until);
         }
         if self.is_join_pending
-            && let Some(join) = Join::find(oracle, self.track, self.edit)
+            && let Some(join) = Join::find(oracle, track, edit)
         {
             join.record_incomplete(context, until.min(context.now), is_uncovered);
         }
     }
 
-    fn check_missing_frames(&self, oracle: &Oracle, context: &mut Context, until: Micros) {
-        for publication in self.list_publications(oracle) {
-            let obligation = self.get_obligation(oracle, publication);
-            let cursor = obligation.find_cursor();
-            let (kind, next_frame) =
-                cursor.map_or((MissingTrack, 0), |cursor| (MissingTail, cursor.next_frame));
-            let is_silent = !self.is_interrupted
-                && cursor.is_some_and(|cursor| matches!(cursor.end, None | Some((_, EndReason::Uncovered))));
-            let (path, publisher) = (&publication.track, Some(publication.publisher));
-            for (due, deadline) in obligation.list_required_frames(publication.frame_count) {
-                let until = until.min(deadline);
-                let silence = due.start.max(self.last_frame_at.unwrap_or(0))..until;
-                let detail = format_args!(
-                    "{path} lacks frames from number {next_frame}, due since {} ms",
-                    to_milliseconds(due.start)
-                );
-                context.check_shortfall(kind, publisher, due.clone(), until, detail);
-                if is_silent {
-                    context.check_shortfall(SilentStall, publisher, silence, until, detail);
-                }
-            }
+    #[cold]
+    fn check_first_frame(&mut self, oracle: &Oracle, context: &mut Context, publication: &Publication) {
+        self.has_frame = true;
+        self.identify_publication(oracle, context, publication);
+        record_failover(oracle, context, &self.history, publication);
+        let is_later = |other: &Publication| {
+            other.index > publication.index
+                && other.start >= publication.end
+                && (other.publisher == publication.publisher
+                    || other.start >= publication.start + ORDER_TOLERANCE)
+        };
+        if self.history.list_cursors().any(|cursor| is_later(&oracle.trace.publications[cursor.publication]))
+        {
+            let detail = format_args!("{} has an ended epoch after a later one", publication.track);
+            context.record_violation(EventOutOfOrder, detail);
+        }
+    }
+
+    /// Checks that no frame was overdue at `until` without a notice (P4).
+    #[inline]
+    fn check_silence(&mut self, oracle: &Oracle, context: &mut Context, until: Micros) {
+        if until.saturating_sub(self.silent_since) > NOTICE_TIMEOUT {
+            self.check_long_silence(oracle, context, until);
+        }
+    }
+
+    #[cold]
+    fn check_long_silence(&mut self, oracle: &Oracle, context: &mut Context, until: Micros) {
+        self.infer_publication(oracle, context);
+        let Delivery::Running(cursor) = self.delivery else { return };
+        let publication = &oracle.trace.publications[cursor.publication];
+        // After the last frame the end is due, but the replayer ends the last tracks at a time of its own.
+        let due = publication.get_frame_time(cursor.next_frame).min(publication.end);
+        if due < oracle.trace.end {
+            let since = due.saturating_sub(ORDER_TOLERANCE).max(self.silent_since);
+            let detail = format_args!(
+                "{} had no frame and no notice since {} ms",
+                publication.track,
+                to_milliseconds(since)
+            );
+            let shortfall =
+                self.get_obligation(oracle, context, publication).create_shortfall(SilentStall, since..due);
+            context.check_shortfall(shortfall.end_at(until), detail);
         }
     }
 
@@ -207,23 +269,26 @@ impl TrackState {
         end_reason: Option<EndReason>,
     ) -> Option<Cursor> {
         self.infer_publication(oracle, context);
-        let Delivery::Running(cursor) = std::mem::replace(&mut self.delivery, Delivery::Idle) else {
-            return None;
-        };
-        self.ended_cursors.reserve_exact(1);
-        self.ended_cursors.push(Cursor { end: end_reason.map(|reason| (context.now, reason)), ..cursor });
-        Some(cursor)
+        match std::mem::replace(&mut self.delivery, Delivery::Idle) {
+            Delivery::Idle => {}
+            Delivery::Starting(start) => self.history.add_entry(Entry::Unidentified(start)),
+            Delivery::Running(cursor) => {
+                let end = end_reason.map(|reason| (context.now, reason));
+                self.history.add_entry(Entry::Delivered(Cursor { end, ..cursor }));
+                return Some(cursor);
+            }
+        }
+        None
     }
 
     /// Identifies the publication of a starting delivery without a payload, if only one fits.
     fn infer_publication(&mut self, oracle: &Oracle, context: &mut Context) {
-        let Delivery::Starting { epoch, started_at, .. } = self.delivery else { return };
-        let known_epoch = self.ended_cursors.iter().any(|cursor| cursor.epoch == epoch).then_some(epoch);
-        let candidates: Vec<&Publication> = (self.list_publications(oracle))
+        let Delivery::Starting(Start { epoch, started_at, .. }) = self.delivery else { return };
+        let known_epoch = self.history.list_cursors().any(|cursor| cursor.epoch == epoch).then_some(epoch);
+        let candidates: Vec<&Publication> = (self.history.list_publications(oracle))
             .filter(|publication| publication.start <= started_at + ORDER_TOLERANCE)
             .filter(|publication| {
-                self.get_obligation(oracle, publication).find_cursor().map(|cursor| cursor.epoch)
-                    == known_epoch
+                self.history.find_cursor(publication).map(|cursor| cursor.epoch) == known_epoch
             })
             .take(2)
             .collect();
@@ -232,32 +297,40 @@ impl TrackState {
         }
     }
 
-    /// Checks the first group of a starting delivery, now that its publication is known.
-    #[inline]
+    /// Checks the position at which a delivery started, now that its publication is known.
     fn identify_publication(&mut self, oracle: &Oracle, context: &mut Context, publication: &Publication) {
-        let Delivery::Starting { epoch, started_at, start_group, next_group } = self.delivery else { return };
-        let (path, next_frame) = (&publication.track, publication.get_first_frame(start_group));
-        let obligation = self.get_obligation(oracle, publication);
-        let previous = obligation.find_cursor();
+        let Delivery::Starting(Start { epoch, started_at, group, frame, next_group }) = self.delivery else {
+            return;
+        };
+        let (path, start_frame) =
+            (&publication.track, publication.get_first_frame(group).saturating_add(frame));
+        let previous = self.history.find_cursor(publication);
         if previous.is_some_and(|cursor| cursor.epoch != epoch) {
             context.record_violation(WrongPayload, format_args!("{path} has one publication in two epochs"));
         }
-        for (due, deadline) in obligation.list_required_frames(next_frame.min(publication.frame_count)) {
-            let expected = publication.get_newest_group(due.start);
-            let detail = format_args!("{path} started at group {start_group}, expected {expected}");
-            context.check_shortfall(LateStart, Some(publication.publisher), due, deadline, detail);
+        let previous_frame = previous.map_or(0, |cursor| cursor.next_frame);
+        if frame > 0 && start_frame > previous_frame {
+            let detail =
+                format_args!("{path} started at frame {frame} of group {group}, without its earlier frames");
+            context.record_violation(SkippedFrames, detail);
         }
-        self.ended_cursors.retain(|cursor| cursor.publication != publication.index);
+        for shortfall in self.get_obligation(oracle, context, publication).list_omitted_frames(start_frame) {
+            let expected = publication.get_newest_group(shortfall.first_due);
+            context.check_shortfall(
+                shortfall,
+                format_args!("{path} started at group {group}, expected {expected}"),
+            );
+        }
         self.delivery = Delivery::Running(Cursor {
             publication: publication.index,
             epoch,
-            next_frame,
-            first_started_at: previous.map_or(started_at, |cursor| cursor.first_started_at),
+            next_frame: start_frame.max(previous_frame),
             started_at,
+            advanced_at: started_at,
             end: None,
         });
-        if next_group > start_group {
-            self.skip_groups(oracle, context, start_group..=next_group - 1, "at the start");
+        if next_group > group {
+            self.skip_groups(oracle, context, group..=next_group - 1, "at the start");
         }
     }
 
@@ -268,8 +341,7 @@ impl TrackState {
         groups: RangeInclusive<u64>,
         reason: &str,
     ) {
-        let detail =
-            format_args!("{} lost groups {groups:?} ({reason})", oracle.catalog.get_path(self.track));
+        let detail = format_args!("{} lost groups {groups:?} ({reason})", self.get_path(oracle));
         let Delivery::Running(cursor) = &mut self.delivery else {
             return context.record_violation(InexactGap, detail);
         };
@@ -277,7 +349,8 @@ impl TrackState {
         let (first_group, last_group) = (*groups.start(), *groups.end());
         let expected_group = cursor.next_frame / publication.format.group_frames;
         let newest_group = publication.get_newest_group(context.now + ORDER_TOLERANCE);
-        let is_join = publication.get_frame_time(cursor.next_frame) < cursor.started_at;
+        let first_time = publication.get_frame_time(cursor.next_frame);
+        let is_join = first_time < cursor.started_at;
         cursor.next_frame = cursor.next_frame.max(publication.get_first_frame(last_group.saturating_add(1)));
         if first_group != expected_group || !(first_group..=newest_group).contains(&last_group) {
             let detail = format_args!(
@@ -287,20 +360,21 @@ impl TrackState {
         }
         let get_group_time = |group| publication.get_frame_time(publication.get_first_frame(group));
         // One lost frame loses its group: the last one of the first group, the first one of the last.
-        let due = get_group_time(first_group + 1).min(context.now)..get_group_time(last_group);
+        let due =
+            get_group_time(first_group + 1).min(context.now)..get_group_time(last_group).max(first_time);
         let group_bytes = count_bytes_due(publication, publication.get_first_frame(first_group), due.start);
-        if is_join && first_group == last_group && group_bytes > MAX_GROUP_BYTES {
+        let max_lag = oracle.trace.subscribers[context.subscriber].max_lag;
+        if is_join && first_group == last_group && group_bytes > MAX_GROUP_BYTES
+            || max_lag.is_some_and(|max_lag| first_time + max_lag <= context.now + ORDER_TOLERANCE)
+        {
             return;
         }
-        let publisher = Some(publication.publisher);
-        let needless_part = self
-            .get_obligation(oracle, publication)
-            .list_required_parts(due)
-            .find(|due| context.check_shortfall(NeedlessGap, publisher, due.clone(), Micros::MAX, detail));
-        if let Some(due) = needless_part
+        let lost_groups = self.get_obligation(oracle, context, publication).list_lost_groups(due);
+        if let Some(shortfall) =
+            lost_groups.into_iter().find(|shortfall| context.check_shortfall(*shortfall, detail))
             && self.edit_count < context.applied_edit_count
         {
-            context.check_shortfall(DiscontinuityAtEdit, publisher, due, Micros::MAX, detail);
+            context.check_shortfall(Shortfall { kind: DiscontinuityAtEdit, ..shortfall }, detail);
         }
     }
 
@@ -312,15 +386,16 @@ impl TrackState {
         }
     }
 
-    fn list_publications<'a>(&self, oracle: &'a Oracle) -> impl Iterator<Item = &'a Publication> + use<'a> {
-        oracle
-            .catalog
-            .get_publications(self.track..self.track + 1)
-            .iter()
-            .map(|index| &oracle.trace.publications[*index])
+    fn get_path<'a>(&self, oracle: &'a Oracle) -> &'a str {
+        oracle.catalog.get_path(self.history.track)
     }
 
-    fn get_obligation<'a>(&'a self, oracle: &'a Oracle, publication: &'a Publication) -> Obligation<'a> {
-        Obligation { oracle, publication, edit: self.edit, cursors: &self.ended_cursors }
+    fn get_obligation<'a>(
+        &'a self,
+        oracle: &'a Oracle,
+        context: &Context,
+        publication: &'a Publication,
+    ) -> Obligation<'a> {
+        Obligation::new(oracle, context.subscriber, &self.history, publication)
     }
 }

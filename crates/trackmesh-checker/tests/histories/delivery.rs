@@ -64,7 +64,7 @@ fn rejects_events_after_end() {
         .receive_remainder(5)
         .start_track(0, 39)
         .receive_remainder(39)
-        .assert_kinds(&[EventOutOfOrder]);
+        .assert_kinds(&[DuplicateFrame, EventOutOfOrder]);
 }
 
 #[test]
@@ -75,7 +75,7 @@ fn requires_short_track_below_path_of_other_track() {
     ];
     let create_history = || History::with_five_groups(create_checker(&events)).receive_remainder(5);
     assert!(!create_history().subscriber.is_drained());
-    create_history().assert_kinds(&[MissingTrack]);
+    create_history().assert_kinds(&[MissingTrack, UnreportedTrack]);
     create_history().start_track(1, 0).receive_remainder(0).assert_kinds(&[]);
 }
 
@@ -102,7 +102,7 @@ fn bounds_groups_that_join_may_skip() {
 
 #[test]
 fn requires_start_unless_coverage_is_brief() {
-    for (duration_ms, expected) in [(1_900, &[][..]), (2_100, &[MissingTrack])] {
+    for (duration_ms, expected) in [(1_900, &[][..]), (2_100, &[MissingTrack, UnreportedTrack])] {
         let history = History::new(create_checker(&[])).wait_until(3_000).edit_interest(&[TRACK]);
         history.wait_until(3_000 + duration_ms).edit_interest(&[]).assert_kinds(expected);
     }

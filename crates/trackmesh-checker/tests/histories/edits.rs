@@ -31,7 +31,7 @@ fn rejects_discontinuity_across_edit() {
             .end_track(EndReason::Uncovered)
             .start_track(0, 4)
             .receive_remainder(4)
-            .assert_kinds(&[DiscontinuityAtEdit]),
+            .assert_kinds(&[DuplicateFrame, DiscontinuityAtEdit]),
     ];
     assert!(reports.iter().all(|report| report.violations[&Promise::P2] > 0));
 }
@@ -69,6 +69,16 @@ fn requires_sends_to_stop_within_two_seconds() {
         let history = start_history().request_edit(&[]).receive_groups(5..end_group).receive_marker(&[]);
         let report = history.end_track(EndReason::Uncovered).assert_kinds(expected);
         assert_eq!([report.stop_ms.max, report.marker_ms.max], [(end_group - 5) as f64 * 1_000.0; 2]);
+    }
+}
+
+#[test]
+fn extends_stop_timeout_only_for_fault_of_own_relay() {
+    for (relay, expected) in [("edge", &[][..]), ("left", &[EditNotApplied, LateStop])] {
+        let events = [create_relay_fault(5_000, "pause", relay), create_relay_fault(5_500, "resume", relay)];
+        let history =
+            History::with_five_groups(create_checker(&events)).request_edit(&[]).receive_groups(5..8);
+        history.receive_marker(&[]).end_track(EndReason::Uncovered).assert_kinds(expected);
     }
 }
 

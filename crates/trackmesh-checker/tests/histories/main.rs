@@ -5,5 +5,7 @@ mod edits;
 mod epochs;
 mod faults;
 mod measurements;
+mod notices;
 mod sessions;
+mod sources;
 mod support;

@@ -18,7 +18,8 @@ fn create_sessions(relay: &str, requests: Requests) -> Vec<Value> {
         let interest = Vec::from_iter(requests.contains(&(requester, responder)).then_some(entry));
         json!({
             "interest": interest, "route_count": interest.len(), "route_digest": "0", "frame_count": 0,
-            "control_bytes": 0, "edit_count": 0, "crossing_edit_count": 0, "route_change_count": 0,
+            "payload_bytes": 0, "header_bytes": 0, "control_bytes": 0,
+            "edit_count": 0, "crossing_edit_count": 0, "route_change_count": 0,
         })
     };
     let ends = LINKS.iter().flat_map(|&(from, to, _)| [(from, to), (to, from)]).chain([("edge", "viewer")]);
@@ -131,19 +132,61 @@ fn rejects_routes_and_frames_outside_interest() {
 }
 
 #[test]
+fn extends_stop_timeout_of_relay_only_for_fault_towards_subscriber_or_upstream() {
+    for (relay, expected) in [("edge", &[][..]), ("origin", &[]), ("right", &[StaleInterest])] {
+        let removal = json!({"at_ms": 38_500, "type": "interest", "subscriber": "viewer", "prefixes": []});
+        let checker = create_interested_checker(&[removal, create_relay_fault(38_500, "pause", relay)]);
+        let mut mesh = MeshChecker::new(&checker);
+        for sample in checker.list_samples() {
+            if (RELAYS[sample.relay], sample.endpoint) == ("left", Endpoint::Sessions) {
+                record_sessions(&mut mesh, sample.relay, sample.at, &create_sessions("left", TREE));
+            }
+        }
+        assert_kinds(&checker.build_report(mesh.finish()), expected);
+    }
+}
+
+#[test]
+fn accepts_idle_session_only_of_client_with_fallback() {
+    for (relays, expected) in [(&["left", "edge"][..], &[][..]), (&["edge"], &[WrongInterest])] {
+        let viewer = json!({"type": "subscriber", "id": "viewer", "relays": relays});
+        assert_kinds(&check_mesh(&create_interested_checker(&[viewer]), &[], |_| {}), expected);
+    }
+}
+
+fn create_metrics(duplicate_bytes: u64, change_count: u64) -> String {
+    let counters = [
+        ("frames_sent", 10),
+        ("header_bytes_sent", 45),
+        ("control_bytes_sent", 7),
+        ("payload_bytes_received", 2_000),
+        ("duplicate_bytes_received", duplicate_bytes),
+        ("upstream_changes", change_count),
+    ];
+    counters.map(|(name, value)| format!("trackmesh_{name}_total {value}\n")).concat()
+}
+
+#[test]
+fn accepts_duplicate_bytes_only_near_fault_on_path_from_publisher() {
+    for (relay, second, expected) in
+        [("left", 20, &[][..]), ("right", 20, &[DuplicateBytes]), ("left", 30, &[DuplicateBytes])]
+    {
+        let (_, checker) = create_checker(&[create_relay_fault(20_000, "kill", relay)]);
+        let mut mesh = MeshChecker::new(&checker);
+        let samples = checker.list_samples().into_iter().filter(|sample| sample.relay == 3);
+        for at in samples.map(|sample| sample.at).chain([checker.get_rest_time()]) {
+            mesh.record_metrics(3, at, &create_metrics(if at >= second * SECOND { 200 } else { 0 }, 0))
+                .unwrap();
+        }
+        assert_kinds(&checker.build_report(mesh.finish()), expected);
+    }
+}
+
+#[test]
 fn rejects_duplicate_bytes_without_fault_or_path_change() {
     let (_, checker) = create_checker(&[create_relay_fault(20_000, "kill", "left")]);
-    for (second, change_count, expected_count) in [(19, 0, 1), (19, 1, 0), (21, 0, 0)] {
-        let counters = [
-            ("frames_sent", 10),
-            ("header_bytes_sent", 45),
-            ("control_bytes_sent", 7),
-            ("payload_bytes_received", 2_000),
-            ("duplicate_bytes_received", 200),
-            ("upstream_changes", change_count),
-        ];
-        let text = counters.map(|(name, value)| format!("trackmesh_{name}_total {value}\n")).concat();
-        let mut mesh = MeshChecker::new(&checker);
+    for (second, change_count, expected_count) in [(19, 0, 2), (19, 1, 0), (21, 0, 0)] {
+        let (mut mesh, text) = (MeshChecker::new(&checker), create_metrics(200, change_count));
         assert!(mesh.record_metrics(3, 0, "").is_err());
         for peak_rss_bytes in [900, 800] {
             mesh.record_metrics(3, second * SECOND, &text).unwrap();
@@ -181,10 +224,12 @@ fn reports_storm_only_when_all_rates_coincide() {
             sessions[0]["outbound"][field] = json!(total);
         }
         sessions[0]["inbound"]["control_bytes"] = json!(second * 300);
+        sessions[0]["outbound"]["payload_bytes"] = json!(second * 2_000);
         record_sessions(&mut mesh, 0, second * SECOND, &sessions);
     }
     let link = checker.build_report(mesh.finish()).monitored_links.remove(0);
     assert_eq!((link.intervals.len(), link.storm_interval_count, link.control_bytes_per_edit), (4, 1, 20.0));
+    assert_eq!(link.intervals[0].bytes, 2_700);
 }
 
 /// Returns the agreed sessions, `reconnect_ms` and `agreement_ms`, when routes change until `rest_time`.

@@ -20,7 +20,7 @@ pub fn create_checker(events: &[Value]) -> (Arc<Trace>, Checker) {
     create_checker_with_link(0, json!({}), events)
 }
 
-/// Adds `link_fields` to the link with `link_index`.
+/// Adds `link_fields` to the link with `link_index`. `events` may be in any order, and may redeclare a client.
 pub fn create_checker_with_link(
     link_index: usize,
     link_fields: Value,
@@ -33,7 +33,9 @@ pub fn create_checker_with_link(
     records.push(json!({"type": "subscriber", "id": "viewer", "relays": ["edge"]}));
     records.extend(["main", "backup"].map(|id| json!({"type": "publisher", "id": id, "relays": ["origin"]})));
     records.push(create_publish(0, "main", TRACK));
+    records.retain(|record| record["id"].is_null() || events.iter().all(|event| event["id"] != record["id"]));
     records.extend_from_slice(events);
+    records.sort_by_key(|record| record["at_ms"].as_u64());
     records.push(json!({"at_ms": END_MS, "type": "end"}));
     let text: String = records.iter().map(|record| format!("{record}\n")).collect();
     let trace = Arc::new(Trace::read(text.as_bytes()).unwrap());
@@ -53,6 +55,19 @@ pub fn create_unpublish(at_ms: u64, publisher: &str, track: &str) -> Value {
 
 pub fn create_relay_fault(at_ms: u64, fault_type: &str, relay: &str) -> Value {
     json!({"at_ms": at_ms, "type": fault_type, "relay": relay})
+}
+
+/// Returns faults of the publisher `main`.
+pub fn create_encoder_faults(faults: &[(u64, &str)]) -> Vec<Value> {
+    faults.iter().map(|(at_ms, name)| json!({"at_ms": at_ms, "type": name, "publisher": "main"})).collect()
+}
+
+/// Cuts both links of `origin` or `edge` during `times_ms`.
+pub fn isolate_relay(relay: &str, times_ms: Range<u64>) -> Vec<Value> {
+    let create_events = |(at_ms, name)| {
+        ["left", "right"].map(|to| json!({"at_ms": at_ms, "type": name, "from": relay, "to": to}))
+    };
+    [(times_ms.start, "cut"), (times_ms.end, "heal")].map(create_events).concat()
 }
 
 /// Asserts the kinds in `report`, apart from those that say that the test supplied no results.
@@ -112,11 +127,21 @@ impl History {
     }
 
     pub fn start_track(self, publication: usize, group: u64) -> Self {
+        self.start_track_at_frame(publication, group, 0)
+    }
+
+    pub fn start_track_at_frame(self, publication: usize, group: u64, frame: u64) -> Self {
         Self { publication, ..self }.receive_track_event(|track, epoch| Event::TrackStarted {
             track,
             epoch,
             group,
+            frame,
         })
+    }
+
+    pub fn skip_track(self, publication: usize) -> Self {
+        let track = self.trace.publications[publication].track.clone();
+        self.receive_event(Event::TrackSkipped { track: &track, epoch: publication as u64 })
     }
 
     pub fn receive_groups(self, groups: Range<u64>) -> Self {

@@ -1,5 +1,6 @@
 //! Seeded, deterministic trace generators.
 
+mod backup;
 mod matches;
 mod mesh;
 mod options;
@@ -9,9 +10,10 @@ mod viewers;
 
 use std::sync::Arc;
 
+use self::backup::plan_backup_encoder;
 use self::matches::publish_matches;
 use self::options::Sizes;
-pub use self::options::{Options, Scenario};
+pub use self::options::{BackupLocation, Options, Scenario};
 use self::plan::Plan;
 use self::stress::{TrackSet, add_edit_storm, add_snapshot_flood, align_to_storm_edit};
 use self::viewers::{SURGE_DURATION_MS, Surge, add_viewers, watch_matches};
@@ -31,6 +33,7 @@ pub fn generate_trace(options: &Options) -> Result<Trace, RecordError> {
         Scenario::SnapshotFlood => plan_snapshot_flood(&mut plan),
         Scenario::RestartCascade => plan_restart_cascade(&mut plan, options),
         Scenario::Diamond => plan_diamond(&mut plan, options),
+        Scenario::BackupEncoder => plan_backup_encoder(&mut plan, options),
     }
     add_invalid_edits(&mut plan);
     Ok(plan.finish())

@@ -23,16 +23,26 @@ pub enum Scenario {
     RestartCascade,
     /// The relay on the preferred of two paths fails.
     Diamond,
+    /// An encoder that has a backup crashes, restarts, freezes and resumes.
+    BackupEncoder,
+}
+
+/// Where the backup encoder publishes, relative to the main one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
+pub enum BackupLocation {
+    OtherRelay,
+    SameRelay,
+    None,
 }
 
 /// Equal options give equal traces.
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     pub scenario: Scenario,
-    /// Number of relays [default: 40 for match-night, 401 for restart-cascade, otherwise 4]
+    /// Number of relays [default: 40 for match-night, 401 for restart-cascade, 6 for backup-encoder, otherwise 4]
     #[arg(long, value_name = "N")]
     pub relays: Option<usize>,
-    /// Number of track paths [default: 10020 for edit-storm and snapshot-flood, 100 for diamond, otherwise 6000]
+    /// Number of track paths [default: 10020 for edit-storm and snapshot-flood, 100 for diamond and backup-encoder, otherwise 6000]
     #[arg(long, value_name = "N")]
     pub tracks: Option<usize>,
     /// Seed of all random choices
@@ -71,6 +81,12 @@ pub struct Options {
     /// diamond: cut the preferred path silently instead of killing its relay
     #[arg(long)]
     pub silent: bool,
+    /// backup-encoder: where the backup publishes [default: other-relay]
+    #[arg(long, value_name = "LOCATION")]
+    pub backup: Option<BackupLocation>,
+    /// backup-encoder: the main encoder never fails
+    #[arg(long)]
+    pub no_faults: bool,
 }
 
 impl Options {
@@ -92,6 +108,8 @@ impl Options {
             rolling_restart: false,
             scale_failures: false,
             silent: false,
+            backup: None,
+            no_faults: false,
         }
     }
 }
@@ -111,7 +129,10 @@ pub(super) struct Sizes {
 impl Sizes {
     pub fn new(options: &Options) -> Result<Self, RecordError> {
         let is_match_night = options.scenario == Scenario::MatchNight;
+        let has_encoders = options.scenario == Scenario::BackupEncoder;
         let flags = [
+            ("--backup", options.backup.is_some() && !has_encoders, "scenario backup-encoder"),
+            ("--no-faults", options.no_faults && !has_encoders, "scenario backup-encoder"),
             ("--silent", options.silent && options.scenario != Scenario::Diamond, "scenario diamond"),
             ("--rolling-restart", options.rolling_restart && !is_match_night, "scenario match-night"),
             ("--scale-failures", options.scale_failures && !is_match_night, "scenario match-night"),
@@ -126,6 +147,7 @@ impl Sizes {
             Scenario::EditStorm | Scenario::SnapshotFlood => (4, 10_020),
             Scenario::RestartCascade => (401, 6_000),
             Scenario::Diamond => (4, 100),
+            Scenario::BackupEncoder => (6, 100),
         };
         let relay_count = check_range("--relays", options.relays.unwrap_or(default_relays), 1..=100_000)?;
         let relays_per_region = if options.scenario == Scenario::RestartCascade { usize::MAX } else { 10 };

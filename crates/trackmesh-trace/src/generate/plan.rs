@@ -8,11 +8,15 @@ use super::mesh::{LOCAL_LINK_COST, Region, build_mesh};
 use super::options::Sizes;
 use crate::builder::TraceBuilder;
 use crate::path::build_prefixes;
-use crate::{Action, Client, Fault, FrameFormat, MILLISECOND, Trace};
+use crate::{
+    Action, Client, DEFAULT_PRIORITY, Fault, FrameFormat, MILLISECOND, Publication, PublisherFault, Trace,
+};
 
 enum PlannedAction {
     Publish { publisher: usize, track: Arc<str>, format: FrameFormat },
     Unpublish { publisher: usize, track: Arc<str> },
+    PublisherFault { publisher: usize, kind: PublisherFault },
+    RestartPublisher { publisher: usize },
     Other(Action),
 }
 
@@ -29,6 +33,8 @@ pub(super) struct Plan {
     pub regions: Vec<Region>,
     pub rng: fastrand::Rng,
     pub builder: TraceBuilder,
+    /// Indexed by publisher.
+    pub source_priorities: Vec<u8>,
     fps_scale: f64,
     actions: Vec<(u64, PlannedAction)>,
 }
@@ -38,7 +44,8 @@ impl Plan {
         let mut builder = TraceBuilder::default();
         let regions = build_mesh(&mut builder.trace, sizes, options.link_delay);
         let rng = fastrand::Rng::with_seed(options.seed);
-        Self { sizes, regions, rng, builder, fps_scale: options.fps_scale, actions: Vec::new() }
+        let (source_priorities, actions) = Default::default();
+        Self { sizes, regions, rng, builder, source_priorities, fps_scale: options.fps_scale, actions }
     }
 
     /// Returns the time at `percent` of the duration.
@@ -61,22 +68,28 @@ impl Plan {
     pub fn create_edge_pair(&mut self, region: usize) -> EdgePair {
         let Region { edges, hubs, .. } = &self.regions[region];
         let pair = EdgePair { edges: [edges[0], edges[1 % edges.len()]], hub: hubs.first().copied() };
-        for link in self.builder.trace.links.iter_mut().filter(|link| pair.edges.contains(&link.from)) {
-            link.is_monitored = link.from == pair.edges[1];
-            if Some(link.to) == pair.hub {
-                link.cost = LOCAL_LINK_COST / 2;
-            }
-        }
+        self.prefer_first_hub(region, &pair.edges, &pair.edges[1..]);
         pair
     }
 
+    /// Makes `edges` prefer the first hub of `region`, and monitors the links of those in `monitored_edges`.
+    pub fn prefer_first_hub(&mut self, region: usize, edges: &[usize], monitored_edges: &[usize]) {
+        for link in self.builder.trace.links.iter_mut().filter(|link| edges.contains(&link.from)) {
+            link.is_monitored = monitored_edges.contains(&link.from);
+            if Some(&link.to) == self.regions[region].hubs.first() {
+                link.cost = LOCAL_LINK_COST / 2;
+            }
+        }
+    }
+
     pub fn add_publisher(&mut self, id: String, relays: Vec<usize>) -> usize {
-        self.builder.trace.publishers.push(Client { id, relays });
+        self.builder.trace.publishers.push(Client { id, relays, max_lag: None });
+        self.source_priorities.push(DEFAULT_PRIORITY);
         self.builder.trace.publishers.len() - 1
     }
 
     pub fn add_subscriber(&mut self, id: String, relays: Vec<usize>) -> usize {
-        self.builder.trace.subscribers.push(Client { id, relays });
+        self.builder.trace.subscribers.push(Client { id, relays, max_lag: None });
         self.builder.trace.subscribers.len() - 1
     }
 
@@ -108,6 +121,14 @@ impl Plan {
         }
     }
 
+    pub fn add_publisher_fault(&mut self, at_ms: u64, publisher: usize, kind: PublisherFault) {
+        self.actions.push((at_ms, PlannedAction::PublisherFault { publisher, kind }));
+    }
+
+    pub fn restart_publisher(&mut self, at_ms: u64, publisher: usize) {
+        self.actions.push((at_ms, PlannedAction::RestartPublisher { publisher }));
+    }
+
     pub fn add_action(&mut self, at_ms: u64, action: Action) {
         self.actions.push((at_ms, PlannedAction::Other(action)));
     }
@@ -119,10 +140,19 @@ impl Plan {
             let at = at_ms * MILLISECOND;
             match action {
                 PlannedAction::Publish { publisher, track, format } => {
-                    self.builder.publish_track(at, publisher, track, format)
+                    let source_priority = self.source_priorities[publisher];
+                    let publication =
+                        Publication { source_priority, ..Publication::new(publisher, track, format) };
+                    self.builder.publish_track(at, publication)
                 }
                 PlannedAction::Unpublish { publisher, track } => {
                     _ = self.builder.unpublish_track(at, publisher, track)
+                }
+                PlannedAction::PublisherFault { publisher, kind } => {
+                    self.builder.add_publisher_fault(at, publisher, kind)
+                }
+                PlannedAction::RestartPublisher { publisher } => {
+                    self.builder.restart_publisher(at, publisher)
                 }
                 PlannedAction::Other(action) => self.builder.add_action(at, action),
             }

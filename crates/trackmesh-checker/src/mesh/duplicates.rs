@@ -1,0 +1,60 @@
+//! Bytes that a relay received and already had (P6).
+
+use serde::{Deserialize, Serialize};
+use trackmesh_trace::{Fault, Micros, PublisherFault, to_milliseconds};
+
+use super::Counters;
+use crate::ViolationKind;
+use crate::checker::Oracle;
+use crate::tolerance::{ORDER_TOLERANCE, RECOVERY_TIMEOUT};
+use crate::violation::Violations;
+
+/// Duplicate bytes between two samples of a relay that did not change its upstream.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub(crate) struct Duplicates {
+    relay: usize,
+    since: Micros,
+    until: Micros,
+    byte_count: u64,
+}
+
+/// The last sample of a relay's running process.
+#[derive(Default)]
+pub(super) struct CounterSample {
+    at: Micros,
+    pub counters: Counters,
+    /// `upstream_changes` one sample earlier, because a change precedes the duplicates that it causes.
+    previous_change_count: u64,
+}
+
+impl CounterSample {
+    /// Replaces the sample. Returns the new duplicates, unless a change of upstream explains them.
+    pub fn update_counters(&mut self, relay: usize, at: Micros, counters: Counters) -> Option<Duplicates> {
+        let previous = std::mem::replace(
+            self,
+            Self { at, counters, previous_change_count: self.counters.upstream_changes },
+        );
+        let byte_count =
+            counters.duplicate_bytes_received.saturating_sub(previous.counters.duplicate_bytes_received);
+        (byte_count > 0 && counters.upstream_changes == previous.previous_change_count)
+            .then_some(Duplicates { relay, since: previous.at, until: at, byte_count })
+    }
+}
+
+/// Requires a fault between the relay and a publisher, or a publisher that resumed, for each of `duplicates`.
+pub(crate) fn check_duplicates(oracle: &Oracle, duplicates: &[Duplicates], violations: &mut Violations) {
+    let origins: Vec<usize> =
+        oracle.trace.publishers.iter().flat_map(|client| &client.relays).copied().collect();
+    for &Duplicates { relay, since, until, byte_count } in duplicates {
+        let times = since.saturating_sub(RECOVERY_TIMEOUT + oracle.delay_allowance)..until + ORDER_TOLERANCE;
+        let has_resume = oracle.read_outages().faults.iter().any(|(at, fault)| {
+            times.contains(at) && matches!(fault, Fault::Publisher { kind: PublisherFault::Resume, .. })
+        });
+        if !has_resume && oracle.find_path_fault(&[relay], &origins, times).is_none() {
+            let (id, [since, until]) = (&oracle.trace.relays[relay].id, [since, until].map(to_milliseconds));
+            let describe =
+                || format!("{id} received {byte_count} duplicate bytes from {since} to {until} ms");
+            violations.record(ViolationKind::DuplicateBytes, describe);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! P1 for a path with a main and a backup source.
+
+use serde_json::{Value, json};
+use trackmesh_checker::EndReason::Superseded;
+use trackmesh_checker::ViolationKind::*;
+
+use crate::support::*;
+
+/// Publication 1 starts at 1 s, with a lower priority than publication 0.
+fn start_with_backup(events: &[Value]) -> History {
+    let mut backup = create_publish(1_000, "backup", TRACK);
+    backup["source_priority"] = json!(64);
+    let publisher = json!({"type": "publisher", "id": "backup", "relays": ["edge"]});
+    History::with_five_groups(create_checker(&[&[publisher, backup], events].concat()))
+}
+
+fn switch_to_backup(history: History, at_ms: u64) -> History {
+    history.wait_until(at_ms).end_track(Superseded).start_track(1, at_ms / 1_000 - 1)
+}
+
+/// Delivers the backup from 5 s until the main source's `group`.
+fn switch_and_return(history: History, group: u64) -> History {
+    let history = switch_to_backup(history, 5_400).receive_groups(4..group - 1).end_track(Superseded);
+    history.start_track(0, group).receive_remainder(group)
+}
+
+#[test]
+fn requires_higher_priority_although_other_source_is_later() {
+    start_with_backup(&[]).receive_remainder(5).assert_kinds(&[]);
+    switch_to_backup(start_with_backup(&[]), 5_000).receive_remainder(4).assert_kinds(&[WrongSource]);
+}
+
+#[test]
+fn accepts_lower_source_only_after_fault_on_path_of_higher() {
+    for (relay, expected) in [("left", &[][..]), ("right", &[WrongSource])] {
+        switch_and_return(start_with_backup(&[create_relay_fault(5_000, "pause", relay)]), 7)
+            .assert_kinds(expected);
+    }
+}
+
+#[test]
+fn requires_return_to_main_source_once_it_has_recovered() {
+    for events in [
+        isolate_relay("origin", 5_000..20_000),
+        create_encoder_faults(&[(5_000, "pause"), (20_000, "resume")]),
+    ] {
+        switch_and_return(start_with_backup(&events), 22).assert_kinds(&[]);
+        switch_and_return(start_with_backup(&events), 26).assert_kinds(&[WrongSource]);
+        switch_to_backup(start_with_backup(&events), 5_400).receive_remainder(4).assert_kinds(&[WrongSource]);
+    }
+}
+
+#[test]
+fn requires_backup_while_main_source_is_frozen() {
+    for (resume_ms, expected) in [(7_000, &[][..]), (9_000, &[MissingTrack])] {
+        let events = create_encoder_faults(&[(5_000, "pause"), (resume_ms, "resume")]);
+        start_with_backup(&events).receive_remainder(5).assert_kinds(expected);
+    }
+}
+
+#[test]
+fn measures_time_from_crash_or_freeze_to_first_frame_of_backup() {
+    for (fault_type, expected) in [("kill", [(1, 250.0), (0, 0.0)]), ("pause", [(0, 0.0), (1, 250.0)])] {
+        let history = start_with_backup(&create_encoder_faults(&[(5_000, fault_type)]));
+        let times = switch_to_backup(history, 5_250).receive_remainder(4).assert_kinds(&[]).backup_ms;
+        assert_eq!([times.crash, times.freeze].map(|times| (times.count, times.max)), expected);
+    }
+}
+
+#[test]
+fn requires_notice_for_unselected_source_that_has_ended() {
+    let create_history = || start_with_backup(&[create_unpublish(4_000, "backup", TRACK)]);
+    create_history().skip_track(1).receive_remainder(5).assert_kinds(&[]);
+    create_history().receive_remainder(5).assert_kinds(&[UnreportedTrack]);
+}
+
+#[test]
+fn requires_later_of_two_equal_sources_whatever_the_link_delay() {
+    for (publication, expected) in [(1, &[][..]), (0, &[WrongSource])] {
+        let setup =
+            create_checker_with_link(0, json!({"rtt_ms": 250}), &[create_publish(200, "backup", TRACK)]);
+        let history = History::new(setup).wait_until(500).edit_interest(&[TRACK]);
+        history.start_track(publication, 0).receive_remainder(0).assert_kinds(expected);
+    }
+}
+
+#[test]
+fn requires_subscribers_to_agree_on_sources_that_start_together() {
+    for (publications, expected) in [([0, 0], &[][..]), ([1, 1], &[]), ([0, 1], &[SourceDisagreement])] {
+        let setup = create_checker(&[create_publish(0, "backup", TRACK)]);
+        let [mut merged, other] = publications.map(|publication| {
+            let history = History::new(setup.clone()).edit_interest(&[TRACK]);
+            history.start_track(publication, 0).receive_remainder(0).finish_partial()
+        });
+        merged.merge(other);
+        assert_kinds(&setup.1.build_report(merged), expected);
+    }
+}
