@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
-use trackmesh::{BatchWriter, Error, Publisher, TrackHandle};
+use trackmesh::{BatchWriter, Error, Publisher, Source, TrackHandle, TrackOptions};
 use trackmesh_checker::PartialReport;
 use trackmesh_trace::{MILLISECOND, Micros, Publication, Trace};
 
@@ -26,6 +26,8 @@ pub(super) struct PublisherTask {
     publisher: Publisher,
     trace: Arc<Trace>,
     clock: TraceClock,
+    /// By `source_priority`.
+    sources: FxHashMap<u8, Source>,
     tracks: FxHashMap<usize, LiveTrack>,
     /// Publications by the time of their next frame, rounded up to the timer's resolution.
     schedule: BTreeMap<Micros, Vec<usize>>,
@@ -43,8 +45,8 @@ struct LiveTrack {
 
 impl PublisherTask {
     pub fn new(publisher: Publisher, trace: Arc<Trace>, clock: TraceClock, progress: Arc<Progress>) -> Self {
-        let (tracks, schedule, payload, report) = Default::default();
-        Self { publisher, trace, clock, tracks, schedule, payload, report, progress }
+        let (sources, tracks, schedule, payload, report) = Default::default();
+        Self { publisher, trace, clock, sources, tracks, schedule, payload, report, progress }
     }
 
     /// Runs until `commands` closes.
@@ -73,7 +75,12 @@ impl PublisherTask {
 
     fn start_track(&mut self, index: usize) -> Result<()> {
         let publication = self.trace.publications[index].clone();
-        let handle = self.publisher.create_track(publication.track.parse()?)?;
+        let source = self
+            .sources
+            .entry(publication.source_priority)
+            .or_insert_with_key(|priority| self.publisher.create_source(*priority));
+        let options = TrackOptions::default().with_source(Some(*source)).with_priority(publication.priority);
+        let handle = self.publisher.create_track_with(publication.track.parse()?, options)?;
         self.schedule.entry(publication.start).or_default().push(index);
         self.tracks.insert(index, LiveTrack { publication, handle, next_frame: 0 });
         Ok(())

@@ -100,9 +100,10 @@ fn read_process_file(pid: Pid, name: &str) -> String {
     fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default()
 }
 
-fn assert_scenario_is_lossless(arguments: &str) {
+fn assert_scenario_is_lossless(arguments: &str) -> Value {
     let report = Workspace::with_scenario(arguments).assert_lossless("bench replay trace");
     assert_eq!(report["invalid_edit_count"], 2);
+    report
 }
 
 #[test]
@@ -128,6 +129,12 @@ fn replays_a_restart_cascade() {
 #[test]
 fn replays_a_rolling_restart_with_certificate_rotation() {
     assert_scenario_is_lossless("match-night --relays 10 --tracks 200 --duration 12s --rolling-restart");
+}
+
+#[test]
+fn replays_the_crash_and_the_freeze_of_an_encoder_with_a_backup() {
+    let report = assert_scenario_is_lossless("backup-encoder --tracks 5 --subscribers 4 --duration 10s");
+    assert_eq!(["crash", "freeze"].map(|fault| &report["backup_ms"][fault]["count"]), [20, 20], "{report}");
 }
 
 #[test]
