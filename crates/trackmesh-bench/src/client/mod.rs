@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::task::{JoinError, JoinSet};
+use tracing::Instrument;
 use trackmesh::{ClientOptions, Publisher, Subscriber};
 use trackmesh_checker::{PartialReport, SubscriberChecker};
 use trackmesh_trace::{Action, Client, Event, Fault, InvalidEdit, Micros, Trace};
@@ -123,7 +124,8 @@ impl ConnectedClients {
             let (sender, commands) = unbounded_channel();
             dispatcher.subscribers.insert(index, sender);
             let task = SubscriberTask::new(client, checker, clock, shard.progress.clone());
-            tasks.spawn_on(task.run(commands), &runtime);
+            let span = tracing::debug_span!("subscriber", id = shard.trace.subscribers[index].id);
+            tasks.spawn_on(task.run(commands).instrument(span), &runtime);
         }
         let (dispatcher, trace) = (Arc::new(dispatcher), shard.trace.clone());
         let (scheduler, (guard, stop_signal)) = (dispatcher.clone(), blocking::channel());

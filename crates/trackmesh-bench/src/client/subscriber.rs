@@ -9,7 +9,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
 use trackmesh::{EndReason, Error, Event, PathError, Prefix, Subscriber};
 use trackmesh_checker::{self as checker, PartialReport, SubscriberChecker};
-use trackmesh_trace::{InvalidEdit, MILLISECOND, Micros, Prefixes};
+use trackmesh_trace::{InvalidEdit, MILLISECOND, Micros, Prefixes, to_milliseconds};
 
 use crate::clock::TraceClock;
 use crate::progress::Progress;
@@ -159,6 +159,9 @@ impl SubscriberTask {
             }
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };
+        if !matches!(event, checker::Event::Frame { .. }) {
+            tracing::debug!(at_ms = to_milliseconds(now), "{event:?}");
+        }
         self.checker.record_event(now, event);
     }
 }

@@ -10,7 +10,7 @@ use super::completeness::{check_completeness, list_violations};
 use super::context::Context;
 use super::coverage::CoveringEdit;
 use super::end::check_end_reason;
-use super::failover::record_failover;
+use super::failover::try_record_failover;
 use super::history::{Cursor, Entry, History, Start};
 use super::join::Join;
 use super::missing::Obligation;
@@ -37,8 +37,9 @@ pub(super) struct TrackState {
     /// The subscriber's number of applied edits at the last frame or start.
     edit_count: u64,
     is_join_pending: bool,
-    /// Whether the delivery has had a frame.
+    /// Whether the delivery has had a frame, and whether it may still yield a sample of backup time.
     has_frame: bool,
+    is_failover_pending: bool,
 }
 
 impl TrackState {
@@ -51,6 +52,7 @@ impl TrackState {
             edit_count: 0,
             is_join_pending: true,
             has_frame: false,
+            is_failover_pending: false,
         }
     }
 
@@ -96,8 +98,8 @@ impl TrackState {
             }
         }
         self.delivery = Delivery::Starting(start);
-        (self.silent_since, self.edit_count, self.has_frame) =
-            (context.now, context.applied_edit_count, false);
+        (self.silent_since, self.edit_count) = (context.now, context.applied_edit_count);
+        (self.has_frame, self.is_failover_pending) = (false, true);
     }
 
     pub fn skip_epoch(&mut self, oracle: &Oracle, context: &mut Context, epoch: u64) {
@@ -161,6 +163,10 @@ impl TrackState {
         if published_at >= started_at {
             context.report.record_delivery(published_at, now);
         }
+        if self.is_failover_pending {
+            self.is_failover_pending =
+                !try_record_failover(oracle, context, &self.history, publication, frame_number);
+        }
         if self.is_join_pending && publication.is_group_start(frame_number) {
             let join = Join::find(oracle, self.history.track, self.history.edit);
             self.is_join_pending =
@@ -220,7 +226,6 @@ impl TrackState {
     fn check_first_frame(&mut self, oracle: &Oracle, context: &mut Context, publication: &Publication) {
         self.has_frame = true;
         self.identify_publication(oracle, context, publication);
-        record_failover(oracle, context, &self.history, publication);
         let is_later = |other: &Publication| {
             other.index > publication.index
                 && other.start >= publication.end

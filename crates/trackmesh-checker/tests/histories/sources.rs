@@ -59,10 +59,12 @@ fn requires_backup_while_main_source_is_frozen() {
 }
 
 #[test]
-fn measures_time_from_crash_or_freeze_to_first_frame_of_backup() {
+fn measures_time_from_crash_or_freeze_to_first_current_frame_of_backup() {
     for (fault_type, expected) in [("kill", [(1, 250.0), (0, 0.0)]), ("pause", [(0, 0.0), (1, 250.0)])] {
         let history = start_with_backup(&create_encoder_faults(&[(5_000, fault_type)]));
-        let times = switch_to_backup(history, 5_250).receive_remainder(4).assert_kinds(&[]).backup_ms;
+        let history = history.wait_until(5_100).end_track(Superseded).start_track(1, 3);
+        let history = history.receive_groups(3..4).wait_until(5_250);
+        let times = history.receive_remainder(4).assert_kinds(&[]).backup_ms;
         assert_eq!([times.crash, times.freeze].map(|times| (times.count, times.max)), expected);
     }
 }
