@@ -89,6 +89,13 @@ impl<'a> Obligation<'a> {
         self.subtract_replacements(Absence { kind, due: first_due..last_due, end, is_join })
     }
 
+    /// Returns the length of `interval`, less the pauses of the publisher.
+    fn measure_uptime(self, interval: Interval) -> Micros {
+        let measure_overlap =
+            |other: &Interval| interval.end.min(other.end).saturating_sub(interval.start.max(other.start));
+        measure_overlap(&interval) - self.publication.pauses.iter().map(measure_overlap).sum::<Micros>()
+    }
+
     /// Returns the parts of `absence` in which the subscriber had no source, or a lower one. After
     /// another source, the publication is required as after a join.
     fn subtract_replacements(self, absence: Absence) -> Vec<Shortfall> {
@@ -96,7 +103,8 @@ impl<'a> Obligation<'a> {
         let (mut shortfalls, mut start) = (Vec::new(), due.start);
         let mut add_part = |kind, part: Interval, switched_at| {
             let is_running = !is_join && part.start == due.start;
-            if is_running || part.end.min(end).saturating_sub(part.start) > self.oracle.get_delivery_timeout()
+            if is_running
+                || self.measure_uptime(part.start..part.end.min(end)) > self.oracle.get_delivery_timeout()
             {
                 let due = part.start..part.end.min(due.end);
                 shortfalls.push(Shortfall { switched_at, ..self.create_shortfall(kind, due) });

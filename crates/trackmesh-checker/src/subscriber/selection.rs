@@ -28,12 +28,21 @@ impl Obligation<'_> {
             let (mut start, is_lower) = (self.get_switch_time(cursor, has_started), self.outranks(other));
             let end = cursor.end.map_or(Micros::MAX, |(at, _)| at);
             for silence in self.list_silences(cursor).into_iter().chain(std::iter::once(end..end)) {
-                if start <= silence.start.min(end) && start < Micros::MAX {
+                if start < Micros::MAX && start <= silence.start.min(end) {
                     replacements.push(Replacement { interval: start..silence.start.min(end), is_lower });
                 }
                 start = start.max(silence.end);
             }
         }
+        // A lower source that is delivered while a higher one takes over replaces only that one.
+        let mut takeover_time = Micros::MAX;
+        for Replacement { interval, is_lower } in replacements.iter_mut().rev() {
+            match is_lower {
+                true => interval.end = interval.end.min(takeover_time),
+                false => takeover_time = takeover_time.min(interval.start),
+            }
+        }
+        replacements.retain(|replacement| replacement.interval.start <= replacement.interval.end);
         replacements
     }
 

@@ -59,6 +59,24 @@ fn requires_backup_while_main_source_is_frozen() {
 }
 
 #[test]
+fn requires_backup_that_is_frozen_only_from_its_resume() {
+    for (pause_ms, expected) in [(4_000, &[][..]), (9_000, &[LateStart])] {
+        let faults = [(pause_ms, "pause", "backup"), (5_000, "kill", "main"), (15_000, "resume", "backup")];
+        let events = faults.map(|(at_ms, name, id)| json!({"at_ms": at_ms, "type": name, "publisher": id}));
+        let history = start_with_backup(&events).interrupt_track();
+        switch_to_backup(history, 15_000).receive_remainder(14).assert_kinds(expected);
+    }
+}
+
+#[test]
+fn accepts_switch_from_lowest_of_three_sources_to_highest() {
+    let publisher = json!({"type": "publisher", "id": "third", "relays": ["origin"]});
+    let events = [publisher, create_publish(5_500, "backup", TRACK), create_publish(5_700, "third", TRACK)];
+    let history = History::with_five_groups(create_checker(&events)).receive_groups(5..6);
+    history.end_track(Superseded).start_track(2, 0).receive_remainder(0).assert_kinds(&[]);
+}
+
+#[test]
 fn measures_time_from_crash_or_freeze_to_first_current_frame_of_backup() {
     for (fault_type, expected) in [("kill", [(1, 250.0), (0, 0.0)]), ("pause", [(0, 0.0), (1, 250.0)])] {
         let history = start_with_backup(&create_encoder_faults(&[(5_000, fault_type)]));
