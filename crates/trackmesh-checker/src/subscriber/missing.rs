@@ -2,7 +2,7 @@
 
 use trackmesh_trace::{Micros, Publication};
 
-use super::history::History;
+use super::history::{Cursor, History};
 use super::selection::Replacement;
 use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
@@ -47,6 +47,17 @@ impl<'a> Obligation<'a> {
         self.list_frames_before(LateStart, start_frame.min(self.publication.frame_count))
     }
 
+    /// Returns the times at which a live lower source was delivered while `start_frame` waited.
+    pub fn list_postponed_frames(self, start_frame: u64, started_at: Micros) -> Vec<Shortfall> {
+        let get_end =
+            |cursor: &Cursor| self.oracle.trace.publications[cursor.publication].end.min(started_at);
+        let Some(end) = self.history.list_cursors().map(get_end).max() else { return Vec::new() };
+        let due = self.publication.get_frame_time(start_frame).max(self.history.edit.requested_at)..end;
+        let mut shortfalls = self.subtract_replacements(Absence { kind: LateStart, due, end, is_join: true });
+        shortfalls.retain(|shortfall| shortfall.kind == WrongSource);
+        shortfalls
+    }
+
     /// Returns the required frames after the last delivery.
     pub fn list_missing_frames(self) -> Vec<Shortfall> {
         let kind =
@@ -89,6 +100,13 @@ impl<'a> Obligation<'a> {
         self.subtract_replacements(Absence { kind, due: first_due..last_due, end, is_join })
     }
 
+    /// A live source beats an ended one, and the subscriber needs time to learn of a new one.
+    fn has_ended_before_switch(self, end: Micros) -> bool {
+        let switch_time =
+            self.publication.start + CONVERGENCE_TIME + ORDER_TOLERANCE + self.oracle.delay_allowance;
+        end.max(self.publication.end) <= switch_time
+    }
+
     /// Returns the length of `interval`, less the pauses of the publisher.
     fn measure_uptime(self, interval: Interval) -> Micros {
         let measure_overlap =
@@ -100,7 +118,11 @@ impl<'a> Obligation<'a> {
     /// another source, the publication is required as after a join.
     fn subtract_replacements(self, absence: Absence) -> Vec<Shortfall> {
         let Absence { kind, due, end, is_join } = absence;
-        let (mut shortfalls, mut start) = (Vec::new(), due.start);
+        let (replacements, mut shortfalls, mut start) = (self.list_replacements(), Vec::new(), due.start);
+        let is_return = self.history.find_cursor(self.publication).is_some_and(|cursor| {
+            replacements.iter().any(|other| (cursor.started_at + 1..=due.start).contains(&other.interval.end))
+        });
+        let is_join = is_join || is_return && kind == LateStart;
         let mut add_part = |kind, part: Interval, switched_at| {
             let is_running = !is_join && part.start == due.start;
             if is_running
@@ -110,11 +132,11 @@ impl<'a> Obligation<'a> {
                 shortfalls.push(Shortfall { switched_at, ..self.create_shortfall(kind, due) });
             }
         };
-        for Replacement { interval, is_lower } in self.list_replacements() {
+        for Replacement { interval, is_lower } in replacements {
             if start < interval.start {
                 add_part(kind, start..interval.start, Some(interval.start));
             }
-            if is_lower && start < interval.end {
+            if is_lower && start < interval.end && !self.has_ended_before_switch(end) {
                 add_part(WrongSource, start.max(interval.start)..interval.end, Some(interval.end.min(end)));
             }
             start = start.max(interval.end);

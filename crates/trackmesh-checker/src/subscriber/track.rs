@@ -319,7 +319,12 @@ impl TrackState {
                 format_args!("{path} started at frame {frame} of group {group}, without its earlier frames");
             context.record_violation(SkippedFrames, detail);
         }
-        for shortfall in self.get_obligation(oracle, context, publication).list_omitted_frames(start_frame) {
+        let obligation = self.get_obligation(oracle, context, publication);
+        for shortfall in obligation.list_postponed_frames(start_frame, started_at) {
+            let since = to_milliseconds(shortfall.first_due);
+            context.check_shortfall(shortfall, format_args!("{path} had a lower source since {since} ms"));
+        }
+        for shortfall in obligation.list_omitted_frames(start_frame) {
             let expected = publication.get_newest_group(shortfall.first_due);
             context.check_shortfall(
                 shortfall,

@@ -77,6 +77,31 @@ fn accepts_switch_from_lowest_of_three_sources_to_highest() {
 }
 
 #[test]
+fn requires_new_higher_source_unless_it_ends_before_switch() {
+    let create_history = |end_ms| {
+        let events = [create_publish(5_000, "backup", TRACK), create_unpublish(end_ms, "backup", TRACK)];
+        History::with_five_groups(create_checker(&events)).receive_remainder(5)
+    };
+    create_history(5_300).skip_track(1).assert_kinds(&[]);
+    create_history(6_000).skip_track(1).assert_kinds(&[WrongSource]);
+    create_history(5_300).start_track(1, 0).receive_remainder(0).assert_kinds(&[WrongSource]);
+}
+
+#[test]
+fn accepts_return_at_newest_group_after_backup_has_ended() {
+    let mut events = create_encoder_faults(&[(5_000, "pause"), (20_000, "resume")]);
+    events.push(create_unpublish(15_000, "backup", TRACK));
+    for (group, expected) in [(20, &[][..]), (23, &[LateStart])] {
+        let history = switch_to_backup(start_with_backup(&events), 5_400).receive_remainder(4);
+        history
+            .wait_until(group * 1_000)
+            .start_track(0, group)
+            .receive_remainder(group)
+            .assert_kinds(expected);
+    }
+}
+
+#[test]
 fn measures_time_from_crash_or_freeze_to_first_current_frame_of_backup() {
     for (fault_type, expected) in [("kill", [(1, 250.0), (0, 0.0)]), ("pause", [(0, 0.0), (1, 250.0)])] {
         let history = start_with_backup(&create_encoder_faults(&[(5_000, fault_type)]));
