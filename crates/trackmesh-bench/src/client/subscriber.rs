@@ -9,7 +9,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
 use trackmesh::{EndReason, Error, Event, PathError, Prefix, Subscriber};
 use trackmesh_checker::{self as checker, PartialReport, SubscriberChecker};
-use trackmesh_trace::{InvalidEdit, MILLISECOND, Micros, Prefixes};
+use trackmesh_trace::{InvalidEdit, MILLISECOND, Micros, Prefixes, to_milliseconds};
 
 use crate::clock::TraceClock;
 use crate::progress::Progress;
@@ -123,10 +123,17 @@ impl SubscriberTask {
                 applied_prefixes = prefixes.iter().map(Prefix::as_str).collect();
                 checker::Event::EditApplied { prefixes: &applied_prefixes }
             }
-            Event::Synced { .. } | Event::TrackSkipped { .. } => return,
-            Event::TrackStarted { track, epoch, group, .. } => {
-                checker::Event::TrackStarted { track: track.as_str(), epoch: epoch.0, group: *group }
+            Event::Synced { .. } => return,
+            Event::TrackStarted { track, epoch, group, frame, .. } => checker::Event::TrackStarted {
+                track: track.as_str(),
+                epoch: epoch.0,
+                group: *group,
+                frame: *frame,
+            },
+            Event::TrackSkipped { track, epoch, .. } => {
+                checker::Event::TrackSkipped { track: track.as_str(), epoch: epoch.0 }
             }
+            Event::PrefixGap { prefix, .. } => checker::Event::PrefixGap { prefix: prefix.as_str() },
             Event::Gap(gap) => {
                 self.progress.lock_state().gap_count += 1;
                 checker::Event::Gap {
@@ -152,6 +159,9 @@ impl SubscriberTask {
             }
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };
+        if !matches!(event, checker::Event::Frame { .. }) {
+            tracing::debug!(at_ms = to_milliseconds(now), "{event:?}");
+        }
         self.checker.record_event(now, event);
     }
 }
