@@ -58,7 +58,6 @@ impl<S> Connector<S> {
                 Some(DialAction::Connect { target }) => {
                     self.attempts.insert(target, Attempt::Pending(Box::pin(connect(target))));
                 }
-
                 Some(DialAction::TimeOut { target, timeout }) => {
                     let error =
                         io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {timeout:?}"));

@@ -33,9 +33,10 @@
 //! # Connections
 //!
 //! Each client runs one task on the current tokio runtime. `connect` fails if none of its relays
-//! answers. After that the client reconnects for as long as it exists, next relay first, and
-//! resumes each track at its cursor. Only a refusal ([`Error::Refused`]) stops it. Dropping a
-//! client closes its session.
+//! answers. After that the client keeps a session with every relay in its list, and redials for as long
+//! as it exists. One session is active and the others are idle standbys. When a standby takes over, each
+//! track resumes at its cursor. Only a refusal ([`Error::Refused`]) stops a client. Dropping it closes
+//! its sessions.
 
 #![warn(missing_docs)]
 

@@ -13,11 +13,11 @@ use crate::{
 /// `wait_for_capacity` waits above this backlog: a few batches, which stay in the CPU cache.
 const MAX_UNSENT_BYTES: usize = 256 * 1024;
 
-/// Publishes any number of tracks on one connection. Clones share the connection.
+/// Publishes any number of tracks. Clones share its sessions.
 ///
 /// Frames go into a cache, from which they are sent and, after a failover, sent again. Writing
 /// therefore never waits, and works while reconnecting. Call [`finish`](Self::finish) at the end:
-/// dropping the last clone closes the session without ending its tracks.
+/// dropping the last clone closes the sessions without ending its tracks.
 ///
 /// ```no_run
 /// use trackmesh::{ClientOptions, Publisher};
@@ -50,7 +50,7 @@ struct PublisherRole {
 }
 
 impl Publisher {
-    /// Connects to the first of `relays` (`HOST:PORT`) that answers.
+    /// Dials `relays` (`HOST:PORT`) in order, and returns once one answers.
     pub async fn connect(
         relays: impl IntoIterator<Item = impl Into<String>>,
         options: ClientOptions,
@@ -109,14 +109,15 @@ impl Publisher {
         shared.wait_until(|state| (state.role.core.get_unsent_bytes() < MAX_UNSENT_BYTES).then_some(())).await
     }
 
-    /// Waits until the crash of its relay can no longer take the frames written so far from a subscriber on
-    /// another relay, or they have expired. Cancel-safe.
+    /// Waits until the crash of its relay can no longer lose the frames written so far: each neighbouring relay
+    /// that requested them has read them, or a fallback stores them too. An absent neighbour can delay this by one
+    /// retention. Cancel-safe.
     pub async fn flush(&self) -> Result<(), Error> {
         self.driver.shared.update(|state, now| state.role.core.request_flush(now));
         self.driver.shared.wait_until(|state| state.role.core.is_flushed().then_some(())).await
     }
 
-    /// Ends every track, waits as [`flush`](Self::flush) does, and closes the session. It fails with
+    /// Ends every track, waits as [`flush`](Self::flush) does, and closes the sessions. It fails with
     /// [`Error::FramesLost`] if any frame of this publisher expired unconfirmed.
     pub async fn finish(&self) -> Result<(), Error> {
         self.driver.shared.update(|state, now| {
@@ -129,18 +130,18 @@ impl Publisher {
         if has_lost_records { Err(Error::FramesLost) } else { Ok(()) }
     }
 
-    /// Waits for a session to close, and returns the newest unread reason. A refusal is the error.
+    /// Waits for an active session to close, and returns the newest unread reason. A refusal is the error.
     /// Cancel-safe.
     pub async fn receive_session_close(&self) -> Result<CloseReason, Error> {
         self.driver.shared.wait_until(|state| state.role.unread_close.take()).await
     }
 
-    /// Replaces the token, on this session and on later ones.
+    /// Replaces the token, on the active session and on later ones.
     pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
         Ok(self.driver.shared.update(|state, now| state.role.core.renew_token(now, token.into()))?)
     }
 
-    /// Returns this end's view of the session, or `None` while reconnecting.
+    /// Returns this end's view of the active session, or `None` while reconnecting.
     pub fn get_session_status(&self) -> Option<SessionStatus> {
         self.driver.shared.lock().role.core.get_session_status(read_clock())
     }

@@ -27,7 +27,7 @@ pub struct SubscriberHandle {
 }
 
 impl Subscriber {
-    /// Connects to the first of `relays` (`HOST:PORT`) that answers. The interest set starts empty.
+    /// Dials `relays` (`HOST:PORT`) in order, and returns once one answers. The interest set starts empty.
     pub async fn connect(
         relays: impl IntoIterator<Item = impl Into<String>>,
         options: ClientOptions,
@@ -55,7 +55,7 @@ impl Subscriber {
         self.receiver.try_receive_event()
     }
 
-    /// Like [`receive_event`](Self::receive_event), and also reports each closed session.
+    /// Like [`receive_event`](Self::receive_event), and also reports the close of an active session.
     pub async fn receive_notification(&mut self) -> Result<Notification<Event>, Error> {
         self.receiver.receive_notification().await
     }
@@ -65,7 +65,7 @@ impl Subscriber {
         self.receiver.try_receive_notification()
     }
 
-    /// Closes the session and waits for the close to be sent, which dropping does not.
+    /// Closes the sessions and waits for each close to be sent, which dropping does not.
     pub async fn close(self) {
         self.receiver.driver.close().await;
     }
@@ -105,12 +105,12 @@ impl SubscriberHandle {
         self.shared.lock().role.source.get_requested_interest().clone()
     }
 
-    /// Replaces the token, on this session and on later ones.
+    /// Replaces the token, on the active session and on later ones.
     pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
         Ok(self.shared.update_source(|core, now| core.renew_token(now, token.into()))?)
     }
 
-    /// Returns this end's view of the session, or `None` while reconnecting.
+    /// Returns this end's view of the active session, or `None` while reconnecting.
     pub fn get_session_status(&self) -> Option<SessionStatus> {
         self.shared.lock().role.source.get_session_status(read_clock())
     }

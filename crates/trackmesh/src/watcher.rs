@@ -39,7 +39,7 @@ pub struct WatcherHandle {
 }
 
 impl Watcher {
-    /// Connects to the first of `relays` (`HOST:PORT`) that answers. The interest set starts empty.
+    /// Dials `relays` (`HOST:PORT`) in order, and returns once one answers. The interest set starts empty.
     pub async fn connect(
         relays: impl IntoIterator<Item = impl Into<String>>,
         options: ClientOptions,
@@ -67,12 +67,12 @@ impl Watcher {
         self.receiver.try_receive_event()
     }
 
-    /// Like [`receive_event`](Self::receive_event), and also reports each closed session.
+    /// Like [`receive_event`](Self::receive_event), and also reports the close of an active session.
     pub async fn receive_notification(&mut self) -> Result<Notification<ListingEvent>, Error> {
         self.receiver.receive_notification().await
     }
 
-    /// Closes the session and waits for the close to be sent, which dropping does not.
+    /// Closes the sessions and waits for each close to be sent, which dropping does not.
     pub async fn close(self) {
         self.receiver.driver.close().await;
     }
@@ -92,7 +92,7 @@ impl WatcherHandle {
         self.shared.update_source(|core, now| core.set_interest(now, prefixes));
     }
 
-    /// Replaces the token, on this session and on later ones.
+    /// Replaces the token, on the active session and on later ones.
     pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
         Ok(self.shared.update_source(|core, now| core.renew_token(now, token.into()))?)
     }

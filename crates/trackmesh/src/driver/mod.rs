@@ -29,11 +29,11 @@ pub(crate) trait Role: Send + 'static {
     /// Returns whether the driver must stop reading until the application catches up.
     fn is_input_paused(&self) -> bool;
 
-    /// Records the close of an established session, after which the driver reconnects.
+    /// Records the close of an active session, after which the driver reconnects.
     fn record_close(&mut self, reason: CloseReason);
 }
 
-/// Owns a driver task. Dropping it closes the session and ends the task.
+/// Owns a driver task. Dropping it closes the sessions and ends the task.
 pub(crate) struct Driver<R: Role> {
     pub shared: Arc<Shared<R>>,
 }
@@ -57,7 +57,7 @@ impl<R: Role> Driver<R> {
         Ok(driver)
     }
 
-    /// Closes the session, and waits until the task has ended.
+    /// Closes the sessions, and waits until the task has ended.
     pub async fn close(&self) {
         self.shared.request_close();
         let _ = self.shared.wait_until(|_| None::<()>).await;

@@ -5,14 +5,13 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 
-use trackmesh_proto::SessionEvent;
 use trackmesh_proto::dial::{DialPolicy, StopReason};
 use trackmesh_transport::{Connector, DialEvent};
 
 use super::dialler::{Dialler, Stream};
-use super::session_set::SessionSet;
+use super::session_set::{SessionSet, StepEvent};
 use super::{Role, Shared};
-use crate::{DialFailure, Error, Timers};
+use crate::{CloseReason, DialFailure, Error, Timers};
 
 pub(super) struct Reconnector<R: Role> {
     shared: Arc<Shared<R>>,
@@ -26,9 +25,8 @@ pub(super) struct Reconnector<R: Role> {
 
 enum TaskEvent {
     Dial(DialEvent<Stream>),
-    Session(usize, SessionEvent),
+    Step(StepEvent),
     InputResumed,
-    Closed,
 }
 
 impl<R: Role> Reconnector<R> {
@@ -39,6 +37,8 @@ impl<R: Role> Reconnector<R> {
 
     pub async fn run(mut self) {
         let Err(error) = self.run_sessions().await;
+        // The application may exit as soon as it has the error.
+        self.sessions.close_all(&self.shared).await;
         self.shared.lock().terminal_error = Some(error);
     }
 
@@ -59,59 +59,48 @@ impl<R: Role> Reconnector<R> {
                 TaskEvent::Dial(DialEvent::Stopped(StopReason::Refused(reason))) => {
                     return Err(Error::Refused(reason));
                 }
-                TaskEvent::Session(target, event) => self.handle_session_event(target, event).await,
+                TaskEvent::Step(StepEvent::Established { target }) => {
+                    self.connector.handle_established(target);
+                    self.shared.lock().has_connected = true;
+                    self.shared.progress.notify_waiters();
+                }
+                TaskEvent::Step(StepEvent::Closed { target, reason, was_established, is_standby }) => {
+                    self.handle_close(target, reason, was_established, is_standby)
+                }
+                TaskEvent::Step(StepEvent::CloseRequested) => return Err(Error::Closed),
                 TaskEvent::InputResumed => {
                     self.awaits_input = false;
                     self.connector.handle_precondition_met();
                 }
-                TaskEvent::Closed => return Err(Error::Closed),
             }
         }
     }
 
     /// Runs the sessions and the timers until there is an event.
     async fn receive_event(&mut self) -> TaskEvent {
-        let is_dialling = self.sessions.len() < self.relays.len();
+        let (is_dialling, is_stopped) =
+            (self.sessions.len() < self.relays.len(), self.connector.is_stopped());
         let mut dial_event =
             std::pin::pin!(self.connector.receive_event(|target| self.relays[target].clone().open_stream()));
         poll_fn(|context| {
-            if let Poll::Ready((target, event)) = self.sessions.poll_event(context, &self.shared) {
-                return Poll::Ready(TaskEvent::Session(target, event));
+            if !is_stopped && let Poll::Ready(event) = self.sessions.poll_event(context, &self.shared) {
+                return Poll::Ready(TaskEvent::Step(event));
             }
-            if !is_dialling {
-                return Poll::Pending;
+            // The step has registered this task's waker, so taking a batch of events wakes it.
+            if self.awaits_input && !is_stopped && !self.shared.lock().role.is_input_paused() {
+                return Poll::Ready(TaskEvent::InputResumed);
             }
-            match self.shared.lock() {
-                state if state.is_close_requested && self.sessions.len() == 0 => {
-                    return Poll::Ready(TaskEvent::Closed);
-                }
-                // Taking a batch of events wakes this task.
-                state if self.awaits_input && !state.role.is_input_paused() => {
-                    return Poll::Ready(TaskEvent::InputResumed);
-                }
-                _ => {}
-            }
-            dial_event.as_mut().poll(context).map(TaskEvent::Dial)
+            if is_dialling { dial_event.as_mut().poll(context).map(TaskEvent::Dial) } else { Poll::Pending }
         })
         .await
     }
 
-    async fn handle_session_event(&mut self, target: usize, event: SessionEvent) {
-        let SessionEvent::Closed { reason, is_standby, final_output, peer, .. } = event else {
-            self.connector.handle_established(target);
-            self.shared.lock().has_connected = true;
-            return self.shared.progress.notify_waiters();
-        };
-        tracing::debug!(relay = self.relays[target].address, code = %reason.code, detail = reason.detail, "session closed");
-        let shutdown = tokio::spawn(self.sessions.remove_session(target).shut_down(final_output));
+    fn handle_close(&mut self, target: usize, reason: CloseReason, was_established: bool, is_standby: bool) {
+        let (relay, CloseReason { code, detail, .. }) = (&self.relays[target].address, &reason);
+        tracing::debug!(relay, %code, detail, is_standby, "session closed");
         self.connector.handle_session_closed(target, &reason, is_standby);
-        if is_standby {
-            return;
-        }
-        if self.shared.lock().is_close_requested {
-            let _ = shutdown.await;
-        } else if !peer.is_empty() && !self.connector.is_stopped() {
-            // The application receives a refusal as the terminal error instead.
+        // The application receives a refusal as the terminal error instead.
+        if was_established && !is_standby && !self.connector.is_stopped() {
             self.shared.lock().role.record_close(reason);
         }
     }

@@ -35,6 +35,8 @@ pub(super) enum ReadStatus {
 
 pub(super) struct Session {
     pub id: SessionId,
+    /// The index of its relay in the dial policy.
+    pub target: usize,
     stream: Stream,
     bbr_supervisor: BbrSupervisor,
     output: Vec<u8>,
@@ -46,10 +48,20 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(id: SessionId, stream: Stream) -> Self {
+    pub fn new(id: SessionId, target: usize, stream: Stream) -> Self {
         let bbr_supervisor = BbrSupervisor::new(stream.get_socket());
         let (output, written_bytes, is_blocked, has_more_output, has_had_input) = Default::default();
-        Self { id, stream, bbr_supervisor, output, written_bytes, is_blocked, has_more_output, has_had_input }
+        Self {
+            id,
+            target,
+            stream,
+            bbr_supervisor,
+            output,
+            written_bytes,
+            is_blocked,
+            has_more_output,
+            has_had_input,
+        }
     }
 
     /// Passes available input to the state machine.
@@ -98,7 +110,6 @@ impl Session {
 
     /// Encodes a batch if one is due, and the stream has accepted the last.
     pub fn encode_output<R: Role>(&mut self, state: &mut State<R>, now: Timestamp) {
-        state.collect_writable(now);
         if self.output.is_empty() && state.writable.contains(&self.id) {
             if state.role.get_endpoint().poll_output(now, self.id, &mut self.output, MAX_BATCH_BYTES)
                 == OutputStatus::Idle
@@ -111,7 +122,7 @@ impl Session {
 
     /// Writes what has been encoded since `flush_output`. Returns whether another batch can follow at once.
     pub fn flush_new_output(&mut self, context: &mut Context<'_>) -> bool {
-        if !self.is_blocked && !self.output.is_empty() {
+        if !self.is_blocked {
             self.flush_output(context);
         }
         !self.is_blocked && self.has_more_output
@@ -122,9 +133,12 @@ impl Session {
     /// A write error only discards the output. Reading reports the failure, after the input that
     /// preceded it, which may contain the relay's close reason.
     pub fn flush_output(&mut self, context: &mut Context<'_>) {
+        if self.output.is_empty() {
+            return;
+        }
         let is_complete = self.poll_write_output(context).is_ready();
         if is_complete {
-            if (1..MAX_BATCH_BYTES).contains(&self.output.len()) {
+            if self.output.len() < MAX_BATCH_BYTES {
                 self.bbr_supervisor.handle_drained(self.stream.get_socket());
             }
             self.output.clear();

@@ -4,24 +4,33 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
-use trackmesh_proto::{Endpoint, SessionEvent, SessionOptions};
+use trackmesh_proto::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
 use trackmesh_transport::read_clock;
 
 use super::dialler::Stream;
 use super::session::{ReadStatus, Session};
+use super::shared::State;
 use super::{Role, Shared};
 use crate::{CloseCode, CloseReason};
 
 pub(super) struct SessionSet {
-    /// Each with its dial target.
-    sessions: Vec<(usize, Session)>,
+    sessions: Vec<Session>,
+    /// The connections of closed sessions, which are delivering `CLOSE`.
+    shutdowns: JoinSet<()>,
     timer: Pin<Box<Sleep>>,
+}
+
+pub(super) enum StepEvent {
+    Established { target: usize },
+    Closed { target: usize, reason: CloseReason, was_established: bool, is_standby: bool },
+    CloseRequested,
 }
 
 impl SessionSet {
     pub fn new() -> Self {
-        Self { sessions: Vec::new(), timer: Box::pin(sleep(Duration::ZERO)) }
+        Self { sessions: Vec::new(), shutdowns: JoinSet::new(), timer: Box::pin(sleep(Duration::ZERO)) }
     }
 
     pub fn len(&self) -> usize {
@@ -31,29 +40,19 @@ impl SessionSet {
     pub fn open_session<R: Role>(&mut self, shared: &Shared<R>, target: usize, stream: Stream) {
         let options = SessionOptions { is_dialler: true, ..SessionOptions::default() };
         let id = shared.update(|state, now| state.role.get_endpoint().open_session(now, options));
-        self.sessions.push((target, Session::new(id, stream)));
-    }
-
-    pub fn remove_session(&mut self, target: usize) -> Session {
-        let index =
-            self.sessions.iter().position(|entry| entry.0 == target).expect("the target has a session");
-        self.sessions.remove(index).1
+        self.sessions.push(Session::new(id, target, stream));
     }
 
     /// Either reads one batch from each session or runs the timers, with a write before and after. Then it
-    /// yields, so that the application gets the events. Returns a session event with its target.
-    pub fn poll_event<R: Role>(
-        &mut self,
-        context: &mut Context<'_>,
-        shared: &Shared<R>,
-    ) -> Poll<(usize, SessionEvent)> {
+    /// yields, so that the application gets the events.
+    pub fn poll_event<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> Poll<StepEvent> {
         let mut state = shared.lock();
-        let (should_read, now) = (!(state.role.is_input_paused() || state.is_timeout_due), read_clock());
+        let should_read = !(state.role.is_input_paused() || state.is_timeout_due);
         // An edit travels to the relay while the input is processed.
-        self.sessions.iter_mut().for_each(|(_, session)| session.encode_output(&mut state, now));
+        self.encode_output(&mut state, read_clock());
         drop(state);
         let mut read_status = ReadStatus::Empty;
-        for (_, session) in &mut self.sessions {
+        for session in &mut self.sessions {
             session.flush_output(context);
             if should_read {
                 read_status = read_status.max(session.read_input(context, shared));
@@ -65,44 +64,63 @@ impl SessionSet {
         if read_status == ReadStatus::Empty {
             state.run_timers(now);
         }
-        for (_, session) in &mut self.sessions {
-            session.encode_output(&mut state, now);
-        }
-        // No output follows a close, because that activates a standby session.
-        if state.is_close_requested {
-            for (_, session) in &self.sessions {
-                let reason = CloseReason::new(CloseCode::Shutdown, "the client closed");
-                state.role.get_endpoint().close_session(now, session.id, reason);
-            }
-        }
-        let event = state.role.get_endpoint().poll_session_event();
-        for (_, session) in &mut self.sessions {
+        // A close activates a standby session. Its output waits, in case the close is a refusal.
+        let event = self.take_event(&mut state).or_else(|| {
+            self.encode_output(&mut state, now);
+            self.take_event(&mut state).or(state.is_close_requested.then_some(StepEvent::CloseRequested))
+        });
+        for session in &mut self.sessions {
             session.has_more_output = state.writable.contains(&session.id);
         }
         let mut has_more_work =
             read_status == ReadStatus::Full || !(should_read || state.role.is_input_paused());
         shared.finish_step(state, now, context, self.timer.as_mut());
 
-        for (_, session) in &mut self.sessions {
+        for session in &mut self.sessions {
             has_more_work |= session.flush_new_output(context);
         }
         if has_more_work {
             context.waker().wake_by_ref();
         }
-        match event {
-            Some(
-                event @ (SessionEvent::Established { session, .. } | SessionEvent::Closed { session, .. }),
-            ) => {
-                shared
-                    .lock()
-                    .writable
-                    .retain(|id| *id != session || matches!(event, SessionEvent::Established { .. }));
-                Poll::Ready((
-                    self.sessions.iter().find(|entry| entry.1.id == session).expect("the session is open").0,
-                    event,
-                ))
+        event.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Closes every session, and waits until each `CLOSE` is delivered or has timed out.
+    pub async fn close_all<R: Role>(&mut self, shared: &Shared<R>) {
+        shared.update(|state, now| {
+            for session in &self.sessions {
+                let reason = CloseReason::new(CloseCode::Shutdown, "the client closed");
+                state.role.get_endpoint().close_session(now, session.id, reason);
             }
-            _ => Poll::Pending,
-        }
+            while self.take_event(state).is_some() {}
+        });
+        while self.shutdowns.join_next().await.is_some() {}
+    }
+
+    fn encode_output<R: Role>(&mut self, state: &mut State<R>, now: Timestamp) {
+        state.collect_writable(now);
+        self.sessions.iter_mut().for_each(|session| session.encode_output(state, now));
+    }
+
+    /// Returns the next session event. The connection of a closed session starts to shut down.
+    fn take_event<R: Role>(&mut self, state: &mut State<R>) -> Option<StepEvent> {
+        Some(match state.role.get_endpoint().poll_session_event()? {
+            SessionEvent::Established { session, .. } => {
+                StepEvent::Established { target: self.sessions[self.get_index(session)].target }
+            }
+            SessionEvent::Closed { session: id, peer, reason, is_standby, final_output, .. } => {
+                state.writable.retain(|writable_id| *writable_id != id);
+                let session = self.sessions.remove(self.get_index(id));
+                let target = session.target;
+                while self.shutdowns.try_join_next().is_some() {}
+                self.shutdowns.spawn(session.shut_down(final_output));
+                StepEvent::Closed { target, reason, was_established: !peer.is_empty(), is_standby }
+            }
+            SessionEvent::RelayIdConflict { .. } => unreachable!("only a relay emits `RelayIdConflict`"),
+        })
+    }
+
+    fn get_index(&self, id: SessionId) -> usize {
+        self.sessions.iter().position(|session| session.id == id).expect("`Closed` is a session's last event")
     }
 }
