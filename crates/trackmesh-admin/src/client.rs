@@ -1,5 +1,6 @@
 //! A client of the admin API. It sends its token only over TLS, to a relay of the configured CA.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -19,6 +20,8 @@ use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, validate_addre
 
 use crate::api::RelayStatus;
 use crate::http::is_loopback_authority;
+
+use crate::preference::Preference;
 
 /// Bounds one request, from name resolution to the end of the body.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -100,18 +103,27 @@ impl AdminClient {
         self.get_json(address, "/v1/sessions").await
     }
 
-    /// Returns the epoch of `path` that a subscriber would get, if the relay has a route for any:
-    /// the youngest, preferring one that has not ended (D10).
+    /// Returns the epochs of `path` for which the relay has a route. The one that a subscriber would get is first.
+    pub async fn list_epochs(
+        &self,
+        address: &AdminAddress,
+        path: &Path,
+    ) -> Result<Vec<TrackStatus>, AdminError> {
+        let target = format!("/v1/tracks?limit={MAX_EPOCHS}&{}", encode_prefix(path));
+        let mut tracks: Vec<TrackStatus> = self.get_json(address, &target).await?;
+        let has_route = |track: &TrackStatus| !track.upstreams.is_empty() || !track.downstreams.is_empty();
+        tracks.retain(|track| track.path == path.as_str() && has_route(track));
+        tracks.sort_by_key(|track| Reverse(Preference::from(track)));
+        Ok(tracks)
+    }
+
+    /// Returns the first of [`Self::list_epochs`].
     pub async fn find_track(
         &self,
         address: &AdminAddress,
         path: &Path,
     ) -> Result<Option<TrackStatus>, AdminError> {
-        let target = format!("/v1/tracks?limit={MAX_EPOCHS}&{}", encode_prefix(path));
-        let tracks: Vec<TrackStatus> = self.get_json(address, &target).await?;
-        let has_route = |track: &TrackStatus| !track.upstreams.is_empty() || !track.downstreams.is_empty();
-        let epochs = tracks.into_iter().filter(|track| track.path == path.as_str() && has_route(track));
-        Ok(epochs.min_by_key(|track| (track.is_ended, track.age_ms)))
+        Ok(self.list_epochs(address, path).await?.into_iter().next())
     }
 
     pub async fn list_origins(

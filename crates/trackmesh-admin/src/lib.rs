@@ -10,6 +10,7 @@ pub mod http;
 mod listing;
 mod metrics;
 pub mod page;
+mod preference;
 pub mod trace;
 pub mod verify;
 

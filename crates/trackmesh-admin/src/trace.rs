@@ -1,5 +1,6 @@
 //! Follows one track from a relay to its publisher, and says where and why it stops.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use trackmesh_proto::status::{DirectionStatus, OriginStatus, RouteStatus, Sessio
 use trackmesh_proto::{Path, Prefix, Scope};
 
 use crate::client::{AdminAddress, AdminClient, AdminError};
+use crate::preference::Preference;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Trace {
@@ -44,6 +46,7 @@ pub enum Diagnosis {
     AdminUnreachable { relay: String, error: String },
     RoutingLoop { relay: String },
     Ended { publisher: String },
+    Held { publisher: String },
     PublisherIdle { publisher: String, idle_ms: u64 },
     Lagging { relay: String, peer: String, lag_ms: u64 },
     NotRequested { relay: String },
@@ -62,19 +65,32 @@ pub async fn trace_track(
     // A claim may be wider than an origin's tracks, so each origin with a covering claim is tried.
     let claimants =
         start.origins.iter().filter(|origin| origin.claims.iter().any(|claim| covers(claim, path)));
-    let routes = start.track.iter().flat_map(|track| &track.upstreams);
-    let mut candidates = routes.map(|route| &*route.origin).chain(claimants.map(|origin| &*origin.origin));
+    let routes = start.epochs.iter().flat_map(|track| &track.upstreams);
+    let mut tried_origins = HashSet::new();
+    let candidates = routes.map(|route| &*route.origin).chain(claimants.map(|origin| &*origin.origin));
+    let mut candidates = candidates.filter(|origin| tried_origins.insert(*origin));
     let mut best = tracer.follow_origin(start.clone(), candidates.next().unwrap_or_default()).await;
     for origin in candidates {
-        if best.hops.iter().any(|hop| hop.track.is_some()) {
+        if best.get_preference().is_some_and(|preference| preference.is_live) {
             break;
         }
         let trace = tracer.follow_origin(start.clone(), origin).await;
-        if !matches!(trace.diagnosis, Diagnosis::NotPublished { .. }) {
+        if trace.get_relevance() > best.get_relevance() {
             best = trace;
         }
     }
     Ok(best)
+}
+
+impl Trace {
+    /// Returns that of the epoch at the hop nearest to the publisher that carries one.
+    fn get_preference(&self) -> Option<Preference> {
+        self.hops.iter().rev().find_map(|hop| hop.track.as_ref()).map(Preference::from)
+    }
+
+    fn get_relevance(&self) -> (Option<Preference>, bool) {
+        (self.get_preference(), !matches!(self.diagnosis, Diagnosis::NotPublished { .. }))
+    }
 }
 
 struct Tracer<'a> {
@@ -86,25 +102,27 @@ struct Tracer<'a> {
 #[derive(Clone)]
 struct RelaySnapshot {
     id: String,
-    track: Option<TrackStatus>,
+    /// The preferred one is first.
+    epochs: Vec<TrackStatus>,
     origins: Vec<OriginStatus>,
     sessions: Vec<SessionStatus>,
 }
 
 impl Tracer<'_> {
     async fn read_relay(&self, address: &AdminAddress, id: String) -> Result<RelaySnapshot, AdminError> {
-        let (mut track, origins, sessions) = tokio::try_join!(
-            self.client.find_track(address, self.path),
+        let (mut epochs, origins, sessions) = tokio::try_join!(
+            self.client.list_epochs(address, self.path),
             self.client.list_origins(address, self.path),
             self.client.list_sessions(address),
         )?;
         // A publisher's route names no origin, because its origin is the relay itself.
-        if let Some((track, local)) = track.as_mut().zip(origins.iter().find(|origin| origin.is_local)) {
-            for route in track.upstreams.iter_mut().filter(|route| is_any_origin(&route.origin)) {
+        if let Some(local) = origins.iter().find(|origin| origin.is_local) {
+            let routes = epochs.iter_mut().flat_map(|track| &mut track.upstreams);
+            for route in routes.filter(|route| is_any_origin(&route.origin)) {
                 route.origin.clone_from(&local.origin);
             }
         }
-        Ok(RelaySnapshot { id, track, origins, sessions })
+        Ok(RelaySnapshot { id, epochs, origins, sessions })
     }
 
     async fn follow_origin(&self, start: RelaySnapshot, origin: &str) -> Trace {
@@ -147,10 +165,19 @@ impl Tracer<'_> {
 }
 
 impl RelaySnapshot {
+    /// Returns the preferred epoch among those from `origin`, or else among those that have lost their upstream.
+    fn find_track(&self, origin: &str) -> Option<&TrackStatus> {
+        let has_origin = |track: &&TrackStatus| track.upstreams.iter().any(|route| route.origin == origin);
+        self.epochs
+            .iter()
+            .find(has_origin)
+            .or_else(|| self.epochs.iter().find(|track| track.upstreams.is_empty()))
+    }
+
     /// Returns the session with the track's route from `origin`, or else the next hop toward `origin`.
     fn find_upstream(&self, origin: &str) -> Result<&SessionStatus, Diagnosis> {
-        let routes =
-            self.track.iter().flat_map(|track| &track.upstreams).filter(|route| route.origin == origin);
+        let routes = self.find_track(origin).into_iter().flat_map(|track| &track.upstreams);
+        let routes = routes.filter(|route| route.origin == origin);
         let origin = self.origins.iter().find(|status| status.origin == origin);
         let mut ids =
             routes.map(|route| route.session).chain(origin.and_then(|origin| origin.upstream_session));
@@ -176,14 +203,15 @@ impl RelaySnapshot {
                 .filter(|entry| entry.origin == origin || is_any_origin(&entry.origin));
             entries.map(|entry| &entry.prefix).find(|prefix| covers(prefix, path)).cloned()
         };
-        let routes = self.track.iter().flat_map(|track| &track.downstreams);
+        let track = self.find_track(origin);
+        let routes = track.iter().flat_map(|track| &track.downstreams);
         let routes = routes.filter(|route| previous.is_none_or(|hop| hop.relay == route.peer));
         Hop {
             relay: self.id.clone(),
             upstream: upstream.map(|session| session.peer.clone()),
             interest: upstream.and_then(|session| find_interest(&session.inbound)),
             is_requested: self.sessions.iter().any(|session| find_interest(&session.outbound).is_some()),
-            track: self.track.clone(),
+            track: track.cloned(),
             downstream: routes.max_by_key(|route| route.lag_ms).cloned(),
         }
     }
@@ -194,6 +222,7 @@ fn diagnose_delivery(hops: &[Hop], publisher: String, max_delay: Duration) -> Di
     let is_excessive = |delay_ms| Duration::from_millis(delay_ms) > max_delay;
     match hops.last().and_then(|hop| hop.track.as_ref()) {
         Some(track) if track.is_ended => return Diagnosis::Ended { publisher },
+        Some(track) if track.state == "held" => return Diagnosis::Held { publisher },
         Some(track) if is_excessive(track.idle_ms) => {
             return Diagnosis::PublisherIdle { publisher, idle_ms: track.idle_ms };
         }
@@ -245,6 +274,9 @@ impl fmt::Display for Diagnosis {
                 format!("the path returned to {relay}; trace again in case it was moving")
             }
             Self::Ended { publisher } => format!("publisher {publisher:?} has ended the track"),
+            Self::Held { publisher } => format!(
+                "publisher {publisher:?} is a held backup, and the trace found no path to the main source"
+            ),
             Self::PublisherIdle { publisher, idle_ms } => {
                 format!("publisher {publisher:?} is connected, but has sent no frame for {idle_ms} ms")
             }
@@ -285,6 +317,15 @@ mod tests {
         hops[1].downstream.as_mut().unwrap().lag_ms = 3_000;
 
         let expected = Diagnosis::Lagging { relay: "hub".into(), peer: "edge".into(), lag_ms: 3_000 };
+        assert_eq!(diagnose_delivery(&hops, "encoder".into(), Duration::from_secs(2)), expected);
+    }
+
+    #[test]
+    fn reports_a_held_backup() {
+        let mut hops = build_flowing_hops();
+        hops[2].track.as_mut().unwrap().state = "held".into();
+
+        let expected = Diagnosis::Held { publisher: "encoder".into() };
         assert_eq!(diagnose_delivery(&hops, "encoder".into(), Duration::from_secs(2)), expected);
     }
 

@@ -10,6 +10,7 @@ const POLL_DELAY_MS = 1000;
 const HISTORY_SECONDS = 120;
 const MAX_ROWS = 200;
 const MAX_PREFIXES_PER_CELL = 2;
+const TRACK_STATE_COLORS = { live: "accent", held: "secondary", ended: "secondary", pending: "warning", stalled: "danger" };
 
 const SESSION_COLUMNS = [
   { title: "Peer", className: "path", getCell: (session) => session.peer },
@@ -21,10 +22,13 @@ const SESSION_COLUMNS = [
 
 const TRACK_COLUMNS = [
   { title: "Track", className: "path", getCell: (track) => track.path },
+  { title: "State", getCell: createTrackBadge },
+  { title: "Source priority", className: "number", getCell: (track) => track.source_priority },
+  { title: "Priority", className: "number", getCell: (track) => track.priority },
   { title: "From", className: "path", getCell: (track) => track.upstreams.map((route) => route.peer).join("\n") },
   { title: "Receivers", className: "number", getCell: (track) => track.downstreams.length },
   { title: "Records", className: "number", getCell: (track) => track.head_seq },
-  { title: "Idle", className: "number", getCell: (track) => (track.is_ended ? "ended" : formatDuration(track.idle_ms)) },
+  { title: "Idle", className: "number", getCell: (track) => formatDuration(track.idle_ms) },
   { title: "Worst lag", className: "number", getCell: (track) => formatDuration(findWorstLag(track)) },
   { title: "Cached", className: "number", getCell: (track) => formatBytes(track.cached_bytes) },
 ];
@@ -138,6 +142,11 @@ async function updateTracks() {
   const count = tracks.length === MAX_ROWS ? `the first ${MAX_ROWS} tracks` : formatCount(tracks.length, "track");
   setTexts({ "track-summary": `${count} within ${prefix}` });
   renderTable(getElement("tracks"), TRACK_COLUMNS, tracks, "No session receives or publishes a track here.");
+}
+
+function createTrackBadge(track) {
+  const state = track.is_ended ? "ended" : track.state;
+  return createElement("span", { className: `badge ${TRACK_STATE_COLORS[state]}` }, state);
 }
 
 function findWorstLag(track) {
