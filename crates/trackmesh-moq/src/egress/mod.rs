@@ -1,6 +1,7 @@
 //! Serves mesh tracks to all MoQ viewers from one subscriber, whose interest is the union of theirs.
 
 mod directory;
+mod open_group;
 mod track;
 mod writer;
 
@@ -114,9 +115,17 @@ impl Egress {
             }
             Event::Gap(gap) => self.get_track(&gap.track).handle_gap(gap.first_group),
             Event::TrackEnded { track, reason, .. } => self.get_track(&track).handle_end(reason),
-            Event::EditApplied { .. }
-            | Event::TrackStarted { .. }
-            | Event::Synced { .. }
+            Event::TrackStarted { track, epoch, group, frame, .. } => {
+                self.get_track(&track).open_group.start_epoch(epoch, group, frame);
+                self.serve_waiting_request(&track);
+            }
+            // A path that is covered again starts at the first frame of a group.
+            Event::EditApplied { prefixes, .. } => {
+                for (path, track) in &mut self.tracks {
+                    track.open_group.retain_suspended(|_| prefixes.covers(path));
+                }
+            }
+            Event::Synced { .. }
             | Event::TrackSkipped { .. }
             | Event::PrefixGap { .. }
             | Event::TrackInterrupted { .. } => {}

@@ -2,23 +2,23 @@
 
 use std::time::{Duration, Instant};
 
-use moq_net::{Error, group, kio, track};
+use moq_net::{Error, kio, track};
 use trackmesh::{EndReason, Epoch, Frame};
 
+use super::open_group::OpenGroup;
 use super::writer::TrackWriter;
 
 /// How long a request waits for its track to be listed. A catalog may arrive before the listing does.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the suspended groups of an unlisted track, which a viewed ancestor can keep covered.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(super) struct EgressTrack {
     /// A request that waits for the track's first frame, and its arrival time.
     request: Option<(track::Request, Instant)>,
     writer: Option<TrackWriter>,
-    /// The open mesh group, for a request that arrives while the relay is already delivering the
-    /// track. It is empty if the group exceeds what MoQ allows.
-    open_group: Vec<Frame>,
-    open_group_bytes: u64,
+    pub open_group: OpenGroup,
 }
 
 impl EgressTrack {
@@ -31,7 +31,7 @@ impl EgressTrack {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        !self.has_viewers() && self.open_group.is_empty()
+        !self.has_viewers() && self.open_group.get_frames().is_empty() && !self.open_group.has_suspended()
     }
 
     pub(super) fn handle_request(&mut self, request: track::Request) {
@@ -41,31 +41,22 @@ impl EgressTrack {
 
     /// Returns the epoch that can serve the waiting request, if there are both.
     pub(super) fn get_acceptable_epoch(&self) -> Option<Epoch> {
-        self.open_group.first().filter(|_| self.request.is_some()).map(|frame| frame.epoch)
+        self.open_group.get_frames().first().filter(|_| self.request.is_some()).map(|frame| frame.epoch)
     }
 
     /// Serves the waiting request from the start of the open group.
     pub(super) fn accept_request(&mut self) {
-        let Some(first_frame) = self.open_group.first() else { return };
+        let Some(first_frame) = self.open_group.get_frames().first() else { return };
         let Some((request, _)) = self.request.take() else { return };
         let writer = self.writer.insert(TrackWriter::accept_request(request, first_frame));
-        self.open_group.iter().for_each(|frame| writer.write_frame(frame));
+        self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
     }
 
     pub(super) fn handle_frame(&mut self, frame: Frame) {
         if let Some(writer) = &mut self.writer {
             writer.write_frame(&frame);
         }
-        if frame.index == 0 {
-            self.open_group.clear();
-            self.open_group_bytes = 0;
-        }
-        self.open_group_bytes += (size_of::<Frame>() + frame.payload.len()) as u64;
-        if self.open_group_bytes <= group::MAX_CACHE_BYTES {
-            self.open_group.push(frame);
-        } else {
-            self.open_group.clear();
-        }
+        self.open_group.push_frame(frame);
     }
 
     pub(super) fn handle_gap(&mut self, first_group: u64) {
@@ -76,7 +67,10 @@ impl EgressTrack {
     }
 
     pub(super) fn handle_end(&mut self, reason: EndReason) {
-        self.open_group.clear();
+        match reason {
+            EndReason::Lost | EndReason::Superseded => self.open_group.suspend_epoch(),
+            _ => self.open_group.clear(),
+        }
         match (&mut self.writer, reason) {
             // A viewer returned before the edit took effect, so a later edit covers the track again.
             (Some(writer), EndReason::Uncovered) => writer.mark_interrupted(),
@@ -99,6 +93,8 @@ impl EgressTrack {
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
     pub(super) fn release_unused(&mut self, is_listed: bool) {
         self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
+        self.open_group
+            .retain_suspended(|suspended_at| is_listed || suspended_at.elapsed() < SUSPENSION_TIMEOUT);
         let has_expired = |(request, arrival_time): &mut (track::Request, Instant)| {
             request.poll_unused(&kio::Waiter::noop()).is_ready()
                 || !is_listed && arrival_time.elapsed() > LISTING_TIMEOUT

@@ -12,7 +12,7 @@ use moq_net::{broadcast, origin};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use trackmesh::{ClientOptions, Prefix, Publisher};
+use trackmesh::{ClientOptions, DEFAULT_PRIORITY, Prefix, Publisher, Source};
 
 pub(crate) use self::catalog::MAX_CATALOG_BYTES;
 use self::catalog::{COMPRESSED_CATALOG_NAME, JSON_CATALOG_NAMES};
@@ -34,7 +34,7 @@ pub(crate) struct Ingest {
     /// Connected at the first announcement, so a viewer costs the relay no session.
     publisher: Option<Publisher>,
     /// The broadcast that each announced name last resolved to. An update with another first hop replaces it.
-    sources: HashMap<String, broadcast::Consumer>,
+    announced: HashMap<String, broadcast::Consumer>,
     broadcasts: JoinSet<Result<(), Refusal>>,
 }
 
@@ -51,7 +51,7 @@ impl Ingest {
             client_options,
             extra_track_names,
             publisher: None,
-            sources: HashMap::new(),
+            announced: HashMap::new(),
             broadcasts: JoinSet::new(),
         }
     }
@@ -65,7 +65,7 @@ impl Ingest {
                     if update.kind.is_active() {
                         self.start_broadcast(update.prefix.as_str()).await?;
                     } else {
-                        self.sources.remove(update.prefix.as_str());
+                        self.announced.remove(update.prefix.as_str());
                     }
                 }
                 Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
@@ -85,16 +85,17 @@ impl Ingest {
             }
         };
         // The request fails only if the client has already retracted the announcement.
-        if let Ok(source) = self.origin.consume().request_broadcast(name).await
+        if let Ok(broadcast) = self.origin.consume().request_broadcast(name).await
             && self
-                .sources
-                .insert(name.into(), source.clone())
-                .is_none_or(|old_source| !old_source.is_clone(&source))
+                .announced
+                .insert(name.into(), broadcast.clone())
+                .is_none_or(|old_broadcast| !old_broadcast.is_clone(&broadcast))
         {
             self.broadcasts.spawn(copy_broadcast(
-                source,
+                broadcast,
                 prefix,
                 publisher.clone(),
+                publisher.create_source(self.client_options.source_priority.unwrap_or(DEFAULT_PRIORITY)),
                 self.extra_track_names.clone(),
             ));
         }
@@ -106,17 +107,22 @@ impl Ingest {
         let Some(publisher) = self.publisher else { return };
         // A timeout aborts the remaining tracks. A refusal no longer has a session to close.
         let _ = timeout(DRAIN_TIMEOUT, self.broadcasts.join_all()).await;
-        if timeout(DRAIN_TIMEOUT, publisher.finish()).await != Ok(Ok(())) {
+        // The relay may wait one retention for an absent neighbour.
+        if timeout(DRAIN_TIMEOUT + self.client_options.timers.retention, publisher.finish()).await
+            != Ok(Ok(()))
+        {
             tracing::warn!("the relay did not confirm the client's last frames");
         }
     }
 }
 
 /// Copies the catalogs, the tracks in `names` and every track that a catalog names, until all have ended.
+/// They alone belong to `source`, so the broadcast is ranked, and stalls, apart from the session's others.
 async fn copy_broadcast(
-    source: broadcast::Consumer,
+    broadcast: broadcast::Consumer,
     prefix: Prefix,
     publisher: Publisher,
+    source: Source,
     mut names: Vec<String>,
 ) -> Result<(), Refusal> {
     names.extend(JSON_CATALOG_NAMES.into_iter().chain([COMPRESSED_CATALOG_NAME]).map(String::from));
@@ -128,8 +134,8 @@ async fn copy_broadcast(
                 return Err(Refusal::TooManyTracks { broadcast: prefix });
             }
             let path = build_track_path(&prefix, &name)?;
-            let Ok(track) = source.track(&name) else { continue };
-            let copy = track::copy_track(track, path, publisher.clone(), name_sender.clone());
+            let Ok(track) = broadcast.track(&name) else { continue };
+            let copy = track::copy_track(track, path, publisher.clone(), source, name_sender.clone());
             tracks.spawn(async { copy.await.map(|()| name) });
         }
         tokio::select! {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use moq_net::{Error, SessionError, frame, group, track};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
-use trackmesh::{Path, Publisher, TrackHandle};
+use trackmesh::{Path, Publisher, Source, TrackHandle, TrackOptions};
 
 use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, JSON_CATALOG_NAMES};
 use super::group_queue::GroupQueue;
@@ -21,26 +21,28 @@ const FIRST_GROUP_DURATION: Duration = Duration::from_secs(2);
 const MAX_FETCHED_GROUPS: u64 = 32;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Copies `source` until it ends. If it is a catalog, the names of new tracks go to `name_sender`.
+/// Copies `input` until it ends. If it is a catalog, the names of new tracks go to `name_sender`.
 pub(super) async fn copy_track(
-    source: track::Consumer,
+    input: track::Consumer,
     path: Path,
     publisher: Publisher,
+    source: Source,
     name_sender: mpsc::Sender<Vec<String>>,
 ) -> Result<(), Refusal> {
-    let mut catalog = JSON_CATALOG_NAMES.contains(&source.name()).then(Catalog::default);
+    let mut catalog = JSON_CATALOG_NAMES.contains(&input.name()).then(Catalog::default);
     // Only the newest group of a catalog is valid.
-    let (max_age, first_group_duration) = if catalog.is_some() || source.name() == COMPRESSED_CATALOG_NAME {
+    let (max_age, first_group_duration) = if catalog.is_some() || input.name() == COMPRESSED_CATALOG_NAME {
         (Duration::ZERO, Duration::ZERO)
     } else {
         (MAX_AGE, FIRST_GROUP_DURATION)
     };
     // A broadcast need not have every kind of catalog, nor every track that a catalog names.
-    let Ok(mut subscription) = source.subscribe(track::Subscription::default().with_max_age(max_age)).await
+    let Ok(mut subscription) = input.subscribe(track::Subscription::default().with_max_age(max_age)).await
     else {
         return Ok(());
     };
-    let output = MeshTrack::create(publisher, path, subscription.info().clone(), first_group_duration)?;
+    let output =
+        MeshTrack::create(publisher, source, path, subscription.info().clone(), first_group_duration)?;
     let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
     let mut needs_first_groups = !max_age.is_zero();
     loop {
@@ -53,7 +55,7 @@ pub(super) async fn copy_track(
                     return Ok(output.write_message(&Message::TrackEnd)?);
                 }
                 (None, Some(Err(error))) => {
-                    tracing::debug!(track = source.name(), ?error, "the client aborted the track");
+                    tracing::debug!(track = input.name(), ?error, "the client aborted the track");
                     return Ok(());
                 }
                 (None, None) => {}
@@ -64,9 +66,9 @@ pub(super) async fn copy_track(
             result = subscription.recv_group(), if track_result.is_none() => match result {
                 Ok(Some(group)) => {
                     if std::mem::take(&mut needs_first_groups) {
-                        fetch_first_groups(&source, group.sequence, &mut queue).await;
+                        fetch_first_groups(&input, group.sequence, &mut queue).await;
                     }
-                    queue.push_group(remove_age_limit(&source, group).await);
+                    queue.push_group(remove_age_limit(&input, group).await);
                 }
                 result => track_result = Some(result),
             },
@@ -89,12 +91,12 @@ pub(super) async fn copy_track(
 
 /// Queues the groups before `first_sequence`. A client that began them before the subscription arrived
 /// sends them newest first (moq-lite) or not at all (IETF).
-async fn fetch_first_groups(source: &track::Consumer, first_sequence: u64, queue: &mut GroupQueue) {
+async fn fetch_first_groups(input: &track::Consumer, first_sequence: u64, queue: &mut GroupQueue) {
     if first_sequence > MAX_FETCHED_GROUPS {
         return;
     }
     let deadline = Instant::now() + FETCH_TIMEOUT;
-    let fetches: Vec<_> = (0..first_sequence).map(|sequence| source.fetch_group(sequence, None)).collect();
+    let fetches: Vec<_> = (0..first_sequence).map(|sequence| input.fetch_group(sequence, None)).collect();
     for fetch in fetches {
         if let Ok(Ok(group)) = timeout_at(deadline, fetch).await {
             queue.push_fetched_group(group);
@@ -104,9 +106,9 @@ async fn fetch_first_groups(source: &track::Consumer, first_sequence: u64, queue
 
 /// Returns a reader of `group` that only the client can end. A subscription's reader reports a clean end
 /// if it is waiting for a frame when the group exceeds `max_age`, so a partial group would look complete.
-async fn remove_age_limit(source: &track::Consumer, group: group::Consumer) -> group::Consumer {
+async fn remove_age_limit(input: &track::Consumer, group: group::Consumer) -> group::Consumer {
     // A cached group is returned by the first poll.
-    match timeout_at(Instant::now(), source.fetch_group(group.sequence, None)).await {
+    match timeout_at(Instant::now(), input.fetch_group(group.sequence, None)).await {
         Ok(Ok(cached_group)) => cached_group,
         _ => group,
     }
@@ -137,12 +139,13 @@ struct MeshTrack {
 impl MeshTrack {
     fn create(
         publisher: Publisher,
+        source: Source,
         path: Path,
         info: track::Info,
         first_group_duration: Duration,
     ) -> Result<Self, trackmesh::Error> {
         let track = Self {
-            handle: publisher.create_track(path)?,
+            handle: publisher.create_track_with(path, TrackOptions::default().with_source(Some(source)))?,
             publisher,
             info: Message::TrackInfo(info),
             first_group_end: Instant::now() + first_group_duration,
@@ -183,15 +186,15 @@ mod tests {
         let broadcast = origin.create_broadcast("cam")?;
         let producer = broadcast.create_track("hd", None)?;
         broadcast.announce(origin::Route::default())?;
-        let source = origin.consume().request_broadcast("cam").await?.track("hd")?;
-        let mut subscription = source.subscribe(track::Subscription::default().with_max_age(MAX_AGE)).await?;
+        let input = origin.consume().request_broadcast("cam").await?.track("hd")?;
+        let mut subscription = input.subscribe(track::Subscription::default().with_max_age(MAX_AGE)).await?;
         let start_group = |sequence| {
             let mut group = producer.create_group(group::Info { sequence })?;
             let timestamp = Timestamp::from_secs(sequence * MAX_AGE.as_secs()).unwrap();
             group.write_frame(timestamp, "key").map(|()| group)
         };
         let _open_group = start_group(0)?;
-        let mut group = remove_age_limit(&source, subscription.recv_group().await?.unwrap()).await;
+        let mut group = remove_age_limit(&input, subscription.recv_group().await?.unwrap()).await;
         assert_eq!(group.read_frame().await?.unwrap().payload, "key");
 
         let _newer_groups = [start_group(1)?, start_group(2)?];

@@ -40,3 +40,20 @@ async fn copies_a_broadcast_again_when_its_first_hop_changes() {
 
     assert_ne!(subscriber.wait_for_event("track_started")["epoch"], old_epoch);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn ranks_a_broadcast_by_its_own_start_and_not_by_its_session() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &[VIDEO_PATH, "/earlier/catalog.json"]);
+    let (old_encoder, new_encoder) = (gateway.connect_client(), gateway.connect_client());
+    let _earlier_camera = old_encoder.publish_camera("earlier");
+    subscriber.wait_for_event("track_started");
+    let _first_camera = new_encoder.publish_camera("cam");
+    let first_epoch = subscriber.wait_for_event("track_started")["epoch"].clone();
+
+    let _second_camera = old_encoder.publish_camera("cam");
+
+    assert_eq!(subscriber.wait_for_event("track_ended")["reason"], "superseded");
+    assert_ne!(subscriber.wait_for_event("track_started")["epoch"], first_epoch);
+}

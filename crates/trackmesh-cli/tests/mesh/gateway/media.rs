@@ -1,6 +1,7 @@
 //! What passes through gateways, and what does not look complete.
 
 use moq_tokio::moq_net::{Timestamp, announce, kio};
+use nix::sys::signal::Signal;
 
 use super::clients::{Gateway, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
 use crate::harness::{JsonPublisher, Relay, start_chain, wait_until};
@@ -176,4 +177,39 @@ async fn serves_a_burst_of_groups_before_the_end_of_a_track() {
         }
         assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn serves_the_delivered_group_of_a_source_that_returns() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let viewer = gateway.connect_client();
+    let [mut main, mut backup] = ["2", "1"]
+        .map(|source_priority| JsonPublisher::spawn(&[&relay], &["--source-priority", source_priority]));
+    // A viewer of this track keeps its descendants covered, so the relay's frames are never repeated.
+    backup.write_frame("/match/cam", true, b"ancestor");
+    let mut ancestor = viewer.subscribe_track("match", "cam").await.unwrap();
+    expect_group(&mut ancestor, 0, "ancestor").await;
+    // The announcement of `match` covers `match/cam`, so `subscribe_track` alone would not wait for it.
+    let mut announcements = viewer.viewed.announced();
+    let mut subscribe_next_catalog = async || loop {
+        let update = await_with_timeout("the announcement", announcements.next()).await.unwrap();
+        if update.kind.is_active() && update.prefix.as_str() == "match/cam" {
+            break viewer.subscribe_track("match/cam", "catalog").await.unwrap();
+        }
+    };
+    main.write_frame("/match/cam/catalog", true, b"main");
+    let mut track = subscribe_next_catalog().await;
+    let mut group = expect_group(&mut track, 0, "main").await;
+    backup.write_frame("/match/cam/catalog", true, b"backup");
+
+    for (signal, expected_payload) in [(Signal::SIGSTOP, "backup"), (Signal::SIGCONT, "main")] {
+        main.process.send_signal(signal);
+        assert!(read_frame(&mut group).await.is_err());
+        track = subscribe_next_catalog().await;
+        group = expect_group(&mut track, 0, expected_payload).await;
+    }
+
+    main.write_frame("/match/cam/catalog", false, b"patch");
+    assert_eq!(read_frame(&mut group).await.unwrap().unwrap().payload, "patch");
 }
