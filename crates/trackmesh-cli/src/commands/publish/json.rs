@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, anyhow};
 use base64::Engine;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use tokio::runtime::Handle;
 use trackmesh::limits::MAX_FRAME_BYTES;
 use trackmesh::{Path, PublishError, Publisher, TrackHandle, TrackOptions};
@@ -27,6 +27,7 @@ struct Record<'a> {
     #[serde(default)]
     group_start: bool,
     /// Only that of a track's first frame counts.
+    #[serde(default, deserialize_with = "parse_priority")]
     priority: Option<u8>,
     #[serde(borrow)]
     payload: Option<Base64Text<'a>>,
@@ -41,6 +42,11 @@ struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
 enum RecordType {
     Frame,
     End,
+}
+
+fn parse_priority<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u8>, D::Error> {
+    Option::deserialize(deserializer)
+        .map_err(|_| de::Error::custom("`priority` must be an integer from 0 to 255"))
 }
 
 /// Publishes each line of stdin, no faster than the relay reads.

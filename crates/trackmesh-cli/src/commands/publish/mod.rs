@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use trackmesh::{DEFAULT_PRIORITY, Publisher, TrackOptions};
+use tokio::time::timeout;
+use trackmesh::{DEFAULT_PRIORITY, Publisher, Timers, TrackOptions};
 
 use crate::client_args::{ClientArgs, convert_error, log_reconnect, run_client};
 use crate::error::CliError;
 
-/// How long a relay has to confirm the last records after SIGINT or SIGTERM.
+/// How long a relay has to confirm the last records after SIGINT or SIGTERM. A relay that still answers
+/// then gets one retention more, for which it may wait for an absent neighbour.
 const SIGNAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Publish frames from stdin, or synthetic tracks
@@ -29,10 +31,10 @@ pub struct Args {
     #[arg(long, conflicts_with = "SyntheticArgs")]
     json: bool,
     /// Of two live publishers of a path, subscribers get the higher; of equal ones, the later
-    #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY)]
+    #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY, allow_negative_numbers = true)]
     source_priority: u8,
-    /// The priority of each track among those of a link
-    #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY)]
+    /// The priority of each track. Relays carry and show it, and do not yet schedule by it
+    #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY, allow_negative_numbers = true)]
     priority: u8,
 
     #[command(flatten)]
@@ -83,7 +85,11 @@ async fn publish_and_finish(
             signals.receive_signal().await;
         }
         // A second signal skips the timeout.
-        let _ = tokio::time::timeout(SIGNAL_FLUSH_TIMEOUT, signals.receive_signal()).await;
+        if timeout(SIGNAL_FLUSH_TIMEOUT, signals.receive_signal()).await.is_err()
+            && publisher.get_session_status().is_some_and(|session| session.is_usable)
+        {
+            let _ = timeout(Timers::default().retention, signals.receive_signal()).await;
+        }
     };
     tokio::select! {
         result = publisher.finish() => result?,

@@ -53,9 +53,10 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
                 ("interest", prefixes.iter().map(Path::as_str).collect::<Vec<_>>().join(" "))
             }
             Event::Synced { prefix, .. } => ("synced", prefix.to_string()),
-            Event::TrackStarted { track, epoch, group, .. } => {
+            Event::TrackStarted { track, epoch, group, frame, .. } => {
                 summary.track_count += 1;
-                ("started", format!("{track} at group {group} of epoch {epoch}"))
+                let position = if frame > 0 { format!("frame {frame} of ") } else { String::new() };
+                ("started", format!("{track} at {position}group {group} of epoch {epoch}"))
             }
             Event::Gap(Gap { track, first_group, last_group, reason, .. }) => {
                 ("gap", format!("{track} groups {first_group} to {last_group}: {reason}"))
