@@ -29,7 +29,7 @@ fn prints_the_documented_fields_of_a_short_track() {
     let events = [(); 3].map(|()| subscriber.receive_event());
     let epoch = events[0]["epoch"].as_str().unwrap();
     let expected_events = [
-        json!({"event": "track_started", "track": TRACK, "epoch": epoch, "group": 0}),
+        json!({"event": "track_started", "track": TRACK, "epoch": epoch, "group": 0, "frame": 0}),
         json!({"event": "frame", "track": TRACK, "epoch": epoch, "group": 0, "frame": 0, "payload": "AAEC"}),
         json!({"event": "track_ended", "track": TRACK, "epoch": epoch, "reason": "finished"}),
     ];

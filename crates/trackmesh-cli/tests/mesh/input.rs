@@ -40,7 +40,7 @@ fn pub_delivers_accepted_records_then_names_the_invalid_line() {
         format!(r#"{{"type":"frame","track":"{track}","group_start":true,"payload":"{payload}"}}"#)
             .into_bytes()
     };
-    let invalid_lines: [(Vec<u8>, &str); 13] = [
+    let invalid_lines: [(Vec<u8>, &str); 15] = [
         (b"frame /a".into(), "expected a JSON object: frame /a"),
         (br#"{"type":"frame""#.into(), "EOF while parsing"),
         (br#"{"type":"stop","track":"/a"}"#.into(), "unknown variant `stop`"),
@@ -50,6 +50,8 @@ fn pub_delivers_accepted_records_then_names_the_invalid_line() {
             br#"{"type":"frame","track":"/a","group_start":false,"payload":""}"#.into(),
             "first frame of track /a",
         ),
+        (br#"{"type":"frame","priority":256}"#.into(), "`priority` must be an integer from 0 to 255"),
+        (br#"{"type":"frame","priority":"7"}"#.into(), "`priority` must be an integer from 0 to 255"),
         (br#"{"type":"end","track":"/a"}"#.into(), "track /a is not live"),
         (encode_frame("/a", "not base64"), "`payload` is not base64"),
         (encode_frame("/a//b", ""), "\"/a//b\" has an empty segment"),

@@ -147,9 +147,7 @@ fn closes_the_session_cleanly_on_drop() -> Result<()> {
 
         drop((publisher, subscriber));
 
-        wait_until("the relay counts two clean closes", || {
-            relay.request_admin("/metrics").unwrap().1.contains("closes_total{reason=\"shutdown\"} 2")
-        });
+        wait_until("the relay counts two clean closes", || relay.count_closes("shutdown") == 2);
         Ok(())
     })
 }

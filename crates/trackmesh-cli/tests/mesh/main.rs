@@ -15,4 +15,6 @@ mod listing;
 mod operations;
 mod replay;
 mod runtime;
+mod sources;
+mod standby;
 mod usage;

@@ -19,7 +19,7 @@ fn exits_with_one_and_names_each_relay_if_none_answers() {
 #[test]
 fn exits_with_two_for_invalid_arguments() {
     let unused = ReservedAddress::reserve();
-    let cases: [(&[&str], &str); 11] = [
+    let cases: [(&[&str], &str); 14] = [
         (&["ls", "--relay", "localhost"], "\"localhost\" is not HOST:PORT"),
         (&["ls", "/a//b"], "empty segment"),
         (&["ls", "--ca", "missing.pem"], "cannot load CA file \"missing.pem\""),
@@ -30,6 +30,9 @@ fn exits_with_two_for_invalid_arguments() {
         (&["pub"], "TRACK"),
         (&["pub", "/"], "`/` is not a track path"),
         (&["pub", "/a", "--fps", "0"], "--fps"),
+        (&["pub", "/a", "--source-priority", "256"], "'--source-priority <0-255>': 256 is not in 0..=255"),
+        (&["pub", "/a", "--source-priority", "-1"], "'--source-priority <0-255>': -1 is not in 0..=255"),
+        (&["pub", "/a", "--priority", "high"], "invalid value 'high' for '--priority <0-255>'"),
         (&["pub", "/a", "--json"], "cannot be used with"),
     ];
 

@@ -22,6 +22,8 @@ pub struct History {
     interest: Vec<String>,
     /// The next frame of each started track.
     cursors: HashMap<String, Cursor>,
+    /// By track and epoch: the next frame of each ended epoch whose path is still covered.
+    ended_cursors: HashMap<(String, Value), (usize, usize)>,
 }
 
 struct Cursor {
@@ -59,19 +61,36 @@ impl History {
                 (cursor.group, cursor.index) = (get_number("last_group") + 1, 0);
             }
             "track_started" => {
-                let cursor = Cursor { epoch: event["epoch"].clone(), group: get_number("group"), index: 0 };
+                let cursor = Cursor {
+                    epoch: event["epoch"].clone(),
+                    group: get_number("group"),
+                    index: get_number("frame"),
+                };
+                let old_cursor = self.ended_cursors.remove(&(track.into(), cursor.epoch.clone()));
+                assert!(Some((cursor.group, cursor.index)) >= old_cursor, "repeats frames: {event}");
                 assert!(self.cursors.insert(track.into(), cursor).is_none(), "already started: {event}");
             }
-            "track_ended" => assert!(self.cursors.remove(track).is_some(), "not started: {event}"),
-            "edit_applied" => self.interest = serde_json::from_value(event["prefixes"].clone()).unwrap(),
+            "track_ended" => {
+                let Cursor { epoch, group, index } =
+                    self.cursors.remove(track).unwrap_or_else(|| panic!("not started: {event}"));
+                self.ended_cursors.insert((track.into(), epoch), (group, index));
+                self.forget_uncovered_epochs();
+            }
+            "edit_applied" => {
+                self.interest = serde_json::from_value(event["prefixes"].clone()).unwrap();
+                self.forget_uncovered_epochs();
+            }
             _ => {}
         }
         self.control_events.push(event.clone());
     }
 
+    fn forget_uncovered_epochs(&mut self) {
+        self.ended_cursors.retain(|(track, _), _| is_covered(&self.interest, track));
+    }
+
     fn get_cursor(&mut self, track: &str, event: &Value) -> &mut Cursor {
-        let is_covered = self.interest.iter().any(|prefix| std::path::Path::new(track).starts_with(prefix));
-        assert!(is_covered, "outside interest {:?}: {event}", self.interest);
+        assert!(is_covered(&self.interest, track), "outside interest {:?}: {event}", self.interest);
         let cursor = self.cursors.get_mut(track).filter(|cursor| cursor.epoch == event["epoch"]);
         cursor.unwrap_or_else(|| panic!("not started: {event}"))
     }
@@ -100,6 +119,10 @@ impl History {
             assert_eq!(frame.payload.trim_ascii(), frame_number.to_string().as_bytes(), "{track}");
         }
     }
+}
+
+fn is_covered(interest: &[String], track: &str) -> bool {
+    interest.iter().any(|prefix| std::path::Path::new(track).starts_with(prefix))
 }
 
 impl Drop for History {

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use socket2::{Domain, Socket, Type};
-use trackmesh_proto::status::{DirectionStatus, SessionStatus};
+use trackmesh_proto::status::{DirectionStatus, SessionStatus, TrackStatus};
 
 use super::{Process, TIMEOUT, wait_for_value, wait_until};
 
@@ -85,6 +85,22 @@ impl Relay {
 
     pub fn list_sessions(&self) -> Vec<SessionStatus> {
         serde_json::from_str(&self.request_admin("/v1/sessions").unwrap().1).unwrap()
+    }
+
+    pub fn list_tracks(&self) -> Vec<TrackStatus> {
+        serde_json::from_str(&self.request_admin("/v1/tracks").unwrap().1).unwrap()
+    }
+
+    /// Returns the value of `series`, which has no `trackmesh_` prefix.
+    pub fn get_metric(&self, series: &str) -> u64 {
+        let (prefix, (_, metrics)) =
+            (format!("trackmesh_{series} "), self.request_admin("/metrics").unwrap());
+        metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    }
+
+    /// Returns how many sessions have closed with `reason`.
+    pub fn count_closes(&self, reason: &str) -> u64 {
+        self.get_metric(&format!("session_closes_total{{reason={reason:?}}}"))
     }
 
     pub fn find_session(&self, peer: &str) -> Option<SessionStatus> {

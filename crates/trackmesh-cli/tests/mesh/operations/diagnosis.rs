@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{
     JsonPublisher, JsonSubscriber, Relay, ReservedAddress, run_command, spawn_synthetic_publisher,
-    start_chain, wait_for_value,
+    start_chain, wait_for_value, wait_until,
 };
 
 const TRACK: &str = "/league/match-17/cam-4/720p";
@@ -125,4 +125,33 @@ fn status_shows_sessions_and_escapes_a_client_name() {
     assert!(summary.starts_with(&format!("relay r1 on {}: ready", edge.address)), "{report}");
     assert!(relay_row.starts_with("r0 ") && relay_row.contains(" 1/0 "), "{report}");
     assert!(client_row.ends_with("/cup (+1)") && !report.contains('\u{1b}'), "{report}");
+}
+
+#[test]
+fn trace_follows_the_selected_source_and_verify_accepts_held_backups() {
+    let [origin, hub, edge] = start_chain();
+    let mut main =
+        spawn_synthetic_publisher(&[&origin, &hub], &[TRACK, "--name=main", "--source-priority=9"]);
+    wait_for_diagnosis(&edge, TRACK, "not_requested");
+    let _backups = [(&origin, "1"), (&hub, "3"), (&edge, "2")].map(|(relay, source_priority)| {
+        let backup = spawn_synthetic_publisher(
+            &[relay],
+            &[TRACK, "--name=backup", "--source-priority", source_priority],
+        );
+        wait_until("the backup is held", || relay.list_tracks().iter().any(|track| track.state == "held"));
+        backup
+    });
+    let list_upstreams = |state| list_hop_fields(&wait_for_diagnosis(&edge, TRACK, state), "/upstream");
+    assert_eq!(list_upstreams("not_requested"), json!(["r1", "r0", "main"]));
+
+    let mut viewer = JsonSubscriber::spawn(&[&edge, &hub], &[TRACK]);
+    viewer.wait_for_frames(&[TRACK]);
+    assert_eq!(list_upstreams("flowing"), json!(["r1", "r0", "main"]));
+    let report = run_command(&["verify", "--admin", &edge.admin_address]).assert_success();
+    assert!(report.contains("links: 2 agree, 0 disagree"), "{report}");
+
+    main.kill();
+    wait_until("the trace ends at the highest backup", || {
+        list_upstreams("flowing") == json!(["r1", "backup"])
+    });
 }

@@ -12,7 +12,6 @@ use trackmesh_proto::limits::MAX_MESSAGE_BYTES;
 use trackmesh_proto::wire::Writer;
 use trackmesh_transport::{build_client_config, parse_ca_roots};
 
-use super::count_closes;
 use crate::harness::{
     Clients, ConfigDirectory, Issuer, JsonSubscriber, Relay, TIMEOUT, TRACKS, run_command, wait_until,
 };
@@ -54,7 +53,7 @@ fn largest_encodable_length_is_refused() {
 
     wait_for_close(connect_and_write(&relay, &encode_hello_header(u64::MAX >> 1)));
 
-    assert_eq!(count_closes(&relay, "message_too_large"), 1);
+    assert_eq!(relay.count_closes("message_too_large"), 1);
     clients.assert_lossless_delivery();
 }
 

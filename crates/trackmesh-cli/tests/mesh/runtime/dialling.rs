@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use trackmesh::{ClientOptions, Subscriber};
 
-use super::count_closes;
 use crate::harness::{
     Clients, ConfigDirectory, Relay, ReservedAddress, spawn_synthetic_publisher, wait_until,
 };
@@ -31,8 +30,7 @@ fn relays_that_dial_each_other_keep_one_session() {
     let spawn_relay = |(index, address)| Relay::spawn(&format!("r{index}"), address, &["--peer", &peers]);
     let mut relays: Vec<_> = addresses.into_iter().enumerate().map(spawn_relay).collect();
     relays.iter_mut().for_each(Relay::wait_until_ready);
-    let count_duplicates =
-        || relays.iter().map(|relay| count_closes(relay, "duplicate_session")).sum::<u64>();
+    let count_duplicates = || relays.iter().map(|relay| relay.count_closes("duplicate_session")).sum::<u64>();
 
     wait_for_stable_sessions(&relays, 20, REDIAL_OBSERVATION_MS);
     let duplicate_count = count_duplicates();
@@ -72,7 +70,7 @@ fn relay_dials_its_own_address_once() {
     relay.process.wait_for_stderr("the peer is this relay itself");
     wait_for_stable_sessions(&[hub], 1, REDIAL_OBSERVATION_MS);
 
-    assert_eq!(count_closes(&relay, "self_dial"), 2, "one connection has two ends");
+    assert_eq!(relay.count_closes("self_dial"), 2, "one connection has two ends");
 }
 
 #[test]

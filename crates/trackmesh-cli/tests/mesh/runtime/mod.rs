@@ -15,13 +15,6 @@ fn format_peers(peers: &[(&Relay, u32)]) -> String {
     peers.iter().map(format_peer).collect()
 }
 
-/// Returns how many sessions of `relay` have closed with `reason`.
-fn count_closes(relay: &Relay, reason: &str) -> u64 {
-    let series = format!("trackmesh_session_closes_total{{reason={reason:?}}} ");
-    let (_, metrics) = relay.request_admin("/metrics").unwrap();
-    metrics.lines().find_map(|line| line.strip_prefix(&series)).unwrap().parse().unwrap()
-}
-
 /// Returns whether `relay` sends any track to `peer`.
 fn is_forwarding(relay: &Relay, peer: &str) -> bool {
     relay.find_session(peer).is_some_and(|session| session.outbound.route_count > 0)

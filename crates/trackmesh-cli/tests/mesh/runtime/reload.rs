@@ -1,6 +1,7 @@
 //! SIGHUP.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 
@@ -101,4 +102,28 @@ fn rotation_applies_to_new_handshakes_and_a_mismatched_pair_is_refused() {
     list_tracks(&hub, [&new_ca, &old_token]).assert_failure(1, &["unauthenticated"]);
     list_tracks(&hub, [&old_ca, &new_token]).assert_failure(1, &["invalid peer certificate"]);
     clients.assert_lossless_delivery();
+}
+
+#[test]
+fn isolated_relay_is_not_ready_unless_the_timeout_is_zero() {
+    let mut hub = Relay::start("hub", &[]);
+    let peers = format_peers(&[(&hub, 10)]);
+    let directory = ConfigDirectory::create(&peers);
+    let (standalone, mut edge) = (Relay::start("standalone", &[]), directory.start_relay("edge"));
+    let get_readiness = |relay: &Relay| relay.request_admin("/readyz").unwrap().0;
+    edge.wait_for_session("hub");
+
+    let kill_time = Instant::now();
+    hub.process.kill();
+
+    wait_until("the edge is not ready", || get_readiness(&edge) == 503);
+    assert!(kill_time.elapsed() >= Duration::from_secs(5));
+    assert_eq!((edge.get_metric("ready"), get_readiness(&standalone)), (0, 200));
+    for (isolation_timeout, expected_status) in [("0s", 200), ("1s", 503), ("1h", 200), ("5s", 503)] {
+        directory.write_settings(&format!("isolation_timeout = '{isolation_timeout}'\n{peers}"));
+        reload_relay(&edge, "reloaded");
+        assert_eq!(get_readiness(&edge), expected_status, "{isolation_timeout}");
+    }
+    hub.restart();
+    edge.wait_until_ready();
 }

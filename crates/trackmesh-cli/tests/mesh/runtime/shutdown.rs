@@ -3,7 +3,9 @@
 use nix::sys::signal::Signal;
 
 use super::{format_peers, is_forwarding};
-use crate::harness::{Clients, ConfigDirectory, JsonSubscriber, Relay, TRACKS, wait_until};
+use crate::harness::{
+    Clients, ConfigDirectory, JsonSubscriber, Relay, TRACKS, spawn_synthetic_publisher, wait_until,
+};
 
 /// Returns an origin, a transit relay with `settings`, and an edge that has no other path.
 fn start_single_path(settings: &str) -> [Relay; 3] {
@@ -62,16 +64,35 @@ fn relay_exits_at_the_deadline_when_traffic_cannot_move() {
 }
 
 #[test]
-fn clients_return_to_a_draining_origin_when_their_fallback_is_down() {
-    // The origin serves the tracks of a publisher that it has sent away for one retention.
-    let settings = "drain_timeout = '1h'\ntimers = { retention = '1h' }";
-    let (origin, mut fallback) =
-        (ConfigDirectory::create(settings).start_relay("origin"), Relay::start("fallback", &[]));
+fn clients_stay_on_a_draining_origin_while_their_fallback_is_down() {
+    // Transit traffic that cannot move keeps the origin draining.
+    let [upstream, origin, edge] = start_single_path("drain_timeout = '1h'");
+    let _transit_publisher = spawn_synthetic_publisher(&[&upstream], &["/cup"]);
+    let mut transit_subscriber = JsonSubscriber::spawn(&[&edge], &["/cup"]);
+    transit_subscriber.wait_for_frames(&["/cup"]);
+    let mut fallback = Relay::start("fallback", &[]);
     let mut clients = Clients::start(&[&origin, &fallback], &[&origin, &fallback]);
+    let session_id = origin.wait_for_session("viewer").id;
     fallback.process.kill();
 
     origin.process.send_signal(Signal::SIGTERM);
+    origin.process.wait_for_stderr("draining");
 
-    assert_eq!(clients.subscriber.wait_for_event("session_closed")["reason"], "draining");
     clients.assert_lossless_delivery();
+    assert_eq!(origin.wait_for_session("viewer").id, session_id);
+}
+
+#[test]
+fn clients_leave_a_draining_relay_and_its_standby_sessions_do_not_delay_it() {
+    let mut draining = ConfigDirectory::create("drain_timeout = '1h'").start_relay("draining");
+    let fallback = Relay::start("fallback", &[&draining]);
+    let mut clients = Clients::start(&[&draining, &fallback], &[&draining, &fallback]);
+    let _other_publisher = spawn_synthetic_publisher(&[&fallback, &draining], &["/cup", "--name", "standby"]);
+    draining.wait_for_session("standby");
+
+    draining.process.send_signal(Signal::SIGTERM);
+
+    draining.process.wait_for_exit().assert_success();
+    clients.assert_lossless_delivery();
+    assert_eq!(clients.subscriber.history.list_events("track_interrupted").len(), 0);
 }
