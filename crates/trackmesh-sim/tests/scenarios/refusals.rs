@@ -48,7 +48,7 @@ impl Listener {
         let id = relay.open_session(now, SessionOptions { credential, ..Default::default() });
         relay.handle_input(now, id, &encode_message(Message::Session(SessionMessage::Hello(hello.into()))));
         relay.poll_output(now, id, &mut Vec::new(), MAX_BATCH_BYTES);
-        relay.handle_input(now, id, &encode_data(PlaneMessage::Marker { edit_id: EditId(1) }));
+        relay.handle_input(now, id, &encode_data(TrackMessage::Marker { edit_id: EditId(1) }));
         id
     }
 
@@ -121,8 +121,6 @@ fn encode_unchecked_edit(text: &[u8]) -> Vec<u8> {
 
 #[test]
 fn invalid_edits_and_messages_close_with_their_own_codes() {
-    let record =
-        Record { alias: Alias(0), kind: RecordKind::Continuation, has_more_fragments: false, payload: b"" };
     let cases = [
         (encode_edit(2, &["/cup"], &[]), UnknownPrefix),
         (encode_edit(2, &["/league/match-17"], &[]), UnknownPrefix),
@@ -133,15 +131,27 @@ fn invalid_edits_and_messages_close_with_their_own_codes() {
         (encode_edit(2, &["/league"], &["/cup/final", "/cup"]), NestedPrefix),
         (encode_edit(1, &[], &["/cup"]), EditOutOfOrder),
         (encode_edit(3, &[], &["/cup"]), EditOutOfOrder),
-        (encode_data(PlaneMessage::Marker { edit_id: EditId(1) }), MarkerOutOfOrder),
-        (
-            encode_data(PlaneMessage::Withdraw { origin: OriginFilter::ANY, alias: Alias(0) }),
-            ProtocolViolation,
-        ),
-        (encode_message(Message::Record(record)), ProtocolViolation),
+        (encode_data(TrackMessage::Marker { edit_id: EditId(1) }), MarkerOutOfOrder),
+        (encode_data(TrackMessage::Withdraw { scope: Scope::ANY, alias: Alias(0) }), ProtocolViolation),
+        (encode_message(Message::Chunk(Chunk::new(Alias(0), 1, &[0]))), ProtocolViolation),
         (encode_message(Message::Session(SessionMessage::Routing(&[]))), ProtocolViolation),
         (encode_hello(PeerKind::Subscriber), ProtocolViolation),
-        (b"GET / HTTP/1.1\r\n".to_vec(), MalformedMessage),
+        (
+            encode_message(Message::Session(SessionMessage::GoAway { deadline: seconds(1) })),
+            ProtocolViolation,
+        ),
+        (
+            encode_message(Message::Session(SessionMessage::Confirm { flush_id: 1, is_complete: true })),
+            ProtocolViolation,
+        ),
+        (
+            encode_message(Message::Session(SessionMessage::Refuse {
+                scope: Scope::ANY,
+                path: parse_path("/league"),
+            })),
+            ProtocolViolation,
+        ),
+        (vec![FIRST_OPTIONAL_TYPE - 1], MalformedMessage),
     ];
     for (input, code) in cases {
         let input = [encode_edit(1, &[], &["/league"]), input].concat();
@@ -166,14 +176,12 @@ fn malformed_paths_and_paths_past_a_limit_are_refused() {
 #[test]
 fn prefix_count_is_limited_for_clients_and_relays() {
     let limits = Limits::default().with_max_client_prefixes(10).with_max_relay_entries(20);
-    for (kind, origin, limit) in
-        [(PeerKind::Subscriber, OriginFilter::ANY, 10), (PeerKind::Relay, OriginFilter(7), 20)]
-    {
+    for (kind, scope, limit) in [(PeerKind::Subscriber, Scope::ANY, 10), (PeerKind::Relay, Scope(7), 20)] {
         // The parts of an edit that never ends count too.
         for is_last in [true, false] {
             let encode_addition = |index: usize| {
-                let edit = Edit { origin, remove: vec![], add: vec![parse_path(&format!("/{index}"))] };
-                encode_data(PlaneMessage::Edit {
+                let edit = Edit { add: vec![parse_path(&format!("/{index}"))], ..Edit::new(scope) };
+                encode_data(TrackMessage::Edit {
                     edit_id: EditId(if is_last { index as u64 } else { 1 }),
                     is_last,
                     edit,
@@ -268,7 +276,7 @@ fn resume_cursors_of_a_client_are_bounded_inside_its_grant_and_ignored_outside()
     for (prefix, expected_bytes) in [("/league", 1 << 20..3 << 20), ("/cup", 0..16 << 10)] {
         let encode_resume = |index| {
             let path = parse_path(&format_track_path(prefix, index));
-            encode_data(PlaneMessage::Resume { path, epoch: Epoch(index as u64), seq: Seq(1) })
+            encode_data(TrackMessage::Resume { path, epoch: Epoch(index as u64), seq: Seq(1) })
         };
         let mut input = encode_hello(PeerKind::Subscriber);
         input.extend((0..200_000).flat_map(encode_resume));
@@ -290,13 +298,9 @@ fn unanswered_fetches_are_limited() {
         let fetch = Fetch {
             path: parse_path("/a"),
             epoch: Epoch(1),
-            range: FetchRange {
-                fetch_id: FetchId(fetch_id),
-                origin: OriginFilter::ANY,
-                seqs: Seq(0)..Seq(1),
-            },
+            range: FetchRange { fetch_id: FetchId(fetch_id), scope: Scope::ANY, seqs: Seq(0)..Seq(1) },
         };
-        encode_data(PlaneMessage::Fetch(fetch))
+        encode_data(TrackMessage::Fetch(fetch))
     };
     let limits = Limits::default().with_max_client_routes(1_000);
     assert_limit(limits, PeerKind::Subscriber, 1_000, TooManyFetches, |count| {
@@ -306,11 +310,13 @@ fn unanswered_fetches_are_limited() {
 
 #[test]
 fn message_and_fragment_sizes_are_limited() {
-    let (edit_header, record_header) = (vec![encode_edit(1, &[], &[])[0]], vec![0x80, 0]);
-    for (header, limit) in [(edit_header, MAX_MESSAGE_BYTES), (record_header, MAX_FRAGMENT_BYTES)] {
+    let (edit_header, chunk_header) = (vec![encode_edit(1, &[], &[])[0]], vec![0x80, 0]);
+    for (header, flag_bits, limit) in
+        [(edit_header, 0, MAX_MESSAGE_BYTES), (chunk_header, 3, MAX_FRAGMENT_BYTES)]
+    {
         assert_limit(Limits::default(), PeerKind::Publisher, limit, MessageTooLarge, |byte_count| {
             let mut input = header.clone();
-            input.write_varint(byte_count as u64);
+            input.write_varint((byte_count as u64) << flag_bits);
             input
         });
     }
@@ -322,6 +328,11 @@ fn hello_is_checked_for_its_version_and_field_lengths() {
     let mut input = encode_hello(PeerKind::Subscriber);
     input[2] += 1;
     assert_eq!(send_hello(&input), Some(UnsupportedVersion));
+    let version_2_hello = [&b"\x01\x18\x02\x02"[..], &[0; 22]].concat();
+    assert_eq!(send_hello(&version_2_hello), Some(UnsupportedVersion));
+    // `G` is an optional message type, and `E` a length of 69.
+    let request = format!("GET /{} HTTP/1.1\r\n", "a".repeat(69));
+    assert_eq!(send_hello(request.as_bytes()), Some(ProtocolViolation));
     assert_eq!(send_hello(&encode_edit(1, &[], &[])), Some(ProtocolViolation));
 
     let hello = Hello {
@@ -409,7 +420,8 @@ fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
     simulation.begin_faults();
     simulation.world.drain_relay(first, seconds(5));
     simulation.run_for(seconds(2))?;
-    assert_eq!(list_close_codes(&simulation, client), [Draining]);
+    assert_eq!(list_close_codes(&simulation, client), [Shutdown]);
+    assert_eq!(simulation.world.list_sessions(client)[0].peer, "r1");
     assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Shutdown]);
     Ok(())
 }

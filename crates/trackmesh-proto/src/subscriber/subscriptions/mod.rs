@@ -115,13 +115,6 @@ impl Consumer for Subscriber {
         self.start_new_tracks(context, feed);
         if self.advance_delivery(context, feed, id) {
             self.reconcile_epochs(context, feed, id);
-        } else if feed[id].path_id.is_some()
-            && self
-                .subscriptions
-                .get(&id)
-                .is_some_and(|current| current.is_delivering() && current.is_running(&feed[id]))
-        {
-            self.pass_over_concurrent_epochs(context, feed, id);
         }
     }
 
@@ -201,7 +194,7 @@ impl Subscriber {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
-        self.selector.update_track(context, feed, id, None);
+        self.selector.update_track(feed, id, None);
         let (track, progress) = (&feed[id], subscription.progress);
         if is_covered || progress.is_final() {
             let start = progress.has_started().then(|| EpochStart::from_track(track));
