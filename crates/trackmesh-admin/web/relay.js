@@ -22,10 +22,10 @@ const SESSION_COLUMNS = [
 
 const TRACK_COLUMNS = [
   { title: "Track", className: "path", getCell: (track) => track.path },
+  { title: "From", className: "path", getCell: (track) => track.upstreams.map((route) => route.peer).join("\n") },
   { title: "State", getCell: createTrackBadge },
   { title: "Source priority", className: "number", getCell: (track) => track.source_priority },
   { title: "Priority", className: "number", getCell: (track) => track.priority },
-  { title: "From", className: "path", getCell: (track) => track.upstreams.map((route) => route.peer).join("\n") },
   { title: "Receivers", className: "number", getCell: (track) => track.downstreams.length },
   { title: "Records", className: "number", getCell: (track) => track.head_seq },
   { title: "Idle", className: "number", getCell: (track) => formatDuration(track.idle_ms) },

@@ -146,3 +146,14 @@ fn restarted_publisher_starts_a_new_epoch_at_group_zero() {
     assert_eq!(new_start["group"], 0);
     subscriber.wait_for_frames(&TRACKS[..1]);
 }
+
+#[test]
+fn signalled_publisher_fails_if_no_relay_answers() {
+    let mut relay = Relay::start("r0", &[]);
+    let mut clients = Clients::start(&[&relay], &[&relay]);
+    relay.process.kill();
+
+    clients.publisher.send_signal(Signal::SIGTERM);
+
+    clients.publisher.wait_for_exit().assert_failure(1, &["stopped before a relay confirmed every record"]);
+}
