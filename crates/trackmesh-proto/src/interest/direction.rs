@@ -76,6 +76,10 @@ impl DirectionState {
         self.summaries[0].route_count + self.summaries[1].route_count + self.parked_route_count
     }
 
+    pub fn has_parked_routes(&self) -> bool {
+        self.parked_route_count > 0
+    }
+
     pub fn count_route_changes(&self) -> u64 {
         self.summaries[0].route_change_count + self.summaries[1].route_change_count
     }

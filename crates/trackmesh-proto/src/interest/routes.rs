@@ -101,6 +101,10 @@ impl Routes {
     }
 
     /// Iterates over the active routes, the most recently announced last.
+    pub fn find_parked(&self) -> Option<Scope> {
+        self.0.iter().find(|(_, state)| !state.is_active()).map(|route| route.0)
+    }
+
     pub fn iter_active(&self) -> impl Iterator<Item = (Scope, RouteState)> {
         self.0.iter().copied().filter(|route| route.1.is_active())
     }

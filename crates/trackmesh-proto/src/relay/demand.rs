@@ -10,11 +10,13 @@ use crate::{Path, Prefix, Scope};
 pub(super) struct Demand {
     by_scope: BTreeMap<Scope, OriginDemand>,
     entry_count: usize,
+    addition_count: u32,
 }
 
-/// For each prefix, nested ones included: how many neighbours want it, plus one if any client does.
+/// For each prefix, nested ones included: how many neighbours want it, plus one if any client does,
+/// and the `addition_count` at which it entered the demand.
 #[derive(Debug, Default)]
-pub(super) struct OriginDemand(BTreeMap<Prefix, u32>);
+pub(super) struct OriginDemand(BTreeMap<Prefix, (u32, u32)>);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Change {
@@ -32,14 +34,26 @@ impl Demand {
         self.by_scope.get(&scope).unwrap_or(OriginDemand::EMPTY)
     }
 
+    /// Sorts `prefixes` by when they entered the demand, oldest first.
+    pub fn sort_by_age(&self, scope: Scope, prefixes: &mut [Prefix]) {
+        prefixes.sort_by_cached_key(|prefix| {
+            std::cmp::Reverse(
+                self.get(scope).0.get(prefix).map(|entry| self.addition_count.wrapping_sub(entry.1)),
+            )
+        });
+    }
+
     /// Changes the count of `prefix`. Returns whether it has entered or left the demand.
     pub fn apply_change(&mut self, scope: Scope, prefix: &Prefix, change: Change) -> bool {
         let counts = &mut self.by_scope.entry(scope).or_default().0;
         let old_length = counts.len();
         match (counts.entry(prefix.clone()), change) {
-            (entry, Change::Add) => *entry.or_default() += 1,
-            (Entry::Occupied(entry), Change::Remove) if *entry.get() == 1 => _ = entry.remove(),
-            (Entry::Occupied(entry), Change::Remove) => *entry.into_mut() -= 1,
+            (entry, Change::Add) => {
+                self.addition_count = self.addition_count.wrapping_add(1);
+                entry.or_insert((0, self.addition_count)).0 += 1
+            }
+            (Entry::Occupied(entry), Change::Remove) if entry.get().0 == 1 => _ = entry.remove(),
+            (Entry::Occupied(entry), Change::Remove) => entry.into_mut().0 -= 1,
             (Entry::Vacant(_), Change::Remove) => unreachable!("the removed prefix {prefix} was added"),
         }
         let length = counts.len();

@@ -239,7 +239,7 @@ impl Requester {
         context: &mut Context,
         store: &TrackStore,
         batch: &mut Batch<'_>,
-        mut build_edit: impl FnMut(&mut Context, usize) -> Option<Edit>,
+        mut build_edit: impl FnMut(&mut Context, usize) -> Option<smallvec::SmallVec<[Edit; 1]>>,
     ) {
         // An ended track starts at its end record, which is smaller than a resume cursor.
         let is_resumed = |id: TrackId| {
@@ -250,9 +250,9 @@ impl Requester {
         };
         let is_resumed = (!self.policy.omits_resume_cursors).then_some(is_resumed);
         while self.edits.write(context, self.slot, store, is_resumed, batch)
-            && let Some(edit) = build_edit(context, self.edits.count_prefixes())
+            && let Some(edits) = build_edit(context, self.edits.count_prefixes())
         {
-            if edit.count_prefixes() > 0 {
+            for edit in edits.into_iter().filter(|edit| edit.count_prefixes() > 0) {
                 self.edits.push_edit(edit);
             }
         }

@@ -158,7 +158,10 @@ impl Responder {
                 remaining.push((scope, availability));
                 continue;
             };
-            if old_state.is_none() && self.state.count_routes() >= self.policy.max_routes {
+            if old_state.is_none()
+                && self.state.count_routes() >= self.policy.max_routes
+                && !self.withdraw_parked_route(context, provider.get_store(), output.batch)
+            {
                 self.events.push_back(ResponderEvent::RouteRefused { scope, path: track.path.clone() });
                 continue;
             }
@@ -289,6 +292,37 @@ impl Responder {
             context.statistics.increment(Counter::WithdrawalsDeferred);
         }
         is_deferred
+    }
+
+    /// Frees capacity for a new route. Returns false if no route is parked.
+    #[cold]
+    fn withdraw_parked_route(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        batch: &mut Batch<'_>,
+    ) -> bool {
+        while self.state.has_parked_routes() {
+            if self.parked_tracks.is_empty() {
+                context.budget.spend(Work::Read, self.cursors.len());
+                self.parked_tracks = self
+                    .cursors
+                    .iter()
+                    .filter(|cursor| cursor.routes.has_parked())
+                    .map(|cursor| cursor.track)
+                    .collect();
+            }
+            let Some(id) = self.parked_tracks.pop() else { break };
+            if let Some(entry) = self.cursors.find(id)
+                && let Some(scope) = self.cursors[entry].routes.find_parked()
+            {
+                context.statistics.increment(Counter::RoutesForgotten);
+                self.deactivate_route(context, &store[id], entry, scope, None);
+                batch.write_message(TrackMessage::Withdraw { scope, alias: store[id].alias });
+                return true;
+            }
+        }
+        false
     }
 
     /// Removes a route that is gone, or has been parked for `park_duration`. Returns whether it did.

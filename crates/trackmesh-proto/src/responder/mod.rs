@@ -55,6 +55,8 @@ pub(crate) struct Responder {
     classes: ClassSet,
     /// Those of the latest edit.
     edit_parameters: Parameters,
+    /// Tracks that had a parked route when the peer's route limit was last reached.
+    parked_tracks: Vec<TrackId>,
     /// The edit that is partly applied, with the `edit_id` that is in force after it.
     cut: Option<Box<(Cut, EditId)>>,
     /// The further cuts of a renewed grant.
@@ -177,6 +179,7 @@ impl Responder {
             cut,
             classes: ClassSet::default(),
             edit_parameters: Parameters::default(),
+            parked_tracks: Vec::new(),
             grant_edits: Vec::new(),
             input_yield_count: 0,
             uncovered_paths,

@@ -74,10 +74,9 @@ impl Forwarder {
                 ResponderEvent::PrefixAdded { scope, prefix } => {
                     let parameters = Some(self.fan_out[slot].get_edit_parameters())
                         .filter(|parameters| !parameters.is_empty());
-                    self.edit_parameters.extend(
-                        parameters
-                            .map(|parameters| ((scope.get_class(), prefix.clone()), parameters.clone())),
-                    );
+                    self.edit_parameters.extend(parameters.map(|parameters| {
+                        (ListingKey { prefix: prefix.clone(), slot, scope }, parameters.clone())
+                    }));
                     self.fan_out.index_prefix(slot, scope, prefix.clone());
                     self.change_interest(context, ListingKey { prefix, slot, scope }, Change::Add);
                 }
@@ -114,7 +113,7 @@ impl Forwarder {
         if !self.fan_out[key.slot].has_listing(key.scope, &key.prefix) {
             self.listing_waits.remove(&key);
         }
-        self.edit_parameters.remove(&(key.scope.get_class(), key.prefix.clone()));
+        self.edit_parameters.remove(&key);
         self.change_interest(context, key, Change::Remove);
     }
 

@@ -43,8 +43,8 @@ pub(super) struct Forwarder {
     supply: Supply,
     fan_out: FanOut,
     client_demands: BTreeMap<InterestClass, ClientDemand>,
-    /// The unknown parameters of the edit that last added a prefix.
-    edit_parameters: BTreeMap<(InterestClass, Prefix), Parameters>,
+    /// The unknown parameters of the edit that added each prefix of a peer.
+    edit_parameters: BTreeMap<super::listing_waits::ListingKey, Parameters>,
     listing_waits: ListingWaits,
     quotas: Quotas,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.

@@ -1,7 +1,10 @@
 //! The input, output and events of a relay's requesters.
 
+use crate::relay::listing_waits::ListingKey;
 use crate::wire::Chunk;
-use crate::wire::Edit;
+use crate::wire::{Edit, Parameters};
+use smallvec::{SmallVec, smallvec};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Forwarder;
@@ -146,11 +149,7 @@ impl Forwarder {
         let Supply { store, fan_in, demand, upstreams, .. } = &mut self.supply;
         fan_in[slot].write_edits(context, store, batch, |context, unanswered_count| {
             let edit = upstreams.build_edit(context, demand, slot, unanswered_count)?;
-            let parameters = edit
-                .add
-                .iter()
-                .find_map(|prefix| self.edit_parameters.get(&(edit.scope.get_class(), prefix.clone())));
-            Some(Edit { parameters: parameters.cloned().unwrap_or_default(), ..edit })
+            Some(attach_parameters(edit, &self.edit_parameters))
         });
     }
 
@@ -163,4 +162,34 @@ impl Forwarder {
     pub(super) fn start_scan(&mut self, context: &mut Context, scan: Scan, scope: Scope, paths: Range<Path>) {
         self.supply.scans.start(context, &self.supply.store, scan, scope, paths);
     }
+}
+
+/// Moves each addition that has parameters to its own edit. One that replaces a removed prefix must stay (P2).
+fn attach_parameters(mut edit: Edit, table: &BTreeMap<ListingKey, Parameters>) -> SmallVec<[Edit; 1]> {
+    if table.is_empty() {
+        return smallvec![edit];
+    }
+    let (scope, removed, mut edits) =
+        (edit.scope, crate::PrefixSet::from_iter(edit.remove.iter().cloned()), SmallVec::new());
+    edit.add.retain(|prefix| {
+        let entries = table.range(ListingKey { prefix: prefix.clone(), slot: Slot(0), scope: Scope::ANY }..);
+        let Some((_, parameters)) = entries
+            .take_while(|(key, _)| key.prefix == *prefix)
+            .find(|(key, _)| key.scope.get_class() == scope.get_class())
+        else {
+            return true;
+        };
+        let is_replacement = removed.find_overlapping(prefix).is_some();
+        match is_replacement {
+            true => edit.parameters = parameters.clone(),
+            false => edits.push(Edit {
+                add: vec![prefix.clone()],
+                parameters: parameters.clone(),
+                ..Edit::new(scope)
+            }),
+        }
+        is_replacement
+    });
+    edits.insert(0, edit);
+    edits
 }

@@ -172,7 +172,7 @@ impl UpstreamSelector {
         let mut edit = interest.build_small_edit(context, demand).or_else(|| {
             (!interest.is_congested(unanswered_count)).then(|| interest.build_large_edit(context, demand))?
         })?;
-        interest.limit_edit(&mut edit);
+        interest.limit_edit(demand, &mut edit);
         self.schedule_refusal(context, slot);
         Some(edit)
     }

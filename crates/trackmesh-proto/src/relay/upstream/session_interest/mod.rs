@@ -69,12 +69,15 @@ impl SessionInterest {
         self.max_prefixes = Some(max_prefixes);
     }
 
-    /// Blocks the additions of a finished `edit` that the peer would refuse.
-    pub(super) fn limit_edit(&mut self, edit: &mut Edit) {
+    /// Blocks the newest additions of a finished `edit` that the peer would refuse.
+    pub(super) fn limit_edit(&mut self, demand: &Demand, edit: &mut Edit) {
         self.prefix_count -= edit.remove.len();
         let free_count = self
             .max_prefixes
             .map_or(usize::MAX, |max_prefixes| max_prefixes.saturating_sub(self.prefix_count));
+        if edit.add.len() > free_count {
+            demand.sort_by_age(edit.scope, &mut edit.add);
+        }
         for prefix in edit.add.drain(free_count.min(edit.add.len())..) {
             self.requested.update(edit.scope, |requested| requested.remove(&prefix));
             self.blocked_prefixes.insert((edit.scope, prefix));
