@@ -1,42 +1,114 @@
 //! What an interest set or a route applies to: an origin and a class (E8).
 
+use crate::Path;
 use std::fmt;
+use std::hash::Hasher;
+use std::time::Duration;
 
 use crate::OriginId;
 
-/// A mode in bits 0 and 1, and a `max_lag` step in bits 2 to 4. Relays pass every class on, and serve
-/// all records for each but [`Self::ROUTES_ONLY`].
+/// One of the parts into which a hash of their paths divides tracks (R9).
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct Share(u8);
+
+impl Share {
+    pub const COUNT: usize = 15;
+
+    /// Uses the 64-bit FNV-1a hash, which every relay must compute alike.
+    pub fn from_path(path: &Path) -> Self {
+        let mut hasher = fnv::FnvHasher::default();
+        hasher.write(path.as_str().as_bytes());
+        Self((hasher.finish() % Self::COUNT as u64) as u8)
+    }
+
+    pub fn iter_all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u8).map(Self)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// The `max_lag` of the modes from [`FIRST_LAG_MODE`].
+const LAG_STEPS_MS: [u64; 13] = [50, 100, 150, 250, 350, 500, 750, 1000, 1500, 2000, 3000, 4000, 6000];
+const FIRST_LAG_MODE: u8 = 3;
+
+/// A mode in the low four bits: all records, group starts only, routes only, or all records within a `max_lag`.
+/// The high four are 0 for all tracks, or 1 more than a share. Relays serve group starts only as all records.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct InterestClass(pub u8);
 
 impl InterestClass {
     pub const ALL_RECORDS: Self = Self(0);
     pub const ROUTES_ONLY: Self = Self(2);
-    pub const MAX: Self = Self(31);
+    pub const MAX: Self = Self(u8::MAX);
+
+    /// Returns the class with the longest step within `max_lag`, or else the shortest.
+    pub fn from_max_lag(max_lag: Duration) -> Self {
+        Self(
+            FIRST_LAG_MODE
+                + LAG_STEPS_MS[1..].partition_point(|step| Duration::from_millis(*step) <= max_lag) as u8,
+        )
+    }
 
     #[inline]
     pub fn has_records(self) -> bool {
-        self != Self::ROUTES_ONLY
+        self.without_share() != Self::ROUTES_ONLY
+    }
+
+    /// Returns the lag at which its records may be skipped, which is [`Duration::MAX`] if it names none.
+    pub(crate) fn get_max_lag(self) -> Duration {
+        let step = self.without_share().0.checked_sub(FIRST_LAG_MODE);
+        step.map_or(Duration::MAX, |step| Duration::from_millis(LAG_STEPS_MS[usize::from(step)]))
+    }
+
+    /// Returns whether a route of this class has all that one of `other` needs.
+    #[inline]
+    pub(crate) fn serves(self, other: Self) -> bool {
+        self == other
+            || (self.has_records() == other.has_records() && self.get_max_lag() >= other.get_max_lag())
+    }
+
+    #[inline]
+    pub(crate) fn get_share(self) -> Option<Share> {
+        (self.0 >> 4).checked_sub(1).map(Share)
+    }
+
+    #[inline]
+    pub(crate) fn includes(self, share: Share) -> bool {
+        self.get_share().is_none_or(|own| own == share)
+    }
+
+    pub(crate) fn with_share(self, share: Share) -> Self {
+        Self(self.without_share().0 | (share.0 + 1) << 4)
+    }
+
+    #[inline]
+    pub(crate) fn without_share(self) -> Self {
+        Self(self.0 & 0x0f)
     }
 }
 
 /// The classes that some peer has used. It always has [`InterestClass::ALL_RECORDS`].
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ClassSet(u32);
+pub(crate) struct ClassSet([u64; 4]);
 
 impl ClassSet {
     /// Returns whether `class` is new.
     pub fn insert(&mut self, class: InterestClass) -> bool {
-        let old_bits = self.0 | 1;
-        self.0 = old_bits | 1 << class.0;
-        self.0 != old_bits
+        let (word, bit) = (&mut self.0[usize::from(class.0 / 64)], 1 << (class.0 % 64));
+        std::mem::replace(word, *word | bit) & bit == 0 && class != InterestClass::ALL_RECORDS
     }
 
     #[inline]
-    pub fn iter(self) -> impl Iterator<Item = InterestClass> {
-        let remainders =
-            std::iter::successors(Some(self.0 | 1), |bits| Some(bits & (bits - 1)).filter(|bits| *bits != 0));
-        remainders.map(|bits| InterestClass(bits.trailing_zeros() as u8))
+    pub fn iter(mut self) -> impl Iterator<Item = InterestClass> {
+        self.0[0] |= 1;
+        std::iter::from_fn(move || {
+            let (index, word) = self.0.iter_mut().enumerate().find(|(_, word)| **word != 0)?;
+            let bit = std::mem::replace(word, *word & (*word - 1)).trailing_zeros();
+            Some(InterestClass(index as u8 * 64 + bit as u8))
+        })
     }
 }
 
@@ -73,6 +145,16 @@ impl Scope {
     #[inline]
     pub(crate) fn has_records(self) -> bool {
         self.get_class().has_records()
+    }
+
+    pub(crate) fn iter_shares(self) -> impl Iterator<Item = Self> {
+        Share::iter_all().map(move |share| self.with_class(self.get_class().with_share(share)))
+    }
+
+    /// Iterates over this scope and, if it is for one share, that for all.
+    pub(crate) fn iter_enclosing(self) -> impl Iterator<Item = Self> {
+        let whole = self.with_class(self.get_class().without_share());
+        std::iter::once(self).chain((whole != self).then_some(whole))
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! The one table of an endpoint's deadlines.
 
+use crate::OriginId;
 use crate::Scope;
 use std::collections::BTreeMap;
 
@@ -49,6 +50,10 @@ pub(crate) enum Timer {
     Hold(TrackId),
     /// The publisher's flush may be complete (D9).
     Confirm(Slot),
+    /// Upstreams that lag are examined, or interest returns to a cheaper path (R9).
+    Balance,
+    /// The demand for the origin is being copied to its shares, or removed from them.
+    Split(OriginId),
     /// The oldest tombstone expires (D12).
     Tombstones,
     /// Recalls are sent, and lost origins are reported (D12).

@@ -1,10 +1,14 @@
 //! A sparse log of one track's records.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::segment::{CachedRecord, Segment};
 use crate::wire::{JoinPoint, Record, RecordKind};
 use crate::{Seq, Timestamp};
+
+/// They span two groups of video at 4.5 Mbit/s.
+const RATE_SEGMENT_COUNT: usize = 32;
 
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
@@ -104,6 +108,16 @@ impl Log {
             self.segments.shrink_to(2 * self.segments.len());
         }
         freed_bytes
+    }
+
+    /// Returns the bytes per second of the newest segments.
+    pub fn estimate_rate(&self, now: Timestamp) -> f32 {
+        let segments = self.segments.range(self.segments.len().saturating_sub(RATE_SEGMENT_COUNT)..);
+        let duration = segments
+            .clone()
+            .next()
+            .map_or(Duration::ZERO, |oldest| now.duration_since(oldest.first_arrival()));
+        segments.map(Segment::count_used_bytes).sum::<usize>() as f32 / duration.as_secs_f32().max(1.0)
     }
 
     pub fn count_allocated_bytes(&self) -> usize {

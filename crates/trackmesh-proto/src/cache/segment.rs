@@ -107,6 +107,10 @@ impl Segment {
         size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
+    pub(super) fn count_used_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Loads the cache lines that the next append writes to.
     #[inline]
     pub(super) fn prefetch_tail(&self) {

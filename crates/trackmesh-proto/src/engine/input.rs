@@ -97,6 +97,9 @@ impl<R: Role> Engine<R> {
     /// Decodes in place, and copies only a message that spans two inputs.
     fn decode_messages<'a>(&mut self, id: SessionId, mut input: &'a [u8]) -> Result<&'a [u8], Close> {
         let slot = Slot::from(id);
+        if let (0, Some(first_byte)) = (self.node.sessions[slot].bytes_read, input.first()) {
+            Message::check_first_byte(*first_byte)?;
+        }
         let mut partial = std::mem::take(&mut self.node.sessions[slot].partial_input);
         while !partial.is_empty() && !input.is_empty() {
             let old_length = partial.len();
@@ -156,6 +159,10 @@ impl<R: Role> Engine<R> {
                 let interval = session.get_heartbeat_interval(&self.node.context.timers);
                 session.detector.handle_ack(now, bytes_read, interval)?;
                 self.role.handle_ack(&mut self.node.context, slot, bytes_read);
+            }
+            (Message::Session(SessionMessage::Clock { time_ms, delay }), true) => {
+                let inbound_delay = session.link_delay.handle_clock(now, time_ms);
+                self.role.handle_link_delays(slot, inbound_delay, delay);
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;

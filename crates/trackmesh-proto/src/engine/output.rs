@@ -68,6 +68,12 @@ impl<R: Role> Engine<R> {
         }
         if batch.has_capacity() && std::mem::take(&mut session.is_ack_due) {
             batch.write_session_message(SessionMessage::Ack { bytes_read: session.bytes_read });
+            let record_bytes = session.detector.count_sent_bytes() - session.control_bytes_sent;
+            session
+                .link_delay
+                .take_clock(self.node.context.now, record_bytes)
+                .into_iter()
+                .for_each(|clock| batch.write_session_message(clock));
         }
         if let Some(responder) = self.role.get_responder_mut(slot) {
             responder.write_markers(batch);

@@ -81,6 +81,9 @@ pub(crate) trait Role {
 
     fn handle_ack(&mut self, _context: &mut Context, _slot: Slot, _bytes_read: u64) {}
 
+    /// Reports how long bytes wait between the two ends, in [`Chunk::DELAY_UNIT`] (L6).
+    fn handle_link_delays(&mut self, _slot: Slot, _inbound_delay: u8, _outbound_delay: u8) {}
+
     /// Called after each slice of input.
     fn finish_input(&mut self, context: &mut Context, slot: Slot);
 

@@ -1,8 +1,10 @@
 //! The routes of one track in one direction of a session.
 
+use crate::InterestClass;
 use crate::collections::CompactList;
 use crate::wire::RouteState;
 use crate::{Alias, Epoch, Scope};
+use std::time::Duration;
 
 /// Whether a route can be offered downstream (E7).
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, strum::Display)]
@@ -94,6 +96,13 @@ impl Routes {
         self.0
             .iter()
             .any(|(scope, state)| state.is_active() && *state != RouteState::Held && scope.has_records())
+    }
+
+    /// Returns the `max_lag` of the most demanding active route.
+    pub fn get_max_lag(&self) -> Duration {
+        let classes =
+            self.iter_active().map(|(scope, _)| scope.get_class()).filter(|class| class.has_records());
+        classes.map(InterestClass::get_max_lag).max().unwrap_or(Duration::MAX)
     }
 
     pub fn has_parked(&self) -> bool {

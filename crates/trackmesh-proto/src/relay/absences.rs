@@ -82,7 +82,7 @@ impl Relay {
         let supply = self.forwarder.get_supply();
         if origin == self.origin {
             self.origin_tracks.confirmations.set_absence(context, supply, relay_id, prefix);
-        } else if let Some(slot) = supply.upstreams.get_slot(origin.into()) {
+        } else if let Some(slot) = supply.find_upstream_slot(origin.into()) {
             let body = QueryBody::Absence { relay_id: relay_id.into(), prefix };
             context.send_message(slot, Query::new(0, origin.into(), body).into());
         }

@@ -11,6 +11,8 @@ pub(super) struct Demand {
     by_scope: BTreeMap<Scope, OriginDemand>,
     entry_count: usize,
     addition_count: u32,
+    /// The prefixes of each scope that are also in the demand for each of its shares (R9).
+    split_paths: BTreeMap<Scope, Range<Path>>,
 }
 
 /// For each prefix, nested ones included: how many neighbours want it, plus one if any client does,
@@ -32,6 +34,37 @@ impl Demand {
 
     pub fn get(&self, scope: Scope) -> &OriginDemand {
         self.by_scope.get(&scope).unwrap_or(OriginDemand::EMPTY)
+    }
+
+    /// Returns whether all the demand for `scope` is also in that for its shares.
+    #[inline]
+    pub fn is_split(&self, scope: Scope) -> bool {
+        self.split_paths.get(&scope).is_some_and(|paths| *paths == Prefix::root().to_range())
+    }
+
+    #[inline]
+    pub fn is_prefix_split(&self, scope: Scope, prefix: &Prefix) -> bool {
+        self.split_paths.get(&scope).is_some_and(|paths| paths.contains(prefix))
+    }
+
+    /// Returns the next change to the demand for the shares of `scope`. An unfinished merge precedes a split.
+    pub fn advance_split(&mut self, scope: Scope, is_split: bool) -> Option<(Prefix, Change)> {
+        let (all_paths, demand) =
+            (Prefix::root().to_range(), self.by_scope.get(&scope).unwrap_or(OriginDemand::EMPTY));
+        if let Some(paths) =
+            self.split_paths.get_mut(&scope).filter(|paths| !is_split || paths.start != all_paths.start)
+        {
+            if let Some(prefix) = demand.iter_range(paths).next() {
+                paths.start = prefix.to_exact_range().end;
+                return Some((prefix.clone(), Change::Remove));
+            }
+            self.split_paths.remove(&scope);
+        }
+        let paths =
+            is_split.then(|| self.split_paths.entry(scope).or_insert(Prefix::root()..Prefix::root()))?;
+        let prefix = demand.iter_range(&(paths.end.clone()..all_paths.end.clone())).next();
+        paths.end = prefix.map_or(all_paths.end, |prefix| prefix.to_exact_range().end);
+        Some((prefix?.clone(), Change::Add))
     }
 
     /// Sorts `prefixes` by when they entered the demand, oldest first.

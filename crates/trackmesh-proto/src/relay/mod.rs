@@ -2,6 +2,7 @@
 
 mod absences;
 mod admission;
+mod balancer;
 mod client_demand;
 mod demand;
 mod drain;

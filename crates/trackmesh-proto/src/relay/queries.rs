@@ -86,13 +86,13 @@ impl Relay {
                 if query.scope == self.origin.into() {
                     query.body = self.origin_tracks.tombstones.list_page(context, prefix, *max_age, *cursor);
                 }
-                supply.upstreams.get_slot(query.scope)
+                supply.find_upstream_slot(query.scope)
             }
             (QueryBody::Absence { relay_id, prefix }, PeerKind::Relay) => {
                 if query.scope == self.origin.into() {
                     self.origin_tracks.confirmations.set_absence(context, supply, relay_id, prefix.clone());
                 }
-                supply.upstreams.get_slot(query.scope)
+                supply.find_upstream_slot(query.scope)
             }
             (QueryBody::Position { path, .. }, PeerKind::Publisher)
                 if !supply.fan_in[slot].may_publish(path) =>

@@ -2,6 +2,7 @@
 
 use crate::Scope;
 use crate::relay::absences::Absences;
+use crate::relay::balancer::Balancer;
 use crate::relay::queries::SeekAllowance;
 use crate::relay::recalls::Recalls;
 use crate::wire::Chunk;
@@ -45,6 +46,7 @@ pub(super) struct Relay {
     pub forwarder: Forwarder,
     pub origin_tracks: OriginTracks,
     pub recalls: Recalls,
+    pub balancer: Balancer,
     pub absences: Absences,
     pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
     /// The value that clients have been sent (L5).
@@ -72,6 +74,7 @@ impl Relay {
             recalls: Recalls::new(node.now()),
             seek_allowances: BTreeMap::new(),
             absences: Absences::default(),
+            balancer: Balancer::new(origin.0),
             partition: None,
             isolated_at: Some(node.now()),
             has_had_link: false,
@@ -134,6 +137,7 @@ impl Relay {
                 );
             }
         }
+        self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
         if std::mem::replace(&mut self.partition, partition) != partition {
             for session in node.sessions.iter().filter(|session| self.admission.is_client(session.id)) {
@@ -309,6 +313,11 @@ impl Role for Relay {
         self.wake_route_changes(context, slot);
     }
 
+    fn handle_link_delays(&mut self, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
+        self.forwarder.get_requester_mut(slot).set_link_delay(inbound_delay);
+        self.forwarder.get_responder_mut(slot).set_link_delay(outbound_delay);
+    }
+
     fn reserves_slot(&self, slot: Slot) -> bool {
         self.forwarder.is_closing(slot)
     }
@@ -341,6 +350,7 @@ impl Role for Relay {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.admission.remove_session(&mut node.context, session.id);
+        self.forget_session_load(session.id);
         self.seek_allowances.remove(&session.id);
         self.recalls.remove_session(session.id);
         self.origin_tracks.confirmations.remove_session(session.id.into());
@@ -401,6 +411,8 @@ impl Role for Relay {
                 self.apply_routing_events(node);
             }
             Timer::Recall => self.recalls.advance(node, &self.forwarder, &self.router, &self.origin_tracks),
+            Timer::Balance => self.balance_load(node),
+            Timer::Split(origin) => self.forwarder.advance_split(context, &self.router, origin),
             Timer::Isolation => {}
             Timer::ClientDemand(slot) | Timer::Close(slot) => {
                 let was_closing = self.reserves_slot(slot);

@@ -50,6 +50,7 @@ impl RelayCore {
         relay.router.add_metrics(&mut metrics);
         metrics.gauges.extend([
             ("tombstones", relay.origin_tracks.tombstones.len() as u64),
+            ("detours", relay.balancer.count_detours() as u64),
             ("recalls", relay.recalls.len() as u64),
         ]);
         metrics
@@ -81,7 +82,7 @@ impl RelayCore {
             state: forwarder.get_supply().get_availability(id, Scope::ANY).to_string(),
             source_priority: track.metadata.source.priority,
             priority: track.metadata.priority,
-            queue_delay_ms: (Chunk::DELAY_UNIT * track.queue_delay.into()).as_millis() as u64,
+            queue_delay_ms: Chunk::decode_delay(track.queue_delay).as_millis() as u64,
             join_seq: track.join.seq.0,
             head_seq: track.head_seq.0,
             idle_ms: track.log.get_last_write().map_or(age_ms, elapsed_ms),

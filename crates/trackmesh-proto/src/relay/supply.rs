@@ -61,7 +61,25 @@ impl Supply {
         context.budget.spend(Work::Visit, 2);
         if self.demand.apply_change(scope, prefix, change) {
             self.upstreams.mark_changed(context, &self.demand, scope, prefix);
+            if self.demand.is_prefix_split(scope, prefix) {
+                self.change_share_demand(context, scope, prefix, change);
+            }
         }
+    }
+
+    pub fn change_share_demand(
+        &mut self,
+        context: &mut Context,
+        scope: Scope,
+        prefix: &Prefix,
+        change: Change,
+    ) {
+        scope.iter_shares().for_each(|share| self.change_demand(context, share, prefix, change));
+    }
+
+    /// Returns a session that leads to `origin`.
+    pub fn find_upstream_slot(&self, origin: Scope) -> Option<Slot> {
+        std::iter::once(origin).chain(origin.iter_shares()).find_map(|scope| self.upstreams.get_slot(scope))
     }
 
     /// Returns whether a bulk `change` must wait. An addition also waits for `SYNCED`, which reflects the
@@ -98,7 +116,7 @@ impl Supply {
         self.fan_in.iter_suppliers(id).flat_map(move |(slot, inbound)| {
             inbound.routes.iter_active().filter_map(move |(scope, state)| {
                 let (origin, state) = match scope.get_origin() {
-                    Some(origin) if scope.get_class() == class && self.is_selected(scope, slot) => {
+                    Some(origin) if scope.get_class().serves(class) && self.is_selected(scope, slot) => {
                         (origin, state)
                     }
                     Some(_) => return None,
@@ -182,7 +200,9 @@ impl Supply {
             Upstream::Session(session) => {
                 self.fan_in[session.into()].get_state().get_synced().get(scope).covers(prefix)
             }
-            Upstream::Pending => false,
+            Upstream::Pending => {
+                self.demand.is_split(scope) && scope.iter_shares().all(|share| self.is_synced(share, prefix))
+            }
             Upstream::Local | Upstream::Unreachable => true,
         }
     }
@@ -210,7 +230,7 @@ impl TrackProvider for Supply {
 
     fn get_availability(&self, id: TrackId, scope: Scope) -> Availability {
         let (track, class) = (&self.store[id], scope.get_class());
-        if track.is_ended && !class.has_records() {
+        if (track.is_ended && !class.has_records()) || !class.includes(track.share) {
             return Availability::Gone;
         }
         let is_unreachable =
@@ -229,7 +249,7 @@ impl TrackProvider for Supply {
             match (route.state, scope.matches(route.origin)) {
                 (RouteState::Live, true) => return Availability::Live,
                 (state, true) => best = best.max(state.into()),
-                (state, false) => has_other_publisher |= state >= RouteState::Held,
+                (state, false) => has_other_publisher |= state >= RouteState::Stalled,
             }
         }
         let state = self.local_tracks.get_state(id);
@@ -258,10 +278,12 @@ impl TrackProvider for Supply {
     fn find_gap(&self, missing: &MissingRecords, statistics: &mut Statistics) -> Option<GapRange> {
         let (id, start) = (missing.track, missing.seqs.start);
         let iter_routes = || self.iter_accepted_routes(id, &missing.scopes);
+        let max_lag =
+            missing.scopes.iter().map(|scope| scope.get_class().get_max_lag()).max().unwrap_or_default();
         let stored_gap = iter_routes()
             .filter_map(|route| self.fan_in[route.slot].get_gaps(id))
             .chain(self.store.get_withdrawn_gaps(id).filter(|_| !self.is_available(id)))
-            .find_map(|gaps| gaps.find(start, missing.is_joining));
+            .find_map(|gaps| gaps.find(start, missing.is_joining, max_lag));
         statistics.add(Counter::GapsForwarded, stored_gap.is_some().into());
         if stored_gap.is_some() || self.select_repair_route(missing).is_some() {
             return stored_gap;

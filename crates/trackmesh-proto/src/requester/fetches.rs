@@ -2,6 +2,7 @@
 
 use crate::limits::MAX_FETCHES_PER_TRACK;
 use std::ops::Range;
+use std::time::Duration;
 
 use crate::batch::Batch;
 use crate::collections::ShardedMap;
@@ -57,8 +58,8 @@ impl Fetches {
         self.by_track.get(&id).map(|repairs| &repairs.gaps)
     }
 
-    pub fn insert_gap(&mut self, now: Timestamp, id: TrackId, gap: GapRange) {
-        self.by_track.get_or_insert_default(id).gaps.push(now, gap);
+    pub fn insert_gap(&mut self, now: Timestamp, id: TrackId, max_lag: Duration, gap: GapRange) {
+        self.by_track.get_or_insert_default(id).gaps.push(now, max_lag, gap);
     }
 
     pub fn insert_cache_miss(&mut self, fetch_id: FetchId, gap: GapRange) {

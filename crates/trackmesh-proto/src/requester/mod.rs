@@ -11,6 +11,7 @@ use crate::slot::Slot;
 use crate::wire::GapRange;
 use std::collections::VecDeque;
 use std::ops::{Index, Range};
+use std::time::Duration;
 
 use self::edit_queue::EditQueue;
 use self::fetches::Fetches;
@@ -30,6 +31,8 @@ use crate::{Alias, CloseReason, Limits, Path, Prefix, PrefixSet, Scope, Seq};
 pub(crate) struct Requester {
     slot: Slot,
     policy: RequesterPolicy,
+    /// In [`crate::wire::Chunk::DELAY_UNIT`] (L6).
+    link_delay: u8,
     state: DirectionState,
     edits: EditQueue,
     cut: Option<Box<InboundCut>>,
@@ -81,6 +84,7 @@ impl Requester {
             Default::default();
         Self {
             slot,
+            link_delay: 0,
             policy,
             state,
             edits,
@@ -96,6 +100,10 @@ impl Requester {
 
     pub fn set_policy(&mut self, policy: RequesterPolicy) {
         self.policy = policy;
+    }
+
+    pub fn set_link_delay(&mut self, link_delay: u8) {
+        self.link_delay = link_delay;
     }
 
     pub fn get_state(&self) -> &DirectionState {
@@ -167,7 +175,7 @@ impl Requester {
             for hole in
                 later_holes.take_while(|hole| !is_under_pressure && hole.end <= seqs.end.min(next_seq))
             {
-                if self.get_gaps(id).and_then(|gaps| gaps.find(hole.start, false)).is_none()
+                if self.get_gaps(id).and_then(|gaps| gaps.find(hole.start, false, Duration::ZERO)).is_none()
                     && self.find_cache_miss(id, scope, hole.start).is_none()
                 {
                     self.fetches.request(id, scope, hole, false);

@@ -5,6 +5,7 @@ use crate::requester::InboundTrack;
 use crate::wire::Chunk;
 use std::hint::black_box;
 use std::ops::Range;
+use std::time::Duration;
 
 use super::{Requester, RequesterEvent};
 use crate::context::Context;
@@ -62,7 +63,7 @@ impl Requester {
             }
         }
         if !self.fetches.is_repairing() {
-            store.set_queue_delay(id, chunk.queue_delay);
+            store.set_queue_delay(id, chunk.queue_delay.saturating_add(self.link_delay));
         }
         self.state.totals.header_bytes += encoded_bytes as u64;
         Ok(entry)
@@ -158,7 +159,13 @@ impl Requester {
             )));
         }
         if gap.reason != GapReason::PublisherLost {
-            self.fetches.insert_gap(context.now, id, gap);
+            // A reader that needs more than the routes asked for fetches what they have skipped.
+            let max_lag = if gap.reason == GapReason::Overload {
+                self.tracks[entry].routes.get_max_lag()
+            } else {
+                Duration::MAX
+            };
+            self.fetches.insert_gap(context.now, id, max_lag, gap);
         }
         self.events.push_back(RequesterEvent::RepairProgressed(id));
         Ok(())

@@ -46,7 +46,10 @@ impl EditValidator {
             ));
         }
         let edit = self.partial_edit.get_or_insert(Edit::new(part.scope));
-        if part.scope.get_origin().is_none() == policy.names_origins || edit.scope != part.scope {
+        if part.scope.get_origin().is_none() == policy.names_origins
+            || edit.scope != part.scope
+            || (part.scope.get_class().get_share().is_some() && !policy.names_origins)
+        {
             return Err(CloseReason::violation(format!(
                 "EDIT has `scope` {}, which is invalid here",
                 part.scope

@@ -50,6 +50,8 @@ const MAX_RELAY_RESUME_BYTES: usize = 64 << 20;
 pub(crate) struct Responder {
     slot: Slot,
     policy: ResponderPolicy,
+    /// In [`crate::wire::Chunk::DELAY_UNIT`] (L6).
+    link_delay: u8,
     state: DirectionState,
     edit_validator: EditValidator,
     classes: ClassSet,
@@ -181,6 +183,7 @@ impl Responder {
             edit_parameters: Parameters::default(),
             parked_tracks: Vec::new(),
             grant_edits: Vec::new(),
+            link_delay: 0,
             input_yield_count: 0,
             uncovered_paths,
             last_marker_id,
@@ -198,6 +201,10 @@ impl Responder {
 
     pub fn set_policy(&mut self, policy: ResponderPolicy) {
         self.policy = policy;
+    }
+
+    pub fn set_link_delay(&mut self, link_delay: u8) {
+        self.link_delay = link_delay;
     }
 
     pub fn get_state(&self) -> &DirectionState {

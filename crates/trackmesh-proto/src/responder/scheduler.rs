@@ -1,6 +1,13 @@
 //! How one session's bandwidth is shared between routes, joins, live records and backlog (D11).
 
+use crate::Timestamp;
+use crate::budget::SLICE_LENGTH;
+use crate::store::Track;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::Cursor;
 use super::cursor::QueueState;
@@ -8,6 +15,13 @@ use crate::store::EntryId;
 
 /// The payload of one packet. A smaller write costs about as much CPU time.
 const PACKET_BYTES: usize = 1400;
+
+/// A session that has had a backlog for this long serves higher priorities first.
+const PRIORITY_DELAY: Duration = Duration::from_millis(50);
+/// After this long, it also serves small tracks first. Until then all lag alike, which shows how much must move (R9).
+const RATE_ORDER_DELAY: Duration = Duration::from_millis(1500);
+/// While cursors are ranked, the one that has waited longest gets 5% of the bytes, so that each skips with notice.
+const OLDEST_CURSOR_COST: u64 = 40;
 
 /// A kind of output that competes for a saturated session.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -36,11 +50,20 @@ impl Class {
     }
 }
 
+/// A track's priority and its rate class. The lowest goes first.
+type Rank = (Reverse<u8>, u8);
+
 /// The cursors that may have records to send. Each is in at most one queue.
 #[derive(Debug, Default)]
 pub(super) struct Scheduler {
     /// One for each class of records.
     queues: [VecDeque<EntryId>; 3],
+    /// Since when the session has had a backlog.
+    saturated_at: Option<Timestamp>,
+    /// The live and backlog cursors of a saturated session, by rank and by when they were queued.
+    by_rank: BTreeSet<(Rank, u64)>,
+    by_ticket: BTreeMap<u64, (Rank, EntryId)>,
+    ticket_count: u64,
     /// For each class: how far it is ahead of its share.
     virtual_times: [u64; 4],
     /// Payload that has arrived since the session last had nothing to send.
@@ -66,7 +89,41 @@ impl Scheduler {
 
     #[inline]
     pub fn pop(&mut self, class: Class) -> Option<EntryId> {
-        self.queues[class as usize].pop_front()
+        let ticket = match class {
+            Class::Live => self.by_rank.first().map(|key| key.1),
+            Class::Backlog => self.by_ticket.first_key_value().map(|entry| *entry.0),
+            _ => None,
+        };
+        let Some((ticket, (rank, entry))) = ticket.and_then(|ticket| self.by_ticket.remove_entry(&ticket))
+        else {
+            return self.queues[class as usize].pop_front();
+        };
+        self.by_rank.remove(&(rank, ticket));
+        Some(entry)
+    }
+
+    pub fn mark_saturated(&mut self, now: Timestamp) {
+        self.saturated_at.get_or_insert(now);
+    }
+
+    /// Ranks the newly queued cursors of a saturated session.
+    #[inline]
+    pub fn rank_cursors<'a>(&mut self, now: Timestamp, get_track: impl Fn(EntryId) -> &'a Track) {
+        let Some(saturated_at) = self.saturated_at.filter(|time| now >= *time + PRIORITY_DELAY) else {
+            return;
+        };
+        for class in [Class::Live, Class::Backlog] {
+            for entry in std::iter::from_fn(|| self.queues[class as usize].pop_front()).take(SLICE_LENGTH) {
+                let track = get_track(entry);
+                let rank = (
+                    Reverse(track.metadata.priority),
+                    if now >= saturated_at + RATE_ORDER_DELAY { track.rate_class } else { 0 },
+                );
+                self.ticket_count += 1;
+                self.by_rank.insert((rank, self.ticket_count));
+                self.by_ticket.insert(self.ticket_count, (rank, entry));
+            }
+        }
     }
 
     pub fn iter_queue(&self, class: Class) -> impl Iterator<Item = EntryId> + Clone {
@@ -91,6 +148,7 @@ impl Scheduler {
     pub fn select_class(&self, has_routes: bool) -> Option<Class> {
         let runnable = Class::ALL.into_iter().filter(|class| match class {
             Class::Routes => has_routes,
+            Class::Live | Class::Backlog if !self.by_rank.is_empty() => true,
             _ => !self.queues[*class as usize].is_empty(),
         });
         runnable.min_by_key(|class| self.virtual_times[*class as usize])
@@ -100,11 +158,17 @@ impl Scheduler {
     pub fn charge_class(&mut self, class: Class, byte_count: usize) {
         let elapsed = self.virtual_times[class as usize];
         self.virtual_times = self.virtual_times.map(|time| time.saturating_sub(elapsed));
-        self.virtual_times[class as usize] = byte_count as u64 * class.get_cost();
+        let cost = if class == Class::Backlog && !self.by_rank.is_empty() {
+            OLDEST_CURSOR_COST
+        } else {
+            class.get_cost()
+        };
+        self.virtual_times[class as usize] = byte_count as u64 * cost;
     }
 
     /// Records that the session has nothing to send.
     pub fn reset_shares(&mut self) {
-        (self.virtual_times, self.waiting_bytes, self.has_group_start) = Default::default();
+        (self.virtual_times, self.waiting_bytes, self.has_group_start, self.saturated_at) =
+            Default::default();
     }
 }

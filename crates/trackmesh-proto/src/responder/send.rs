@@ -102,7 +102,7 @@ impl Responder {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
         let wait = context.now.duration_since(first_record.get_arrival().max(cursor.changed_at));
-        let queue_delay = track.queue_delay.saturating_add(wait.div_duration_f32(Chunk::DELAY_UNIT) as u8);
+        let queue_delay = track.queue_delay.saturating_add(Chunk::encode_delay(wait));
         count_run(
             &run,
             batch.write_chunk(&run.to_chunk(track.alias, queue_delay)),
@@ -136,7 +136,7 @@ impl Responder {
         })
     }
 
-    /// Returns the gap up to the newest group, if `record` starts a group and is late by `max_lag` (D11).
+    /// Returns the gap up to the newest group, if `record` is late by `max_lag` (D11).
     #[inline]
     fn skip_late_groups(
         &self,
@@ -145,19 +145,22 @@ impl Responder {
         cursor: &Cursor,
         record: CachedRecord<'_>,
     ) -> Option<GapRange> {
-        if !record.is_boundary()
-            || cursor.announced_extent == AnnouncedExtent::Hole
-            || cursor.next_seq >= track.join.seq
-            || now.duration_since(record.get_arrival().max(cursor.changed_at)) < self.policy.max_lag
-        {
+        if cursor.next_seq >= track.join.seq || cursor.announced_extent == AnnouncedExtent::Hole {
             return None;
         }
-        let RecordKind::GroupStart { group: first_group } = record.decode().kind else { return None };
-        let last_group = track.join.group.saturating_sub(1);
-        Some(GapRange {
+        // A group in progress is finished first, unless the newest one is late too.
+        let due_at = if record.is_boundary() { record.get_arrival() } else { track.join_time };
+        let (wait, other_hops) = (
+            now.duration_since(due_at.max(cursor.changed_at)),
+            track.queue_delay.saturating_add(self.link_delay),
+        );
+        let is_late = (record.is_boundary() && wait >= self.policy.max_lag)
+            || (wait >= Chunk::DELAY_UNIT
+                && wait + Chunk::decode_delay(other_hops) >= cursor.routes.get_max_lag());
+        is_late.then(|| GapRange {
             seqs: cursor.next_seq..track.join.seq,
-            first_group,
-            last_group,
+            first_group: if let RecordKind::GroupStart { group } = record.decode().kind { group } else { 0 },
+            last_group: track.join.group.saturating_sub(1),
             reason: GapReason::Overload,
         })
     }

@@ -57,11 +57,13 @@ impl Responder {
         self.send_buffer.set_open(batch.has_capacity() && !has_records);
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();
+        } else if has_records {
+            self.scheduler.mark_saturated(context.now);
         }
         has_records || has_routes(self)
     }
 
-    /// Serves the cursors of one class in round-robin order.
+    /// Serves the cursors of one class in round-robin order, or by rank.
     fn write_queue(
         &mut self,
         context: &mut Context,
@@ -71,9 +73,9 @@ impl Responder {
     ) {
         let (store, mut should_sample_lag) = (provider.get_store(), class == Class::Live);
         let mut prefetched = 0..0;
-        while batch.has_capacity()
-            && let Some(entry) = self.scheduler.pop(class)
-        {
+        while batch.has_capacity() {
+            self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
+            let Some(entry) = self.scheduler.pop(class) else { return };
             if prefetched.next().is_none() && store.exceeds_cpu_cache() {
                 prefetched = 1..self.prefetch_queue(store, class);
             }

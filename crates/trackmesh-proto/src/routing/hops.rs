@@ -1,5 +1,6 @@
 //! Hop lists (R2), interned because paths to many origins share one list.
 
+use std::hash::Hasher;
 use std::num::NonZeroU32;
 
 use slab::Slab;
@@ -20,9 +21,9 @@ pub struct HopTag(pub u64);
 impl HopTag {
     pub fn new(id: &RelayId, origin: OriginId) -> Self {
         // The hash is part of the wire format: 64-bit FNV-1a, xor-folded to 40 bits.
-        let hash = id.as_str().bytes().fold(0xcbf2_9ce4_8422_2325_u64, |hash, byte| {
-            (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
-        });
+        let mut hasher = fnv::FnvHasher::default();
+        hasher.write(id.as_str().as_bytes());
+        let hash = hasher.finish();
         let folded_hash = hash ^ (hash >> (u64::BITS - INCARNATION_BITS));
         Self((folded_hash << INCARNATION_BITS) | (origin.0 % (1 << INCARNATION_BITS)))
     }

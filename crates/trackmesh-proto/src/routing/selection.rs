@@ -37,7 +37,7 @@ struct Candidate {
 
 impl Origin {
     /// Returns the lowest seqno at which a path with the advertised `cost` is feasible (R3).
-    fn compute_feasible_seqno(&self, cost: u64) -> u32 {
+    pub(super) fn compute_feasible_seqno(&self, cost: u64) -> u32 {
         self.seqno.saturating_add((cost >= self.feasible_cost).into())
     }
 }
@@ -192,7 +192,12 @@ impl Router {
         // Only a change of next hop can close a loop, so the current one is feasible at any cost.
         let is_feasible =
             state.next_hop == Some(index) || path.seqno >= state.compute_feasible_seqno(path.cost);
-        Some(Candidate { neighbour: index, path, distance: neighbour.compute_distance(path), is_feasible })
+        Some(Candidate {
+            neighbour: index,
+            path,
+            distance: neighbour.compute_distance(path) + self.get_penalty(origin, index),
+            is_feasible,
+        })
     }
 
     /// Asks the cheapest neighbour for the seqno that makes its path feasible and satisfies requests.

@@ -2,12 +2,14 @@
 
 mod backlog;
 mod failure_detector;
+mod link_delay;
 mod table;
 
 use self::backlog::Backlog;
 pub(crate) use self::failure_detector::FailureDetector;
 pub(crate) use self::table::SessionTable;
 use crate::Timers;
+use crate::session::link_delay::LinkDelay;
 use crate::wire::Hello;
 use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp};
 use std::time::Duration;
@@ -38,6 +40,7 @@ pub(crate) struct Session {
     pub control_bytes_sent: u64,
     pub last_output_at: Timestamp,
     pub detector: FailureDetector,
+    pub link_delay: LinkDelay,
     pub is_usable: bool,
     /// Whether a client keeps it only in case its other sessions fail (L5).
     pub is_standby: bool,
@@ -63,6 +66,7 @@ impl Session {
             control_bytes_sent: 0,
             last_output_at: now,
             detector: FailureDetector::new(now),
+            link_delay: LinkDelay::default(),
             is_usable: true,
             is_standby: false,
             is_ack_due: false,

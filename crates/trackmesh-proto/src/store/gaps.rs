@@ -1,6 +1,7 @@
 //! The gaps that one route has received (D2).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::context::Context;
 use crate::wire::GapRange;
@@ -9,20 +10,20 @@ use crate::{GapReason, Seq, Timestamp};
 /// A cursor that reaches a gap that was dropped fetches the range instead.
 const MAX_STORED_GAPS: usize = 256;
 
-/// Oldest first, with their arrival times.
+/// Oldest first, each with its arrival time and the longest `max_lag` that it may serve.
 #[derive(Debug, Default)]
-pub(crate) struct Gaps(VecDeque<(Timestamp, GapRange)>);
+pub(crate) struct Gaps(VecDeque<(Timestamp, Duration, GapRange)>);
 
 impl Gaps {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn push(&mut self, now: Timestamp, gap: GapRange) {
+    pub fn push(&mut self, now: Timestamp, max_lag: Duration, gap: GapRange) {
         if self.0.len() == MAX_STORED_GAPS {
             self.0.pop_front();
         }
-        self.0.push_back((now, gap));
+        self.0.push_back((now, max_lag, gap));
     }
 
     /// Returns the gap for a reader at `seq`.
@@ -30,15 +31,15 @@ impl Gaps {
     /// A gap serves only a reader at its first record, for which its group numbers are exact.
     /// `group_too_large` serves only a reader that `is_joining`: its sender cannot know who needs
     /// the group, and the records still exist (D1).
-    pub fn find(&self, seq: Seq, is_joining: bool) -> Option<GapRange> {
-        let mut gaps = self.0.iter().map(|(_, gap)| gap);
+    pub fn find(&self, seq: Seq, is_joining: bool, max_lag: Duration) -> Option<GapRange> {
+        let mut gaps = self.0.iter().filter(|entry| max_lag <= entry.1).map(|entry| &entry.2);
         gaps.find(|gap| gap.seqs.start == seq && (is_joining || gap.reason != GapReason::GroupTooLarge))
             .cloned()
     }
 
     /// Drops the gaps that are older than one retention, unless `is_awaited` holds for their first `seq`.
     pub fn expire(&mut self, context: &Context, is_awaited: impl Fn(Seq) -> bool) {
-        self.0.retain(|(arrival, gap)| {
+        self.0.retain(|(arrival, _, gap)| {
             context.now < *arrival + context.timers.retention || is_awaited(gap.seqs.start)
         });
     }

@@ -3,6 +3,7 @@
 use crate::GapReason;
 use crate::Scope;
 use crate::Source;
+use crate::scope::Share;
 use crate::wire::Announce;
 use crate::wire::GapRange;
 use crate::wire::QueryBody;
@@ -67,6 +68,9 @@ pub(crate) struct Track {
     pub has_inbound_route: bool,
     /// That of the latest live chunk.
     pub queue_delay: u8,
+    pub share: Share,
+    /// Grows with the logarithm of the recent bit rate. The sweep updates it.
+    pub rate_class: u8,
     /// Why records have left the cache, if any have.
     pub eviction: Option<Eviction>,
     /// Set while the store has another track with this path.
@@ -93,6 +97,8 @@ impl Track {
         let (join, is_ended, head_seq, known_end, has_inbound_route, log, origins, open_group_bytes) =
             Default::default();
         Self {
+            share: Share::from_path(&path),
+            rate_class: 0,
             path,
             epoch: announce.epoch,
             alias,

@@ -94,7 +94,14 @@ impl<C: Consumer> Receiver<C> {
     pub fn build_engine(now: Timestamp, config: ClientConfig) -> Engine<Self> {
         let client = Client::new(config);
         let node = client.build_node(now);
-        let feed = Feed::new(&node.context, Scope::ANY.with_class(C::CLASS));
+        let max_lag = client
+            .get_config()
+            .max_lag
+            .filter(|max_lag| C::CLASS.has_records() && *max_lag < node.timers().retention / 10 * 9);
+        let feed = Feed::new(
+            &node.context,
+            Scope::ANY.with_class(max_lag.map_or(C::CLASS, InterestClass::from_max_lag)),
+        );
         let (interest, consumer, unfinished_cut, unsynced, absent_since, is_refused) = Default::default();
         Engine::new(
             node,
@@ -147,7 +154,8 @@ impl<C: Consumer> Receiver<C> {
     fn recall_missed_tracks(&mut self, context: &mut Context) {
         let Some((absent_since, slot)) = self.absent_since.zip(self.client.get_primary()) else { return };
         let state = self.feed.get_requester(slot).expect("the primary session is active").get_state();
-        let (interest, synced) = (state.get_interest().get(Scope::ANY), state.get_synced().get(Scope::ANY));
+        let (interest, synced) =
+            (state.get_interest().get(self.feed.get_scope()), state.get_synced().get(self.feed.get_scope()));
         let Some(prefix) = (interest == synced).then(|| interest.find_common_ancestor()).flatten() else {
             return;
         };

@@ -30,6 +30,15 @@ impl<'a> Chunk<'a> {
     /// It exceeds the wait for a flush, so a session that keeps up sends no delay.
     pub const DELAY_UNIT: Duration = Duration::from_millis(50);
 
+    #[inline]
+    pub fn encode_delay(delay: Duration) -> u8 {
+        delay.div_duration_f32(Self::DELAY_UNIT) as u8
+    }
+
+    pub fn decode_delay(delay: u8) -> Duration {
+        Self::DELAY_UNIT * delay.into()
+    }
+
     /// Returns a chunk without optional fields.
     #[inline]
     pub fn new(alias: Alias, record_count: u8, bytes: &'a [u8]) -> Self {

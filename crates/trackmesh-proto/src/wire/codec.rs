@@ -1,7 +1,6 @@
 //! Primitive encodings: LEB128 integers, fixed 64-bit integers, text and paths.
 
 use super::VERSION;
-use crate::InterestClass;
 use crate::OriginId;
 use crate::Scope;
 use crate::Seq;
@@ -154,10 +153,7 @@ impl<'a> Reader<'a> {
     }
 
     pub(super) fn read_scope(&mut self) -> Result<Scope, WireError> {
-        let value = self.read_u64()?;
-        Some(Scope(value))
-            .filter(|scope| scope.get_class() <= InterestClass::MAX)
-            .ok_or(WireError::InvalidValue { field: "scope", value })
+        self.read_u64().map(Scope)
     }
 
     /// Reads a count, then that many items.

@@ -19,6 +19,15 @@ use crate::limits::{MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, Seq};
 
 impl<'a> Message<'a> {
+    /// Refuses a session that begins with an optional message, as one of a text protocol does.
+    pub(crate) fn check_first_byte(first_byte: u8) -> Result<(), WireError> {
+        if (FIRST_OPTIONAL_TYPE..CHUNK_FLAG).contains(&first_byte) {
+            Err(WireError::InvalidValue { field: "message type", value: first_byte.into() })
+        } else {
+            Ok(())
+        }
+    }
+
     /// Returns the first message of `input` and its length, or `None` if `input` ends inside it.
     #[inline]
     pub fn decode(input: &'a [u8]) -> Result<Option<(Self, usize)>, WireError> {
@@ -65,6 +74,10 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Confirm => Message::Session(SessionMessage::Confirm {
             flush_id: reader.read_varint()?,
             is_complete: reader.read_bool("is_complete")?,
+        }),
+        MessageType::Clock => Message::Session(SessionMessage::Clock {
+            time_ms: reader.read_varint()?,
+            delay: reader.read_u8()?,
         }),
         MessageType::Partition => Message::Session(SessionMessage::Partition(reader.read_origin()?)),
         MessageType::Refuse => Message::Session(SessionMessage::Refuse {

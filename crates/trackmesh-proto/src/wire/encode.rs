@@ -96,6 +96,11 @@ impl SessionMessage<'_> {
                 body.write_text(path.as_str());
                 MessageType::Refuse
             }
+            Self::Clock { time_ms, delay } => {
+                body.write_varint(*time_ms);
+                body.push(*delay);
+                MessageType::Clock
+            }
             Self::Query(query) => query.encode(body),
             Self::PrefixGap { prefixes, age, reason } => {
                 write_prefixes(body, prefixes.len(), prefixes.iter());

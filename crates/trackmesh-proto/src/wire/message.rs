@@ -48,6 +48,7 @@ pub(super) enum MessageType {
     Tombstones = 0x45,
     PrefixGap = 0x46,
     Absence = 0x47,
+    Clock = 0x48,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -97,6 +98,11 @@ pub enum SessionMessage<'a> {
         path: Path,
     },
     Query(Box<Query>),
+    /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
+    Clock {
+        time_ms: u64,
+        delay: u8,
+    },
     /// Tracks within `prefixes` that stopped more than `age` ago may have been missed (D12).
     PrefixGap {
         prefixes: Vec<Prefix>,

@@ -120,7 +120,7 @@ impl Forwarder {
     /// A neighbour's change enters the demand at once, and a client's waits for its expansion.
     pub(super) fn change_interest(&mut self, context: &mut Context, key: ListingKey, change: Change) {
         let class = key.scope.get_class();
-        self.supply.upstreams.add_class(class);
+        self.add_class(context, class);
         let Some(origin) = key.scope.get_origin() else {
             return self.client_demands.entry(class).or_default().push_change(key.slot, key.prefix, change);
         };

@@ -1,5 +1,6 @@
 //! Following each origin's upstream, and giving up on one that does not list its routes (D4, E7).
 
+use crate::InterestClass;
 use crate::OriginId;
 use crate::Prefix;
 use crate::Scope;
@@ -24,9 +25,11 @@ impl Forwarder {
         origin: OriginId,
         has_new_claims: bool,
     ) {
+        self.supply.upstreams.set_next_hop(origin, router.get_upstream(origin));
         for class in self.supply.upstreams.iter_classes() {
+            let target = self.select_upstream(router, origin, class);
             let (scope, Supply { demand, upstreams, .. }) = (Scope::new(origin, class), &mut self.supply);
-            match (upstreams.get_upstream(scope), router.get_upstream(origin)) {
+            match (upstreams.get_upstream(scope), target) {
                 (Upstream::Session(old), target @ Upstream::Session(new))
                     if old != new && class.has_records() && router.has_path_through(origin, old) =>
                 {
@@ -57,8 +60,11 @@ impl Forwarder {
         while let Some(event) = self.supply.upstreams.poll_event() {
             match event {
                 UpstreamEvent::Changed(scope) => {
-                    self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
-                    if self.supply.demand.get(scope).len() > 0 {
+                    let has_demand = self.supply.demand.get(scope).len() > 0;
+                    if has_demand || scope.get_class() == InterestClass::ALL_RECORDS {
+                        self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
+                    }
+                    if has_demand {
                         // Further changes do not postpone it, so paths that fail in turn still cause a notice (P4).
                         context.timer_table.set_if_earlier(
                             Timer::Failover(scope),

@@ -103,7 +103,7 @@ impl Forwarder {
 
     /// Examines the listings within `prefix` that wait for `origin`.
     pub(super) fn release_listings(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix) {
-        if self.listing_waits.release(scope, prefix) {
+        if scope.iter_enclosing().filter(|scope| self.listing_waits.release(*scope, prefix)).count() > 0 {
             self.examine_released_listings(context);
         }
     }

@@ -11,12 +11,15 @@ mod failover;
 mod listings;
 mod publishers;
 mod refusals;
+mod shares;
 mod timeouts;
 mod upstream;
 
 use crate::InterestClass;
 use crate::Path;
 use crate::Prefix;
+use crate::relay::balancer::Samples;
+use crate::relay::forwarder::shares::Assignment;
 use crate::wire::Parameters;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -47,6 +50,8 @@ pub(super) struct Forwarder {
     edit_parameters: BTreeMap<super::listing_waits::ListingKey, Parameters>,
     listing_waits: ListingWaits,
     quotas: Quotas,
+    samples: Samples,
+    assignments: BTreeMap<OriginId, Assignment>,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
     closing_sessions: BTreeMap<Slot, Option<OriginId>>,
     events: VecDeque<ForwarderEvent>,
@@ -91,6 +96,8 @@ impl Forwarder {
         let (fan_out, client_demands, edit_parameters, listing_waits, quotas, closing_sessions, events) =
             Default::default();
         Self {
+            samples: Samples::default(),
+            assignments: BTreeMap::new(),
             supply,
             fan_out,
             client_demands,
@@ -115,6 +122,10 @@ impl Forwarder {
 
     pub fn get_supply(&self) -> &Supply {
         &self.supply
+    }
+
+    pub fn get_samples_mut(&mut self) -> &mut Samples {
+        &mut self.samples
     }
 
     pub fn get_fan_out(&self) -> &FanOut {
@@ -183,7 +194,7 @@ impl Forwarder {
     fn refresh_track(&mut self, context: &mut Context, id: TrackId) {
         context.budget.spend(Work::Change, 1);
         let track = &self.supply.store[id];
-        for class in self.supply.upstreams.iter_classes() {
+        for class in self.supply.upstreams.iter_classes().filter(|class| class.includes(track.share)) {
             let mut best = Availability::Gone;
             for scope in track.origins.iter().map(|origin| Scope::new(*origin, class)) {
                 let availability = self.supply.get_availability(id, scope);

@@ -21,7 +21,7 @@ impl Forwarder {
 
     /// Refuses every peer whose interest covers `path`, if the session in `slot` is the upstream of `scope`.
     pub fn handle_refusal(&mut self, context: &mut Context, slot: Slot, scope: Scope, path: &Path) {
-        if self.supply.upstreams.get_slot(scope) == Some(slot) {
+        for scope in scope.iter_enclosing().filter(|_| self.supply.upstreams.get_slot(scope) == Some(slot)) {
             for neighbour in self.fan_out.iter_covering_slots(scope, path) {
                 send_refusal(context, neighbour, scope, path.clone());
             }

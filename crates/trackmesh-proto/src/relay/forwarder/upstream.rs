@@ -37,6 +37,8 @@ impl Forwarder {
         encoded_bytes: usize,
     ) -> Result<(), CloseReason> {
         let entry = self.supply.fan_in[slot].start_chunk(&mut self.supply.store, chunk, encoded_bytes)?;
+        let inbound = &self.supply.fan_in[slot][entry];
+        self.samples.add_chunk(context, slot, (&self.supply.store[inbound.id], inbound), encoded_bytes);
         for record in chunk.iter_records() {
             let ReceivedRecord { track: id, seq, is_repair, is_new } =
                 self.supply.fan_in[slot].handle_record(context, &mut self.supply.store, entry, &record)?;

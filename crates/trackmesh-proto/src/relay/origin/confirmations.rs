@@ -163,10 +163,11 @@ impl Flush {
                 return false;
             }
             node.context.budget.spend(Work::Visit, 1);
-            let classes = supply
-                .upstreams
-                .iter_classes()
-                .filter(|class| class.has_records() && supply.fan_in[publisher].get_track(id).is_some());
+            let classes = supply.upstreams.iter_classes().filter(|class| {
+                class.has_records()
+                    && supply.fan_in[publisher].get_track(id).is_some()
+                    && class.includes(supply.store[id].share)
+            });
             let scopes = classes
                 .flat_map(|class| [Scope::new(supply.local_origin, class), Scope::ANY.with_class(class)]);
             let slots = scopes.flat_map(|scope| fan_out.iter_covering_slots(scope, &supply.store[id].path));

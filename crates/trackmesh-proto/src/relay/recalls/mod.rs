@@ -192,7 +192,7 @@ impl Recalls {
             let to_query = |body| Query::new(recall.query_id, scope, body);
             if *origin == supply.local_origin {
                 answers.push(to_query(origin_tracks.tombstones.list_page(context, &prefix, max_age, cursor)));
-            } else if let Some(slot) = supply.upstreams.get_slot(scope) {
+            } else if let Some(slot) = supply.find_upstream_slot(scope) {
                 context
                     .try_send_message(slot, to_query(QueryBody::Recall { prefix, max_age, cursor }).into());
             }

@@ -31,6 +31,7 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(20);
 #[derive(Debug)]
 pub(super) struct UpstreamSelector {
     classes: ClassSet,
+    next_hops: HashMap<OriginId, Upstream>,
     /// An origin without an entry is unreachable.
     upstreams: HashMap<Scope, Upstream>,
     interests: SlotTable<SessionInterest>,
@@ -63,7 +64,15 @@ impl UpstreamSelector {
     pub fn new(local_origin: OriginId) -> Self {
         let (interests, handovers, previous, events) = Default::default();
         let upstreams = HashMap::from_iter([(local_origin.into(), Upstream::Local)]);
-        Self { classes: ClassSet::default(), upstreams, interests, handovers, previous, events }
+        Self {
+            next_hops: HashMap::from_iter([(local_origin, Upstream::Local)]),
+            classes: ClassSet::default(),
+            upstreams,
+            interests,
+            handovers,
+            previous,
+            events,
+        }
     }
 
     #[inline]
@@ -87,24 +96,24 @@ impl UpstreamSelector {
         self.classes.iter()
     }
 
-    /// Gives `class` the upstreams that the first class has, unless it is already in use.
-    pub fn add_class(&mut self, class: InterestClass) {
-        if self.classes.insert(class) {
-            let upstreams =
-                self.upstreams.iter().filter(|(scope, _)| scope.get_class() == InterestClass::ALL_RECORDS);
-            let get_target = |scope, upstream| {
-                self.handovers.get(scope).map_or(upstream, |handover: &Handover| handover.target)
-            };
-            let upstreams = Vec::from_iter(
-                upstreams.map(|(scope, upstream)| (scope.with_class(class), get_target(scope, *upstream))),
-            );
-            for (scope, upstream) in upstreams {
-                self.upstreams.insert(scope, upstream);
-                if let Upstream::Session(session) = upstream {
-                    self.interests[session.into()].set_mode(scope, Some(Mode::Current));
-                }
+    /// Records the router's choice for `origin`, which a class gets when it comes into use.
+    pub fn set_next_hop(&mut self, origin: OriginId, upstream: Upstream) {
+        match upstream {
+            Upstream::Unreachable => self.next_hops.remove(&origin),
+            _ => self.next_hops.insert(origin, upstream),
+        };
+    }
+
+    /// Returns whether `class` is new.
+    pub fn add_class(&mut self, class: InterestClass) -> bool {
+        let is_new = self.classes.insert(class);
+        for (origin, upstream) in self.next_hops.iter().take_while(|_| is_new) {
+            self.upstreams.insert(Scope::new(*origin, class), *upstream);
+            if let Upstream::Session(session) = *upstream {
+                self.interests[session.into()].set_mode(Scope::new(*origin, class), Some(Mode::Current));
             }
         }
+        is_new
     }
 
     pub fn set_max_prefixes(&mut self, slot: Slot, max_prefixes: usize) {

@@ -23,6 +23,7 @@ use crate::wire::GapRange;
 use crate::wire::RouteState;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 /// A subscriber keeps only the open group, so small segments are reused while still in the CPU cache.
 const MAX_SEGMENT_BYTES: usize = 4 * 1024;
@@ -64,6 +65,10 @@ impl Feed {
             is_reconnecting: false,
             events: VecDeque::new(),
         }
+    }
+
+    pub fn get_scope(&self) -> Scope {
+        self.scope
     }
 
     #[inline]
@@ -202,8 +207,9 @@ impl Feed {
     ) -> Option<GapRange> {
         let withdrawn_gaps = self.store.get_withdrawn_gaps(id).filter(|_| !self.is_available(id));
         let stored_gaps = self.iter_routes(id).filter_map(|(link, _)| link.requester.get_gaps(id));
-        if let Some(gap) =
-            stored_gaps.chain(withdrawn_gaps).find_map(|gaps| gaps.find(seqs.start, is_joining))
+        if let Some(gap) = stored_gaps
+            .chain(withdrawn_gaps)
+            .find_map(|gaps| gaps.find(seqs.start, is_joining, Duration::ZERO))
         {
             context.statistics.increment(Counter::GapsForwarded);
             return Some(gap);

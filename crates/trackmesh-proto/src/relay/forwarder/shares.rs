@@ -1,0 +1,144 @@
+//! Taking shares of an origin's tracks from other neighbours than its next hop (R9).
+
+use crate::InterestClass;
+use crate::OriginId;
+use crate::Scope;
+use crate::SessionId;
+use crate::context::Context;
+use crate::relay::forwarder::Forwarder;
+use crate::routing::Router;
+use crate::routing::Upstream;
+use crate::scope::Share;
+use crate::timer::Timer;
+
+/// The secondary upstream of each share of one origin. At least one share has one.
+#[derive(Debug, Default)]
+pub(super) struct Assignment([Option<SessionId>; Share::COUNT]);
+
+impl Assignment {
+    fn is_split(&self) -> bool {
+        self.0.iter().any(|session| *session != self.0[0])
+    }
+}
+
+impl Forwarder {
+    /// Returns where the interest in `scope` belongs. That in all shares of a split origin goes nowhere.
+    pub(super) fn select_upstream(
+        &self,
+        router: &Router,
+        origin: OriginId,
+        class: InterestClass,
+    ) -> Upstream {
+        let secondary =
+            match (self.assignments.get(&origin).filter(|_| class.has_records()), class.get_share()) {
+                (None, _) => None,
+                (Some(assignment), Some(share)) => assignment.0[share.index()],
+                (Some(assignment), None)
+                    if assignment.is_split() && self.supply.demand.is_split(Scope::new(origin, class)) =>
+                {
+                    return Upstream::Pending;
+                }
+                (Some(assignment), None) => assignment.0[0].filter(|_| !assignment.is_split()),
+            };
+        secondary.map_or(router.get_upstream(origin), Upstream::Session)
+    }
+
+    /// Moves those of `shares` that come from `source` to `target`. Returns whether there are any.
+    pub fn move_shares(
+        &mut self,
+        context: &mut Context,
+        router: &Router,
+        origin: OriginId,
+        shares: &[Share],
+        source: SessionId,
+        target: SessionId,
+    ) -> bool {
+        let primary = router.get_upstream(origin);
+        self.change_assignment(context, router, origin, |assignment| {
+            for share in shares {
+                let session = &mut assignment.0[share.index()];
+                if session.map_or(primary, Upstream::Session) == Upstream::Session(source) {
+                    *session = Some(target);
+                }
+            }
+        })
+    }
+
+    /// Returns one share of a split origin to its next hop, or all of another. Returns whether there was any.
+    pub fn return_share(&mut self, context: &mut Context, router: &Router, origin: OriginId) -> bool {
+        self.change_assignment(context, router, origin, |assignment| {
+            let share_count = if assignment.is_split() { 1 } else { Share::COUNT };
+            assignment
+                .0
+                .iter_mut()
+                .filter(|session| session.is_some())
+                .take(share_count)
+                .for_each(|session| *session = None);
+        })
+    }
+
+    /// Drops the secondary upstreams that could form a loop. It must follow each change of the router.
+    pub fn check_assignments(&mut self, context: &mut Context, router: &Router) {
+        for origin in Vec::from_iter(self.assignments.keys().copied()) {
+            self.change_assignment(context, router, origin, |_| {});
+        }
+    }
+
+    fn change_assignment(
+        &mut self,
+        context: &mut Context,
+        router: &Router,
+        origin: OriginId,
+        change: impl FnOnce(&mut Assignment),
+    ) -> bool {
+        let old_sessions = self.assignments.get(&origin).map_or([None; _], |assignment| assignment.0);
+        let mut assignment = Assignment(old_sessions);
+        change(&mut assignment);
+        for run in assignment.0.chunk_by_mut(|left, right| left == right) {
+            run.fill(run[0].filter(|session| {
+                router.get_upstream(origin) != Upstream::Session(*session)
+                    && router.get_loop_free_distance(origin, *session).is_some()
+            }));
+        }
+        if assignment.0 == old_sessions {
+            return false;
+        }
+        match assignment.0 == [None; _] {
+            true => self.assignments.remove(&origin),
+            false => self.assignments.insert(origin, assignment),
+        };
+        self.advance_split(context, router, origin);
+        true
+    }
+
+    /// Copies the demand of a split origin to its shares, or removes those copies, and updates the upstreams.
+    pub fn advance_split(&mut self, context: &mut Context, router: &Router, origin: OriginId) {
+        let is_split = self.assignments.get(&origin).is_some_and(Assignment::is_split);
+        for class in self
+            .supply
+            .upstreams
+            .iter_classes()
+            .filter(|class| class.has_records() && class.get_share().is_none())
+        {
+            let scope = Scope::new(origin, class);
+            Share::iter_all()
+                .filter(|_| is_split)
+                .for_each(|share| self.add_class(context, class.with_share(share)));
+            while let Some((prefix, change)) = self.supply.demand.advance_split(scope, is_split) {
+                self.supply.change_share_demand(context, scope, &prefix, change);
+                if !context.budget.has_capacity() {
+                    context.schedule_work(Timer::Split(origin));
+                    break;
+                }
+            }
+        }
+        self.follow_router(context, router, origin, false);
+    }
+
+    /// Gives a class that has come into use the assignments that the others have.
+    pub(super) fn add_class(&mut self, context: &mut Context, class: InterestClass) {
+        if self.supply.upstreams.add_class(class) {
+            self.assignments.keys().for_each(|origin| context.schedule_work(Timer::Split(*origin)));
+        }
+    }
+}
