@@ -425,3 +425,23 @@ fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
     assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Shutdown]);
     Ok(())
 }
+
+#[test]
+fn answer_that_normalisation_expands_beyond_a_message_is_refused() {
+    for (entry_count, expected) in [(2_500, None), (2_700, Some(MessageTooLarge))] {
+        let mut listener = Listener::new(Limits::default());
+        let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };
+        let (id, mut input) =
+            (listener.0.open_session(Timestamp::ZERO, options), encode_hello(PeerKind::Relay));
+        // `TOMBSTONES`, which the relay returns to its sender. The path `a` becomes `/a`.
+        input.write_framed(|body| {
+            body.extend([&[0; 9][..], &[1], &id.0.to_le_bytes()].concat());
+            body.write_varint(entry_count);
+            (0..entry_count).for_each(|_| body.extend(b"\x01a".iter().chain(&[0; 10])));
+            body.extend([0, 0]);
+            0x45
+        });
+        listener.process_input(id, &input);
+        assert_eq!(listener.poll_close().map(|(_, code)| code), expected);
+    }
+}
