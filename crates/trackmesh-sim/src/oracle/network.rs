@@ -59,6 +59,13 @@ struct LinkHistory {
     slow: Timeline,
 }
 
+impl LinkHistory {
+    /// With the same node twice in `ends`, this holds for every link of that node.
+    fn has_ends(&self, ends: [NodeId; 2]) -> bool {
+        ends.iter().all(|end| self.nodes.contains(end))
+    }
+}
+
 /// The history of the faults. Nothing in it depends on what the protocol did.
 #[derive(Default)]
 pub(super) struct Network {
@@ -106,7 +113,7 @@ impl Network {
 
     /// Records an instantaneous failure of the links that have both `ends`.
     pub fn record_reset(&mut self, now: Timestamp, ends: [NodeId; 2]) {
-        for link in self.links.iter_mut().filter(|link| ends.iter().all(|end| link.nodes.contains(end))) {
+        for link in self.links.iter_mut().filter(|link| link.has_ends(ends)) {
             // The links of a draining relay do not count as working, but may carry traffic until now.
             link.working.set_open(now, true);
             link.working.set_open(now, false);
@@ -135,11 +142,19 @@ impl Network {
 
     /// Returns whether a link that has both `ends` was down or slow at some time in `span`.
     pub fn was_impaired(&self, ends: [NodeId; 2], span: Period) -> bool {
-        self.links.iter().filter(|link| ends.iter().all(|end| link.nodes.contains(end))).any(|link| {
+        let was_down = |link: &LinkHistory| {
             let period = link.working.iter_overlapping(span.clone()).next();
             period.is_none_or(|period| period.start > span.start || period.end <= span.end)
-                || link.slow.overlaps(span.clone())
-        })
+        };
+        self.iter_links(ends).any(was_down) || self.was_slow(ends, span)
+    }
+
+    pub fn was_slow(&self, ends: [NodeId; 2], span: Period) -> bool {
+        self.iter_links(ends).any(|link| link.slow.overlaps(span.clone()))
+    }
+
+    fn iter_links(&self, ends: [NodeId; 2]) -> impl Iterator<Item = &LinkHistory> {
+        self.links.iter().filter(move |link| link.has_ends(ends))
     }
 
     /// Returns the links that can carry records between `ends`.

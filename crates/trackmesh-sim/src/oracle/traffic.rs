@@ -19,7 +19,7 @@ struct RelaySample {
     duplicate_bytes: u64,
     /// Upstream changes, unusable sessions, closed sessions, and open sessions.
     path_counts: [u64; 4],
-    /// When `path_counts` last changed, or a slow link last delayed the effects of that change.
+    /// When `path_counts` last changed, one of its links was slow, or another delayed the effects of a change.
     path_changed_at: Timestamp,
     route_change_count: u64,
     routes_changed_at: Timestamp,
@@ -137,8 +137,9 @@ impl TrafficMonitor {
                 metrics.closes.values().sum(),
                 get_value("relay_sessions") + get_value("client_sessions"),
             ];
-            let is_delayed = sample.path_changed_at + settling_time >= now
-                && network.get_paths([relay; 2]).has_slow_link(self.sampled_at..now);
+            let is_delayed = network.was_slow([relay; 2], self.sampled_at..now)
+                || sample.path_changed_at + settling_time >= now
+                    && network.get_paths([relay; 2]).has_slow_link(self.sampled_at..now);
             if std::mem::replace(&mut sample.path_counts, path_counts) != path_counts || is_delayed {
                 sample.path_changed_at = now;
             }
