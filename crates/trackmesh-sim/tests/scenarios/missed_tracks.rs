@@ -142,9 +142,10 @@ fn prefix_gap_covers_a_track_whose_origin_crashes_in_the_break() {
 
 #[test]
 fn every_clip_is_named_to_a_subscriber_that_stops_reading() {
-    let cases = iproduct!([false, true], [1, 31], [200, 40_000]);
-    run_cases(cases, |simulation, &(is_paused, path_count, frame_bytes)| {
-        let Chain { publisher, subscriber, .. } = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+    let cases = iproduct!([false, true], [1, 31], [200, 40_000], [false, true]);
+    run_cases(cases, |simulation, &(is_paused, path_count, frame_bytes, has_new_sources)| {
+        let Chain { publisher, relays, subscriber } =
+            Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
         simulation.oracle.conditions.allows_loss = true;
         simulation.publish_track(publisher, CAMERA, TrackPattern { frame_bytes, ..PATTERN });
         simulation.run_for(seconds(1))?;
@@ -157,7 +158,11 @@ fn every_clip_is_named_to_a_subscriber_that_stops_reading() {
                 fault.repair(&mut simulation.world);
             }
             let path = format!("/league/match-17/clips/{}", index % path_count);
-            clips.push(simulation.publish_track(publisher, &path, PATTERN));
+            let source = match has_new_sources {
+                true => simulation.world.add_publisher(&format!("source-{index}"), &relays[..1]),
+                false => publisher,
+            };
+            clips.push(simulation.publish_track(source, &path, PATTERN));
             simulation.run_for(seconds(1))?;
             simulation.end_track(clips[index]);
         }
