@@ -15,8 +15,8 @@ pub use trackmesh_sim::*;
 /// A close timeout, a dial timeout, a redial delay and convergence.
 pub const RECOVERY_TIME: Duration = seconds(5);
 
-/// Exceeds the lifetime of any state: a lost origin is remembered for 60 s, and then for `tombstone_duration`.
-pub const RELEASE_TIME: Duration = seconds(400);
+/// Exceeds the lifetime of any state: a track, then its tombstone, its claim and the distance of its origin.
+pub const RELEASE_TIME: Duration = seconds(420);
 
 /// Adds the relays `r0` to `r{N-1}`, each of which dials the one before it.
 pub fn add_chain<const N: usize>(world: &mut World, link: LinkConfig) -> [NodeId; N] {
@@ -121,6 +121,25 @@ pub fn request_interest(world: &mut World, subscriber: NodeId, prefixes: &[&str]
 pub fn collect_observations(world: &mut World, duration: Duration) -> Vec<(NodeId, Observation)> {
     world.run_for(duration);
     std::iter::from_fn(|| world.poll_observation()).collect()
+}
+
+pub fn count_events(
+    observations: &[(NodeId, Observation)],
+    subscriber: NodeId,
+    is_match: fn(&Event) -> bool,
+) -> usize {
+    let is_match =
+        |observation: &Observation| matches!(observation, Observation::Subscriber(event) if is_match(event));
+    observations.iter().filter(|(node, observation)| *node == subscriber && is_match(observation)).count()
+}
+
+pub fn list_closed_clients(
+    world: &World,
+    observations: &[(NodeId, Observation)],
+) -> Vec<(NodeId, CloseCode)> {
+    let closes =
+        observations.iter().filter_map(|(node, observation)| Some((*node, get_close_code(observation)?)));
+    closes.filter(|(node, _)| !world.is_relay(*node)).collect()
 }
 
 pub fn get_session(world: &World, node: NodeId, peer: NodeId) -> SessionStatus {
