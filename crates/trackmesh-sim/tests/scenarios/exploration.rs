@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use trackmesh_proto::{DEFAULT_PRIORITY, Timestamp};
+use trackmesh_sim::oracle::Publication;
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -11,6 +12,8 @@ use crate::reception::*;
 
 const PATTERN: TrackPattern =
     TrackPattern { frame_interval: millis(100), group_frames: 5, ..TrackPattern::with_frame_bytes(20) };
+/// A claim, the interest that it draws, and an announcement cross the chain one after another in this time.
+const PROPAGATION_TIME: Duration = millis(130);
 const PRIORITIES: [u8; 3] = [DEFAULT_PRIORITY - 1, DEFAULT_PRIORITY, DEFAULT_PRIORITY + 1];
 
 /// Indexes refer to the two sources.
@@ -64,148 +67,190 @@ fn list_interleavings(sequences: &[&[Action]]) -> Vec<Vec<Action>> {
     interleavings
 }
 
-/// The priority of a source, and the time of its first track on its own clock.
-type Rank = (u8, Timestamp);
+struct Epoch {
+    track: TrackId,
+    source_index: usize,
+    /// The priority of its source, and the time of that source's first track on its own clock.
+    rank: (u8, Timestamp),
+}
 
-/// Returns the subscribers, and each epoch with its source's rank in order of creation.
-fn run_actions(simulation: &mut Simulation, case: &Case) -> Result<([NodeId; 3], Vec<(TrackId, Rank)>)> {
-    let relays = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(20)));
-    let encoders = [
-        Encoder { skew: case.skew, ..Encoder::DEFAULT },
-        Encoder { priority: case.priority, ..Encoder::DEFAULT },
-    ];
-    let origins = [relays[0], relays[case.relay_index]];
-    let sources = [0, 1].map(|index| {
-        encoders[index].add_publisher(&mut simulation.world, &format!("source-{index}"), origins[index])
-    });
-    let viewers = relays.map(|relay| add_viewer(simulation, relay, "/league"));
-    let get_node = |node| match node {
-        Node::Source(index) => sources[index],
-        Node::Relay(index) => relays[index],
-    };
-    let cut_ends = match case.cut_node {
-        Node::Source(index) => [sources[index], origins[index]],
-        Node::Relay(index) => [relays[index], relays[index + 1]],
-    };
-    simulation.run_for(seconds(2))?;
-    simulation.begin_faults();
-    simulation.oracle.conditions.allows_loss = true;
+/// A case whose actions have run.
+struct Run<'a> {
+    case: Case<'a>,
+    /// By relay index.
+    viewers: [NodeId; 3],
+    /// In order of creation.
+    epochs: Vec<Epoch>,
+    heal_time: Timestamp,
+}
 
-    let (mut epochs, mut start_times) = (Vec::new(), [None; 2]);
-    for (action, interval) in case.actions.iter().zip(case.intervals.into_iter().cycle()) {
-        match *action {
-            Action::Start(index) => {
-                simulation.stop_writing(sources[index], true);
-                let start_time =
-                    *start_times[index].get_or_insert(simulation.world.now() + encoders[index].skew);
-                epochs.push((
-                    simulation.publish_track(sources[index], CAMERA, PATTERN),
-                    (encoders[index].priority, start_time),
-                ));
-            }
-            Action::End(index) => simulation.stop_writing(sources[index], true),
-            Action::Cut => Break::Silent.inject(&mut simulation.world, cut_ends),
-            Action::Heal => Break::Silent.repair(&mut simulation.world, cut_ends),
-            Action::Crash => {
-                simulation.world.restart_node(get_node(case.crashed_node));
-                if let Node::Source(index) = case.crashed_node {
+impl<'a> Run<'a> {
+    fn new(simulation: &mut Simulation, case: Case<'a>) -> Result<Self> {
+        let relays = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(20)));
+        let encoders = [
+            Encoder { skew: case.skew, ..Encoder::DEFAULT },
+            Encoder { priority: case.priority, ..Encoder::DEFAULT },
+        ];
+        let origins = [relays[0], relays[case.relay_index]];
+        let sources = [0, 1].map(|index| {
+            encoders[index].add_publisher(&mut simulation.world, &format!("source-{index}"), origins[index])
+        });
+        let viewers = relays.map(|relay| add_viewer(simulation, relay, "/league"));
+        let cut_ends = match case.cut_node {
+            Node::Source(index) => [sources[index], origins[index]],
+            Node::Relay(index) => [relays[index], relays[index + 1]],
+        };
+        simulation.run_for(seconds(2))?;
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+
+        let (mut epochs, mut start_times, mut heal_time) = (Vec::new(), [None; 2], Timestamp::ZERO);
+        for (action, interval) in case.actions.iter().zip(case.intervals.into_iter().cycle()) {
+            let now = simulation.world.now();
+            match (*action, case.crashed_node) {
+                (Action::Start(source_index), _) => {
+                    let (source, Encoder { priority, skew }) =
+                        (sources[source_index], encoders[source_index]);
+                    simulation.stop_writing(source, true);
+                    let rank = (priority, *start_times[source_index].get_or_insert(now + skew));
+                    epochs.push(Epoch {
+                        track: simulation.publish_track(source, CAMERA, PATTERN),
+                        source_index,
+                        rank,
+                    });
+                }
+                (Action::End(index), _) => simulation.stop_writing(sources[index], true),
+                (Action::Cut, _) => Break::Silent.inject(&mut simulation.world, cut_ends),
+                (Action::Heal, _) => {
+                    Break::Silent.repair(&mut simulation.world, cut_ends);
+                    heal_time = now;
+                }
+                (Action::Crash, Node::Relay(index)) => simulation.world.restart_node(relays[index]),
+                (Action::Crash, Node::Source(index)) => {
+                    simulation.world.restart_node(sources[index]);
                     start_times[index] = None;
                 }
             }
+            simulation.run_for(interval)?;
         }
-        simulation.run_for(interval)?;
+        Ok(Self { case, viewers, epochs, heal_time })
     }
-    Ok((viewers, epochs))
+
+    /// Returns whether the break, and whether the crash, lies between the source of `epoch` and a relay.
+    fn find_faults(&self, epoch: &Epoch, relay_index: usize) -> [bool; 2] {
+        let origin_index = [0, self.case.relay_index][epoch.source_index];
+        let (first, last) = (origin_index.min(relay_index), origin_index.max(relay_index));
+        [(self.case.cut_node, first..last), (self.case.crashed_node, first..last + 1)].map(
+            |(node, indexes)| match node {
+                Node::Source(index) => index == epoch.source_index,
+                Node::Relay(index) => indexes.contains(&index),
+            },
+        )
+    }
+
+    /// Checks that `epoch` does not start after one that was created when it had already ended. A crash is no
+    /// end, because it looks like a pause at first.
+    fn check_order(&self, simulation: &Simulation, epoch: &Epoch, relay_index: usize) -> Result<()> {
+        let (viewer, earlier) = (self.viewers[relay_index], epoch.get_publication(simulation));
+        let [is_cut, _] = self.find_faults(epoch, relay_index);
+        let last_start = Reception::new(simulation, viewer, epoch.track)?.find_last_start();
+        let is_end_hidden =
+            is_cut && last_start.is_ok_and(|(time, _)| time < self.heal_time + PROPAGATION_TIME);
+        for other in self.epochs.iter().filter(|_| earlier.is_finished && !is_end_hidden) {
+            let later = other.get_publication(simulation);
+            // Without a common clock, a delayed announcement looks like a later start.
+            let is_ambiguous = !self.case.skew.is_zero()
+                && other.source_index != epoch.source_index
+                && (is_cut || may_overtake(later, earlier));
+            if has_stopped_before(earlier, later) && !is_ambiguous {
+                let starts = list_starts(simulation, viewer, &[epoch.track, other.track])?;
+                ensure!(
+                    starts.is_sorted(),
+                    "{:?} follows {:?} on relay {relay_index}",
+                    epoch.track,
+                    other.track
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that each loss is reported, and that there is none without a concurrent epoch or a fault on the way.
+    fn check_losses(&self, simulation: &Simulation, epoch: &Epoch, relay_index: usize) -> Result<()> {
+        let reception = Reception::new(simulation, self.viewers[relay_index], epoch.track)?;
+        if [self.case.cut_node, self.case.crashed_node] == [Node::Source(epoch.source_index); 2]
+            && reception.transitions.is_empty()
+        {
+            // The epoch may have died with its publisher before any relay knew of it.
+            return Ok(());
+        }
+        reception.check_last_transition(&["finished", "lost", "superseded", "skipped"])?;
+        let publication = epoch.get_publication(simulation);
+        let mut others = self
+            .epochs
+            .iter()
+            .filter(|other| other.track != epoch.track)
+            .map(|other| other.get_publication(simulation));
+        if others
+            .clone()
+            .any(|other| !has_stopped_before(other, publication) && !has_stopped_before(publication, other))
+        {
+            reception.skip_frames_before_start().check_losses_reported()
+        } else if self.find_faults(epoch, relay_index).contains(&true)
+            || others.any(|other| may_overtake(other, publication))
+        {
+            reception.check_losses_reported()
+        } else {
+            reception.check_complete()
+        }
+    }
+}
+
+impl Epoch {
+    fn get_publication<'a>(&self, simulation: &'a Simulation) -> &'a Publication {
+        simulation.oracle.history.get_publication(self.track)
+    }
+}
+
+fn has_stopped_before(earlier: &Publication, later: &Publication) -> bool {
+    earlier.stopped_at.is_some_and(|time| time <= later.created_at)
+}
+
+/// Returns whether a subscriber can learn of `later` first, without any fault.
+fn may_overtake(later: &Publication, earlier: &Publication) -> bool {
+    later.publisher != earlier.publisher
+        && (earlier.created_at..earlier.created_at + PROPAGATION_TIME).contains(&later.created_at)
 }
 
 fn explore_case(simulation: &mut Simulation, case: &Case) -> Result<()> {
-    let (viewers, epochs) = run_actions(simulation, case)?;
-    let tracks = epochs.iter().map(|(track, _)| *track).collect_vec();
+    let run = Run::new(simulation, *case)?;
     simulation.run_for(RECOVERY_TIME + seconds(1))?;
     let settled_time = simulation.world.now();
     simulation.run_for(seconds(1))?;
 
-    let live_indexes =
-        tracks.iter().positions(|track| simulation.oracle.history.get_publication(*track).is_live());
-    let expected = live_indexes.max_by_key(|index| epochs[*index].1);
-    for viewer in viewers {
-        let (selected, name) = (
-            find_selected_epoch(simulation, viewer, &tracks, settled_time)?,
-            simulation.world.get_name(viewer),
-        );
+    let tracks = run.epochs.iter().map(|epoch| epoch.track).collect_vec();
+    let live_indexes = run.epochs.iter().positions(|epoch| epoch.get_publication(simulation).is_live());
+    let expected = live_indexes.max_by_key(|index| run.epochs[*index].rank);
+    for viewer in run.viewers {
+        let selected = find_selected_epoch(simulation, viewer, &tracks, settled_time)?;
+        let name = simulation.world.get_name(viewer);
         ensure!(selected == expected, "{name} gets epoch {selected:?}, expected {expected:?}");
     }
 
     simulation.end_all_tracks();
     // An origin, and then a subscriber, may each wait for one retention for a crashed publisher.
     simulation.end_faults(2 * RETENTION - RECOVERY_TIME)?;
-    for (relay_index, viewer) in viewers.into_iter().enumerate() {
-        check_order(simulation, viewer, &tracks)?;
-        tracks
-            .iter()
-            .try_for_each(|track| check_epoch(simulation, case, (relay_index, viewer), &tracks, *track))?;
+    for (relay_index, viewer) in run.viewers.into_iter().enumerate() {
+        list_starts(simulation, viewer, &tracks)?;
+        for epoch in &run.epochs {
+            run.check_order(simulation, epoch, relay_index)?;
+            run.check_losses(simulation, epoch, relay_index)?;
+        }
         if let Some(index) = expected {
             Reception::new(simulation, viewer, tracks[index])?.check_delivered(settled_time..)?;
         }
     }
     Ok(())
-}
-
-fn has_stopped_before(simulation: &Simulation, earlier: TrackId, later: TrackId) -> bool {
-    let [earlier, later] = [earlier, later].map(|track| simulation.oracle.history.get_publication(track));
-    earlier.stopped_at.is_some_and(|time| time <= later.created_at)
-}
-
-/// Checks that no epoch starts after one that was created when it had already ended. A crash is no end: it looks
-/// like a pause at first.
-fn check_order(simulation: &Simulation, viewer: NodeId, tracks: &[TrackId]) -> Result<()> {
-    let starts = list_starts(simulation, viewer, tracks)?;
-    let is_reversed = |[first, second]: [&usize; 2]| {
-        simulation.oracle.history.get_publication(tracks[*second]).is_finished
-            && has_stopped_before(simulation, tracks[*second], tracks[*first])
-    };
-    let name = simulation.world.get_name(viewer);
-    ensure!(
-        !starts.iter().array_combinations().any(is_reversed),
-        "{name} starts the epochs in the order {starts:?}"
-    );
-    Ok(())
-}
-
-/// Checks that each loss is reported, and that there is none without a rival epoch or a fault on the way.
-fn check_epoch(
-    simulation: &Simulation,
-    case: &Case,
-    (relay_index, viewer): (usize, NodeId),
-    tracks: &[TrackId],
-    track: TrackId,
-) -> Result<()> {
-    let reception = Reception::new(simulation, viewer, track)?;
-    let publisher = simulation.oracle.history.get_publication(track).publisher;
-    let source_index = usize::from(simulation.world.get_name(publisher) == "source-1");
-    let origin_index = [0, case.relay_index][source_index];
-    let (first, last) = (origin_index.min(relay_index), origin_index.max(relay_index));
-    let [is_source_cut, has_source_crashed] =
-        [case.cut_node, case.crashed_node].map(|node| node == Node::Source(source_index));
-    if is_source_cut && has_source_crashed && reception.transitions.is_empty() {
-        // The epoch may have died with its publisher before any relay knew of it.
-        return Ok(());
-    }
-    let has_fault = is_source_cut
-        || has_source_crashed
-        || (first..last).any(|index| case.cut_node == Node::Relay(index))
-        || (first..=last).any(|index| case.crashed_node == Node::Relay(index));
-    let has_rival = tracks.iter().any(|other| {
-        *other != track
-            && !has_stopped_before(simulation, *other, track)
-            && !has_stopped_before(simulation, track, *other)
-    });
-    reception.check_last_transition(&["finished", "lost", "superseded", "skipped"])?;
-    match (has_rival, has_fault) {
-        (false, false) => reception.check_complete(),
-        (false, true) => reception.check_losses_reported(),
-        (true, _) => reception.skip_frames_before_start().check_losses_reported(),
-    }
 }
 
 /// The values of the fields of [`Case`].
