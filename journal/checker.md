@@ -27,6 +27,42 @@ full-scale trace parses in 4.9 to 5.7 s and is indexed in 0.7 to 1.2 s; 1.7 to 4
 are made and checked. String comparison and table look-ups led the profile, and JSON parsing did not,
 so the parser was left on serde.
 
+## Judging by the promises
+
+An outside check found losses and duplicates that this checker passed. Its rules had been tuned until
+the product passed them, so they described the product. They were rewritten from the list of what may
+limit P1. Each row is a trace of two to four relays, replayed on wire version 2 with both checkers:
+
+| Scenario | Old checker | New checker |
+|---|---|---|
+| S27, a 2 s track inside a 17 s break | passes | `unreported_track` |
+| S28, an open group across a 13 s break | passes | `duplicate_frame`, 5 |
+| S28, a second encoder for 0.8 s | passes | `duplicate_frame`, 25 |
+| S29, a 12 s break | passes | `needless_gap`, groups 2 to 13 |
+| S30, an edit at the start of a 5 s break | passes | `late_start`, group 7 for 2 |
+| S32, a 0.2 s epoch at a 250 ms round trip, then a local one | passes | `event_out_of_order` |
+| S32, a tail on a slow link | passes | passes, with 29 frames lost: the overload excuses them |
+| S33, a crash during two cuts | has no such fault | `missing_tail`, for the subscriber behind the long cut |
+| S34, transit relays killed in turn every 0.8 s | `needless_gap` | `silent_stall`; the paths are too brief to owe the groups |
+| S34, every 2 s | passes | passes; this trace lost nothing |
+| S37, encoders 200 ms apart and a 400 ms stall | passes | `wrong_source` |
+| S38, a backup with a lower priority | has no such fault | `wrong_source` |
+| S39, a subscriber's or a publisher's relay isolated for 15 s | passes | `needless_gap`, `false_end` |
+
+Three changes of structure made the rules simple enough to be strict:
+
+- The old checker derived from the trace alone when each epoch was required. That cannot be known after
+  a fault, so it gave up there. The new one starts from the frames that are missing, and subtracts the
+  deliveries of other sources that it saw. A lower source's delivery is itself a shortfall, which only a
+  fault on the higher source's path excuses.
+- "Near a fault" became "on a cheapest path", at two runs of Dijkstra's algorithm for each fault and
+  relay, computed only when a shortfall asks. The second run ignores recoveries of the last 10 s,
+  because traffic may still be on the detour.
+- A gap is excused group by group, by the age of its frames when the path returns. The length of the
+  break no longer appears in the rule.
+
+THROUGHPUT
+
 ## Wrong guesses
 
 Random traces (small meshes of any shape, republished paths, ten-minute groups, kills, pauses, cuts,
@@ -48,6 +84,15 @@ Too strict, because they demanded what D1 or D10 rule out:
 - A join of an oversized group could begin with a gap, but could not have one after a local replay.
 - An epoch could not be superseded after its last frame, although it is silent from then on.
 
+330 more random traces, half of them with up to three sources of a path, tested the rewritten rules on
+wire version 3. They were too weak once: a higher source could wait for a whole lower one and then play,
+since no frame was missing. They were too strict four times:
+
+- With three sources, the middle one was owed while the lowest was handing over to the highest.
+- A frozen backup was owed while it was frozen.
+- A main source that resumed after its backup had ended owed its whole burst, and not its newest group.
+- A higher source that ended within 0.3 s had to displace a live one, although a live source beats an ended one.
+
 The checker also disturbed what it measured. It runs on the subscriber's thread, and two of its
 functions took a tenth of the replayer's CPU time in an edit storm. It now skips the search for
 missing frames when coverage was shorter than the tolerance, and finds a path by hash. The gain was
@@ -60,6 +105,8 @@ not measured, because the machine was too noisy.
   28 s behind, and were reported, correctly, as violating P1.
 - Between relays, the 2 s stop is checked only for the last edits. Sampling every relay after every
   edit would disturb the run.
-- Ages exclude transit time, so a queue can make the older of two epochs look younger. Beyond 100 ms
-  plus a round trip, choosing the older one is reported. One random trace with epochs 301 ms apart on
-  a congested mesh failed once in a way that fits this, and passed when it was run again.
+- An overload still excuses every loss and stall around it, even if another path is idle.
+- A track that begins in a break that never ends needs no notice. The subscriber may never have heard
+  of its origin, and a replay ends before the 60 s after which an origin is forgotten.
+- Duplicate bytes are attributed to intervals between samples, so one fault on a relay's path excuses
+  its duplicates from the first fault of the trace to 5 s after the last.

@@ -11,14 +11,14 @@ use super::context::Context;
 use super::coverage::CoveringEdit;
 use super::end::check_end_reason;
 use super::failover::try_record_failover;
+use super::gap::assess_gap;
 use super::history::{Cursor, Entry, History, Start};
 use super::join::Join;
 use super::missing::Obligation;
 use crate::EndReason;
 use crate::ViolationKind::{self, *};
 use crate::checker::Oracle;
-use crate::oracle::count_bytes_due;
-use crate::tolerance::{DELIVERY_TIMEOUT, MAX_GROUP_BYTES, NOTICE_TIMEOUT, ORDER_TOLERANCE};
+use crate::tolerance::{DELIVERY_TIMEOUT, NOTICE_TIMEOUT, ORDER_TOLERANCE};
 use crate::violation::Shortfall;
 
 #[derive(Clone, Copy)]
@@ -356,30 +356,16 @@ impl TrackState {
             return context.record_violation(InexactGap, detail);
         };
         let publication = &oracle.trace.publications[cursor.publication];
-        let (first_group, last_group) = (*groups.start(), *groups.end());
-        let expected_group = cursor.next_frame / publication.format.group_frames;
-        let newest_group = publication.get_newest_group(context.now + ORDER_TOLERANCE);
-        let first_time = publication.get_frame_time(cursor.next_frame);
-        let is_join = first_time < cursor.started_at;
-        cursor.next_frame = cursor.next_frame.max(publication.get_first_frame(last_group.saturating_add(1)));
-        if first_group != expected_group || !(first_group..=newest_group).contains(&last_group) {
-            let detail = format_args!(
-                "{detail}, but the next group is {expected_group} and the newest is {newest_group}"
-            );
-            return self.record_discontinuity(context, InexactGap, detail);
-        }
-        let get_group_time = |group| publication.get_frame_time(publication.get_first_frame(group));
-        // One lost frame loses its group: the last one of the first group, the first one of the last.
-        let due =
-            get_group_time(first_group + 1).min(context.now)..get_group_time(last_group).max(first_time);
-        let group_bytes = count_bytes_due(publication, publication.get_first_frame(first_group), due.start);
-        let max_lag = oracle.trace.subscribers[context.subscriber].max_lag;
-        if is_join && first_group == last_group && group_bytes > MAX_GROUP_BYTES
-            || max_lag.is_some_and(|max_lag| first_time + max_lag <= context.now + ORDER_TOLERANCE)
-        {
-            return;
-        }
-        let lost_groups = self.get_obligation(oracle, context, publication).list_lost_groups(due);
+        let previous = *cursor;
+        cursor.next_frame =
+            cursor.next_frame.max(publication.get_first_frame(groups.end().saturating_add(1)));
+        let obligation = self.get_obligation(oracle, context, publication);
+        let lost_groups = match assess_gap(obligation, previous, groups.clone(), context.now) {
+            Ok(lost_groups) => lost_groups,
+            Err(cause) => {
+                return self.record_discontinuity(context, InexactGap, format_args!("{detail}, but {cause}"));
+            }
+        };
         if let Some(shortfall) =
             lost_groups.into_iter().find(|shortfall| context.check_shortfall(*shortfall, detail))
             && self.edit_count < context.applied_edit_count
