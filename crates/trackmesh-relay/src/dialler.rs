@@ -92,8 +92,7 @@ impl Dialler {
         let PeerConfig { address: RemoteAddress(address), cost, max_lag } =
             self.peer.borrow_and_update().clone();
         let link_cost = cost.map(NonZeroU32::get);
-        let options =
-            SessionOptions { is_dialler: true, credential, link_cost, max_lag, ..Default::default() };
+        let options = SessionOptions { is_dialler: true, credential, link_cost, max_lag };
         Session::open(&self.relay, connection, options, address)
     }
 
