@@ -159,8 +159,20 @@ impl Requester {
     ) {
         let next_seq = self.get_track(id).expect("the caller found a route").next_seq;
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
-        if self.fetches.request(id, scope, seqs.start..end, store.has_evicted_unread_records()) {
+        let is_under_pressure = store.has_evicted_unread_records();
+        if self.fetches.request(id, scope, seqs.start..end, is_under_pressure) {
             context.urgent.push(self.slot);
+            // With one hole for each round trip, the later ones would expire.
+            let later_holes = store[id].log.iter_holes().skip_while(|hole| hole.start < end);
+            for hole in
+                later_holes.take_while(|hole| !is_under_pressure && hole.end <= seqs.end.min(next_seq))
+            {
+                if self.get_gaps(id).and_then(|gaps| gaps.find(hole.start, false)).is_none()
+                    && self.find_cache_miss(id, scope, hole.start).is_none()
+                {
+                    self.fetches.request(id, scope, hole, false);
+                }
+            }
         }
     }
 
@@ -227,7 +239,7 @@ impl Requester {
         context: &mut Context,
         store: &TrackStore,
         batch: &mut Batch<'_>,
-        mut build_edit: impl FnMut(&mut Context, usize) -> Option<Edit>,
+        mut build_edit: impl FnMut(&mut Context, usize) -> Option<smallvec::SmallVec<[Edit; 1]>>,
     ) {
         // An ended track starts at its end record, which is smaller than a resume cursor.
         let is_resumed = |id: TrackId| {
@@ -238,9 +250,9 @@ impl Requester {
         };
         let is_resumed = (!self.policy.omits_resume_cursors).then_some(is_resumed);
         while self.edits.write(context, self.slot, store, is_resumed, batch)
-            && let Some(edit) = build_edit(context, self.edits.count_prefixes())
+            && let Some(edits) = build_edit(context, self.edits.count_prefixes())
         {
-            if edit.count_prefixes() > 0 {
+            for edit in edits.into_iter().filter(|edit| edit.count_prefixes() > 0) {
                 self.edits.push_edit(edit);
             }
         }

@@ -3,7 +3,7 @@
 use crate::wire::RouteState;
 use smallvec::SmallVec;
 
-use super::cursor::{CursorState, QueueState};
+use super::cursor::{AnnouncedExtent, CursorState, QueueState};
 use super::scheduler::Class;
 use super::{Cursor, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
@@ -158,7 +158,10 @@ impl Responder {
                 remaining.push((scope, availability));
                 continue;
             };
-            if old_state.is_none() && self.state.count_routes() >= self.policy.max_routes {
+            if old_state.is_none()
+                && self.state.count_routes() >= self.policy.max_routes
+                && !self.withdraw_parked_route(context, provider.get_store(), output.batch)
+            {
                 self.events.push_back(ResponderEvent::RouteRefused { scope, path: track.path.clone() });
                 continue;
             }
@@ -181,7 +184,8 @@ impl Responder {
                 output.unparked.push(((scope, state), run));
                 context.statistics.increment(Counter::RoutesUnparked);
             } else {
-                self.cursors[entry].is_end_announced = track.is_ended;
+                self.cursors[entry].announced_extent =
+                    if track.is_ended { AnnouncedExtent::End } else { AnnouncedExtent::Unknown };
                 let announce = track.to_announce(context.now, scope, state, next_seq);
                 output.batch.write_message(TrackMessage::Announce(announce));
                 context.statistics.increment(Counter::RoutesAnnounced);
@@ -252,6 +256,20 @@ impl Responder {
             });
             context.statistics.add(Counter::ResumeCursorsUsed, (resume_seq > start_seq).into());
             cursor.next_seq = start_seq.max(resume_seq);
+            // A new session may not last for another round trip, so the peer's fetch is anticipated.
+            if (Seq(1)..start_seq).contains(&resume_seq)
+                && self.state.totals.payload_bytes == 0
+                && scope.has_records()
+                && track.log.get(resume_seq).is_none()
+            {
+                let (scopes, seqs) = (smallvec::smallvec![scope], resume_seq..start_seq);
+                self.events.push_back(ResponderEvent::RecordsMissing(super::MissingRecords {
+                    track: cursor.track,
+                    scopes,
+                    seqs,
+                    is_joining: false,
+                }));
+            }
             cursor.state = if cursor.next_seq == join.seq { CursorState::Joining } else { CursorState::Live };
         }
         // `UNPARK` cannot say that a track has ended, so the peer must have its end record.
@@ -274,6 +292,37 @@ impl Responder {
             context.statistics.increment(Counter::WithdrawalsDeferred);
         }
         is_deferred
+    }
+
+    /// Frees capacity for a new route. Returns false if no route is parked.
+    #[cold]
+    fn withdraw_parked_route(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        batch: &mut Batch<'_>,
+    ) -> bool {
+        while self.state.has_parked_routes() {
+            if self.parked_tracks.is_empty() {
+                context.budget.spend(Work::Read, self.cursors.len());
+                self.parked_tracks = self
+                    .cursors
+                    .iter()
+                    .filter(|cursor| cursor.routes.has_parked())
+                    .map(|cursor| cursor.track)
+                    .collect();
+            }
+            let Some(id) = self.parked_tracks.pop() else { break };
+            if let Some(entry) = self.cursors.find(id)
+                && let Some(scope) = self.cursors[entry].routes.find_parked()
+            {
+                context.statistics.increment(Counter::RoutesForgotten);
+                self.deactivate_route(context, &store[id], entry, scope, None);
+                batch.write_message(TrackMessage::Withdraw { scope, alias: store[id].alias });
+                return true;
+            }
+        }
+        false
     }
 
     /// Removes a route that is gone, or has been parked for `park_duration`. Returns whether it did.
