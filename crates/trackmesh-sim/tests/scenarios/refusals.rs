@@ -442,6 +442,7 @@ fn answer_that_normalisation_expands_beyond_a_message_is_refused() {
             0x45
         });
         listener.process_input(id, &input);
+        listener.0.poll_output(Timestamp::ZERO, id, &mut Vec::new(), MAX_BATCH_BYTES);
         assert_eq!(listener.poll_close().map(|(_, code)| code), expected);
     }
 }
