@@ -132,7 +132,7 @@ impl<R: Role> Engine<R> {
     }
 
     /// Returns the sizes of the tables, by gauge name.
-    fn count_entries(&self) -> [(&'static str, usize); 10] {
+    fn count_entries(&self) -> [(&'static str, usize); 11] {
         let iter_slots = || self.node.sessions.iter().map(|session| session.id.into());
         let sum_inbound = |count: fn(&Requester) -> usize| -> usize {
             iter_slots().filter_map(|slot| self.role.get_requester(slot)).map(count).sum()
@@ -142,7 +142,8 @@ impl<R: Role> Engine<R> {
         };
         let store = self.role.get_store();
         [
-            ("tracks", store.len()),
+            ("tracks", store.count_carried_tracks()),
+            ("watched_tracks", store.len() - store.count_carried_tracks()),
             ("cache_bytes", store.count_cache_bytes()),
             (
                 "watch_entries",

@@ -105,6 +105,7 @@ impl TrackStore {
         self.remove_epoch(id);
         let track = self.tracks.remove(id.index());
         self.evictor.candidates.move_track(id, track.tier, None);
+        self.carried_track_count -= usize::from(track.is_carried);
         self.cache_bytes -= track.log.count_allocated_bytes();
         self.withdrawn_gaps.remove(&id);
         self.index.remove_key(Scope::ANY, &(track.path, id));

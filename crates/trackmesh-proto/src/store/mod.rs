@@ -50,6 +50,7 @@ pub(crate) struct TrackStore {
     next_alias: Alias,
     max_segment_bytes: usize,
     cache_bytes: usize,
+    carried_track_count: usize,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
     withdrawn_gaps: BTreeMap<TrackId, Gaps>,
     evictor: Evictor,
@@ -70,6 +71,7 @@ impl TrackStore {
             // Unused capacity counts against the budget, so a small cache needs small segments.
             max_segment_bytes: max_segment_bytes.min(context.limits.cache_bytes / 64),
             cache_bytes,
+            carried_track_count: 0,
             withdrawn_gaps,
             evictor,
             sweep_index,
@@ -78,6 +80,18 @@ impl TrackStore {
 
     pub fn len(&self) -> usize {
         self.tracks.len()
+    }
+
+    /// Leaves out the tracks that only routes-only interest has listed.
+    pub fn count_carried_tracks(&self) -> usize {
+        self.carried_track_count
+    }
+
+    /// Follows a route of track `id` in `scope`.
+    fn observe_scope(&mut self, id: TrackId, scope: Scope) {
+        if scope.has_records() && !std::mem::replace(&mut self.tracks[id.index()].is_carried, true) {
+            self.carried_track_count += 1;
+        }
     }
 
     pub fn count_cache_bytes(&self) -> usize {
@@ -98,6 +112,7 @@ impl TrackStore {
         let Announce { ref path, epoch, .. } = *announce;
         let other_epoch = self.index.find_any_epoch(path);
         if let Some(id) = other_epoch.and_then(|other| self.find_epoch_of(other, epoch)) {
+            self.observe_scope(id, announce.scope);
             return id;
         }
         // Epochs share the text of their path, which saves memory, and cache misses in the index.
@@ -109,6 +124,7 @@ impl TrackStore {
         let track = Track::new(context.now, path.clone(), self.next_alias, announce, metadata);
         let id = TrackId(self.tracks.insert(track) as u32);
         self.next_alias += 1;
+        self.observe_scope(id, announce.scope);
         self.index.insert_key(Scope::ANY, (path, id));
         if let Some(other) = other_epoch {
             self.insert_epoch(id, other);

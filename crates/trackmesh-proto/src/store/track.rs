@@ -65,6 +65,8 @@ pub(crate) struct Track {
     pub known_end: Seq,
     /// Whether some peer has an active or parked route of the track.
     pub has_inbound_route: bool,
+    /// Whether it has been announced in a class with records.
+    pub(super) is_carried: bool,
     /// That of the latest live chunk.
     pub queue_delay: u8,
     /// Why records have left the cache, if any have.
@@ -105,6 +107,7 @@ impl Track {
             head_seq,
             known_end,
             has_inbound_route,
+            is_carried: false,
             queue_delay: 0,
             eviction: None,
             path_id: None,

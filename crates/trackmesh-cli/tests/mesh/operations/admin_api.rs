@@ -106,6 +106,7 @@ fn lists_tracks_that_the_relay_does_not_carry() {
     });
 
     assert_eq!(edge.wait_for_session(&origin.id).inbound.frame_count, 0);
+    assert_eq!(edge.get_metric("tracks"), 0);
     let metrics = origin.request_admin("/metrics").unwrap().1;
     assert!(metrics.contains("\ntrackmesh_tracks 4\n") && !metrics.contains("league"), "{metrics}");
 }
