@@ -10,11 +10,25 @@ pub(crate) struct Batch<'a> {
     start: usize,
     max_bytes: usize,
     record_bytes: usize,
+    /// The length from which it takes no record or route change (L7).
+    window_bytes: usize,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(bytes: &'a mut Vec<u8>, max_bytes: usize) -> Self {
-        Self { start: bytes.len(), bytes, max_bytes, record_bytes: 0 }
+        Self { start: bytes.len(), bytes, max_bytes, record_bytes: 0, window_bytes: usize::MAX }
+    }
+
+    /// Applies the limits of a session's send window.
+    #[inline]
+    pub fn set_window(&mut self, (batch_bytes, window_bytes): (usize, usize)) {
+        self.max_bytes = self.max_bytes.min(self.start.saturating_add(batch_bytes));
+        self.window_bytes = window_bytes;
+    }
+
+    #[inline]
+    pub fn count_free_window_bytes(&self) -> usize {
+        self.window_bytes.saturating_sub(self.len())
     }
 
     pub fn len(&self) -> usize {

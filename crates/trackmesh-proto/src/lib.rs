@@ -22,6 +22,7 @@ pub mod limits;
 mod node;
 mod path;
 mod publisher;
+mod rate;
 mod relay;
 mod requester;
 mod responder;
@@ -38,6 +39,7 @@ mod time;
 mod timer;
 pub mod wire;
 
+pub use crate::rate::Rate;
 pub use client::TokenSizeError;
 pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};

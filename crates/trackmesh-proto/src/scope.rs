@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::OriginId;
 
 /// One of the parts into which a hash of their paths divides tracks (R9).
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub(crate) struct Share(u8);
 
 impl Share {

@@ -7,8 +7,11 @@ use super::segment::{CachedRecord, Segment};
 use crate::wire::{JoinPoint, Record, RecordKind};
 use crate::{Seq, Timestamp};
 
-/// They span two groups of video at 4.5 Mbit/s.
-const RATE_SEGMENT_COUNT: usize = 32;
+/// A bit rate is measured over three groups of video, but over a bounded number of segments.
+const RATE_DURATION: Duration = Duration::from_secs(6);
+const MAX_RATE_SEGMENTS: usize = 64;
+/// The first records are a keyframe or a backlog, so a bit rate omits those that arrive within this time.
+const BURST_DURATION: Duration = Duration::from_millis(20);
 
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
@@ -110,14 +113,15 @@ impl Log {
         freed_bytes
     }
 
-    /// Returns the bytes per second of the newest segments.
-    pub fn estimate_rate(&self, now: Timestamp) -> f32 {
-        let segments = self.segments.range(self.segments.len().saturating_sub(RATE_SEGMENT_COUNT)..);
-        let duration = segments
-            .clone()
-            .next()
-            .map_or(Duration::ZERO, |oldest| now.duration_since(oldest.first_arrival()));
-        segments.map(Segment::count_used_bytes).sum::<usize>() as f32 / duration.as_secs_f32().max(1.0)
+    /// Returns the bytes of the newest segments, and the time in which they have arrived.
+    pub fn measure_arrivals(&self, now: Timestamp) -> (u64, Duration) {
+        let old_count =
+            self.segments.partition_point(|segment| segment.first_arrival() + RATE_DURATION <= now);
+        let segments = self
+            .segments
+            .range(old_count.saturating_sub(1).max(self.segments.len().saturating_sub(MAX_RATE_SEGMENTS))..);
+        let start = segments.clone().next().map_or(now, Segment::first_arrival) + BURST_DURATION;
+        (segments.map(|segment| segment.count_bytes_since(start) as u64).sum(), now.duration_since(start))
     }
 
     pub fn count_allocated_bytes(&self) -> usize {

@@ -107,8 +107,14 @@ impl Segment {
         size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
-    pub(super) fn count_used_bytes(&self) -> usize {
-        self.bytes.len()
+    /// Counts the bytes of the records that have arrived since `time`.
+    pub(super) fn count_bytes_since(&self, time: Timestamp) -> usize {
+        if self.first_arrival() >= time {
+            return self.bytes.len();
+        }
+        let index = (0..self.entries.len())
+            .find(|index| CachedRecord { segment: self, index: *index }.get_arrival() >= time);
+        index.map_or(0, |index| self.bytes.len() - usize::from(self.entries[index].offset))
     }
 
     /// Loads the cache lines that the next append writes to.

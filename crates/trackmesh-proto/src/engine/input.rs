@@ -5,7 +5,7 @@ use crate::budget::{Work, WorkBudget};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use crate::wire::{Hello, Message, SessionMessage};
+use crate::wire::{Chunk, Hello, Message, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
@@ -42,7 +42,11 @@ impl<R: Role> Engine<R> {
         if !(input.is_empty() && session.backlog.is_empty()) {
             session.detector.handle_input(self.node.context.now);
         }
-        let id = session.id;
+        let (id, ack_delay) =
+            (session.id, session.get_ack_delay(self.node.context.now, &self.node.context.timers));
+        if ack_delay > 0 {
+            self.report_link_delays(slot, ack_delay);
+        }
         match self.decode_with_backlog(id, input) {
             Ok(()) => {}
             Err(Close::Local(reason)) => self.node.pending_closes.push((id, reason)),
@@ -57,6 +61,11 @@ impl<R: Role> Engine<R> {
         if !session.is_usable {
             context.timer_table.set_if_earlier(Timer::Liveness, context.now + context.timers.flush_interval);
         }
+    }
+
+    fn report_link_delays(&mut self, slot: Slot, ack_delay: u8) {
+        let delay = &self.node.sessions[slot].link_delay;
+        self.role.handle_link_delays(slot, delay.inbound.saturating_add(ack_delay), delay.outbound);
     }
 
     fn decode_with_backlog(&mut self, id: SessionId, input: &[u8]) -> Result<(), Close> {
@@ -158,11 +167,18 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
                 let interval = session.get_heartbeat_interval(&self.node.context.timers);
                 session.detector.handle_ack(now, bytes_read, interval)?;
+                if session.send_window.is_limited() {
+                    self.node.context.urgent.push(slot);
+                }
+                session
+                    .send_window
+                    .handle_ack(session.get_progress(now), Chunk::decode_delay(session.link_delay.inbound));
                 self.role.handle_ack(&mut self.node.context, slot, bytes_read);
+                self.report_link_delays(slot, 0);
             }
             (Message::Session(SessionMessage::Clock { time_ms, delay }), true) => {
-                let inbound_delay = session.link_delay.handle_clock(now, time_ms);
-                self.role.handle_link_delays(slot, inbound_delay, delay);
+                session.link_delay.handle_clock(now, time_ms, delay);
+                self.report_link_delays(slot, 0);
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;

@@ -36,8 +36,16 @@ impl<R: Role> Engine<R> {
         let Some(slot) = self.node.find_slot(id) else { return OutputStatus::Idle };
         self.node.context.budget = WorkBudget::default();
         let batch = &mut Batch::new(bytes, max_bytes);
+        let progress = self.node.sessions[slot].get_progress(now);
+        batch.set_window(self.node.sessions[slot].send_window.get_batch_limits(progress));
         self.write_replies(slot, batch);
         let has_more = self.role.write_output(&mut self.node, id, batch);
+        // A full batch may end inside a buffered record.
+        let is_inside_record = has_more
+            && self.role.get_responder(slot).is_some_and(|responder| responder.count_buffered_bytes() > 0);
+        if !is_inside_record && self.node.sessions[slot].send_window.handle_batch(progress, batch.len()) {
+            batch.write_session_message(SessionMessage::Ping);
+        }
 
         let (session, control_bytes) = (&mut self.node.sessions[slot], batch.count_control_bytes() as u64);
         self.node.context.statistics.add(Counter::ControlBytesSent, control_bytes);
@@ -65,6 +73,10 @@ impl<R: Role> Engine<R> {
             let heartbeat_interval = Some(self.node.context.timers.heartbeat_interval);
             let hello = Hello { heartbeat_interval, ..self.role.build_hello(session) };
             batch.write_session_message(SessionMessage::Hello(hello.into()));
+        }
+        if batch.has_capacity() && session.send_window.try_probe(session.get_progress(self.node.context.now))
+        {
+            batch.write_session_message(SessionMessage::Ping);
         }
         if batch.has_capacity() && std::mem::take(&mut session.is_ack_due) {
             batch.write_session_message(SessionMessage::Ack { bytes_read: session.bytes_read });

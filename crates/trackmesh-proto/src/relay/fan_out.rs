@@ -86,6 +86,10 @@ impl FanOut {
         }
     }
 
+    pub fn has_interest(&self, scope: Scope) -> bool {
+        self.interest.contains_key(&scope)
+    }
+
     /// Iterates over the sessions whose interest in `scope` covers `path`.
     pub fn iter_covering_slots<'a>(
         &'a self,

@@ -261,6 +261,9 @@ impl Role for Relay {
                 self.apply_routing_events(node);
                 return result;
             }
+            (SessionMessage::Rate { alias, rate }, true) => {
+                return self.forwarder.handle_rate(id.into(), alias, rate);
+            }
             (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
             (SessionMessage::Refuse { scope, path }, true) => {
                 self.forwarder.handle_refusal(&mut node.context, id.into(), scope, &path)

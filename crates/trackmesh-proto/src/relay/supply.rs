@@ -223,6 +223,8 @@ impl Supply {
 }
 
 impl TrackProvider for Supply {
+    const REPORTS_DELAY: bool = true;
+
     #[inline]
     fn get_store(&self) -> &TrackStore {
         &self.store

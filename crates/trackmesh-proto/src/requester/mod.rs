@@ -106,6 +106,14 @@ impl Requester {
         self.link_delay = link_delay;
     }
 
+    pub fn get_link_delay(&self) -> u8 {
+        self.link_delay
+    }
+
+    pub fn count_tracks(&self) -> usize {
+        self.tracks.len()
+    }
+
     pub fn get_state(&self) -> &DirectionState {
         &self.state
     }

@@ -1,6 +1,7 @@
 //! Inbound records, `REPAIR` and `GAP` (D2, D5).
 
 use crate::GapReason;
+use crate::Rate;
 use crate::requester::InboundTrack;
 use crate::wire::Chunk;
 use std::hint::black_box;
@@ -67,6 +68,10 @@ impl Requester {
         }
         self.state.totals.header_bytes += encoded_bytes as u64;
         Ok(entry)
+    }
+
+    pub fn handle_rate(&self, store: &mut TrackStore, alias: Alias, rate: Rate) -> Result<(), CloseReason> {
+        self.resolve_alias(alias).map(|(id, _)| store.set_reported_rate(id, rate))
     }
 
     /// Stores a record from the live stream or from the current repair.

@@ -39,6 +39,8 @@ pub(super) enum AnnouncedExtent {
 pub(super) enum CursorState {
     /// The first frame since activation is still to be sent.
     Joining,
+    /// It is live, and the track's rate must precede its next record (R9).
+    RateDue,
     #[default]
     Live,
 }
@@ -62,6 +64,12 @@ impl TrackEntry for Cursor {
 }
 
 impl Cursor {
+    pub(super) fn schedule_rate(&mut self) {
+        if self.state == CursorState::Live {
+            self.state = CursorState::RateDue;
+        }
+    }
+
     /// Returns whether the cursor has a fetch, or a live stream that is behind `end`.
     #[inline]
     pub(super) fn needs_records_below(&self, end: Seq) -> bool {
@@ -73,8 +81,8 @@ impl Cursor {
     pub(super) fn get_send_class(&self, is_repair: bool) -> Class {
         match self.state {
             CursorState::Joining => Class::Join,
-            CursorState::Live if is_repair || self.has_fetches => Class::Backlog,
-            CursorState::Live => Class::Live,
+            _ if is_repair || self.has_fetches => Class::Backlog,
+            _ => Class::Live,
         }
     }
 
@@ -103,6 +111,7 @@ impl Responder {
     ) {
         let cursor = &mut self.cursors[entry];
         cursor.changed_at = now;
+        cursor.schedule_rate();
         self.state.set_route(
             &mut cursor.routes,
             RouteKey { scope, alias: track.alias, epoch: track.epoch },

@@ -1,8 +1,8 @@
 //! How one session's bandwidth is shared between routes, joins, live records and backlog (D11).
 
-use crate::Timestamp;
 use crate::budget::SLICE_LENGTH;
 use crate::store::Track;
+use crate::{Rate, Timestamp};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
@@ -16,10 +16,10 @@ use crate::store::EntryId;
 /// The payload of one packet. A smaller write costs about as much CPU time.
 const PACKET_BYTES: usize = 1400;
 
-/// A session that has had a backlog for this long serves higher priorities first.
-const PRIORITY_DELAY: Duration = Duration::from_millis(50);
-/// After this long, it also serves small tracks first. Until then all lag alike, which shows how much must move (R9).
-const RATE_ORDER_DELAY: Duration = Duration::from_millis(1500);
+/// A session that has had a backlog for this long ranks its cursors.
+const RANKING_DELAY: Duration = Duration::from_millis(50);
+/// A ranked cursor yields after about this many bytes.
+const RANKED_QUANTUM_BYTES: usize = 2048;
 /// While cursors are ranked, the one that has waited longest gets 5% of the bytes, so that each skips with notice.
 const OLDEST_CURSOR_COST: u64 = 40;
 
@@ -50,8 +50,8 @@ impl Class {
     }
 }
 
-/// A track's priority and its rate class. The lowest goes first.
-type Rank = (Reverse<u8>, u8);
+/// A track's priority, and its start tag in start-time fair queueing. The lowest goes first.
+type Rank = (Reverse<u8>, u128);
 
 /// The cursors that may have records to send. Each is in at most one queue.
 #[derive(Debug, Default)]
@@ -64,6 +64,10 @@ pub(super) struct Scheduler {
     by_rank: BTreeSet<(Rank, u64)>,
     by_ticket: BTreeMap<u64, (Rank, EntryId)>,
     ticket_count: u64,
+    /// For each priority: the start tag of the cursor that was last served in order of rank.
+    start_tags: BTreeMap<Reverse<u8>, u128>,
+    /// That of the last cursor popped, if it was ranked.
+    popped_rank: Option<Rank>,
     /// For each class: how far it is ahead of its share.
     virtual_times: [u64; 4],
     /// Payload that has arrived since the session last had nothing to send.
@@ -77,14 +81,39 @@ impl Scheduler {
     pub fn push(&mut self, class: Class, entry: EntryId, cursor: &mut Cursor) {
         if cursor.queue_state == QueueState::Idle {
             cursor.queue_state = QueueState::Queued;
-            self.requeue(class, entry);
+            self.queues[class as usize].push_back(entry);
         }
     }
 
-    /// Appends a cursor that has been popped, and is still marked as queued.
+    /// Queues the cursor that was last popped again, after it has written `byte_count` bytes.
+    ///
+    /// Within a priority, a track's weight is the inverse square of its `rate`, so small tracks suffer last.
     #[inline]
-    pub fn requeue(&mut self, class: Class, entry: EntryId) {
-        self.queues[class as usize].push_back(entry);
+    pub fn requeue(&mut self, class: Class, entry: EntryId, byte_count: usize, rate: Rate) {
+        match self.popped_rank {
+            Some((priority, start_tag)) => {
+                let cost = byte_count as u128 * (rate.to_bytes_per_second() as u128).pow(2);
+                self.insert_ranked((priority, start_tag + cost), entry)
+            }
+            None => self.queues[class as usize].push_back(entry),
+        }
+    }
+
+    /// Returns the bytes after which the cursor that was last popped yields.
+    #[inline]
+    pub fn get_quantum(&self, class: Class) -> usize {
+        match (class, self.popped_rank) {
+            // A join sends one record at a time, so that every first frame precedes any backlog.
+            (Class::Join, _) => 1,
+            (_, Some(_)) => RANKED_QUANTUM_BYTES,
+            (_, None) => usize::MAX,
+        }
+    }
+
+    fn insert_ranked(&mut self, rank: Rank, entry: EntryId) {
+        self.ticket_count += 1;
+        self.by_rank.insert((rank, self.ticket_count));
+        self.by_ticket.insert(self.ticket_count, (rank, entry));
     }
 
     #[inline]
@@ -96,8 +125,13 @@ impl Scheduler {
         };
         let Some((ticket, (rank, entry))) = ticket.and_then(|ticket| self.by_ticket.remove_entry(&ticket))
         else {
+            self.popped_rank = None;
             return self.queues[class as usize].pop_front();
         };
+        self.popped_rank = Some(rank);
+        if class == Class::Live {
+            self.start_tags.insert(rank.0, rank.1);
+        }
         self.by_rank.remove(&(rank, ticket));
         Some(entry)
     }
@@ -109,19 +143,14 @@ impl Scheduler {
     /// Ranks the newly queued cursors of a saturated session.
     #[inline]
     pub fn rank_cursors<'a>(&mut self, now: Timestamp, get_track: impl Fn(EntryId) -> &'a Track) {
-        let Some(saturated_at) = self.saturated_at.filter(|time| now >= *time + PRIORITY_DELAY) else {
+        if self.saturated_at.is_none_or(|time| now < time + RANKING_DELAY) {
             return;
-        };
+        }
         for class in [Class::Live, Class::Backlog] {
-            for entry in std::iter::from_fn(|| self.queues[class as usize].pop_front()).take(SLICE_LENGTH) {
-                let track = get_track(entry);
-                let rank = (
-                    Reverse(track.metadata.priority),
-                    if now >= saturated_at + RATE_ORDER_DELAY { track.rate_class } else { 0 },
-                );
-                self.ticket_count += 1;
-                self.by_rank.insert((rank, self.ticket_count));
-                self.by_ticket.insert(self.ticket_count, (rank, entry));
+            for _ in 0..SLICE_LENGTH {
+                let Some(entry) = self.queues[class as usize].pop_front() else { break };
+                let priority = Reverse(get_track(entry).metadata.priority);
+                self.insert_ranked((priority, self.start_tags.get(&priority).copied().unwrap_or(0)), entry);
             }
         }
     }

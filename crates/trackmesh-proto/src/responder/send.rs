@@ -9,16 +9,16 @@ use crate::interest::DirectionState;
 use crate::statistics::{Counter, Statistics};
 use crate::store::{EntryId, Track};
 use crate::wire::Chunk;
-use crate::wire::{GapRange, RecordKind, TrackMessage};
+use crate::wire::{GapRange, RecordKind, SessionMessage, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
 
 impl Responder {
     /// Writes a cursor's repairs, then its live records. Returns false once it must wait for input.
     #[inline]
-    pub(super) fn write_cursor(
+    pub(super) fn write_cursor<P: TrackProvider>(
         &mut self,
         context: &mut Context,
-        provider: &impl TrackProvider,
+        provider: &P,
         entry: EntryId,
         batch: &mut Batch<'_>,
     ) -> bool {
@@ -41,7 +41,7 @@ impl Responder {
                 gap
             } else if let Some(record) = track.log.get(cursor.next_seq) {
                 let Some(gap) = self.skip_late_groups(context.now, track, cursor, record) else {
-                    self.write_live_run(context, track, entry, record, batch);
+                    self.write_live_run::<P>(context, track, entry, record, batch);
                     continue;
                 };
                 gap
@@ -91,7 +91,7 @@ impl Responder {
     }
 
     #[inline]
-    fn write_live_run(
+    fn write_live_run<P: TrackProvider>(
         &mut self,
         context: &mut Context,
         track: &Track,
@@ -102,7 +102,14 @@ impl Responder {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
         let wait = context.now.duration_since(first_record.get_arrival().max(cursor.changed_at));
-        let queue_delay = track.queue_delay.saturating_add(Chunk::encode_delay(wait));
+        let queue_delay =
+            if P::REPORTS_DELAY { track.queue_delay.saturating_add(Chunk::encode_delay(wait)) } else { 0 };
+        if cursor.state != CursorState::Live && self.policy.names_origins && track.is_rate_reported() {
+            batch.write_session_message(SessionMessage::Rate { alias: track.alias, rate: track.rate });
+        }
+        if cursor.state == CursorState::RateDue {
+            cursor.state = CursorState::Live;
+        }
         count_run(
             &run,
             batch.write_chunk(&run.to_chunk(track.alias, queue_delay)),
@@ -148,15 +155,22 @@ impl Responder {
         if cursor.next_seq >= track.join.seq || cursor.announced_extent == AnnouncedExtent::Hole {
             return None;
         }
-        // A group in progress is finished first, unless the newest one is late too.
-        let due_at = if record.is_boundary() { record.get_arrival() } else { track.join_time };
-        let (wait, other_hops) = (
-            now.duration_since(due_at.max(cursor.changed_at)),
-            track.queue_delay.saturating_add(self.link_delay),
-        );
+        let get_wait = |arrival: Timestamp| now.duration_since(arrival.max(cursor.changed_at));
+        let exceeds_class_lag = |wait| {
+            // Both are rounded down, and the record has yet to be transmitted.
+            let other_delays =
+                Chunk::decode_delay(track.queue_delay.saturating_add(self.link_delay).saturating_add(3));
+            wait >= Chunk::DELAY_UNIT && wait + other_delays >= cursor.routes.get_max_lag()
+        };
+        let wait = get_wait(record.get_arrival());
+        // A group in progress is finished first, unless the next one is late too.
         let is_late = (record.is_boundary() && wait >= self.policy.max_lag)
-            || (wait >= Chunk::DELAY_UNIT
-                && wait + Chunk::decode_delay(other_hops) >= cursor.routes.get_max_lag());
+            || (exceeds_class_lag(wait)
+                && track
+                    .log
+                    .iter_boundaries(cursor.next_seq)
+                    .next()
+                    .is_some_and(|(_, arrival)| exceeds_class_lag(get_wait(arrival))));
         is_late.then(|| GapRange {
             seqs: cursor.next_seq..track.join.seq,
             first_group: if let RecordKind::GroupStart { group } = record.decode().kind { group } else { 0 },

@@ -2,6 +2,7 @@
 //! in the CPU cache, so that the flush need not visit the track again.
 
 use super::Responder;
+use super::cursor::CursorState;
 use super::scheduler::Class;
 use super::send::count_run;
 use crate::Alias;
@@ -22,6 +23,7 @@ pub(crate) struct NewRecord<'a> {
     seq: Seq,
     alias: Alias,
     queue_delay: u8,
+    has_new_rate: bool,
     payload_bytes: usize,
     is_group_start: bool,
     is_repair: bool,
@@ -39,6 +41,7 @@ impl<'a> NewRecord<'a> {
             seq,
             alias: track.alias,
             queue_delay: track.queue_delay,
+            has_new_rate: track.has_new_rate,
             payload_bytes,
             is_group_start: matches!(record.kind, RecordKind::GroupStart { .. }),
             is_repair,
@@ -95,6 +98,9 @@ impl Responder {
     #[inline]
     pub fn handle_record(&mut self, context: &mut Context, entry: EntryId, record: &NewRecord<'_>) {
         let cursor = &mut self.cursors[entry];
+        if record.has_new_rate {
+            cursor.schedule_rate();
+        }
         if !cursor.needs_records_below(record.seq + 1) {
             return;
         }
@@ -103,6 +109,7 @@ impl Responder {
             Some(run)
                 if class == Class::Live
                     && cursor.next_seq == record.seq
+                    && cursor.state == CursorState::Live
                     && self.send_buffer.has_capacity() =>
             {
                 let chunk_bytes =

@@ -5,6 +5,7 @@ use std::hint::black_box;
 use super::cursor::{CursorState, QueueState};
 use super::scheduler::Class;
 use super::{Responder, TrackProvider};
+use crate::Rate;
 use crate::batch::Batch;
 use crate::budget::Work;
 use crate::context::Context;
@@ -37,6 +38,21 @@ impl Responder {
         if !self.park_uncovered_routes(context, provider.get_store()) {
             return true;
         }
+        let has_more = batch.with_limit(batch.count_free_window_bytes(), |batch| {
+            self.fill_batch(context, provider, batch, route_changes)
+        });
+        // The `ACK` that opens a full window wakes the session.
+        has_more && batch.count_free_window_bytes() > 0
+    }
+
+    #[inline]
+    fn fill_batch(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        batch: &mut Batch<'_>,
+        route_changes: RouteChanges,
+    ) -> bool {
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting();
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
         while batch.has_capacity()
@@ -84,15 +100,23 @@ impl Responder {
             {
                 context.statistics.lag.record(context.now.duration_since(record.get_arrival()));
             }
-            // A join sends one record at a time, so that every first frame precedes any backlog.
-            let max_bytes = if class == Class::Join { 1 } else { usize::MAX };
+            let max_bytes = self.scheduler.get_quantum(class);
             let start = batch.len();
             let has_more =
                 batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
             let cursor = &mut self.cursors[entry];
             if has_more {
+                // Until the first sweep, a large track must not count as the smallest.
+                let rate = Some(store[cursor.track].rate)
+                    .filter(|rate| *rate != Rate::default())
+                    .unwrap_or(Rate::TYPICAL);
                 let has_joined = class == Class::Join && cursor.state == CursorState::Live;
-                self.scheduler.requeue(if has_joined { Class::Backlog } else { class }, entry);
+                self.scheduler.requeue(
+                    if has_joined { Class::Backlog } else { class },
+                    entry,
+                    batch.len() - start,
+                    rate,
+                );
             } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeWithdrawal {
                 self.listings.insert_changed_track(cursor.track);
             }

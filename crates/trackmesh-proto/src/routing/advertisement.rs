@@ -89,7 +89,7 @@ impl Router {
         let cost = match state.next_hop {
             _ if state.claims.is_empty() => None,
             Some(_) if self.is_transit_enabled => {
-                Some((state.distance + u64::from(self.transit_cost)).min(MAX_COST))
+                Some((state.distance + self.get_transit_cost(origin)).min(MAX_COST))
             }
             _ => (origin == OriginIndex::LOCAL).then_some(0),
         };

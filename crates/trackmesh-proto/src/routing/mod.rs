@@ -80,8 +80,6 @@ pub struct Router {
     origins: OriginTable,
     /// The remote origins that have a next hop.
     reachable_origins: BTreeSet<OriginId>,
-    /// The paths that are full (R9).
-    penalties: BTreeSet<(OriginId, SessionId)>,
     hop_table: HopTable,
     cover: Cover,
     claim_index: ClaimIndex,
@@ -110,7 +108,6 @@ impl Router {
             neighbours: NeighbourTable::default(),
             origins: OriginTable::new(origin, config.id.clone()),
             reachable_origins: BTreeSet::new(),
-            penalties: BTreeSet::new(),
             hop_table: HopTable::default(),
             cover: Cover::new(),
             claim_index: ClaimIndex::default(),

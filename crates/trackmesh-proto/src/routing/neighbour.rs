@@ -29,6 +29,8 @@ pub enum Flag {
     Advertised = 32,
     /// The neighbour has sent a `SEQNO_REQUEST` that is not yet satisfied.
     AwaitsSeqno = 64,
+    /// The neighbour is to be asked for the seqno that makes its path feasible (R9).
+    FeasibilityRequestDue = 128,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -44,6 +44,8 @@ pub struct Origin {
     pub inbound_request_seqno: u32,
     /// The highest seqno that this relay has requested from `cheapest`.
     pub outbound_request_seqno: u32,
+    /// Whether this relay advertises a higher cost, because its paths lag (R9).
+    pub is_penalised: bool,
     pub upstream: UpstreamState,
     timer: Option<OriginTimer>,
     deadline: Timestamp,
@@ -67,6 +69,7 @@ impl Origin {
             ecmp_set: EcmpSet::new(),
             inbound_request_seqno: 0,
             outbound_request_seqno: 0,
+            is_penalised: false,
             upstream: UpstreamState::Unreachable,
             timer: None,
             deadline: Timestamp::MAX,

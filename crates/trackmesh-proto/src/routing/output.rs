@@ -143,8 +143,15 @@ impl Router {
     /// Encodes the due requests for which `neighbour` is still the target.
     fn encode_requests(&mut self, origin: OriginIndex, index: NeighbourIndex, body: &mut Vec<u8>) {
         let (state, neighbour) = (&self.origins[origin], &mut self.neighbours[index]);
-        if neighbour.replace_flag(origin, Flag::SeqnoRequestDue, false) && state.cheapest == Some(index) {
-            Entry::SeqnoRequest { origin: state.id, seqno: state.outbound_request_seqno }.encode(body);
+        let is_due =
+            neighbour.replace_flag(origin, Flag::SeqnoRequestDue, false) && state.cheapest == Some(index);
+        let needs_feasibility = neighbour.replace_flag(origin, Flag::FeasibilityRequestDue, false);
+        let feasible_seqno = neighbour
+            .get_path(origin)
+            .filter(|_| needs_feasibility)
+            .map(|path| state.compute_feasible_seqno(path.cost));
+        if let Some(seqno) = is_due.then_some(state.outbound_request_seqno).max(feasible_seqno) {
+            Entry::SeqnoRequest { origin: state.id, seqno }.encode(body);
             self.counters.increment(Counter::SeqnoRequestsSent);
         }
         if neighbour.replace_flag(origin, Flag::ClaimsRequestDue, false) && state.claims_source == Some(index)

@@ -1,51 +1,82 @@
-//! Other next hops for an origin whose paths are full (R9).
+//! Further loop-free next hops for an origin whose path lags (R9).
 
 use super::Router;
-use super::neighbour_table::NeighbourIndex;
-use super::origin::OriginIndex;
-use super::selection::PathChange;
-use crate::OriginId;
-use crate::SessionId;
-use crate::Timestamp;
+use super::neighbour::{Flag, Neighbour, ReceivedPath};
+use super::neighbour_table::Urgency;
+use super::origin::{Origin, OriginIndex};
+use crate::{OriginId, SessionId, Timestamp};
 
 /// Exceeds any useful difference of costs, and is far below the cost of a draining relay.
 const PENALTY: u64 = 1 << 16;
 
+impl Origin {
+    /// Returns whether `path` is feasible whether or not it is selected (R3).
+    pub(super) fn is_strictly_feasible(&self, path: ReceivedPath) -> bool {
+        path.seqno >= self.compute_feasible_seqno(path.cost)
+    }
+}
+
+/// Returns the path of a neighbour that is usable, unless a relay on it is draining.
+fn get_working_path(neighbour: &Neighbour, origin: OriginIndex) -> Option<ReceivedPath> {
+    neighbour.get_path(origin).filter(|path| neighbour.is_usable && path.cost < u32::MAX.into())
+}
+
 impl Router {
-    pub(super) fn get_penalty(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> u64 {
-        if self.penalties.contains(&(self.origins[origin].id, self.get_session(neighbour))) {
-            PENALTY
-        } else {
-            0
-        }
+    /// Returns what this relay adds to its distance when it advertises `origin`.
+    pub(super) fn get_transit_cost(&self, origin: OriginIndex) -> u64 {
+        u64::from(self.transit_cost) + PENALTY * u64::from(self.origins[origin].is_penalised)
     }
 
-    /// Raises, or restores, the distance of the path to `origin` through `session`.
-    pub fn set_penalty(&mut self, now: Timestamp, origin: OriginId, session: SessionId, is_penalised: bool) {
-        let has_changed = if is_penalised {
-            self.penalties.insert((origin, session))
-        } else {
-            self.penalties.remove(&(origin, session))
+    /// Raises or restores the cost that this relay advertises for `origin`. Returns whether that is a change.
+    ///
+    /// Neighbours then advertise their costlier paths (R4), and those that route through this relay look for others.
+    pub fn set_penalty(&mut self, now: Timestamp, origin: OriginId, is_penalised: bool) -> bool {
+        let Some(origin) = self.origins.find(origin).filter(|origin| {
+            *origin != OriginIndex::LOCAL && self.origins[*origin].is_penalised != is_penalised
+        }) else {
+            return false;
         };
-        if let Some((origin, neighbour)) =
-            self.origins.find(origin).zip(self.neighbours.find(session)).filter(|_| has_changed)
-        {
-            self.select_path(
-                now,
-                origin,
-                Some(PathChange { neighbour, is_worse: is_penalised, has_new_hops: false }),
-            );
-        }
+        self.origins[origin].is_penalised = is_penalised;
+        self.select_path(now, origin, None);
+        self.advertise_path(origin, Urgency::Immediate);
+        true
     }
 
-    /// Returns the distance to `origin` through `session`, if that path is feasible whether or not it is selected (R3).
-    pub fn get_loop_free_distance(&self, origin: OriginId, session: SessionId) -> Option<u64> {
-        let (origin, neighbour) =
-            (self.origins.find(origin)?, &self.neighbours[self.neighbours.find(session)?]);
-        let path = neighbour.get_path(origin).filter(|_| neighbour.is_usable)?;
-        // A draining relay's cost is above this.
-        let is_draining = path.cost >= u32::MAX.into();
-        (path.seqno >= self.origins[origin].compute_feasible_seqno(path.cost) && !is_draining)
-            .then(|| neighbour.compute_distance(path))
+    /// Asks each neighbour whose path to `origin` is infeasible for the seqno that makes it feasible.
+    pub fn request_feasible_paths(&mut self, origin: OriginId) {
+        let Some(origin) = self.origins.find(origin) else { return };
+        let state = &self.origins[origin];
+        self.neighbours.broadcast_output(
+            origin,
+            Flag::FeasibilityRequestDue,
+            Urgency::Immediate,
+            |_, neighbour| {
+                get_working_path(neighbour, origin).is_some_and(|path| !state.is_strictly_feasible(path))
+            },
+        );
+    }
+
+    /// Returns whether interest in `origin` may go to `session` although it is not the next hop.
+    pub fn is_loop_free(&self, origin: OriginId, session: SessionId) -> bool {
+        let indexes = self.origins.find(origin).zip(self.neighbours.find(session));
+        indexes.is_some_and(|(origin, index)| {
+            self.get_loop_free_distance(origin, &self.neighbours[index]).is_some()
+        })
+    }
+
+    /// Iterates over the sessions for which [`Self::is_loop_free`] holds, cheapest first.
+    pub fn iter_loop_free_sessions(&self, origin: OriginId) -> impl Iterator<Item = SessionId> {
+        let origin = self.origins.find(origin);
+        let mut paths = Vec::from_iter(self.neighbours.iter().filter_map(|(index, neighbour)| {
+            let distance = self.get_loop_free_distance(origin?, neighbour)?;
+            Some((distance, self.compute_tie_hash(origin?, index), neighbour.session))
+        }));
+        paths.sort_unstable();
+        paths.into_iter().map(|(.., session)| session)
+    }
+
+    fn get_loop_free_distance(&self, origin: OriginIndex, neighbour: &Neighbour) -> Option<u64> {
+        let path = get_working_path(neighbour, origin)?;
+        self.origins[origin].is_strictly_feasible(path).then(|| neighbour.compute_distance(path))
     }
 }

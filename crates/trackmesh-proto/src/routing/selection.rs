@@ -61,6 +61,7 @@ impl Router {
         // At equal distances, the first is the minimum.
         let cheapest = selected.into_iter().chain(best_infeasible).min_by_key(|candidate| candidate.distance);
 
+        let transit_cost = self.get_transit_cost(origin);
         let state = &mut self.origins[origin];
         state.ecmp_set = ecmp_set.iter().map(|candidate| candidate.neighbour).collect();
         let (previous_next_hop, previous_seqno) = (state.next_hop, state.seqno);
@@ -78,7 +79,7 @@ impl Router {
             if previous_next_hop.is_none() {
                 state.reachable_since = now;
             }
-            let (cost, previous_cost) = (distance + u64::from(self.transit_cost), state.feasible_cost);
+            let (cost, previous_cost) = (distance + transit_cost, state.feasible_cost);
             // A newer seqno makes backups that have the older one infeasible, so it is adopted on demand.
             let needs_seqno = state.inbound_request_seqno > state.seqno || cost > state.feasible_cost;
             if path.seqno > state.seqno && needs_seqno {
@@ -190,14 +191,8 @@ impl Router {
         let (state, neighbour) = (&self.origins[origin], &self.neighbours[index]);
         let path = neighbour.get_path(origin).filter(|_| neighbour.is_usable)?;
         // Only a change of next hop can close a loop, so the current one is feasible at any cost.
-        let is_feasible =
-            state.next_hop == Some(index) || path.seqno >= state.compute_feasible_seqno(path.cost);
-        Some(Candidate {
-            neighbour: index,
-            path,
-            distance: neighbour.compute_distance(path) + self.get_penalty(origin, index),
-            is_feasible,
-        })
+        let is_feasible = state.next_hop == Some(index) || state.is_strictly_feasible(path);
+        Some(Candidate { neighbour: index, path, distance: neighbour.compute_distance(path), is_feasible })
     }
 
     /// Asks the cheapest neighbour for the seqno that makes its path feasible and satisfies requests.

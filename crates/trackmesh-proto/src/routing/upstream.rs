@@ -66,8 +66,7 @@ impl Router {
             {
                 // Costs fall strictly along working upstreams, so keeping one forms no lasting loop.
                 let path = self.neighbours[current].get_path(origin);
-                let is_working = path.is_some_and(|path| path.cost < state.distance)
-                    && self.get_penalty(origin, current) == 0;
+                let is_working = path.is_some_and(|path| path.cost < state.distance);
                 if is_working && state.get_timer() != Some(OriginTimer::Settle) {
                     let batch = self.compute_tie_hash(origin, next_hop) % REBALANCE_BATCH_COUNT;
                     let start = self.compute_stable_time(origin, next_hop).max(now + SETTLE_DELAY);

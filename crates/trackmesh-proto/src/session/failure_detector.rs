@@ -83,10 +83,16 @@ impl FailureDetector {
         Ok(())
     }
 
+    /// Returns the time for which the next `ACK` is overdue.
+    #[inline]
+    pub fn get_ack_delay(&self, now: Timestamp, heartbeat_interval: Duration) -> Duration {
+        now.duration_since(self.last_ack_at + heartbeat_interval)
+    }
+
     /// Returns `last_progress_at`, advanced by the time for which the next `ACK` is overdue. On a
     /// slow link an `ACK` waits behind records, which says nothing about the peer's reading.
     fn get_send_progress(&self, now: Timestamp, heartbeat_interval: Duration) -> Timestamp {
-        let overdue = now.duration_since(self.last_ack_at + heartbeat_interval);
+        let overdue = self.get_ack_delay(now, heartbeat_interval);
         now.min(self.last_progress_at + overdue.min(MAX_ACK_DELAY))
     }
 

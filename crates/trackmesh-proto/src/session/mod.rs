@@ -3,14 +3,16 @@
 mod backlog;
 mod failure_detector;
 mod link_delay;
+mod send_window;
 mod table;
 
 use self::backlog::Backlog;
 pub(crate) use self::failure_detector::FailureDetector;
+use self::link_delay::LinkDelay;
+use self::send_window::{Progress, SendWindow};
 pub(crate) use self::table::SessionTable;
 use crate::Timers;
-use crate::session::link_delay::LinkDelay;
-use crate::wire::Hello;
+use crate::wire::{Chunk, Hello};
 use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp};
 use std::time::Duration;
 
@@ -41,6 +43,7 @@ pub(crate) struct Session {
     pub last_output_at: Timestamp,
     pub detector: FailureDetector,
     pub link_delay: LinkDelay,
+    pub send_window: SendWindow,
     pub is_usable: bool,
     /// Whether a client keeps it only in case its other sessions fail (L5).
     pub is_standby: bool,
@@ -67,6 +70,7 @@ impl Session {
             last_output_at: now,
             detector: FailureDetector::new(now),
             link_delay: LinkDelay::default(),
+            send_window: SendWindow::default(),
             is_usable: true,
             is_standby: false,
             is_ack_due: false,
@@ -83,6 +87,23 @@ impl Session {
     pub fn get_heartbeat_interval(&self, timers: &Timers) -> Duration {
         let peer_interval = self.peer.as_ref().and_then(|peer| peer.heartbeat_interval).unwrap_or_default();
         peer_interval.min(MAX_PEER_HEARTBEAT_INTERVAL).max(timers.heartbeat_interval)
+    }
+
+    #[inline]
+    pub fn get_progress(&self, now: Timestamp) -> Progress {
+        Progress {
+            time: now,
+            sent_bytes: self.detector.count_sent_bytes(),
+            acknowledged_bytes: self.detector.count_acknowledged_bytes(),
+        }
+    }
+
+    /// Returns by how much the next `ACK` is late, in [`Chunk::DELAY_UNIT`]. The bytes before it have waited that much
+    /// longer than the last `CLOCK` (L6).
+    #[inline]
+    pub fn get_ack_delay(&self, now: Timestamp, timers: &Timers) -> u8 {
+        let delay = self.detector.get_ack_delay(now, self.get_heartbeat_interval(timers));
+        if delay.is_zero() || self.peer.is_none() { 0 } else { Chunk::encode_delay(delay) }
     }
 
     /// Returns whether it is established and usable.

@@ -66,7 +66,7 @@ impl TrackStore {
     pub fn expire_records(&mut self, context: &mut Context, readers: &impl Readers, id: TrackId) {
         self.approach_lowered_limit(context, readers);
         self.update_tier(id);
-        self.tracks[id.index()].rate_class = (2.0 * self[id].log.estimate_rate(context.now).log2()) as u8;
+        self.measure_rate(context.now, id);
         let retention = context.timers.retention;
         if self.evict_segments(context, readers, id, retention, Protection::OpenAndCurrentGroups) > 0 {
             self.tracks[id.index()].eviction.get_or_insert(Eviction::Retention);

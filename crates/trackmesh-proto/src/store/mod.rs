@@ -6,6 +6,7 @@ mod evict;
 mod expire;
 mod gaps;
 mod index;
+mod rates;
 mod side_tables;
 mod track;
 

@@ -3,6 +3,7 @@
 use crate::GapReason;
 use crate::Scope;
 use crate::Source;
+use crate::rate::{Rate, RateSource};
 use crate::scope::Share;
 use crate::wire::Announce;
 use crate::wire::GapRange;
@@ -71,8 +72,11 @@ pub(crate) struct Track {
     /// That of the latest live chunk.
     pub queue_delay: u8,
     pub share: Share,
-    /// Grows with the logarithm of the recent bit rate. The sweep updates it.
-    pub rate_class: u8,
+    /// That at which it is published (R9).
+    pub rate: Rate,
+    pub rate_source: RateSource,
+    /// Whether a reported rate has changed since the last record.
+    pub has_new_rate: bool,
     /// Why records have left the cache, if any have.
     pub eviction: Option<Eviction>,
     /// Set while the store has another track with this path.
@@ -89,6 +93,11 @@ pub(crate) struct Track {
 }
 
 impl Track {
+    #[inline]
+    pub fn is_rate_reported(&self) -> bool {
+        self.rate_source != RateSource::Arrivals
+    }
+
     pub(super) fn new(
         now: Timestamp,
         path: Path,
@@ -100,7 +109,9 @@ impl Track {
             Default::default();
         Self {
             share: Share::from_path(&path),
-            rate_class: 0,
+            rate: Rate::default(),
+            rate_source: RateSource::Arrivals,
+            has_new_rate: false,
             path,
             epoch: announce.epoch,
             alias,

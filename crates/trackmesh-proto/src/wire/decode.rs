@@ -2,6 +2,7 @@
 
 use super::RouteState;
 use crate::PrefixGapReason;
+use crate::Rate;
 use crate::wire::Chunk;
 use crate::wire::FIRST_OPTIONAL_TYPE;
 use crate::wire::Parameters;
@@ -74,6 +75,10 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Confirm => Message::Session(SessionMessage::Confirm {
             flush_id: reader.read_varint()?,
             is_complete: reader.read_bool("is_complete")?,
+        }),
+        MessageType::Rate => Message::Session(SessionMessage::Rate {
+            alias: Alias(reader.read_varint()?),
+            rate: Rate(reader.read_varint()?.min(Rate::MAX.0.into()) as u16),
         }),
         MessageType::Clock => Message::Session(SessionMessage::Clock {
             time_ms: reader.read_varint()?,

@@ -96,6 +96,11 @@ impl SessionMessage<'_> {
                 body.write_text(path.as_str());
                 MessageType::Refuse
             }
+            Self::Rate { alias, rate } => {
+                body.write_varint(alias.0);
+                body.write_varint(rate.0.into());
+                MessageType::Rate
+            }
             Self::Clock { time_ms, delay } => {
                 body.write_varint(*time_ms);
                 body.push(*delay);

@@ -1,6 +1,7 @@
 //! The messages of a session.
 
 use crate::PrefixGapReason;
+use crate::Rate;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -49,6 +50,7 @@ pub(super) enum MessageType {
     PrefixGap = 0x46,
     Absence = 0x47,
     Clock = 0x48,
+    Rate = 0x49,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -98,6 +100,11 @@ pub enum SessionMessage<'a> {
         path: Path,
     },
     Query(Box<Query>),
+    /// The rate at which the track of an active route is published (R9). Only between relays.
+    Rate {
+        alias: Alias,
+        rate: Rate,
+    },
     /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
     Clock {
         time_ms: u64,

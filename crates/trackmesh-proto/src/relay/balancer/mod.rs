@@ -1,207 +1,270 @@
 //! Moving interest away from paths that lag, and back (R9, `journal/load-aware-routing.md`).
 
+mod capacities;
+mod load;
 mod sample;
 
-pub(super) use self::sample::Samples;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
-use self::sample::{CHECK_INTERVAL, Move, SAMPLE_DURATION};
-use crate::OriginId;
-use crate::SessionId;
-use crate::Timestamp;
+use self::capacities::Capacities;
+use self::load::Load;
+pub(super) use self::sample::Samples;
 use crate::budget::Work;
 use crate::node::Node;
 use crate::relay::role::Relay;
-use crate::session::Session;
+use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use std::collections::BTreeMap;
-use std::time::Duration;
+use crate::{InterestClass, OriginId, SessionId, Timestamp};
 
 /// A return that fails costs two moves, so at steady load an interest moves at most once a minute.
 const RETURN_DELAY: Duration = Duration::from_secs(120);
 /// The shares of a split origin return one at a time, so that a full path lags before all have.
 const RETURN_STEP: Duration = Duration::from_secs(2);
-/// How long a first measurement of a session's capacity counts. Each further one doubles that.
-const MIN_CAPACITY_LIFETIME: Duration = Duration::from_secs(4);
-/// Each penalty is flooded, so one sample causes few.
-const MAX_PENALTIES_PER_SAMPLE: usize = 4;
+/// How often an overloaded session looks for paths that have become feasible.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Seqno requests and penalties reach other relays, so one sample causes them for few origins.
+const MAX_SEARCHED_ORIGINS: usize = 16;
+/// A keyframe on a link that is not full waits for less.
+const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
+/// The part of a full path's capacity that stays in use. The rest drains its queue.
+const TARGET_UTILISATION: f64 = 0.85;
+/// After a move, the lag of the rest is examined in this period. By its start, a target that is full has lagged.
+const REVIEW_PERIOD: Range<Duration> = Duration::from_millis(900)..Duration::from_secs(4);
+/// From this lag in that period, or at any time from the second, a path that is not full is left for an idle one.
+const MAX_REVIEWED_LAG: Duration = Duration::from_millis(400);
+const MAX_DRAINING_LAG: Duration = Duration::from_millis(2500);
+/// A penalty moves all the interest of the relays downstream, so they first get this long to move a part.
+const PENALTY_DELAY: Duration = Duration::from_secs(1);
+const MIN_PENALTY_LAG: Duration = Duration::from_millis(600);
+/// Relays that take only shares are already dividing the load, so they get until this lag.
+const MIN_SPLIT_PENALTY_LAG: Duration = Duration::from_secs(4);
 
 #[derive(Debug)]
 pub(super) struct Balancer {
-    detours: BTreeMap<OriginId, Detour>,
-    capacities: BTreeMap<SessionId, Capacity>,
-    /// For the sessions in `capacities`: a recent time, and the bytes read by then.
-    byte_counts: BTreeMap<SessionId, (Timestamp, u64)>,
+    /// When each origin with a secondary upstream or a penalty takes its next step back to the cheapest path.
+    return_times: BTreeMap<OriginId, Timestamp>,
+    overloads: BTreeMap<SessionId, Overload>,
+    capacities: Capacities,
+    /// When interest last left each session.
+    move_times: BTreeMap<SessionId, Timestamp>,
     rng: fastrand::Rng,
 }
 
-/// How the interest in one origin departs from the cheapest path.
-#[derive(Debug, Default)]
-struct Detour {
-    penalised_sessions: Vec<SessionId>,
-    return_at: Timestamp,
+/// The load of a session that is full.
+#[derive(Debug)]
+struct Overload {
+    load: Load,
+    sample_count: u32,
+    /// When a further sample confirmed it, with enough lag to act on.
+    confirmed_at: Option<Timestamp>,
 }
 
-/// The throughput of a session when it last lagged.
-#[derive(Debug)]
-struct Capacity {
-    rate: f64,
-    measured_at: Timestamp,
-    lifetime: Duration,
+/// The neighbours to which interest may move.
+#[derive(Clone, Copy, PartialEq)]
+enum Targets {
+    Any,
+    /// `utilisation` replaces [`TARGET_UTILISATION`].
+    Idle {
+        utilisation: f64,
+    },
 }
 
 impl Balancer {
     pub fn new(seed: u64) -> Self {
-        let (detours, capacities, byte_counts) = Default::default();
-        Self { detours, capacities, byte_counts, rng: fastrand::Rng::with_seed(seed) }
+        let (return_times, overloads, capacities, move_times) = Default::default();
+        Self { return_times, overloads, capacities, move_times, rng: fastrand::Rng::with_seed(seed) }
     }
 
     pub fn count_detours(&self) -> usize {
-        self.detours.len()
+        self.return_times.len()
     }
 
-    fn start_detour(&mut self, now: Timestamp, origin: OriginId) -> &mut Detour {
-        let detour = self.detours.entry(origin).or_default();
-        detour.return_at = now + RETURN_DELAY.mul_f64(1.0 + self.rng.f64() / 4.0);
-        detour
+    fn is_reviewed(&self, now: Timestamp, session: SessionId) -> bool {
+        self.move_times.get(&session).is_some_and(|time| now < *time + REVIEW_PERIOD.end)
     }
 
-    fn record_capacity(&mut self, now: Timestamp, session: &Session, rate: f64) {
-        let lifetime = match self.capacities.get(&session.id) {
-            Some(old) if now < old.measured_at + old.lifetime => old.lifetime,
-            Some(old) if now < old.measured_at + 2 * RETURN_DELAY => (2 * old.lifetime).min(RETURN_DELAY),
-            _ => MIN_CAPACITY_LIFETIME,
-        };
-        self.capacities.insert(session.id, Capacity { rate, measured_at: now, lifetime });
-        self.byte_counts.insert(session.id, (now, session.bytes_read));
-    }
-
-    /// Returns the bytes per second that a session which does not lag can still take.
-    fn get_spare_rate(&self, now: Timestamp, session: &Session) -> f64 {
-        match (self.capacities.get(&session.id), self.byte_counts.get(&session.id)) {
-            (Some(capacity), Some((time, byte_count))) if now < capacity.measured_at + capacity.lifetime => {
-                let duration = now.duration_since(*time).as_secs_f64();
-                if now < *time + CHECK_INTERVAL {
-                    0.0
-                } else {
-                    capacity.rate - (session.bytes_read - byte_count) as f64 / duration
-                }
-            }
-            _ => f64::INFINITY,
-        }
+    fn postpone_return(&mut self, now: Timestamp, origin: OriginId) {
+        self.return_times.insert(origin, now + RETURN_DELAY.mul_f64(1.0 + self.rng.f64() / 4.0));
     }
 }
 
 impl Relay {
     pub fn forget_session_load(&mut self, session: SessionId) {
-        self.forwarder.get_samples_mut().0.remove(&session.into());
-        self.balancer.capacities.remove(&session);
-        self.balancer.byte_counts.remove(&session);
+        self.forwarder.get_samples_mut().remove(session.into());
+        self.balancer.overloads.remove(&session);
+        self.balancer.capacities.remove(session);
+        self.balancer.move_times.remove(&session);
     }
 
     /// Handles [`Timer::Balance`].
     pub fn balance_load(&mut self, node: &mut Node) {
-        let (now, samples) = (node.now(), &mut self.forwarder.get_samples_mut().0);
-        samples.retain(|_, sample| now < sample.lagged_at + SAMPLE_DURATION);
-        if samples.values().any(|sample| now < sample.started_at + CHECK_INTERVAL / 2) {
-            for (session, entry) in
-                self.balancer.byte_counts.iter_mut().filter(|(_, entry)| now >= entry.0 + SAMPLE_DURATION)
-            {
-                *entry = (now, node.sessions[Slot::from(*session)].bytes_read);
-            }
+        let now = node.now();
+        let due_samples = self.forwarder.get_samples_mut().iter_deadlines().filter(|entry| entry.0 <= now);
+        Vec::from_iter(due_samples).into_iter().for_each(|(_, slot)| self.finish_sample(node, slot));
+        for session in Vec::from_iter(self.balancer.overloads.keys().copied()) {
+            self.relieve_session(node, session);
         }
-        let lagging_slots = Vec::from_iter(samples.keys().copied());
-        for (slot, sample) in
-            Vec::from_iter(samples.extract_if(.., |_, sample| now >= sample.started_at + SAMPLE_DURATION))
-        {
-            let moves = sample.plan_moves(now, &mut self.balancer.rng);
-            if !moves.is_empty() {
-                self.balancer.record_capacity(now, &node.sessions[slot], sample.get_rate(now));
-                self.apply_moves(node, node.sessions[slot].id, moves, &lagging_slots);
-            }
+        for (origin, _) in Vec::from_iter(self.balancer.return_times.extract_if(.., |_, time| *time <= now)) {
+            self.return_interest(node, origin);
         }
-        let due = self.balancer.detours.iter().filter(|(_, detour)| detour.return_at <= now);
-        Vec::from_iter(due.map(|(origin, _)| *origin))
-            .into_iter()
-            .for_each(|origin| self.return_interest(node, origin));
-        let next_check = (!self.forwarder.get_samples_mut().0.is_empty()).then_some(now + CHECK_INTERVAL);
-        let deadline = self.balancer.detours.values().map(|detour| detour.return_at).chain(next_check).min();
+        let retry_time = (!self.balancer.overloads.is_empty()).then_some(now + RETRY_INTERVAL);
+        let deadlines = self.balancer.return_times.values().copied().chain(retry_time);
+        let deadline =
+            deadlines.chain(self.forwarder.get_samples_mut().iter_deadlines().map(|entry| entry.0)).min();
         node.context.timer_table.set(Timer::Balance, deadline.unwrap_or(Timestamp::MAX));
         self.apply_routing_events(node);
     }
 
-    fn apply_moves(&mut self, node: &mut Node, source: SessionId, moves: Vec<Move>, lagging_slots: &[Slot]) {
-        let (now, mut penalty_count) = (node.now(), 0);
-        let get_spare_rate = |session: &Session| {
-            if lagging_slots.contains(&session.id.into()) {
-                0.0
-            } else {
-                self.balancer.get_spare_rate(now, session)
-            }
-        };
-        let mut spare_rates = Vec::from_iter(
-            self.iter_neighbours(node)
-                .filter(|session| session.is_usable)
-                .map(|session| (session.id, get_spare_rate(session))),
+    fn finish_sample(&mut self, node: &mut Node, slot: Slot) {
+        let (now, session) = (node.now(), node.sessions[slot].id);
+        let link_delay = self.forwarder.get_supply().fan_in[slot].get_link_delay();
+        let (measurement, previous) = (
+            self.forwarder.get_samples_mut().finish_sample(now, slot, link_delay),
+            self.balancer.overloads.remove(&session),
         );
-        for Move { origin, shares, rate } in moves {
-            node.context.budget.spend(Work::Read, spare_rates.len());
-            let get_distance = |index: usize| {
-                Some((self.router.get_loop_free_distance(origin, spare_rates[index].0)?, index))
-            };
-            let candidates = Vec::from_iter((0..spare_rates.len()).filter_map(get_distance));
-            let targets = candidates.iter().filter(|(_, index)| spare_rates[*index].1 > rate);
-            if let Some(&(_, index)) =
-                targets.min_by_key(|(distance, _)| (*distance, self.balancer.rng.u32(..)))
-            {
-                spare_rates[index].1 -= rate;
-                if self.forwarder.move_shares(
-                    &mut node.context,
-                    &self.router,
-                    origin,
-                    &shares,
-                    source,
-                    spare_rates[index].0,
-                ) {
-                    node.context.statistics.increment(Counter::LoadMoves);
-                    self.balancer.start_detour(now, origin);
+        // With one neighbour there is no other path, and a failed session is replaced anyway.
+        let Some(mut measurement) =
+            measurement.filter(|_| self.neighbours.len() > 1 && node.sessions[slot].is_usable)
+        else {
+            return;
+        };
+        if self.balancer.is_reviewed(now, session) {
+            // A bottleneck upstream still spends capacity on the tracks that have left.
+            measurement.capacity = measurement.capacity.max(self.balancer.capacities.get_capacity(session));
+        }
+        let load = Load::measure(&mut node.context, self.forwarder.get_supply(), slot, &measurement);
+        if std::env::var_os("LOADLOG").is_some() {
+            println!(
+                "LOAD {:?} {} from {} cap {} spare {} lag {:?}",
+                now,
+                self.config.id,
+                node.sessions[slot].get_peer().name,
+                measurement.capacity,
+                load.get_spare_rate(),
+                load.lag
+            );
+        }
+        self.balancer.capacities.record_measurement(now, session, measurement);
+        if !load.is_full() {
+            return self.shorten_queue(node, session, load);
+        }
+        // A burst or a stall can make one sample look full, and so can two while an upstream catches up.
+        let is_confirmed = load.lag >= MIN_OVERLOAD_LAG
+            && previous.as_ref().is_some_and(|previous| {
+                previous.sample_count > 1 || load.capacity <= previous.load.capacity * 9 / 8
+            });
+        let (sample_count, confirmed_at) =
+            previous.map_or((1, None), |previous| (previous.sample_count + 1, previous.confirmed_at));
+        let confirmed_at = confirmed_at.or(is_confirmed.then_some(now));
+        self.balancer.overloads.insert(session, Overload { load, sample_count, confirmed_at });
+    }
+
+    /// Moves interest from a session whose queue drains slowly to neighbours that have not lagged.
+    fn shorten_queue(&mut self, node: &mut Node, source: SessionId, mut load: Load) {
+        let (now, balancer) = (node.now(), &self.balancer);
+        let is_settled = balancer.overloads.is_empty()
+            && balancer.move_times.values().all(|time| now >= *time + REVIEW_PERIOD.start);
+        if is_settled
+            && load.lag >= if balancer.is_reviewed(now, source) { MAX_REVIEWED_LAG } else { MAX_DRAINING_LAG }
+        {
+            let utilisation = (1.0 - load.lag.as_secs_f64()).max(0.0);
+            self.move_load(node, source, &mut load, Targets::Idle { utilisation });
+        }
+    }
+
+    fn relieve_session(&mut self, node: &mut Node, session: SessionId) {
+        let Some(mut overload) = self.balancer.overloads.remove(&session) else { return };
+        if let Some(confirmed_at) = overload.confirmed_at {
+            self.move_load(node, session, &mut overload.load, Targets::Any);
+            if !overload.load.is_full() {
+                return;
+            }
+            self.search_paths(node, &overload.load, confirmed_at);
+        }
+        self.balancer.overloads.insert(session, overload);
+    }
+
+    /// Moves the excess of `load` from `source` to loop-free neighbours that have room.
+    fn move_load(&mut self, node: &mut Node, source: SessionId, load: &mut Load, targets: Targets) {
+        let (context, mut sessions_by_origin) = (&mut node.context, BTreeMap::new());
+        let utilisation =
+            if let Targets::Idle { utilisation } = targets { utilisation } else { TARGET_UTILISATION };
+        let moves = load.plan_moves(utilisation, |request| {
+            let sessions =
+                sessions_by_origin.entry(request.origin).or_insert_with(|| {
+                    context.budget.spend(Work::Read, self.neighbours.len());
+                    let samples = &*self.forwarder.get_samples_mut();
+                    let is_idle = |session| {
+                        self.balancer.capacities.is_idle(context.now, session)
+                            && !samples.is_lagging(session.into())
+                    };
+                    let sessions = self.router.iter_loop_free_sessions(request.origin);
+                    Vec::from_iter(sessions.filter(|session| {
+                        *session != source && (targets == Targets::Any || is_idle(*session))
+                    }))
+                });
+            self.balancer.capacities.reserve_rate(context, self.forwarder.get_supply(), sessions, request)
+        });
+        for ((origin, target), shares) in moves {
+            if self.forwarder.move_shares(context, &self.router, origin, &shares, source, target) {
+                if std::env::var_os("LOADLOG").is_some() {
+                    println!(
+                        "LOAD {:?} {} moves {} shares to {} spare {}",
+                        context.now,
+                        self.config.id,
+                        shares.len(),
+                        node.sessions[crate::slot::Slot::from(target)].get_peer().name,
+                        load.get_spare_rate()
+                    );
                 }
-            } else if candidates.len() < spare_rates.len()
-                && spare_rates.len() > 1
-                && penalty_count < MAX_PENALTIES_PER_SAMPLE
-            {
-                // Another neighbour may have a path that it does not offer, or that is not yet feasible.
-                let sessions = candidates.iter().map(|(_, index)| spare_rates[*index].0).chain([source]);
-                for session in sessions {
-                    if self
-                        .balancer
-                        .detours
-                        .get(&origin)
-                        .is_none_or(|detour| !detour.penalised_sessions.contains(&session))
-                    {
-                        self.balancer.start_detour(now, origin).penalised_sessions.push(session);
-                        self.router.set_penalty(now, origin, session, true);
-                        node.context.statistics.increment(Counter::LoadPenalties);
-                        penalty_count += 1;
-                    }
-                }
+                context.statistics.increment(Counter::LoadMoves);
+                self.balancer.postpone_return(context.now, origin);
+                self.balancer.move_times.insert(source, context.now);
             }
         }
     }
 
-    /// Takes one step back toward the cheapest path. Penalties go last, because they make the other paths feasible.
+    /// Makes more paths to the largest origins of `overload` feasible.
+    fn search_paths(&mut self, node: &mut Node, load: &Load, confirmed_at: Timestamp) {
+        for origin in load.list_origins().into_iter().take(MAX_SEARCHED_ORIGINS) {
+            self.router.request_feasible_paths(origin);
+            let get_min_lag =
+                |class: InterestClass| class.get_share().map_or(MIN_PENALTY_LAG, |_| MIN_SPLIT_PENALTY_LAG);
+            let is_due =
+                self.forwarder.iter_served_classes(origin).map(get_min_lag).min().is_none_or(|min_lag| {
+                    // The rates are inexact, so a lag that keeps growing outweighs a little spare capacity.
+                    let max_spare_ratio = 0.02 * load.lag.saturating_sub(min_lag).as_secs_f64();
+                    node.now() >= confirmed_at + PENALTY_DELAY
+                        && load.lag >= min_lag
+                        && load.get_spare_ratio() < max_spare_ratio
+                });
+            if is_due && self.router.set_penalty(node.now(), origin, true) {
+                if std::env::var_os("LOADLOG").is_some() {
+                    println!("LOAD {:?} {} penalty", node.now(), self.config.id);
+                }
+                node.context.statistics.increment(Counter::LoadPenalties);
+            }
+            if is_due {
+                self.balancer.postpone_return(node.now(), origin);
+            }
+        }
+    }
+
+    /// Takes one step back toward the cheapest path. The penalty goes last, because it makes the other paths feasible.
     fn return_interest(&mut self, node: &mut Node, origin: OriginId) {
-        let mut detour = self.balancer.detours.remove(&origin).expect("the caller found it");
-        node.context.statistics.increment(Counter::LoadReturns);
-        if self.forwarder.return_share(&mut node.context, &self.router, origin) {
-            detour.return_at = node.now() + RETURN_STEP;
-            self.balancer.detours.insert(origin, detour);
+        let is_lagging = matches!(self.router.get_upstream(origin), Upstream::Session(session) if self.forwarder.get_samples_mut().is_lagging(session.into()));
+        node.context.statistics.add(Counter::LoadReturns, (!is_lagging).into());
+        if is_lagging || self.forwarder.return_share(&mut node.context, &self.router, origin) {
+            self.balancer.return_times.insert(origin, node.now() + RETURN_STEP);
         } else {
-            detour
-                .penalised_sessions
-                .into_iter()
-                .for_each(|session| self.router.set_penalty(node.now(), origin, session, false));
+            if std::env::var_os("LOADLOG").is_some() {
+                println!("LOAD {:?} {} returned", node.now(), self.config.id);
+            }
+            self.router.set_penalty(node.now(), origin, false);
         }
     }
 }

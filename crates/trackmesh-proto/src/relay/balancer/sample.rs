@@ -1,64 +1,62 @@
-//! The traffic of an upstream session while it lags, and which of it must move (R9).
+//! Measuring the throughput of an upstream session for as long as it lags (R9).
 
-use crate::OriginId;
-use crate::Timestamp;
-use crate::context::Context;
-use crate::requester::InboundTrack;
-use crate::scope::Share;
-use crate::slot::Slot;
-use crate::store::Track;
-use crate::timer::Timer;
-use crate::wire::Chunk;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A chunk with this lag, in [`Chunk::DELAY_UNIT`], starts a sample and keeps it going.
+use crate::context::Context;
+use crate::requester::InboundTrack;
+use crate::slot::Slot;
+use crate::timer::Timer;
+use crate::wire::Chunk;
+use crate::{OriginId, Timestamp};
+
+/// A chunk with this lag, in [`Chunk::DELAY_UNIT`], starts a sample.
 const MIN_SAMPLED_LAG: u8 = 2;
-/// A keyframe on a link that is not full waits for less.
-const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(400);
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-pub(super) const SAMPLE_DURATION: Duration = Duration::from_millis(750);
-/// The part of a full path's throughput that stays on it. The rest drains its queue.
-const TARGET_UTILISATION: f64 = 0.85;
+const SAMPLE_DURATION: Duration = Duration::from_millis(500);
 
-/// It has an entry only for the sessions that lag, so other chunks cost one comparison.
+/// It has an entry only for the sessions that lag, so other chunks cost two comparisons.
 #[derive(Debug, Default)]
-pub(in crate::relay) struct Samples(pub(super) BTreeMap<Slot, Sample>);
+pub(in crate::relay) struct Samples(BTreeMap<Slot, Sample>);
 
-#[derive(Debug)]
-pub(super) struct Sample {
-    pub started_at: Timestamp,
-    pub lagged_at: Timestamp,
-    shares: BTreeMap<(OriginId, Share), ShareSample>,
+#[derive(Debug, Default)]
+struct Sample {
+    started_at: Timestamp,
+    deadline: Timestamp,
+    origins: BTreeMap<OriginId, Traffic>,
+    /// Those of the preceding samples.
+    throughputs: [i64; 2],
 }
 
-#[derive(Debug)]
-struct ShareSample {
+#[derive(Debug, Default)]
+struct Traffic {
     byte_count: u64,
-    first_lag: u8,
-    last_lag: u8,
+    last_chunk_at: Timestamp,
+    /// The highest in the second half of the sample, or else that of the last chunk.
+    lag: u8,
 }
 
-/// Some shares of one origin, and the bytes per second that they need.
+/// The origins that lag on one session. Others may not cross the bottleneck, so they do not count.
 #[derive(Debug)]
-pub(super) struct Move {
-    pub origin: OriginId,
-    pub shares: Vec<Share>,
-    pub rate: f64,
+pub(super) struct Measurement {
+    pub origins: BTreeSet<OriginId>,
+    /// The highest throughput of the last three samples, in bytes per second.
+    pub capacity: i64,
+    pub lag: Duration,
 }
 
 impl Samples {
-    /// Counts a chunk of a track whose `queue_delay` is current.
+    /// Counts a chunk of `byte_count` that has `lag`.
     #[inline]
     pub fn add_chunk(
         &mut self,
         context: &mut Context,
         slot: Slot,
-        (track, inbound): (&Track, &InboundTrack),
+        inbound: &InboundTrack,
+        lag: u8,
         byte_count: usize,
     ) {
-        if track.queue_delay >= MIN_SAMPLED_LAG || self.0.contains_key(&slot) {
-            self.add_sampled_chunk(context, slot, (track, inbound), byte_count);
+        if lag >= MIN_SAMPLED_LAG || self.is_lagging(slot) {
+            self.add_sampled_chunk(context, slot, inbound, lag, byte_count);
         }
     }
 
@@ -66,90 +64,70 @@ impl Samples {
         &mut self,
         context: &mut Context,
         slot: Slot,
-        (track, inbound): (&Track, &InboundTrack),
+        inbound: &InboundTrack,
+        lag: u8,
         byte_count: usize,
     ) {
         let Some(origin) = inbound.routes.iter_active().find_map(|(scope, _)| scope.get_origin()) else {
             return;
         };
-        let (now, lag) = (context.now, track.queue_delay);
         let sample = self.0.entry(slot).or_insert_with(|| {
-            context.schedule_work(Timer::Balance);
-            Sample { started_at: now, lagged_at: now, shares: BTreeMap::new() }
+            let deadline = context.now + SAMPLE_DURATION;
+            context.timer_table.set_if_earlier(Timer::Balance, deadline);
+            Sample { started_at: context.now, deadline, ..Sample::default() }
         });
-        let share = sample.shares.entry((origin, track.share)).or_insert(ShareSample {
-            byte_count: 0,
-            first_lag: lag,
-            last_lag: lag,
-        });
-        (share.byte_count, share.last_lag) = (share.byte_count + byte_count as u64, lag);
-        if lag >= MIN_SAMPLED_LAG {
-            sample.lagged_at = now;
+        let traffic = sample.origins.entry(origin).or_default();
+        // The chunk that starts a sample was transmitted before it.
+        if context.now > sample.started_at {
+            traffic.byte_count += byte_count as u64;
         }
-    }
-}
-
-impl ShareSample {
-    /// Returns the lag that it gains per second.
-    fn get_growth(&self, duration: Duration) -> f64 {
-        (f64::from(self.last_lag) - f64::from(self.first_lag)) * Chunk::DELAY_UNIT.div_duration_f64(duration)
-    }
-}
-
-impl Sample {
-    /// Returns the session's throughput in bytes per second.
-    pub fn get_rate(&self, now: Timestamp) -> f64 {
-        self.shares.values().map(|share| share.byte_count).sum::<u64>() as f64
-            / now.duration_since(self.started_at).as_secs_f64()
+        let is_second_half = traffic.last_chunk_at + SAMPLE_DURATION / 2 >= sample.deadline;
+        (traffic.last_chunk_at, traffic.lag) =
+            (context.now, if is_second_half { lag.max(traffic.lag) } else { lag });
     }
 
-    /// Returns what must leave the session, which is nothing if its lag is small or is draining.
-    pub fn plan_moves(&self, now: Timestamp, rng: &mut fastrand::Rng) -> Vec<Move> {
-        let duration = now.duration_since(self.started_at);
-        let is_overloaded = |share: &ShareSample| {
-            Chunk::decode_delay(share.last_lag) >= MIN_OVERLOAD_LAG && share.get_growth(duration) > -0.05
+    #[inline]
+    pub(super) fn is_lagging(&self, slot: Slot) -> bool {
+        self.0.contains_key(&slot)
+    }
+
+    pub(super) fn remove(&mut self, slot: Slot) {
+        self.0.remove(&slot);
+    }
+
+    pub(super) fn iter_deadlines(&self) -> impl Iterator<Item = (Timestamp, Slot)> {
+        self.0.iter().map(|(slot, sample)| (sample.deadline, *slot))
+    }
+
+    /// Ends the sample of a session whose own link has `link_delay`. If it still lags, starts the next one.
+    pub(super) fn finish_sample(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        link_delay: u8,
+    ) -> Option<Measurement> {
+        let mut sample = self.0.remove(&slot)?;
+        sample.origins.retain(|_, traffic| {
+            // Silence that lasts longer than the lag shows an empty queue.
+            let is_idle = now > traffic.last_chunk_at + Chunk::decode_delay(traffic.lag);
+            traffic.lag = if is_idle { link_delay } else { link_delay.max(traffic.lag) };
+            traffic.lag >= MIN_SAMPLED_LAG
+        });
+        let lag = sample.origins.values().map(|traffic| traffic.lag).max()?;
+        let byte_count =
+            sample.origins.values_mut().map(|traffic| std::mem::take(&mut traffic.byte_count)).sum::<u64>();
+        let throughput = (byte_count as f64 / now.duration_since(sample.started_at).as_secs_f64()) as i64;
+        let measurement = Measurement {
+            origins: sample.origins.keys().copied().collect(),
+            capacity: sample.throughputs.into_iter().fold(throughput, i64::max),
+            lag: Chunk::decode_delay(lag),
         };
-        if !self.shares.values().any(is_overloaded) {
-            return Vec::new();
+        // On a very slow link, one chunk takes longer than a sample.
+        if byte_count > 0 {
+            sample.started_at = now;
         }
-        // Traffic without lag may not cross the bottleneck, so it neither moves nor counts.
-        let (mut free_rate, mut origins) = (0.0, BTreeMap::<OriginId, Vec<(Share, f64)>>::new());
-        for (&(origin, share), sample) in
-            self.shares.iter().filter(|(_, sample)| sample.last_lag >= MIN_SAMPLED_LAG)
-        {
-            let rate = sample.byte_count as f64 / duration.as_secs_f64();
-            free_rate += rate * TARGET_UTILISATION;
-            origins
-                .entry(origin)
-                .or_default()
-                .push((share, rate / (1.0 - sample.get_growth(duration)).clamp(0.1, 1.0)));
-        }
-        let (mut origins, min_split_rate, mut moves) = (Vec::from_iter(origins), free_rate / 4.0, Vec::new());
-        rng.shuffle(&mut origins);
-        for (origin, mut shares) in origins {
-            let rate = shares.iter().map(|share| share.1).sum();
-            if rate <= free_rate {
-                free_rate -= rate;
-                continue;
-            }
-            shares.sort_by(|left, right| right.1.total_cmp(&left.1));
-            // A split multiplies the origin's prefixes, so it must keep a useful part.
-            if free_rate < min_split_rate.max(rate / 8.0).max(shares[shares.len() - 1].1) {
-                moves.push(Move { origin, shares: Share::iter_all().collect(), rate });
-                continue;
-            }
-            // A share that has had no chunk may be starved by a higher priority.
-            let unseen = Share::iter_all().filter(|share| !self.shares.contains_key(&(origin, *share)));
-            let mut unseen = Vec::from_iter(unseen);
-            for (share, rate) in shares {
-                if rate <= free_rate {
-                    free_rate -= rate;
-                } else {
-                    unseen.push(share);
-                    moves.push(Move { origin, shares: std::mem::take(&mut unseen), rate });
-                }
-            }
-        }
-        moves
+        let throughputs = [throughput, sample.throughputs[0]];
+        self.0.insert(slot, Sample { deadline: now + SAMPLE_DURATION, throughputs, ..sample });
+        Some(measurement)
     }
 }

@@ -43,6 +43,14 @@ impl Forwarder {
         secondary.map_or(router.get_upstream(origin), Upstream::Session)
     }
 
+    /// Iterates over the classes in which other relays take records of `origin` from this one.
+    pub fn iter_served_classes(&self, origin: OriginId) -> impl Iterator<Item = InterestClass> {
+        self.supply
+            .upstreams
+            .iter_classes()
+            .filter(move |class| class.has_records() && self.fan_out.has_interest(Scope::new(origin, *class)))
+    }
+
     /// Moves those of `shares` that come from `source` to `target`. Returns whether there are any.
     pub fn move_shares(
         &mut self,
@@ -97,7 +105,7 @@ impl Forwarder {
         for run in assignment.0.chunk_by_mut(|left, right| left == right) {
             run.fill(run[0].filter(|session| {
                 router.get_upstream(origin) != Upstream::Session(*session)
-                    && router.get_loop_free_distance(origin, *session).is_some()
+                    && router.is_loop_free(origin, *session)
             }));
         }
         if assignment.0 == old_sessions {

@@ -16,7 +16,7 @@ use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecord};
 use crate::slot::Slot;
 use crate::wire::{RecordKind, TrackMessage};
-use crate::{CloseReason, Path, Prefix, Scope};
+use crate::{Alias, CloseReason, Path, Prefix, Rate, Scope};
 
 impl Forwarder {
     #[inline]
@@ -37,14 +37,25 @@ impl Forwarder {
         encoded_bytes: usize,
     ) -> Result<(), CloseReason> {
         let entry = self.supply.fan_in[slot].start_chunk(&mut self.supply.store, chunk, encoded_bytes)?;
-        let inbound = &self.supply.fan_in[slot][entry];
-        self.samples.add_chunk(context, slot, (&self.supply.store[inbound.id], inbound), encoded_bytes);
+        let (inbound, is_publisher) =
+            (&self.supply.fan_in[slot][entry], self.supply.fan_in.is_publisher(slot));
+        if is_publisher {
+            self.supply.store.measure_published_rate(context.now, inbound.id);
+        } else {
+            self.samples.add_chunk(
+                context,
+                slot,
+                inbound,
+                self.supply.store[inbound.id].queue_delay,
+                encoded_bytes,
+            );
+        }
         for record in chunk.iter_records() {
             let ReceivedRecord { track: id, seq, is_repair, is_new } =
                 self.supply.fan_in[slot].handle_record(context, &mut self.supply.store, entry, &record)?;
             if is_repair {
                 self.handle_requester_events(context, slot);
-            } else if self.supply.fan_in.is_publisher(slot) {
+            } else if is_publisher {
                 let paths = self.supply.stall_detector.handle_records(context, &self.supply.store, slot, id);
                 self.refresh_local_paths(context, paths);
             }
@@ -54,12 +65,17 @@ impl Forwarder {
                     id,
                     &NewRecord::new(&self.supply.store[id], seq, &record, is_repair),
                 );
+                self.supply.store.clear_new_rate(id);
             }
             if is_new && matches!(record.kind, RecordKind::End { .. }) {
                 self.refresh_track(context, id);
             }
         }
         Ok(())
+    }
+
+    pub fn handle_rate(&mut self, slot: Slot, alias: Alias, rate: Rate) -> Result<(), CloseReason> {
+        self.supply.fan_in[slot].handle_rate(&mut self.supply.store, alias, rate)
     }
 
     pub(super) fn handle_response(

@@ -1,0 +1,227 @@
+//! Meshes, traffic and measurements for the tests of overload.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use trackmesh_proto::{DEFAULT_PRIORITY, Event, Timestamp, TrackHandle, TrackOptions};
+use trackmesh_sim::oracle::Position;
+
+use crate::common::*;
+use crate::grid::*;
+
+/// With an idle path, lag is below [`MAX_SETTLED_LAG`] this long after an overload begins.
+pub const SETTLING_TIME: Duration = seconds(3);
+pub const MAX_SETTLED_LAG: Duration = millis(500);
+/// Exceeds the time for which interest stays away from the cheapest path.
+pub const RETURN_TIME: Duration = seconds(185);
+/// A socket with `TCP_NOTSENT_LOWAT`, and a proxy that buffers many seconds.
+pub const BUFFER_SIZES: [usize; 2] = [32 << 10, 4 << 20];
+const FRAME_INTERVAL: Duration = TrackPattern::VIDEO.frame_interval;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Encoding {
+    /// Frames of equal size, in groups of 1 s.
+    Constant,
+    /// Groups of 2 s, whose first frame is 10 times as large as the others.
+    Keyframes,
+}
+
+pub const ENCODINGS: [Encoding; 2] = [Encoding::Constant, Encoding::Keyframes];
+
+impl Encoding {
+    pub fn build_pattern(self, kilobit_rate: usize) -> TrackPattern {
+        let pattern = TrackPattern::with_frame_bytes(kilobit_rate * 5);
+        let frame_bytes = pattern.frame_bytes * 50 / 59;
+        match self {
+            Self::Constant => pattern,
+            Self::Keyframes => {
+                TrackPattern { group_frames: 50, frame_bytes, keyframe_bytes: 10 * frame_bytes, ..pattern }
+            }
+        }
+    }
+}
+
+/// An origin and an edge, joined by one hub for each path.
+pub struct ParallelPaths {
+    pub publisher: NodeId,
+    pub origin: NodeId,
+    pub hubs: Vec<NodeId>,
+    pub edge: NodeId,
+    pub subscriber: NodeId,
+}
+
+impl ParallelPaths {
+    /// Both links of each path have its entry in `costs`. The subscriber requests `prefix`.
+    pub fn start(simulation: &mut Simulation, costs: &[u32], link: LinkConfig, prefix: &str) -> Result<Self> {
+        let world = &mut simulation.world;
+        let [origin, edge] = ["origin", "edge"].map(|id| world.add_relay(id));
+        let hubs = Vec::from_iter(costs.iter().enumerate().map(|(index, cost)| {
+            let (hub, link) =
+                (world.add_relay(&format!("hub-{index}")), LinkConfig { cost: Some(*cost), ..link });
+            world.add_link(origin, hub, link);
+            world.add_link(edge, hub, link);
+            hub
+        }));
+        let (publisher, subscriber) =
+            (world.add_publisher("encoder", &[origin]), world.add_subscriber("viewer", &[edge]));
+        simulation.set_interest(subscriber, &[prefix]);
+        simulation.run_for(seconds(5))?;
+        Ok(Self { publisher, origin, hubs, edge, subscriber })
+    }
+
+    /// Lists the bytes that each hub has sent to the edge.
+    pub fn list_path_bytes(&self, world: &World) -> Vec<u64> {
+        self.hubs.iter().map(|hub| world.get_written_bytes(*hub, self.edge)).collect()
+    }
+}
+
+pub fn build_link(delay_ms: u64, send_buffer_bytes: usize) -> LinkConfig {
+    LinkConfig { send_buffer_bytes, ..LinkConfig::with_delay(millis(delay_ms)) }
+}
+
+/// Sets the capacity of a link, and announces faults to the oracle.
+pub fn limit_link(simulation: &mut Simulation, [first, second]: [NodeId; 2], kilobit_rate: Option<usize>) {
+    simulation.begin_faults();
+    simulation.world.update_link(first, second, |link| {
+        link.bytes_per_second = kilobit_rate.map(|rate| rate as u64 * 125)
+    });
+}
+
+/// Tracks with priorities, which all write a frame every [`FRAME_INTERVAL`].
+#[derive(Default)]
+pub struct Workload(Vec<(TrackId, TrackHandle, TrackPattern)>);
+
+impl Workload {
+    pub fn publish_track(
+        &mut self,
+        simulation: &mut Simulation,
+        publisher: NodeId,
+        path: &str,
+        pattern: TrackPattern,
+    ) -> TrackId {
+        self.publish_with_priority(simulation, publisher, path, pattern, DEFAULT_PRIORITY)
+    }
+
+    pub fn publish_with_priority(
+        &mut self,
+        simulation: &mut Simulation,
+        publisher: NodeId,
+        path: &str,
+        pattern: TrackPattern,
+        priority: u8,
+    ) -> TrackId {
+        let (world, options) = (&mut simulation.world, TrackOptions::default().with_priority(priority));
+        let handle = world
+            .update_publisher(publisher, |core, now| core.create_track_with(now, parse_path(path), options))
+            .unwrap();
+        let NodeConfig::Publisher(config) = world.get_config(publisher) else { unreachable!() };
+        let track =
+            simulation.oracle.history.create_track(world.now(), publisher, config, path, handle.epoch());
+        self.0.push((track, handle, pattern));
+        track
+    }
+
+    pub fn run_for(&self, simulation: &mut Simulation, duration: Duration) -> CheckResult {
+        for _ in 0..duration.div_duration_f64(FRAME_INTERVAL).round() as u64 {
+            for &(track, handle, pattern) in &self.0 {
+                let publication = simulation.oracle.history.get_publication(track);
+                let (publisher, is_group_start) =
+                    (publication.publisher, publication.frames.len().is_multiple_of(pattern.group_frames));
+                let byte_count = if is_group_start { pattern.keyframe_bytes } else { pattern.frame_bytes };
+                let payload = simulation.oracle.history.append_frame(
+                    simulation.world.now(),
+                    track,
+                    is_group_start,
+                    byte_count,
+                );
+                simulation
+                    .world
+                    .update_publisher(publisher, |core, now| {
+                        core.write_frame(now, handle, is_group_start, payload)
+                    })
+                    .unwrap();
+            }
+            simulation.run_until(simulation.world.now() + FRAME_INTERVAL)?;
+        }
+        simulation.run_for(Duration::ZERO)
+    }
+}
+
+/// Returns the longest time from writing to delivery, for the frames below `prefix` that arrive in `period`.
+pub fn measure_lag(
+    simulation: &Simulation,
+    workload: &Workload,
+    prefix: &str,
+    period: Range<Timestamp>,
+) -> Duration {
+    let arrivals = list_arrivals(simulation, workload, prefix)
+        .into_iter()
+        .filter(|(arrival, _)| period.contains(arrival));
+    arrivals.map(|(_, lag)| lag).max().unwrap_or(Duration::MAX)
+}
+
+/// Lists the arrival time and the lag of each delivered frame below `prefix`.
+fn list_arrivals(simulation: &Simulation, workload: &Workload, prefix: &str) -> Vec<(Timestamp, Duration)> {
+    let publications = workload
+        .0
+        .iter()
+        .map(|entry| simulation.oracle.history.get_publication(entry.0))
+        .filter(|publication| publication.path.starts_with(prefix));
+    let publications = BTreeMap::from_iter(publications.map(|publication| (publication.epoch, publication)));
+    let lags = simulation.observations.iter().filter_map(|(time, _, observation)| match observation {
+        Observation::Subscriber(Event::Frame(frame)) => {
+            let written = publications
+                .get(&frame.epoch)?
+                .find_frame(Position { group: frame.group, index: frame.index })?;
+            Some((*time, time.duration_since(written.written_at)))
+        }
+        _ => None,
+    });
+    lags.collect()
+}
+
+/// Checks that no frame since `start` has arrived later than [`MAX_SETTLED_LAG`], and that none is missing.
+pub fn check_settled(simulation: &mut Simulation, workload: &Workload, start: Timestamp) -> Result<Duration> {
+    simulation.oracle.conditions.stable_since = Some(start);
+    simulation.run_for(Duration::ZERO)?;
+    check_at_most("lag", measure_lag(simulation, workload, "/", start..Timestamp::MAX), MAX_SETTLED_LAG)
+}
+
+/// Counts the moves and penalties that lag has caused at all relays.
+pub fn count_load_changes(world: &World) -> u64 {
+    world.sum_relay_counter("load_moves") + world.sum_relay_counter("load_penalties")
+}
+
+pub fn get_duplicate_ratio(world: &World) -> f64 {
+    world.sum_relay_counter("duplicate_bytes_received") as f64
+        / world.sum_relay_counter("payload_bytes_received") as f64
+}
+
+/// Checks that the frames since `start` that lag by more than [`MAX_SETTLED_LAG`] arrive within `max_duration`
+/// of the time at which the first of them did so. Returns that duration.
+pub fn check_recovery(
+    simulation: &mut Simulation,
+    workload: &Workload,
+    start: Timestamp,
+    max_duration: Duration,
+) -> Result<Duration> {
+    let late_frames = list_arrivals(simulation, workload, "/")
+        .into_iter()
+        .filter(|(arrival, lag)| *arrival >= start && *lag > MAX_SETTLED_LAG);
+    let times = late_frames.flat_map(|(arrival, lag)| {
+        let time = arrival.duration_since(Timestamp::ZERO);
+        [time - lag + MAX_SETTLED_LAG, time]
+    });
+    let (first, last) = times.minmax().into_option().unwrap_or_default();
+    if std::env::var_os("TIMES").is_some() {
+        println!(
+            "TIME {} {}",
+            (last - first).as_millis(),
+            (Timestamp::ZERO + last).duration_since(start).as_millis()
+        );
+    }
+    check_at_most("time above the settled lag", last - first, max_duration)?;
+    check_settled(simulation, workload, start.max(Timestamp::ZERO + last + millis(1)))?;
+    Ok(last - first)
+}
