@@ -61,7 +61,8 @@ Three changes of structure made the rules simple enough to be strict:
 - A gap is excused group by group, by the age of its frames when the path returns. The length of the
   break no longer appears in the rule.
 
-THROUGHPUT
+A valid frame costs two more comparisons. Five alternating runs of the benchmark at load 50 took 1.0 to
+5.2 s before and 1.2 to 3.6 s after, so any difference is below the noise.
 
 ## Wrong guesses
 
