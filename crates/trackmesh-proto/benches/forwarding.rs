@@ -16,7 +16,10 @@ struct Harness {
 impl Harness {
     fn connect(&mut self, client: &mut impl Endpoint) -> [SessionId; 2] {
         let options = SessionOptions { credential: Credential::Trusted, ..Default::default() };
-        [client.open_session(self.now, options.clone()), self.relay.open_session(self.now, options)]
+        [
+            client.open_session(self.now, SessionOptions { is_dialler: true, ..options.clone() }),
+            self.relay.open_session(self.now, options),
+        ]
     }
 
     /// Moves bytes both ways between `client` and the relay's `session` until neither has any.
