@@ -53,6 +53,8 @@ pub struct Publication {
     pub is_finished: bool,
     /// The index of the publisher's process among all sources.
     pub(super) source: usize,
+    /// The publisher's wall clock at `created_at`.
+    pub(super) wall_start_time: Timestamp,
     source_rank: (u8, Duration),
     track: TrackId,
 }
@@ -173,6 +175,7 @@ impl History {
             stopped_at: None,
             is_finished: false,
             source,
+            wall_start_time: now + config.clock_offset,
             source_rank: self.sources[source].rank,
             track,
         });

@@ -53,11 +53,12 @@ impl Track<'_> {
         };
         let (now, path_delay) = (self.context.now, self.context.conditions.path_delay);
         for (other, _) in started_epochs.iter().filter(|(other, _)| stopped_at <= other.created_at) {
-            // Two sources have no common clock, so their order is known only to within the delay of their paths.
+            // The order of two sources is known only to within the delay of their paths, and their clock skew.
             let is_known_later = if other.source == source {
                 other.outranks(self.publication)
             } else {
                 created_at + path_delay < other.created_at
+                    && self.publication.wall_start_time < other.wall_start_time
                     && !self.may_appear_live(subtract_duration(now, path_delay))
                     && !self.get_paths().has_slow_link(created_at..now)
             };
@@ -67,7 +68,6 @@ impl Track<'_> {
     }
 
     pub fn check_skip(&self, started_epochs: &StartedEpochs) -> CheckResult {
-        ensure!(!self.publication.is_live(), "live epoch is skipped", "{self}");
         let Publication { created_at, source, .. } = *self.publication;
         let conditions = self.context.conditions;
         let is_overtaken = started_epochs.iter().any(|(other, delivery)| {
@@ -82,6 +82,17 @@ impl Track<'_> {
         }
         let position = self.find_avoidable_loss(&Loss::from_tail(Position::default(), self.covered_since));
         ensure!(position.is_none(), "needless skip", "{self} could deliver {position:?}");
+        Ok(())
+    }
+
+    /// An origin cannot tell a publisher that has been away for a retention from one that has stopped.
+    pub fn check_live_skip(&self) -> CheckResult {
+        let Context { now, network, conditions, .. } = *self.context;
+        let Publication { publisher, created_at, .. } = *self.publication;
+        let span = created_at..subtract_duration(now, conditions.retention);
+        let may_have_left = network.was_impaired([publisher; 2], span.clone())
+            || network.iter_relays(publisher).count() > 1 && !self.get_paths().is_undisturbed(span.clone());
+        ensure!(!span.is_empty() && may_have_left, "live epoch is skipped", "{self}");
         Ok(())
     }
 

@@ -86,6 +86,11 @@ impl SubscriberModel {
         if let Event::TrackSkipped { .. } = event {
             let delivery = self.deliveries.get(&epoch);
             ensure!(delivery.is_none(), "started epoch is skipped", "{event:?} after {delivery:?}");
+            if publication.is_live() {
+                // P1 still applies if its publisher returns, so the event only counts as a notice.
+                self.prefix_gaps.insert(path.into(), context.now);
+                return track.check_live_skip();
+            }
             self.skipped_epochs.insert(epoch, path.into());
             return track.check_skip(&self.list_started_epochs(&track));
         }
