@@ -150,6 +150,15 @@ impl Responder {
         let mut remaining: SmallVec<[(Scope, Availability); 2]> = SmallVec::new();
         for scope in scopes.iter().copied() {
             let availability = provider.get_availability(id, scope);
+            // A relay's track that has expired in the queue is announced and then withdrawn, so that it is named (P4).
+            let has_expired = availability == Availability::Gone
+                && entry.is_none()
+                && !track.origins.is_empty()
+                && track.is_ended
+                && scope.has_records()
+                && context.now >= track.join_time + context.timers.retention / 2
+                && self.state.get_synced().get(scope).covers(&track.path);
+            let availability = if has_expired { Availability::Detached } else { availability };
             let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
             let Some(state) = availability.to_announced_state().filter(|state| {
                 entry.is_none_or(|entry| self.cursors[entry].needs_announcement(track, scope, *state))
@@ -194,6 +203,9 @@ impl Responder {
                 self.enqueue_cursor(context, entry, Class::Join);
             }
             self.set_route(context.now, track, entry, scope, Some(state));
+            if has_expired {
+                self.listings.insert_changed_track(id);
+            }
         }
         let Some(entry) = entry else { return };
         for (scope, availability) in remaining {

@@ -42,8 +42,6 @@ impl EventQueue {
 pub(super) enum HolePolicy {
     #[default]
     Wait,
-    /// Those for which every route has answered `NOT_CACHED`.
-    SkipCacheMisses,
     SkipAll,
 }
 

@@ -88,8 +88,10 @@ pub(super) struct Subscription {
     pub state: Availability,
     /// Since when it has been in `state`.
     pub state_changed_at: Timestamp,
-    /// Whether the previous state was detached.
-    pub was_detached: bool,
+    /// When its origin stops offering it, if it was detached when it last had a route.
+    pub expires_at: Option<Timestamp>,
+    /// Since when it has had no route to a publisher.
+    pub unreachable_at: Option<Timestamp>,
     /// Since when the delivered track has been pending, or has lacked a record that is known to exist.
     pub blocked_at: Option<Timestamp>,
     /// When `TrackInterrupted` was reported, unless delivery has continued since.
@@ -105,7 +107,8 @@ impl Subscription {
             announced_at: now,
             state,
             state_changed_at: now,
-            was_detached: false,
+            expires_at: None,
+            unreachable_at: None,
             blocked_at: None,
             interrupted_at: None,
             preempted_at: None,
@@ -130,10 +133,24 @@ impl Subscription {
         track.is_ended || self.state <= Availability::Detached
     }
 
-    pub fn set_state(&mut self, now: Timestamp, state: Availability) {
+    pub fn set_state(&mut self, context: &Context, state: Availability) {
+        let now = context.now;
+        self.unreachable_at = (state <= Availability::Pending).then(|| self.unreachable_at.unwrap_or(now));
+        self.expires_at = match state {
+            Availability::Detached => self.expires_at.or(Some(now + context.timers.retention)),
+            _ => self.expires_at.filter(|_| state <= Availability::Pending),
+        };
         if state != Availability::Pending && state != self.state {
-            self.was_detached = std::mem::replace(&mut self.state, state) == Availability::Detached;
-            self.state_changed_at = now;
+            (self.state, self.state_changed_at) = (state, now);
+        }
+    }
+
+    /// Returns when an epoch without a route is given up. One that may be live behind a break awaits its tombstone (D12).
+    pub fn get_skip_deadline(&self, timers: &Timers, track: &Track) -> Timestamp {
+        match self.expires_at {
+            _ if track.is_ended => self.state_changed_at + timers.retention,
+            Some(time) => time,
+            None => self.state_changed_at + timers.tombstone_duration,
         }
     }
 

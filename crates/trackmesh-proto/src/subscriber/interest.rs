@@ -71,10 +71,17 @@ impl Interest {
             .sessions
             .entry(slot)
             .or_insert(SessionInterest { prefixes: Some(PrefixSet::new()), ignored_marker_count: 0 });
-        if let Some(prefixes) = session.prefixes.as_mut().filter(|prefixes| **prefixes != self.applied) {
-            send_edit(Edit::between(Scope::ANY, prefixes, &self.applied));
-            prefixes.clone_from(&self.applied);
-            session.ignored_marker_count += 1;
+        if let Some(prefixes) = &mut session.prefixes {
+            // A removal does not wait for the marker of a slow primary session (P3).
+            let target = match self.primary == Some(slot) {
+                true => self.applied.clone(),
+                false => self.applied.intersect(&self.requested),
+            };
+            if *prefixes != target {
+                send_edit(Edit::between(Scope::ANY, prefixes, &target));
+                *prefixes = target;
+                session.ignored_marker_count += 1;
+            }
         }
         if self.primary == Some(slot) {
             session.prefixes = None;

@@ -121,6 +121,11 @@ impl<'a> PathEpochs<'a> {
         self.iter_list(List::Started).next_back().map(|id| EpochStart::from_track(&self.feed[id]))
     }
 
+    /// Returns the earliest epoch that waits with records.
+    pub fn find_first_queued(&self) -> Option<TrackId> {
+        self.iter_list(List::Queued).next()
+    }
+
     /// Returns the live epoch of the greatest rank, apart from the one that is being delivered.
     fn find_greatest_live(&self) -> Option<TrackId> {
         self.iter_list(List::Live).next_back()
@@ -136,8 +141,7 @@ impl<'a> PathEpochs<'a> {
         }
         let has_stopped = subscription.has_stopped(track);
         let queued = {
-            self.iter_list(List::Queued)
-                .next()
+            self.find_first_queued()
                 .filter(|id| has_stopped || self.subscriptions[id].has_stopped(&self.feed[*id]))
         };
         let stalled = {
@@ -156,7 +160,7 @@ impl<'a> PathEpochs<'a> {
 
     /// Returns the epoch to start if none is being delivered. Earlier ones go before the live one.
     pub fn select_next(&self) -> Option<TrackId> {
-        let candidates = self.find_greatest_live().into_iter().chain(self.iter_list(List::Queued).next());
+        let candidates = self.find_greatest_live().into_iter().chain(self.find_first_queued());
         candidates
             .min_by_key(|id| self.feed[*id].get_start_time())
             .or_else(|| self.iter_list(List::Stalled).next_back())

@@ -14,10 +14,18 @@ const MAX_OLD_TOMBSTONES: usize = 16_384;
 /// Keeps a track that returns from being delivered or reported twice (D7).
 #[derive(Debug, Default)]
 pub(super) struct Tombstones {
-    by_track: BTreeMap<(Epoch, Path), (Timestamp, Progress)>,
+    by_track: BTreeMap<(Epoch, Path), Entry>,
     by_age: BTreeMap<(Timestamp, Epoch), Path>,
     /// For each path: the latest of its started epochs that have a tombstone.
     latest_starts: BTreeMap<Path, (Epoch, EpochStart)>,
+}
+
+#[derive(Debug)]
+struct Entry {
+    created_at: Timestamp,
+    /// Identifies the coverage of the path to which `progress` belongs.
+    covered_since: Option<Timestamp>,
+    progress: Progress,
 }
 
 impl Tombstones {
@@ -26,11 +34,14 @@ impl Tombstones {
         &mut self,
         context: &Context,
         (path, epoch): (&Path, Epoch),
+        covered_since: Option<Timestamp>,
         progress: Progress,
         start: Option<EpochStart>,
     ) {
         let now = context.now;
-        if let Some((created_at, _)) = self.by_track.insert((epoch, path.clone()), (now, progress)) {
+        if let Some(Entry { created_at, .. }) =
+            self.by_track.insert((epoch, path.clone()), Entry { created_at: now, covered_since, progress })
+        {
             self.by_age.remove(&(created_at, epoch));
         }
         self.by_age.insert((now, epoch), path.clone());
@@ -54,7 +65,7 @@ impl Tombstones {
 
     /// Returns whether the application has had an event for the track.
     pub fn is_reported(&self, path: &Path, epoch: Epoch) -> bool {
-        self.by_track.get(&(epoch, path.clone())).is_some_and(|(_, progress)| !progress.is_unreported())
+        self.by_track.get(&(epoch, path.clone())).is_some_and(|entry| !entry.progress.is_unreported())
     }
 
     pub fn get_latest_start(&self, path: &Path) -> Option<EpochStart> {
@@ -63,8 +74,8 @@ impl Tombstones {
 
     /// Removes a track's tombstone. That of an unfinished track counts only if the path has been covered ever since.
     pub fn remove(&mut self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> Option<Progress> {
-        let (created_at, progress) = self.by_track.remove(&(epoch, path.clone()))?;
-        self.by_age.remove(&(created_at, epoch));
-        (covered_since <= created_at || progress.is_final()).then_some(progress)
+        let entry = self.by_track.remove(&(epoch, path.clone()))?;
+        self.by_age.remove(&(entry.created_at, epoch));
+        (entry.covered_since == Some(covered_since) || entry.progress.is_final()).then_some(entry.progress)
     }
 }

@@ -9,6 +9,7 @@ use crate::Scope;
 use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
+use crate::interest::Availability;
 use crate::store::Track;
 use crate::store::TrackId;
 use crate::subscriber::epochs::Progress;
@@ -80,18 +81,26 @@ impl Subscriber {
     fn handle_tombstone(
         &mut self,
         context: &mut Context,
-        feed: &Feed,
+        feed: &mut Feed,
         Tombstone { path, epoch, end_age, .. }: Tombstone,
     ) {
         context.budget.spend(Work::Visit, 1);
-        let was_covered = self
-            .coverage
-            .get_start(&path)
-            .is_some_and(|covered_since| covered_since + end_age <= context.now);
-        let has_subscription =
-            feed.get_store().find(&path, epoch).is_some_and(|id| self.subscriptions.contains_key(&id));
-        if was_covered && !has_subscription && !self.tombstones.is_reported(&path, epoch) {
-            self.tombstones.insert(context, (&path, epoch), Progress::Skipped, None);
+        let covered_since = self.coverage.get_start(&path);
+        if let Some(id) = feed.get_store().find(&path, epoch)
+            && let Some(subscription) = self.subscriptions.get(&id)
+        {
+            if subscription.state != Availability::Gone
+                || !subscription.progress.is_unreported()
+                || feed[id].is_cached_whole()
+            {
+                return;
+            }
+            self.remove_subscription(context, feed, id, true);
+        }
+        if covered_since.is_some_and(|time| time + end_age <= context.now)
+            && !self.tombstones.is_reported(&path, epoch)
+        {
+            self.tombstones.insert(context, (&path, epoch), covered_since, Progress::Skipped, None);
             self.queue.events.push_back(Event::TrackSkipped { track: path, epoch });
         }
     }

@@ -164,7 +164,7 @@ impl Subscriber {
         self.subscriptions.get_mut(&id).expect("the caller found the subscription")
     }
 
-    /// Returns false if the track is not announced, is not covered, or has stopped with nothing to deliver.
+    /// Returns false if the track is not announced, is not covered, or is detached with nothing to deliver.
     fn insert_subscription(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let (now, track, availability) = (context.now, &feed[id], feed.get_availability(id));
         let Some(covered_since) =
@@ -174,17 +174,21 @@ impl Subscriber {
         };
         let is_late =
             now > covered_since + context.timers.unusable_timeout && availability != Availability::Held;
-        let progress = match self.tombstones.remove(&track.path, track.epoch, covered_since) {
-            Some(progress) => progress,
-            None if now.duration_since(covered_since) >= track.get_age(now) => {
-                Progress::Due(JoinPoint::default())
-            }
-            None if is_late && track.join.group > 0 && track.join_time > covered_since => {
-                Progress::Seeking { retry_at: now }
-            }
-            None if track.is_ended || availability == Availability::Detached => return false,
-            None => Progress::Joinable { was_due: false },
-        };
+        // An origin may have taken a publisher that was away for one that had stopped.
+        let has_publisher = !track.is_ended && availability >= Availability::Stalled;
+        let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
+        let progress =
+            match progress.filter(|progress| !(has_publisher && matches!(progress, Progress::Skipped))) {
+                Some(progress) => progress,
+                None if now.duration_since(covered_since) >= track.get_age(now) => {
+                    Progress::Due(JoinPoint::default())
+                }
+                None if is_late && track.join.group > 0 && track.join_time > covered_since => {
+                    Progress::Seeking { retry_at: now }
+                }
+                None if !track.is_ended && availability == Availability::Detached => return false,
+                None => Progress::Joinable { was_due: false },
+            };
         self.uncovered_paths.clear();
         self.subscriptions.insert(id, Subscription::new(now, progress, availability));
         true
@@ -198,7 +202,13 @@ impl Subscriber {
         let (track, progress) = (&feed[id], subscription.progress);
         if is_covered || progress.is_final() {
             let start = progress.has_started().then(|| EpochStart::from_track(track));
-            self.tombstones.insert(context, (&track.path, track.epoch), progress, start);
+            self.tombstones.insert(
+                context,
+                (&track.path, track.epoch),
+                self.coverage.get_start(&track.path),
+                progress,
+                start,
+            );
         }
     }
 

@@ -64,7 +64,7 @@ impl Subscriber {
         else {
             return;
         };
-        subscription.set_state(context.now, availability);
+        subscription.set_state(context, availability);
         self.advance_delivery(context, feed, id);
         self.review_delivery(context, feed, id, availability);
         if self.subscriptions[&id].is_delivering() || self.review_idle_epoch(context, feed, id) {
@@ -93,6 +93,10 @@ impl Subscriber {
         .then(|| subscription.blocked_at.unwrap_or(now));
         let interruption_at = match (availability, subscription.blocked_at) {
             (Availability::Gone, _) | (Availability::Detached, None) => now,
+            // Its origin may have been about to report the same stall.
+            (Availability::Pending, _) if subscription.state == Availability::Stalled => {
+                delivery.get_last_progress() + close_timeout
+            }
             (_, Some(blocked_at)) => {
                 (blocked_at + grace_period).max(delivery.get_last_progress() + close_timeout)
             }
@@ -102,16 +106,22 @@ impl Subscriber {
             subscription.interrupted_at = Some(now);
             delivery.report_interruption(&feed[id], &mut self.queue);
         }
-        let Some(interrupted_at) = subscription.interrupted_at else { return };
-        // A publisher that has not returned within a safe break has left its last records in this cache (L4).
-        if availability == Availability::Detached
-            && check_deadline(context, id, subscription.state_changed_at + retention / 2)
-            && has_tail
-        {
-            delivery.set_hole_policy(HolePolicy::SkipCacheMisses);
+        let Some((interrupted_at, unreachable_at)) =
+            subscription.interrupted_at.zip(subscription.unreachable_at)
+        else {
+            return;
+        };
+        // Until the records of a detached track expire, its publisher may return with those that no cache has.
+        if let Some(expires_at) = subscription.expires_at.filter(|_| has_tail) {
+            if !check_deadline(context, id, expires_at) {
+                return;
+            }
+            delivery.set_hole_policy(HolePolicy::SkipAll);
             self.advance_delivery(context, feed, id);
         }
-        if availability <= Availability::Pending && check_deadline(context, id, interrupted_at + retention) {
+        if self.subscriptions[&id].interrupted_at.is_some()
+            && check_deadline(context, id, interrupted_at.max(unreachable_at) + retention)
+        {
             self.abandon_delivery(context, feed, id, EndReason::Lost);
         }
     }
@@ -130,17 +140,15 @@ impl Subscriber {
     /// Skips, seeks or prefetches an epoch that is not being delivered. Returns whether its subscription is still needed.
     fn review_idle_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let (track, subscription) = (&feed[id], &self.subscriptions[&id]);
-        let Subscription { state, state_changed_at, was_detached, .. } = *subscription;
+        let (state, skip_deadline) =
+            (subscription.state, subscription.get_skip_deadline(&context.timers, track));
         let is_passed_over = subscription.progress.is_waiting() && self.is_passed_over(context, feed, id);
         let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
         if is_passed_over {
             progress.pass_over();
         }
-        // An epoch that may still be live behind a break is reported by its origin's tombstone instead (D12).
-        let awaits_report = progress.is_unreported() && (track.is_ended || was_detached);
-        if awaits_report {
-            let has_expired = state == Availability::Gone
-                && check_deadline(context, id, state_changed_at + context.timers.retention);
+        if progress.is_unreported() {
+            let has_expired = state == Availability::Gone && check_deadline(context, id, skip_deadline);
             let may_start = if progress.is_waiting() {
                 !has_expired || track.is_cached_whole()
             } else {
@@ -153,7 +161,7 @@ impl Subscriber {
                     .push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
             }
         }
-        let is_needed = state != Availability::Gone || (awaits_report && !progress.is_final());
+        let is_needed = state != Availability::Gone || progress.is_unreported();
         self.advance_seek(context, feed, id);
         // An ended epoch is fetched before its turn, because epochs may follow each other within a round trip.
         if let Progress::Due(start) = self.subscriptions[&id].progress
@@ -175,24 +183,22 @@ impl Subscriber {
 
     /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
     fn is_passed_over(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
-        let (track, subscription, epochs) = (&feed[id], &self.subscriptions[&id], self.get_epochs(feed, id));
-        if subscription.has_stopped(track) && self.precedes_started_epoch(context, feed, id) {
-            return true;
-        }
-        if subscription.state == Availability::Held {
-            return check_deadline(context, id, subscription.state_changed_at + OVERLAP_TIMEOUT);
-        }
+        let subscription = &self.subscriptions[&id];
+        (subscription.has_stopped(&feed[id]) && self.precedes_started_epoch(context, feed, id))
+            || (subscription.state == Availability::Held
+                && check_deadline(context, id, subscription.state_changed_at + OVERLAP_TIMEOUT))
+    }
+
+    /// Passes over the epoch `id`, which waits behind a running one, once the two must be concurrent.
+    fn pass_over_concurrent_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         // The end of the delivered epoch may be behind a silent link, which is closed within this time.
-        if track.path_id.is_none()
-            || !check_deadline(context, id, subscription.announced_at + context.timers.retention / 2)
-        {
-            return false;
+        let is_concurrent =
+            check_deadline(context, id, self.subscriptions[&id].announced_at + context.timers.retention / 2);
+        if is_concurrent {
+            self.get_subscription(id).progress.pass_over();
+            self.review_epoch(context, feed, id);
         }
-        context.timer_table.set_if_earlier(Timer::Track(id), context.now + OVERLAP_TIMEOUT);
-        epochs.find_current().is_some_and(|current| {
-            self.subscriptions[&current].is_running(&feed[current])
-                && epochs.find_successor(current) != Some(id)
-        })
+        is_concurrent
     }
 
     /// Ends or starts one delivery on the path of track `id`. Returns whether another step may follow.
@@ -201,9 +207,16 @@ impl Subscriber {
         let Some(current) = epochs.find_current() else {
             return epochs.select_next().is_some_and(|next| self.start_delivery(context, feed, next));
         };
-        let successor = epochs.find_successor(current).map(|id| (&self.subscriptions[&id], &feed[id]));
-        let timeout = successor.map(|successor| {
-            self.subscriptions[&current].get_tail_timeout(context, &feed[current], successor)
+        let successor = epochs.find_successor(current);
+        let queued = epochs
+            .find_first_queued()
+            .filter(|_| successor.is_none() && self.subscriptions[&current].is_running(&feed[current]));
+        let timeout = successor.map(|id| {
+            self.subscriptions[&current].get_tail_timeout(
+                context,
+                &feed[current],
+                (&self.subscriptions[&id], &feed[id]),
+            )
         });
         let preempted_at = &mut self.get_subscription(current).preempted_at;
         *preempted_at = timeout.and(preempted_at.or(Some(context.now)));
@@ -213,8 +226,18 @@ impl Subscriber {
         if is_superseded {
             self.abandon_delivery(context, feed, current, EndReason::Superseded);
             self.review_epoch(context, feed, current);
+        } else if let Some(next) = successor
+            && let Subscription {
+                progress: progress @ Progress::Joinable { was_due: false },
+                state: Availability::Live,
+                ..
+            } = self.get_subscription(next)
+        {
+            // The groups that it begins during the tail are not skipped.
+            *progress = Progress::Due(feed[next].join);
+            self.review_epoch(context, feed, next);
         }
-        is_superseded
+        is_superseded || queued.is_some_and(|id| self.pass_over_concurrent_epoch(context, feed, id))
     }
 
     fn precedes_started_epoch(&self, context: &Context, feed: &Feed, id: TrackId) -> bool {
