@@ -49,3 +49,23 @@ Random meshes with overlapping faults sometimes break P6 by a few frames, 3 to 6
 with no upstream change. In `mesh-overlapping-faults` with seed 10 (one run of two), an origin that had had
 no routes announced its 7 tracks again, while their publisher was on another relay, and resent 2 frames.
 That case is therefore not in the CI suite.
+
+## Wire version 3
+
+The judge needed four changes for the new events and sessions, each with a planted history. They were made
+by a model that had also read the protocol crate, so they are less independent than the rest.
+
+| Change | Why |
+|---|---|
+| An empty session is a standby, if another relay has interest. | Clients keep a session with every relay. Accepting any empty session would pass a subscriber whose interest had reached no relay. |
+| A late `track_started` is the notice for an unselected source. | A live backup gets no event until it starts. The start is no notice unless the subscriber got the other source then. |
+| A second `track_started` cancels an earlier `lost` or `superseded`. | An epoch now continues at its old cursor, and the old notice would have covered a loss after that. |
+| A frame needs its predecessor in the group. | An epoch can now start inside a group. |
+
+A rule for `source_priority` was rejected, because no promise names it. The `backup-*` cases print the time
+between the two sources' frames instead, in one run each: 0.04 s after a crash, 0.44 s after a pause or a
+freeze, and 1.69 s when the link to the main encoder's relay goes silent.
+
+With seed 1, 71 of 74 cases passed. Two failures need load-aware paths. In the third, `capacity-max-lag`, the
+origin received 36 KB more than was published, 9 s after the last frame. It probably fetched records that it had
+expired from a publisher that still had them, which P6 allows; the rule for uncounted duplicates cannot tell.
