@@ -39,7 +39,12 @@ impl<R: Role> Engine<R> {
         let progress = self.node.sessions[slot].get_progress(now);
         batch.set_window(self.node.sessions[slot].send_window.get_batch_limits(progress));
         self.write_replies(slot, batch);
-        let has_more = self.role.write_output(&mut self.node, id, batch);
+        let has_output = self.role.write_output(&mut self.node, id, batch);
+        // The `ACK` that opens a full window wakes the session.
+        let awaits_ack = batch.count_free_window_bytes() == 0
+            && batch.has_capacity()
+            && self.node.context.budget.has_capacity();
+        let has_more = has_output && !awaits_ack;
         // A full batch may end inside a buffered record.
         let is_inside_record = has_more
             && self.role.get_responder(slot).is_some_and(|responder| responder.count_buffered_bytes() > 0);

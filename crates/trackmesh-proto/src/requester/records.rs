@@ -71,7 +71,7 @@ impl Requester {
     }
 
     pub fn handle_rate(&self, store: &mut TrackStore, alias: Alias, rate: Rate) -> Result<(), CloseReason> {
-        self.resolve_alias(alias).map(|(id, _)| store.set_reported_rate(id, rate))
+        self.resolve_alias(alias).map(|(id, _)| store.set_upstream_rate(id, rate))
     }
 
     /// Stores a record from the live stream or from the current repair.

@@ -65,7 +65,7 @@ impl Responder {
             };
             self.events.push_back(ResponderEvent::RecordsSkipped(gap.reason));
             self.cursors[entry].next_seq = self.write_gap(context, track, None, gap, batch);
-            self.cursors[entry].state = CursorState::Live;
+            self.cursors[entry].state = CursorState::RateDue;
         }
     }
 

@@ -38,11 +38,9 @@ impl Responder {
         if !self.park_uncovered_routes(context, provider.get_store()) {
             return true;
         }
-        let has_more = batch.with_limit(batch.count_free_window_bytes(), |batch| {
+        batch.with_limit(batch.count_free_window_bytes(), |batch| {
             self.fill_batch(context, provider, batch, route_changes)
-        });
-        // The `ACK` that opens a full window wakes the session.
-        has_more && batch.count_free_window_bytes() > 0
+        })
     }
 
     #[inline]
