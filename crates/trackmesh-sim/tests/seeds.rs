@@ -11,7 +11,7 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
 
     let expected_names: [(&str, &[&str]); 5] = [
         ("fault", Fault::VARIANTS),
-        ("event", &["frame", "edit_applied", "interrupted"]),
+        ("event", &["frame", "edit_applied", "interrupted", "skipped", "prefix_gap"]),
         ("gap", &["expired", "overload", "group_too_large"]),
         ("end", &["finished", "uncovered", "superseded", "lost"]),
         (
@@ -22,7 +22,7 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
                 "send_timeout",
                 "local_stall",
                 "duplicate_session",
-                "draining",
+                "shutdown",
             ],
         ),
     ];
@@ -32,10 +32,16 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
             counters.entry((category, name)).or_default();
         }
     }
-    // An id conflict is a violation here. A claim request is retried in about one seed of 1,000.
-    counters.retain(|(_, name), count| {
-        *count == 0 && !["relay_id_clashes", "claim_request_retries"].contains(name)
-    });
+    // An id conflict is a violation here. A claim request is retried in about one seed of 1,000. Only a
+    // client has standby sessions. Other tests have later versions and full links.
+    let unreached_names = [
+        "relay_id_clashes",
+        "claim_request_retries",
+        "standby_sessions_activated",
+        "messages_ignored",
+        "refusals_sent",
+    ];
+    counters.retain(|(_, name), count| *count == 0 && !unreached_names.contains(name));
     assert!(counters.is_empty(), "no seed reached {:?}", counters.keys());
 }
 

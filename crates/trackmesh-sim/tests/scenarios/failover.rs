@@ -193,7 +193,8 @@ fn origin_reports_what_left_with_the_publisher() -> CheckResult {
     simulation.run_for(millis(100))?;
     simulation.world.shut_down_node(publisher);
     simulation.world.heal_link(subscriber, origin);
-    simulation.end_faults(RECOVERY_TIME)?;
+    // The publisher may return with the evicted records within one retention.
+    simulation.end_faults(simulation.oracle.conditions.retention)?;
 
     assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "interrupted", "finished"]);
     assert!(matches!(list_gaps(&simulation, subscriber)[..], [Gap { reason: GapReason::PublisherLost, .. }]));

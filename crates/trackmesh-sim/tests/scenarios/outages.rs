@@ -196,9 +196,9 @@ fn epochs_wait_for_the_fetch_of_an_ended_one_across_a_one_way_cut() -> CheckResu
 /// The second outage begins between the announcements and the answers to the fetches.
 #[test]
 fn announced_epochs_are_delivered_or_reported_after_a_second_outage() -> CheckResult {
-    for (outage_duration, expected_gap_count) in [(seconds(2), 0), (seconds(25), 10)] {
+    for (outage_duration, lost_count) in [(seconds(2), 0), (seconds(25), 4)] {
         let mut simulation = Simulation::new(1);
-        simulation.oracle.conditions.allows_loss = expected_gap_count > 0;
+        simulation.oracle.conditions.allows_loss = lost_count > 0;
         let [publisher, origin, edge, subscriber] = add_distant_subscriber(&mut simulation);
         simulation.run_for(seconds(3))?;
         simulation.begin_faults();
@@ -214,8 +214,17 @@ fn announced_epochs_are_delivered_or_reported_after_a_second_outage() -> CheckRe
         simulation.world.heal_link(origin, edge);
         simulation.end_faults(RECOVERY_TIME)?;
 
-        assert_eq!(list_gaps(&simulation, subscriber).len(), expected_gap_count);
-        for track in tracks {
+        // The edge has the later epochs from the live stream.
+        let (lost_tracks, delivered_tracks) = tracks.split_at(lost_count);
+        for &track in lost_tracks {
+            let epoch = simulation.oracle.history.get_publication(track).epoch;
+            let gap_count =
+                list_gaps(&simulation, subscriber).iter().filter(|gap| gap.epoch == epoch).count();
+            let end = list_transitions(&simulation, subscriber, track).pop();
+            assert!(matches!((end.as_deref(), gap_count), (Some("finished"), 1) | (Some("skipped"), 0)));
+        }
+        for &track in delivered_tracks {
+            assert_eq!(list_delays(&simulation, subscriber, track).len(), 3);
             assert_eq!(list_transitions(&simulation, subscriber, track).pop().as_deref(), Some("finished"));
         }
     }

@@ -422,6 +422,7 @@ fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
     simulation.run_for(seconds(2))?;
     assert_eq!(list_close_codes(&simulation, client), [Shutdown]);
     assert_eq!(simulation.world.list_sessions(client)[0].peer, "r1");
+    assert_eq!(simulation.world.get_metrics(client).counters["standby_sessions_activated"], 1);
     assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Shutdown]);
     Ok(())
 }
