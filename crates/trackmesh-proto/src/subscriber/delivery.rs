@@ -42,7 +42,8 @@ impl EventQueue {
 pub(super) enum HolePolicy {
     #[default]
     Wait,
-    SkipAll,
+    /// All, with this reason where no relay has given one.
+    SkipAll(GapReason),
 }
 
 #[derive(Debug, Default)]
@@ -152,8 +153,8 @@ impl Delivery {
                 );
                 None
             }
-            (None, HolePolicy::SkipAll) if self.cursor < feed[id].join.seq => {
-                Some(feed[id].describe_hole(self.cursor, GapReason::Expired))
+            (None, HolePolicy::SkipAll(reason)) if self.cursor < feed[id].join.seq => {
+                Some(feed[id].describe_hole(self.cursor, reason))
             }
             (gap, _) => gap,
         }

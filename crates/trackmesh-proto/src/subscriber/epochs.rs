@@ -60,22 +60,27 @@ impl Progress {
     }
 }
 
-/// When an epoch began, on its publisher's clock and on the local one, and its source's id. The first orders epochs.
+/// When an epoch began. The publisher's clock orders epochs.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub(super) struct EpochStart(u64, i64, u64);
+pub(super) struct EpochStart {
+    publisher_micros: u64,
+    local_micros: i64,
+    source_id: u64,
+    /// How late `local_micros` may be, because the announcement waited to be read.
+    max_input_delay: Duration,
+}
 
 impl EpochStart {
-    pub fn from_track(track: &Track) -> Self {
-        Self(track.get_start_time(), track.start_micros, track.metadata.source.id)
-    }
-
-    /// Returns whether this is certain to be before `other`. No delay in transit explains clocks that differ by a retention.
+    /// Returns whether this is certain to be before `other`. No delay in the mesh explains clocks that differ by a retention.
     pub fn precedes(self, other: Self, timers: &Timers) -> bool {
-        let skew = (i128::from(other.0) - i128::from(other.1)) - (i128::from(self.0) - i128::from(self.1));
-        if self.2 != other.2 && skew.unsigned_abs() > timers.retention.as_micros() {
-            self.1 < other.1
+        let get_offset = |start: Self| i128::from(start.publisher_micros) - i128::from(start.local_micros);
+        let max_delay = timers.retention.saturating_add(self.max_input_delay.max(other.max_input_delay));
+        if self.source_id != other.source_id
+            && get_offset(self).abs_diff(get_offset(other)) > max_delay.as_micros()
+        {
+            self.local_micros < other.local_micros
         } else {
-            self.0 < other.0
+            self.publisher_micros < other.publisher_micros
         }
     }
 }
@@ -84,6 +89,7 @@ impl EpochStart {
 pub(super) struct Subscription {
     pub progress: Progress,
     pub announced_at: Timestamp,
+    max_input_delay: Duration,
     /// The latest availability other than [`Availability::Pending`].
     pub state: Availability,
     /// Since when it has been in `state`.
@@ -101,10 +107,11 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(now: Timestamp, progress: Progress, state: Availability) -> Self {
+    pub fn new(now: Timestamp, progress: Progress, state: Availability, max_input_delay: Duration) -> Self {
         Self {
             progress,
             announced_at: now,
+            max_input_delay,
             state,
             state_changed_at: now,
             expires_at: None,
@@ -112,6 +119,15 @@ impl Subscription {
             blocked_at: None,
             interrupted_at: None,
             preempted_at: None,
+        }
+    }
+
+    pub fn get_start(&self, track: &Track) -> EpochStart {
+        EpochStart {
+            publisher_micros: track.get_start_time(),
+            local_micros: track.start_micros,
+            source_id: track.metadata.source.id,
+            max_input_delay: self.max_input_delay,
         }
     }
 

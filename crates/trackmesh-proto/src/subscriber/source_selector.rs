@@ -118,7 +118,7 @@ impl<'a> PathEpochs<'a> {
     }
 
     pub fn find_latest_start(&self) -> Option<EpochStart> {
-        self.iter_list(List::Started).next_back().map(|id| EpochStart::from_track(&self.feed[id]))
+        self.iter_list(List::Started).next_back().map(|id| self.subscriptions[&id].get_start(&self.feed[id]))
     }
 
     /// Returns the earliest epoch that waits with records.

@@ -4,7 +4,6 @@ mod breaks;
 mod review;
 
 use crate::InterestClass;
-use crate::subscriber::epochs::EpochStart;
 use crate::wire::JoinPoint;
 use crate::wire::SessionMessage;
 use std::collections::BTreeSet;
@@ -190,7 +189,7 @@ impl Subscriber {
                 None => Progress::Joinable { was_due: false },
             };
         self.uncovered_paths.clear();
-        self.subscriptions.insert(id, Subscription::new(now, progress, availability));
+        self.subscriptions.insert(id, Subscription::new(now, progress, availability, feed.max_input_delay));
         true
     }
 
@@ -199,9 +198,9 @@ impl Subscriber {
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
         self.selector.update_track(feed, id, None);
-        let (track, progress) = (&feed[id], subscription.progress);
+        let (track, start, progress) = (&feed[id], subscription.get_start(&feed[id]), subscription.progress);
         if is_covered || progress.is_final() {
-            let start = progress.has_started().then(|| EpochStart::from_track(track));
+            let start = progress.has_started().then_some(start);
             self.tombstones.insert(
                 context,
                 (&track.path, track.epoch),

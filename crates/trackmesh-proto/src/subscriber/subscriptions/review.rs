@@ -3,6 +3,7 @@
 use super::{REVIEW_INTERVAL, Subscriber};
 use crate::EndReason;
 use crate::Event;
+use crate::GapReason;
 use crate::Timers;
 use crate::Timestamp;
 use crate::context::Context;
@@ -11,7 +12,6 @@ use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackId;
 use crate::subscriber::delivery::Delivery;
 use crate::subscriber::delivery::HolePolicy;
-use crate::subscriber::epochs::EpochStart;
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::epochs::Subscription;
 use crate::subscriber::feed::Feed;
@@ -112,27 +112,33 @@ impl Subscriber {
             return;
         };
         // Until the records of a detached track expire, its publisher may return with those that no cache has.
-        if let Some(expires_at) = subscription.expires_at.filter(|_| has_tail) {
-            if !check_deadline(context, id, expires_at) {
-                return;
-            }
-            delivery.set_hole_policy(HolePolicy::SkipAll);
-            self.advance_delivery(context, feed, id);
-        }
-        if self.subscriptions[&id].interrupted_at.is_some()
-            && check_deadline(context, id, interrupted_at.max(unreachable_at) + retention)
-        {
+        let deadline = subscription
+            .expires_at
+            .filter(|_| has_tail)
+            .unwrap_or(interrupted_at.max(unreachable_at) + retention);
+        if check_deadline(context, id, deadline) {
             self.abandon_delivery(context, feed, id, EndReason::Lost);
         }
     }
 
-    /// Ends a delivery with `reason`. The extent of an ended track is known, so that finishes with exact gaps instead.
+    /// Ends a delivery with `reason`. An ended or detached track first delivers what is cached, with gaps. The extent
+    /// of an ended one is known, so it then finishes.
     fn abandon_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId, reason: EndReason) {
-        if feed[id].is_ended
-            && let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress
+        let subscription = self.get_subscription(id);
+        if (feed[id].is_ended || subscription.expires_at.is_some_and(|time| time <= context.now))
+            && let Progress::Delivering(delivery) = &mut subscription.progress
         {
-            delivery.set_hole_policy(HolePolicy::SkipAll);
+            let gap_reason = subscription.expires_at.map_or(GapReason::Expired, |_| GapReason::PublisherLost);
+            delivery.set_hole_policy(HolePolicy::SkipAll(gap_reason));
             self.advance_delivery(context, feed, id);
+        }
+        if reason == EndReason::Lost
+            && !feed[id].is_ended
+            && let Some(Subscription {
+                progress: Progress::Delivering(delivery), interrupted_at: None, ..
+            }) = self.subscriptions.get_mut(&id)
+        {
+            delivery.report_interruption(&feed[id], &mut self.queue);
         }
         self.end_delivery(feed, id, if feed[id].is_ended { EndReason::Finished } else { reason });
     }
@@ -245,7 +251,9 @@ impl Subscriber {
             .get_epochs(feed, id)
             .find_latest_start()
             .max(self.tombstones.get_latest_start(&feed[id].path));
-        latest_start.is_some_and(|start| EpochStart::from_track(&feed[id]).precedes(start, &context.timers))
+        latest_start.is_some_and(|start| {
+            self.subscriptions[&id].get_start(&feed[id]).precedes(start, &context.timers)
+        })
     }
 
     /// Returns false if the start has to wait.
