@@ -96,17 +96,24 @@ impl SubscriberModel {
         self.get_track(context, active).check_selection(horizon)
     }
 
-    /// A track without a publisher has ended, or was interrupted less than one retention ago.
+    /// A track without a publisher has ended, or is interrupted and has had no route for less than one retention.
     fn check_stopped_path(
         &self,
         context: &Context,
         horizon: Timestamp,
         active: Option<&Publication>,
     ) -> CheckResult {
-        let Some(Publication { path, epoch, .. }) = active else { return Ok(()) };
+        let Some(Publication { path, epoch, stopped_at, .. }) = active else { return Ok(()) };
         let delivery = &self.deliveries[epoch];
-        let is_waiting =
-            delivery.interrupted_at.is_some_and(|time| time + context.conditions.retention > horizon);
+        // An idle track may have had a route again after its interruption.
+        let route_lost_at = delivery
+            .interrupted_at
+            .max(stopped_at.map(|time| time + FAILOVER_TIME))
+            .max(context.conditions.stable_since);
+        let is_waiting = delivery
+            .interrupted_at
+            .and(route_lost_at)
+            .is_some_and(|time| time + context.conditions.retention > horizon);
         ensure!(is_waiting, "stopped track does not end", "{path} {epoch:?} {delivery:?}");
         Ok(())
     }
