@@ -88,19 +88,19 @@ fn prefix_that_is_added_in_a_break_delivers_every_later_group() {
     });
 }
 
-/// Which links of two readers break.
+/// The relays of two readers. With separate edges, the links of those edges break instead of the readers' own.
 #[derive(Clone, Copy, Debug)]
-enum Readers {
-    OnOrigin,
-    OnOneEdge,
-    OnSeparateEdges,
+enum Placement {
+    Origin,
+    SharedEdge,
+    SeparateEdges,
 }
 
 /// The late reader returns from a break of about 16 s while the other is in one of 4.4 s, and needs
 /// expired records.
 #[test]
 fn late_reader_does_not_take_the_tail_of_a_stopped_publisher_from_another() {
-    let placements = [Readers::OnOrigin, Readers::OnOneEdge, Readers::OnSeparateEdges];
+    let placements = [Placement::Origin, Placement::SharedEdge, Placement::SeparateEdges];
     let cases = iproduct!(
         placements,
         BREAKS,
@@ -108,16 +108,16 @@ fn late_reader_does_not_take_the_tail_of_a_stopped_publisher_from_another() {
         [0, 1_000].map(millis),
         (0..4_000).step_by(700).map(millis)
     );
-    run_cases(cases, |simulation, &(readers, kind, ends_track, cut_delay, return_delay)| {
+    run_cases(cases, |simulation, &(placement, kind, ends_track, cut_delay, return_delay)| {
         let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
         let other_edge = simulation.world.add_relay("other-edge");
         simulation.world.add_link(other_edge, origin, LinkConfig::with_delay(millis(10)));
         let publisher = simulation.world.add_publisher("publisher", &[origin]);
         let [(reader, link), (late_reader, late_link)] = [edge, other_edge].map(|own_edge| {
-            let relay = match readers {
-                Readers::OnOrigin => origin,
-                Readers::OnOneEdge => edge,
-                Readers::OnSeparateEdges => {
+            let relay = match placement {
+                Placement::Origin => origin,
+                Placement::SharedEdge => edge,
+                Placement::SeparateEdges => {
                     return (add_viewer(simulation, own_edge, "/league"), [origin, own_edge]);
                 }
             };
