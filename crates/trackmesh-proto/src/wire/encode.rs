@@ -96,6 +96,16 @@ impl SessionMessage<'_> {
                 body.write_text(path.as_str());
                 MessageType::Refuse
             }
+            Self::Rate { alias, rate } => {
+                body.write_varint(alias.0);
+                body.write_varint(rate.0.into());
+                MessageType::Rate
+            }
+            Self::Clock { time_ms, delay } => {
+                body.write_varint(*time_ms);
+                body.push(*delay);
+                MessageType::Clock
+            }
             Self::Query(query) => query.encode(body),
             Self::PrefixGap { prefixes, age, reason } => {
                 write_prefixes(body, prefixes.len(), prefixes.iter());

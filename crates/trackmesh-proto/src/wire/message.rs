@@ -1,6 +1,7 @@
 //! The messages of a session.
 
 use crate::PrefixGapReason;
+use crate::Rate;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -48,6 +49,8 @@ pub(super) enum MessageType {
     Tombstones = 0x45,
     PrefixGap = 0x46,
     Absence = 0x47,
+    Clock = 0x48,
+    Rate = 0x49,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -97,6 +100,16 @@ pub enum SessionMessage<'a> {
         path: Path,
     },
     Query(Box<Query>),
+    /// The rate at which the track of an active route is published (R9). Only between relays.
+    Rate {
+        alias: Alias,
+        rate: Rate,
+    },
+    /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
+    Clock {
+        time_ms: u64,
+        delay: u8,
+    },
     /// Tracks within `prefixes` that stopped more than `age` ago may have been missed (D12).
     PrefixGap {
         prefixes: Vec<Prefix>,
