@@ -1,6 +1,7 @@
 # docs/operations.md says what to do about each alert.
 groups:
   - name: trackmesh
+    interval: 5s
     rules:
       - alert: TrackmeshRelayDown
         expr: up{job="trackmesh"} == 0
@@ -14,7 +15,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has been starting or draining for a minute"
+          summary: "{{ $labels.instance }} has not been ready for a minute"
 
       - alert: TrackmeshRelayIsolated
         expr: trackmesh_relay_sessions == 0
@@ -28,6 +29,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} restarted {{ $value }} times in 15 minutes"
+
+      - alert: TrackmeshLinkDown
+        expr: trackmesh_link_up == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The link from {{ $labels.instance }} to {{ $labels.peer }} is down"
+
+      # It has no `for`, because groups are skipped once the lag reaches 9 s.
+      - alert: TrackmeshLinkLag
+        expr: max_over_time(trackmesh_link_lag_seconds[30s]) >= 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: "The link from {{ $labels.instance }} to {{ $labels.peer }} lags by {{ $value | humanizeDuration }}"
 
       - alert: TrackmeshGaps
         expr: rate(trackmesh_gaps_total[1m]) > 0

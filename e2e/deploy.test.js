@@ -1,23 +1,11 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { sign } from "node:crypto";
-import { cpSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { it } from "node:test";
 
-import { REPOSITORY, TRACKMESH, createDirectory, spawnProcess, startRelay, waitUntil } from "./harness.js";
-
-const CREDENTIAL_FLAGS = ["--tls-ca=ca.pem", "--tls-cert=relay.pem", "--tls-key=relay.key", "--token-key=token.pub"];
-
-/** Copies `source`, and adds the credentials that its files name. */
-function copyWithCredentials(source) {
-  const cwd = createDirectory();
-  cpSync(join(REPOSITORY, source), cwd, { recursive: true });
-  for (const command of ["cert ca", "cert issue relay", "token keygen", "token issue --admin --output prometheus.jwt"]) {
-    execFileSync(TRACKMESH, command.split(" "), { cwd });
-  }
-  return cwd;
-}
+import { CREDENTIAL_FLAGS, TRACKMESH, copyWithCredentials, spawnProcess, startProxy, startRelay, waitUntil } from "./harness.js";
 
 it("accepts each file of the three-region example", () => {
   const cwd = copyWithCredentials("deploy/three-regions");
@@ -39,7 +27,7 @@ it("accepts a token that OpenSSL signed with the generated key", async (test) =>
   assert.doesNotThrow(() => execFileSync(TRACKMESH, ["ls", ...flags, "/league"], { cwd }));
 });
 
-it("gives Prometheus every metric that the rules and the dashboard name", async (test) => {
+it("gives Prometheus every metric that the rules and the dashboard name, and an alert that names a lagging link", async (test) => {
   const cwd = copyWithCredentials("deploy");
   const relay = await startRelay(test, "relay", ["--admin", "0.0.0.0:0", ...CREDENTIAL_FLAGS], { cwd });
   writeFileSync(join(cwd, "three-regions/targets.yml"), `- targets: ["${relay.adminAddress}"]`);
@@ -57,6 +45,22 @@ it("gives Prometheus every metric that the rules and the dashboard name", async 
   await waitUntil("a scrape succeeds", () => hasSeries("up == 1"));
 
   const [{ rules }] = (await requestApi("rules")).groups;
+  assert(await hasSeries(rules.find((rule) => rule.name === "TrackmeshRelayIsolated").query));
+
+  execFileSync(TRACKMESH, ["cert", "issue", "edge"], { cwd });
+  execFileSync(TRACKMESH, ["token", "issue", "--publish", "/", "--subscribe", "/", "--output", "client.jwt"], { cwd });
+  const edgeFlags = CREDENTIAL_FLAGS.map((flag) => flag.replace("relay.", "edge."));
+  const edge = await startRelay(test, "edge", [...edgeFlags, "--peer", await startProxy(relay.address, 100_000)], { cwd });
+  const clientFlags = ["--ca", "ca.pem", "--token-file", "client.jwt", '/"cam\\1"'];
+  spawnProcess(test, TRACKMESH, ["pub", "--relay", relay.address, "--frame-bytes", "5000", ...clientFlags], { cwd });
+  spawnProcess(test, TRACKMESH, ["sub", "--relay", edge.address, ...clientFlags], { cwd });
+  const findAlert = async () => (await requestApi("alerts")).alerts.find(({ labels }) => labels.alertname === "TrackmeshLinkLag");
+  const { state, annotations } = await waitUntil("the lag alert is active", findAlert);
+  assert.equal(state, "firing");
+  assert.match(annotations.summary, new RegExp(`from ${relay.adminAddress} to edge lags by`));
+  assert(await hasSeries("sum(trackmesh_gaps_total) == 0"));
+  assert(await hasSeries(`trackmesh_link_main_content_ratio{prefix=${JSON.stringify(clientFlags.at(-1))}}`));
+
   const { panels } = JSON.parse(readFileSync(join(cwd, "grafana-dashboard.json")));
   const expandVariables = ({ expr }) => expr.replaceAll("$instance", ".*").replaceAll("$__rate_interval", "1m");
   const queries = [...rules.map((rule) => rule.query), ...panels.flatMap((panel) => panel.targets.map(expandVariables))];
@@ -66,5 +70,4 @@ it("gives Prometheus every metric that the rules and the dashboard name", async 
       assert(await hasSeries(selector), `${selector} selects no series`);
     }
   }
-  assert(await hasSeries(rules.find((rule) => rule.name === "TrackmeshRelayIsolated").query));
 });

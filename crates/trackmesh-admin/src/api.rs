@@ -1,8 +1,9 @@
 //! The endpoints, and the bodies that [`trackmesh_proto::status`] does not define.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -10,17 +11,19 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::{Deserialize, Deserializer, Serialize};
-use trackmesh_proto::Prefix;
-use trackmesh_proto::status::{OriginStatus, TrackStatus};
+use trackmesh_proto::status::Metrics;
+use trackmesh_proto::{Path, Prefix, RelayCore, SessionListing, TrackScan};
 
-use crate::{Relay, listing, metrics, page};
+use crate::links::{LinkMonitor, LinkStatus};
+use crate::slices::process_slices;
+use crate::{Relay, listing, metrics, page, trace};
 
 /// The number of tracks or listing entries in an answer, unless the request sets `limit`.
 const DEFAULT_LIMIT: usize = 1_000;
-/// Bounds how long one request holds the relay's lock.
+/// Bounds the size of an answer.
 const MAX_LIMIT: usize = 10_000;
-/// How long the relay's lock stays free between two slices of a long answer.
-const SLICE_INTERVAL: Duration = Duration::from_millis(2);
+/// How long `/v1/links` waits for a scan of the tracks.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The body of `GET /v1/relay`.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -29,11 +32,35 @@ pub struct RelayStatus {
     pub version: String,
     pub listen_address: String,
     pub is_ready: bool,
+    /// `None` while the relay is ready.
+    pub unready_reason: Option<String>,
     pub uptime_ms: u64,
     /// Unix time in seconds; `None` without TLS.
     pub certificate_expiry: Option<u64>,
     pub counters: BTreeMap<String, u64>,
     pub gauges: BTreeMap<String, u64>,
+}
+
+/// The body of `GET /v1/last-record`.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct LastRecord {
+    /// `None` if the relay has neither a record nor a tombstone of the path.
+    pub idle_ms: Option<u64>,
+}
+
+/// The query of the endpoints that concern one track.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PathQuery {
+    #[serde(deserialize_with = "deserialize_prefix")]
+    pub path: Path,
+}
+
+#[derive(Deserialize)]
+struct SessionQuery {
+    /// Leaves out the interest that does not cover this path.
+    #[serde(default, deserialize_with = "deserialize_optional_path")]
+    path: Option<Path>,
 }
 
 /// The query of the endpoints that list tracks and origins.
@@ -42,13 +69,16 @@ pub struct RelayStatus {
 pub(crate) struct Selection {
     #[serde(deserialize_with = "deserialize_prefix")]
     pub prefix: Prefix,
+    /// Text that a track's path must contain.
+    pub search: String,
+    pub offset: usize,
     #[serde(deserialize_with = "deserialize_limit")]
     pub limit: usize,
 }
 
 impl Default for Selection {
     fn default() -> Self {
-        Self { prefix: Prefix::root(), limit: DEFAULT_LIMIT }
+        Self { prefix: Prefix::root(), search: String::new(), offset: 0, limit: DEFAULT_LIMIT }
     }
 }
 
@@ -60,62 +90,96 @@ pub(crate) fn build_router() -> Router<Arc<dyn Relay>> {
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/relay", get(get_relay))
         .route("/v1/sessions", get(list_sessions))
+        .route("/v1/links", get(list_links))
+        .route("/v1/trace", get(trace::get_trace))
+        .route("/v1/last-record", get(get_last_record))
         .route("/v1/tracks", get(list_tracks))
         .route("/v1/origins", get(list_origins))
         .route("/v1/listing", get(listing::get_listing).layer(Extension(listing::WatchLock::default())))
 }
 
-pub(crate) async fn get_readiness(State(relay): RelayState) -> (StatusCode, &'static str) {
-    if relay.read_core(|core, _| core.is_ready()) {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready: starting, draining or isolated\n")
+pub(crate) async fn get_readiness(State(relay): RelayState) -> (StatusCode, String) {
+    match check_readiness(&*relay) {
+        Ok(()) => (StatusCode::OK, "ready\n".into()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
 }
 
-pub(crate) fn get_certificate_expiry(relay: &dyn Relay) -> Option<u64> {
-    Some(relay.get_tls()?.expires_at.duration_since(UNIX_EPOCH).ok()?.as_secs())
+fn check_readiness(relay: &dyn Relay) -> Result<(), &'static str> {
+    if relay.get_tls().is_some_and(|tls| tls.expires_at <= SystemTime::now()) {
+        return Err("the certificate has expired");
+    }
+    relay.read_core(|core, _| core.is_ready()).then_some(()).ok_or("starting, draining or isolated")
 }
 
-async fn get_relay(State(relay): RelayState) -> Json<RelayStatus> {
-    let (is_ready, metrics, now) = relay.read_core(|core, now| (core.is_ready(), core.get_metrics(), now));
-    let copy_keys =
-        |map: BTreeMap<&str, u64>| map.into_iter().map(|(key, value)| (key.into(), value)).collect();
-    Json(RelayStatus {
+pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
+    let readiness = check_readiness(relay);
+    let (metrics, now) = relay.read_core(|core, now| (core.get_metrics(), now));
+    let copy_entries =
+        |map: &BTreeMap<&str, u64>| map.iter().map(|(&key, &value)| (key.into(), value)).collect();
+    let expiry = relay.get_tls().and_then(|tls| tls.expires_at.duration_since(UNIX_EPOCH).ok());
+    let status = RelayStatus {
         id: relay.get_id().to_string(),
         version: env!("CARGO_PKG_VERSION").into(),
         listen_address: relay.get_listen_address().to_string(),
-        is_ready,
+        is_ready: readiness.is_ok(),
+        unready_reason: readiness.err().map(Into::into),
         // The monotonic clock's zero is its first reading, when the relay starts.
         uptime_ms: now.as_micros() / 1_000,
-        certificate_expiry: get_certificate_expiry(&*relay),
-        counters: copy_keys(metrics.counters),
-        gauges: copy_keys(metrics.gauges),
-    })
+        certificate_expiry: expiry.map(|time| time.as_secs()),
+        counters: copy_entries(&metrics.counters),
+        gauges: copy_entries(&metrics.gauges),
+    };
+    (status, metrics)
 }
 
-async fn list_sessions(State(relay): RelayState) -> Response {
-    let mut listing = relay.read_core(|core, now| core.start_session_listing(now));
-    if listing.is_complete() {
-        return Json(listing.into_sessions()).into_response();
-    }
-    // Millions of prefixes take seconds, for which neither the lock nor this thread may be held.
-    let task = tokio::task::spawn_blocking(move || {
-        while !listing.is_complete() {
-            std::thread::sleep(SLICE_INTERVAL);
-            relay.read_core(|core, _| core.advance_session_listing(&mut listing));
-        }
+async fn get_relay(State(relay): RelayState) -> Json<RelayStatus> {
+    Json(read_status(&*relay).0)
+}
+
+async fn list_sessions(State(relay): RelayState, Query(query): Query<SessionQuery>) -> Response {
+    let mut listing = SessionListing::default();
+    let slice_count = relay.read_in_slices(|core, now| core.advance_session_listing(now, &mut listing)).await;
+    let encode_sessions = move || {
+        query.path.inspect(|path| listing.retain_covering(path));
         Json(listing.into_sessions()).into_response()
-    });
-    task.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
+    };
+    process_slices(slice_count, encode_sessions).await
 }
 
-async fn list_tracks(State(relay): RelayState, Query(query): Query<Selection>) -> Json<Vec<TrackStatus>> {
-    Json(relay.read_core(|core, now| core.list_tracks(now, &query.prefix, query.limit)))
+async fn list_links(Extension(monitor): Extension<Arc<LinkMonitor>>) -> Json<Vec<LinkStatus>> {
+    Json(monitor.list_links(SCAN_TIMEOUT).await)
 }
 
-async fn list_origins(State(relay): RelayState, Query(query): Query<Selection>) -> Json<Vec<OriginStatus>> {
-    Json(relay.read_core(|core, _| core.list_origins(&query.prefix)))
+async fn list_tracks(State(relay): RelayState, Query(query): Query<Selection>) -> Response {
+    let (mut scan, mut skipped_indexes, mut tracks) =
+        (TrackScan::new(&query.prefix), 0..query.offset, Vec::new());
+    let read_slice = |core: &RelayCore, now| {
+        core.scan_tracks(now, &mut scan, |track| {
+            if !track.get_path().as_str().contains(&query.search) || skipped_indexes.next().is_some() {
+                return ControlFlow::Continue(());
+            }
+            track.append_status(&mut tracks, query.limit)
+        })
+    };
+    process_slices(relay.read_in_slices(read_slice).await, move || Json(tracks).into_response()).await
+}
+
+async fn get_last_record(State(relay): RelayState, Query(query): Query<PathQuery>) -> Json<LastRecord> {
+    let idle_time = relay.read_core(|core, now| core.find_idle_time(now, &query.path));
+    Json(LastRecord { idle_ms: idle_time.map(|time| time.as_millis() as u64) })
+}
+
+async fn list_origins(State(relay): RelayState, Query(query): Query<Selection>) -> Response {
+    let (mut ids, mut origins) =
+        (relay.read_core(|core, _| core.find_origins(&query.prefix)).into_iter(), Vec::new());
+    let slice_count =
+        relay.read_in_slices(|core, _| core.advance_origin_listing(&mut ids, &mut origins)).await;
+    process_slices(slice_count, move || Json(origins).into_response()).await
+}
+
+fn deserialize_optional_path<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Path>, D::Error> {
+    deserialize_prefix(deserializer).map(Some)
 }
 
 fn deserialize_prefix<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Prefix, D::Error> {

@@ -9,26 +9,26 @@ use axum::response::{IntoResponse, Response};
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
 
-use crate::Relay;
+use crate::Credentials;
 
 pub(crate) async fn require_admin_token(
-    State(relay): State<Arc<dyn Relay>>,
+    State(credentials): State<Arc<dyn Credentials>>,
     request: Request,
     next: Next,
 ) -> Response {
     let token = parse_token(request.headers()).unwrap_or_default();
-    let message = match relay.get_token_verifier().map(|verifier| verifier.verify_token(&token)) {
+    let message = match credentials.get_token_verifier().map(|verifier| verifier.verify_token(&token)) {
         Some(Ok(verified)) if verified.permissions.is_admin => return next.run(request).await,
         Some(Ok(_)) => "the token has no `admin` claim; use `trackmesh token issue --admin`".into(),
         Some(Err(reason)) => reason.detail,
-        None => "this relay has no token key".into(),
+        None => "this server has no token key".into(),
     };
     // The Basic challenge makes a browser prompt for the token, which it sends as the password.
     let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="trackmesh admin token""#)];
     (StatusCode::UNAUTHORIZED, challenge, message).into_response()
 }
 
-fn parse_token(headers: &HeaderMap) -> Option<String> {
+pub(crate) fn parse_token(headers: &HeaderMap) -> Option<String> {
     match headers.typed_get::<Authorization<Bearer>>() {
         Some(bearer) => Some(bearer.token().into()),
         None => headers.typed_get::<Authorization<Basic>>().map(|basic| basic.password().into()),

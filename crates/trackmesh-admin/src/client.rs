@@ -18,9 +18,9 @@ use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
 use trackmesh_proto::{Path, Prefix};
 use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, validate_address};
 
-use crate::api::RelayStatus;
+use crate::api::{LastRecord, RelayStatus};
 use crate::http::is_loopback_authority;
-
+use crate::links::LinkStatus;
 use crate::preference::Preference;
 
 /// Bounds one request, from name resolution to the end of the body.
@@ -37,6 +37,12 @@ const MAX_QUOTED_BYTES: usize = 300;
 pub struct AdminAddress {
     authority: String,
     is_tls: bool,
+}
+
+impl AdminAddress {
+    pub(crate) fn new(address: SocketAddr, is_tls: bool) -> Self {
+        Self { authority: address.to_string(), is_tls }
+    }
 }
 
 impl FromStr for AdminAddress {
@@ -86,14 +92,13 @@ impl AdminClient {
         self.get_json(address, "/v1/relay").await
     }
 
-    /// Returns the admin address that the peer of `session` reported, if that relay answers there.
-    pub async fn locate_peer(&self, session: &SessionStatus) -> Result<AdminAddress, AdminError> {
-        let build_error = |cause| AdminError { url: format!("{:?}", session.admin_address), cause };
-        let address =
-            session.admin_address.parse().map_err(|error: AddressError| build_error(error.into()))?;
+    /// Parses the `admin_address` that `peer` reported, if that relay answers there.
+    pub async fn locate_peer(&self, peer: &str, admin_address: &str) -> Result<AdminAddress, AdminError> {
+        let build_error = |cause| AdminError { url: format!("{admin_address:?}"), cause };
+        let address = admin_address.parse().map_err(|error: AddressError| build_error(error.into()))?;
         let id = self.get_relay(&address).await?.id;
-        if id != session.peer {
-            let cause = format!("relay {id:?} answers there; set `admin_advertise` on {}", session.peer);
+        if id != peer {
+            let cause = format!("relay {id:?} answers there; set `admin_advertise` on {peer}");
             return Err(build_error(cause.into()));
         }
         Ok(address)
@@ -103,13 +108,34 @@ impl AdminClient {
         self.get_json(address, "/v1/sessions").await
     }
 
+    /// Returns every session, with only the interest that covers `path`.
+    pub(crate) async fn list_sessions_for(
+        &self,
+        address: &AdminAddress,
+        path: &Path,
+    ) -> Result<Vec<SessionStatus>, AdminError> {
+        self.get_json(address, &format!("/v1/sessions?{}", encode_path("path", path))).await
+    }
+
+    pub async fn list_links(&self, address: &AdminAddress) -> Result<Vec<LinkStatus>, AdminError> {
+        self.get_json(address, "/v1/links").await
+    }
+
+    pub(crate) async fn get_last_record(
+        &self,
+        address: &AdminAddress,
+        path: &Path,
+    ) -> Result<LastRecord, AdminError> {
+        self.get_json(address, &format!("/v1/last-record?{}", encode_path("path", path))).await
+    }
+
     /// Returns the epochs of `path` for which the relay has a route. The one that a subscriber would get is first.
     pub async fn list_epochs(
         &self,
         address: &AdminAddress,
         path: &Path,
     ) -> Result<Vec<TrackStatus>, AdminError> {
-        let target = format!("/v1/tracks?limit={MAX_EPOCHS}&{}", encode_prefix(path));
+        let target = format!("/v1/tracks?limit={MAX_EPOCHS}&{}", encode_path("prefix", path));
         let mut tracks: Vec<TrackStatus> = self.get_json(address, &target).await?;
         let has_route = |track: &TrackStatus| !track.upstreams.is_empty() || !track.downstreams.is_empty();
         tracks.retain(|track| track.path == path.as_str() && has_route(track));
@@ -131,7 +157,7 @@ impl AdminClient {
         address: &AdminAddress,
         prefix: &Prefix,
     ) -> Result<Vec<OriginStatus>, AdminError> {
-        self.get_json(address, &format!("/v1/origins?{}", encode_prefix(prefix))).await
+        self.get_json(address, &format!("/v1/origins?{}", encode_path("prefix", prefix))).await
     }
 
     /// Returns the body of `GET target`, which must succeed. `target` is a path with any query.
@@ -142,7 +168,7 @@ impl AdminClient {
             .map_err(|cause| AdminError { url: format!("{address}{target}"), cause })
     }
 
-    async fn get_json<T: DeserializeOwned>(
+    pub(crate) async fn get_json<T: DeserializeOwned>(
         &self,
         address: &AdminAddress,
         target: &str,
@@ -182,6 +208,6 @@ async fn exchange_messages(
     Ok(body)
 }
 
-fn encode_prefix(prefix: &Prefix) -> String {
-    serde_urlencoded::to_string([("prefix", prefix.as_str())]).expect("a pair of strings is a valid query")
+fn encode_path(key: &str, path: &Path) -> String {
+    serde_urlencoded::to_string([(key, path.as_str())]).expect("a pair of strings is a valid query")
 }

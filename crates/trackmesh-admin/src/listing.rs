@@ -1,7 +1,6 @@
 //! `GET /v1/listing`: one level of the mesh's track tree, whether or not this relay carries it.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +10,10 @@ use axum::{Extension, Json};
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use trackmesh::{ClientOptions, ListingEvent, Path, Prefix, Watcher};
+use trackmesh::{ClientOptions, ListingEvent, Watcher};
 
-use crate::Relay;
 use crate::api::{RelayState, Selection};
+use crate::{Relay, to_dial_address};
 
 /// Bounds the wait for earlier listings and for the watch to synchronise.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(15);
@@ -24,9 +23,9 @@ pub(crate) type WatchLock = Arc<Mutex<()>>;
 
 #[derive(Serialize)]
 pub(crate) struct Listing {
-    /// Live tracks within the prefix.
+    /// Live tracks within the prefix whose path contains `search`.
     track_count: u64,
-    /// The number of children before `limit` was applied.
+    /// The number of children before `offset` and `limit` were applied.
     child_count: usize,
     children: Vec<Child>,
 }
@@ -48,7 +47,7 @@ pub(crate) async fn get_listing(
     let listing = timeout(LISTING_TIMEOUT, async {
         let _guard = lock.lock().await;
         let mut watcher = connect_watcher(&*relay).await?;
-        let listing = collect_listing(&mut watcher, &query.prefix, query.limit).await;
+        let listing = collect_listing(&mut watcher, &query).await;
         watcher.close().await;
         listing
     });
@@ -64,12 +63,7 @@ pub(crate) async fn get_listing(
 
 /// Connects to the relay's own listener. The relay's certificate authorises the watch.
 async fn connect_watcher(relay: &dyn Relay) -> Result<Watcher, trackmesh::Error> {
-    let mut address = relay.get_listen_address();
-    address.set_ip(match address.ip() {
-        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
-        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
-        ip => ip,
-    });
+    let address = to_dial_address(relay.get_listen_address());
     let mut options = ClientOptions::default().with_name("admin-listing");
     options.tls = relay.get_tls().map(|tls| tls.client_config.into());
     Watcher::connect([address.to_string()], options).await
@@ -78,12 +72,11 @@ async fn connect_watcher(relay: &dyn Relay) -> Result<Watcher, trackmesh::Error>
 #[deny(clippy::wildcard_enum_match_arm)]
 async fn collect_listing(
     watcher: &mut Watcher,
-    prefix: &Prefix,
-    limit: usize,
+    Selection { prefix, search, offset, limit }: &Selection,
 ) -> Result<Listing, trackmesh::Error> {
     watcher.set_interest([prefix.clone()].into_iter().collect());
     let child_depth = prefix.segments().count() + 1;
-    let mut children: BTreeMap<Path, Child> = BTreeMap::new();
+    let mut children: BTreeMap<(String, String), Child> = BTreeMap::new();
     loop {
         let (track, is_live) = match watcher.receive_event().await? {
             ListingEvent::Added { track, .. } => (track, true),
@@ -91,8 +84,12 @@ async fn collect_listing(
             ListingEvent::Synced { .. } => break,
             event => unreachable!("`event` is {event:?}, which has no match arm"),
         };
-        let child = children.entry(track.truncate(child_depth)).or_insert_with_key(|path| Child {
-            path: path.to_string(),
+        if !track.as_str().contains(search) {
+            continue;
+        }
+        let path = track.truncate(child_depth).to_string();
+        let child = children.entry((pad_numbers(&path), path)).or_insert_with_key(|(_, path)| Child {
+            path: path.clone(),
             is_track: false,
             track_count: 0,
         });
@@ -105,6 +102,17 @@ async fn collect_listing(
     Ok(Listing {
         track_count: children.values().map(|child| child.track_count).sum(),
         child_count: children.len(),
-        children: children.into_values().take(limit).collect(),
+        children: children.into_values().skip(*offset).take(*limit).collect(),
     })
+}
+
+/// Returns a sort key in which `cam-9` precedes `cam-10`.
+fn pad_numbers(path: &str) -> String {
+    let characters = Vec::from_iter(path.chars());
+    let runs = characters.chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit());
+    let padded_runs = runs.flat_map(|run| {
+        let width: usize = if run[0].is_ascii_digit() { 10 } else { 0 };
+        std::iter::repeat_n(&'0', width.saturating_sub(run.len())).chain(run)
+    });
+    padded_runs.collect()
 }

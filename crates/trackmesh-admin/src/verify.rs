@@ -3,19 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use trackmesh_proto::status::{DirectionStatus, SessionStatus};
 
-use crate::client::{AdminAddress, AdminClient, AdminError};
+use crate::client::{AdminAddress, AdminClient};
+use crate::crawl::Crawler;
 
-const MAX_CONCURRENT_REQUESTS: usize = 64;
 const REREAD_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verification {
     pub relay_count: usize,
+    /// The ids of the relays in each connected part. More than one part is a partition.
+    pub parts: Vec<Vec<String>>,
     pub agreed_link_count: usize,
     /// Links whose ends differ although neither has changed for half of the timeout.
     pub disagreements: Vec<Difference>,
@@ -42,8 +43,7 @@ pub async fn verify_mesh(
     addresses: &[AdminAddress],
     timeout: Duration,
 ) -> Verification {
-    let mut crawler = Crawler { client, relays: BTreeMap::new(), unreachable: BTreeMap::new() };
-    crawler.discover_relays(addresses).await;
+    let mut crawler = Crawler::<SessionStatus>::discover_relays(client, addresses).await;
     let mut result = Verification::default();
     let mut checks: BTreeMap<Link, LinkCheck> =
         crawler.list_links().map(|link| (link, LinkCheck::new())).collect();
@@ -61,7 +61,7 @@ pub async fn verify_mesh(
         }
         sleep(REREAD_DELAY).await;
         let ids = checks.keys().flatten();
-        crawler.read_sessions(ids.map(|id| (id.clone(), crawler.relays[id].address.clone())).collect()).await;
+        crawler.read_links(ids.map(|id| (id.clone(), crawler.relays[id].address.clone())).collect()).await;
     };
     for (link, check) in checks {
         let oldest = check.pending.into_iter().min_by_key(|direction| direction.changed_at);
@@ -70,87 +70,46 @@ pub async fn verify_mesh(
         let list = if is_at_rest { &mut result.disagreements } else { &mut result.changing_links };
         list.push(Difference { link, detail: oldest.detail });
     }
-    Verification { relay_count: crawler.relays.len(), unreachable: crawler.unreachable, ..result }
-}
-
-struct Crawler<'a> {
-    client: &'a AdminClient,
-    relays: BTreeMap<String, RelaySnapshot>,
-    unreachable: BTreeMap<String, String>,
-}
-
-struct RelaySnapshot {
-    address: AdminAddress,
-    /// Sessions with other relays, by peer.
-    sessions: BTreeMap<String, SessionStatus>,
-}
-
-impl Crawler<'_> {
-    async fn discover_relays(&mut self, addresses: &[AdminAddress]) {
-        let client = self.client;
-        let requests = addresses.iter().map(async |address| {
-            (address.to_string(), client.get_relay(address).await.map(|relay| (relay.id, address.clone())))
-        });
-        let mut frontier: BTreeMap<_, _> = self.send_requests(requests).await.into_values().collect();
-        while !frontier.is_empty() {
-            self.read_sessions(frontier.clone()).await;
-            let sessions =
-                frontier.keys().filter_map(|id| self.relays.get(id)).flat_map(|relay| &relay.sessions);
-            let new_sessions: BTreeMap<String, SessionStatus> = sessions
-                .filter(|(peer, _)| !self.relays.contains_key(*peer) && !self.unreachable.contains_key(*peer))
-                .map(|(peer, session)| (peer.clone(), session.clone()))
-                .collect();
-            let requests = new_sessions
-                .into_iter()
-                .map(async |(peer, session)| (peer, client.locate_peer(&session).await));
-            frontier = self.send_requests(requests).await;
-        }
+    Verification {
+        relay_count: crawler.relays.len(),
+        parts: crawler.list_parts(),
+        unreachable: crawler.unreachable,
+        ..result
     }
+}
 
-    async fn read_sessions(&mut self, addresses: BTreeMap<String, AdminAddress>) {
-        let client = self.client;
-        let requests = addresses.into_iter().map(async |(id, address)| {
-            let sessions = client.list_sessions(&address).await.map(|sessions| {
-                let relay_sessions = sessions.into_iter().filter(|session| session.kind == "relay");
-                relay_sessions.map(|session| (session.peer.clone(), session)).collect()
-            });
-            (id, sessions.map(|sessions| RelaySnapshot { address, sessions }))
-        });
-        let snapshots = self.send_requests(requests).await;
-        self.relays.extend(snapshots);
-    }
-
-    /// Returns the answers by relay, and records each relay that failed as unreachable.
-    async fn send_requests<T>(
-        &mut self,
-        requests: impl Iterator<Item: Future<Output = (String, Result<T, AdminError>)>>,
-    ) -> BTreeMap<String, T> {
-        let mut results = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_REQUESTS);
-        let mut answers = BTreeMap::new();
-        while let Some((relay, result)) = results.next().await {
-            match result {
-                Ok(answer) => {
-                    answers.insert(relay, answer);
-                }
-                Err(error) => {
-                    self.relays.remove(&relay);
-                    self.unreachable.insert(relay, error.to_string());
-                }
+impl Crawler<'_, SessionStatus> {
+    /// Groups the relays that were read by whether usable sessions connect them.
+    fn list_parts(&self) -> Vec<Vec<String>> {
+        let mut neighbours = BTreeMap::from_iter(self.relays.keys().map(|id| (id, Vec::new())));
+        for (id, relay) in &self.relays {
+            for (peer, _) in relay.links.iter().filter(|(_, session)| session.is_usable) {
+                neighbours.entry(id).or_default().push(peer);
+                neighbours.entry(peer).or_default().push(id);
             }
         }
-        answers
+        let mut parts = Vec::new();
+        for first_id in self.relays.keys() {
+            let (mut pending, mut part) = (vec![first_id], BTreeSet::new());
+            while let Some(id) = pending.pop() {
+                let Some(peers) = neighbours.remove(id) else { continue };
+                pending.extend(peers);
+                part.extend(self.relays.contains_key(id).then(|| id.clone()));
+            }
+            parts.extend((!part.is_empty()).then(|| Vec::from_iter(part)));
+        }
+        parts
     }
 
     fn list_links(&self) -> impl Iterator<Item = Link> {
         self.relays.iter().flat_map(|(id, relay)| {
-            relay.sessions.keys().map(move |peer| [id.min(peer).clone(), id.max(peer).clone()])
+            relay.links.keys().map(move |peer| [id.min(peer).clone(), id.max(peer).clone()])
         })
     }
 
     /// Returns each end's session, or `None` if an end is unreachable or the link has closed.
     fn get_sessions(&self, [first, second]: &Link) -> Option<[Option<&SessionStatus>; 2]> {
-        let ends =
-            [self.relays.get(first)?.sessions.get(second), self.relays.get(second)?.sessions.get(first)];
+        let ends = [self.relays.get(first)?.links.get(second), self.relays.get(second)?.links.get(first)];
         ends.iter().any(Option::is_some).then_some(ends)
     }
 }

@@ -7,6 +7,7 @@ mod commands;
 mod error;
 mod gateway_args;
 mod json_lines;
+mod link_format;
 mod logging;
 mod output;
 mod stdout_buffer;

@@ -34,6 +34,7 @@ pub fn format_optional(value: Option<impl Display>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }
 
-fn escape_controls(text: String) -> String {
+/// Quotes `text` if it has a control character.
+pub fn escape_controls(text: String) -> String {
     if text.contains(char::is_control) { format!("{text:?}") } else { text }
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::Path;
+
 macro_rules! define_snapshots {
     ($($item:item)*) => {$(
         #[derive(Clone, Debug, Default, PartialEq)]
@@ -113,6 +115,33 @@ define_snapshots! {
         pub hop_count: u64,
         pub claims: Vec<String>,
     }
+}
+
+/// One reading of a session with a relay.
+#[derive(Clone, Debug, Default)]
+pub struct LinkSample {
+    pub session: u64,
+    pub peer: String,
+    pub admin_address: String,
+    pub is_usable: bool,
+    pub uptime: Duration,
+    pub received_bytes: u64,
+    /// Those that the peer has read, so bytes that wait in a buffer do not count.
+    pub sent_bytes: u64,
+    /// How long records wait for the link, in the cache and in the buffers between the two ends.
+    pub outbound_lag: Duration,
+}
+
+/// What one track contributes to the links that carry it.
+#[derive(Clone, Debug)]
+pub struct TrackTraffic {
+    pub path: Path,
+    /// The recent rate at which it arrives. It is above 0.
+    pub bytes_per_second: f64,
+    /// As [`TrackStatus::queue_delay_ms`], but zero for an idle track.
+    pub queue_delay: Duration,
+    /// The id of each session, and whether the track is outbound on it.
+    pub links: Vec<(u64, bool)>,
 }
 
 /// Upper bounds of the buckets of a [`Histogram`], in microseconds.

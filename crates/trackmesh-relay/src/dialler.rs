@@ -61,17 +61,26 @@ impl Dialler {
             };
             match event {
                 DialEvent::Connected { target, stream: (connection, credential), .. } => {
-                    let session = self.open_session(connection, credential);
+                    let mut session = self.open_session(connection, credential);
+                    session.wait_for_hello().await;
+                    if let Some(peer) = self.relay.neighbours.borrow().get(&session.get_id()) {
+                        self.relay.outages.record_answer(&address, peer);
+                    }
                     let reason;
                     (peer_id, reason) = self.supervise_session(session).await;
                     if !peer_id.is_empty() {
                         connector.handle_established(target);
                         logged_error = None;
                     }
+                    match peer_id.as_str() {
+                        "" => self.relay.outages.record_dial_failure(&address, &reason),
+                        peer => self.relay.outages.record_answer(&address, peer),
+                    }
                     connector.handle_session_closed(target, &reason, false);
                 }
                 DialEvent::Failed => {
                     let error = connector.take_failures().pop().map(|(_, error)| error.to_string());
+                    error.iter().for_each(|error| self.relay.outages.record_dial_failure(&address, error));
                     if error != logged_error {
                         log_limited!(warn, 20, address, error, "cannot connect to peer; redialling");
                     }
@@ -82,6 +91,7 @@ impl Dialler {
                     connector.handle_precondition_met();
                 }
                 DialEvent::Stopped(_) => {
+                    self.relay.outages.remove_address(&address);
                     return tracing::info!(address, "the peer is this relay itself; not dialling it again");
                 }
             }

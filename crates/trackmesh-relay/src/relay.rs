@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
+use trackmesh_admin::links::Outages;
 use trackmesh_auth::{RelayTls, TokenVerifier, parse_relay_id};
 use trackmesh_proto::{
     Authorizer, CloseCode, CloseReason, Credential, Grant, RelayConfig, RelayCore, RelayId, SessionId,
@@ -28,6 +29,7 @@ pub(crate) struct Relay {
     pub neighbours: watch::Sender<FxHashMap<SessionId, String>>,
     /// Has one receiver for each session's connection, until that connection is closed.
     pub open_connections: watch::Sender<()>,
+    pub outages: Outages,
     config: Arc<CurrentConfig>,
     bound_listen_address: SocketAddr,
     bound_admin_address: SocketAddr,
@@ -55,6 +57,7 @@ impl Relay {
             driver,
             neighbours,
             open_connections,
+            outages: Outages::default(),
             config,
             bound_listen_address,
             bound_admin_address,
@@ -105,6 +108,14 @@ impl trackmesh_admin::Relay for Relay {
 
     fn get_token_verifier(&self) -> Option<Arc<TokenVerifier>> {
         self.get_config().token_verifier.clone()
+    }
+
+    fn list_peer_addresses(&self) -> Vec<String> {
+        self.get_config().peers.iter().map(|peer| peer.address.0.clone()).collect()
+    }
+
+    fn get_outages(&self) -> &Outages {
+        &self.outages
     }
 
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp)) {

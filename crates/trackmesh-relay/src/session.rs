@@ -64,6 +64,9 @@ impl Session {
         self.log_close(&closed);
         let ClosedSession { peer, reason, final_output, .. } = closed;
         self.relay.neighbours.send_if_modified(|neighbours| neighbours.remove(&self.open.id).is_some());
+        if self.peer_kind == Some(PeerKind::Relay) {
+            self.relay.outages.record_loss(&peer, &reason);
+        }
         // A stalled handshake must release its descriptor at once.
         let is_read_expected = !final_output.is_empty() && reason.code != CloseCode::HandshakeTimeout;
         let linger_timeout = if is_read_expected { LINGER_TIMEOUT } else { Duration::ZERO };

@@ -32,7 +32,7 @@ pub(super) async fn guard_request(State(is_loopback): State<bool>, request: Requ
 }
 
 /// Returns whether the host of `HOST[:PORT]` is `localhost` or a loopback IP address.
-pub(crate) fn is_loopback_authority(authority: &str) -> bool {
+pub fn is_loopback_authority(authority: &str) -> bool {
     authority.parse::<Authority>().is_ok_and(|authority| {
         let host = authority.host().trim_matches(['[', ']']);
         host.eq_ignore_ascii_case("localhost")

@@ -19,7 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-pub(crate) use guard::is_loopback_authority;
+pub use guard::is_loopback_authority;
 
 /// Bounds descriptors and buffered responses. A new connection beyond it evicts the oldest, so
 /// stalled connections cannot block a readiness probe.

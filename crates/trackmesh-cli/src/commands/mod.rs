@@ -12,6 +12,7 @@ mod relay;
 mod status;
 mod subscribe;
 mod token;
+mod top;
 mod trace;
 mod verify;
 
@@ -27,6 +28,7 @@ pub enum Command {
     Ls(list::Args),
     Gateway(gateway::Args),
     Status(status::Args),
+    Top(top::Args),
     Trace(trace::Args),
     Verify(verify::Args),
     Config(config::Args),
@@ -46,6 +48,7 @@ impl Command {
             Self::Ls(args) => list::run(args),
             Self::Gateway(args) => gateway::run(args),
             Self::Status(args) => status::run(args),
+            Self::Top(args) => top::run(args),
             Self::Trace(args) => trace::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Config(args) => config::run(args),

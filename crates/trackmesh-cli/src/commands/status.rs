@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use trackmesh_admin::api::RelayStatus;
+use trackmesh_admin::links::{LinkState, LinkStatus};
 use trackmesh_proto::status::{DirectionStatus, SessionStatus};
 
 use crate::admin_args::AdminArgs;
 use crate::client_args::run_client;
 use crate::error::CliError;
-use crate::output::{format_optional, print_json, print_line, print_table};
+use crate::link_format::{format_outage, format_traffic};
+use crate::output::{escape_controls, format_optional, print_json, print_line, print_table};
 
-/// Show a relay's sessions
+/// Show a relay's sessions and links
 ///
 /// IN is what the relay asked the peer for, and OUT is what the peer asked for.
 #[derive(clap::Args)]
@@ -25,8 +27,9 @@ pub fn run(Args { admin }: Args) -> Result<(), CliError> {
     run_client(async {
         let relay = client.get_relay(&admin.address).await?;
         let mut sessions = client.list_sessions(&admin.address).await?;
+        let links = client.list_links(&admin.address).await?;
         if admin.json {
-            return print_json(&serde_json::json!({ "relay": relay, "sessions": sessions }));
+            return print_json(&serde_json::json!({ "relay": relay, "sessions": sessions, "links": links }));
         }
         sessions.sort_by_cached_key(|session| (session.kind != "relay", session.peer.clone()));
         print_line(format_args!("{}\n", format_summary(&relay)))?;
@@ -40,12 +43,50 @@ pub fn run(Args { admin }: Args) -> Result<(), CliError> {
             "INTEREST IN",
             "INTEREST OUT",
         ];
-        print_table(titles, sessions.into_iter().map(format_session))
+        print_table(titles, sessions.into_iter().map(format_session))?;
+        print_links(&links)
     })
 }
 
+fn print_links(links: &[LinkStatus]) -> Result<(), CliError> {
+    if links.is_empty() {
+        return Ok(());
+    }
+    print_line("")?;
+    let (down_links, open_links): (Vec<_>, Vec<_>) =
+        links.iter().partition(|link| link.state == LinkState::Down);
+    if !open_links.is_empty() {
+        let titles = [
+            "LINK",
+            "STATE",
+            "RATE IN",
+            "LAG IN",
+            "MAIN CONTENT IN",
+            "RATE OUT",
+            "LAG OUT",
+            "MAIN CONTENT OUT",
+        ];
+        print_table(titles, open_links.into_iter().map(format_link))?;
+    }
+    down_links.into_iter().try_for_each(|link| {
+        let [since, reason] = format_outage(link).map(escape_controls);
+        print_line(format_args!(
+            "{} is down since {since} ({}): {reason}",
+            link.peer,
+            format_uptime(link.duration_ms)
+        ))
+    })
+}
+
+fn format_link(link: &LinkStatus) -> [String; 8] {
+    let [rate_in, lag_in, content_in] = format_traffic(&link.inbound);
+    let [rate_out, lag_out, content_out] = format_traffic(&link.outbound);
+    [link.peer.clone(), link.state.to_string(), rate_in, lag_in, content_in, rate_out, lag_out, content_out]
+}
+
 fn format_summary(relay: &RelayStatus) -> String {
-    let readiness = if relay.is_ready { "ready" } else { "not ready" };
+    let readiness =
+        relay.unready_reason.as_ref().map_or("ready".into(), |reason| format!("not ready ({reason})"));
     let security = relay.certificate_expiry.map_or("no TLS".into(), |seconds| {
         let expiry = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds));
         format!("certificate expires {expiry}")

@@ -1,7 +1,7 @@
 //! `trackmesh trace`
 
 use trackmesh::Path;
-use trackmesh_admin::trace::{Diagnosis, Hop, trace_track};
+use trackmesh_admin::trace::{DEFAULT_MAX_DELAY, Diagnosis, Hop, Source, trace_track};
 
 use crate::admin_args::AdminArgs;
 use crate::client_args::run_client;
@@ -12,6 +12,7 @@ use crate::output::{format_optional, print_json, print_line, print_table};
 ///
 /// HEAD is the next record that the relay expects, and IDLE is the time since the last one.
 /// CURSOR is the next record for the downstream peer, and LAG is how long that record has waited.
+/// A path with several sources has a second table, which shows the selected one.
 /// The exit status is 1 unless the track flows.
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,7 +20,7 @@ pub struct Args {
     admin: AdminArgs,
 
     /// Lag, or time without a frame, that counts as a fault
-    #[arg(long, default_value = "2s", value_name = "DURATION")]
+    #[arg(long, default_value_t = DEFAULT_MAX_DELAY.into(), value_name = "DURATION")]
     max_delay: humantime::Duration,
 
     /// The whole path of one track
@@ -35,6 +36,11 @@ pub fn run(Args { admin, max_delay, path }: Args) -> Result<(), CliError> {
         } else {
             let titles = ["RELAY", "UPSTREAM", "INTEREST", "HEAD", "IDLE", "DOWNSTREAM", "CURSOR", "LAG"];
             print_table(titles, trace.hops.into_iter().map(format_hop))?;
+            if trace.sources.iter().any(|source| !source.is_selected) {
+                print_line("")?;
+                let titles = ["SOURCE", "ORIGIN", "PRIORITY", "STATE", "IDLE", "SELECTED"];
+                print_table(titles, trace.sources.into_iter().map(format_source))?;
+            }
         }
         match trace.diagnosis {
             Diagnosis::Flowing { .. } if admin.json => Ok(()),
@@ -55,5 +61,16 @@ fn format_hop(hop: Hop) -> [String; 8] {
         format_optional(route.map(|route| &route.peer)),
         format_optional(route.map(|route| route.cursor)),
         format_optional(route.map(|route| format!("{} ms", route.lag_ms))),
+    ]
+}
+
+fn format_source(source: Source) -> [String; 6] {
+    [
+        source.publisher,
+        source.relay,
+        source.source_priority.to_string(),
+        source.state,
+        format!("{} ms", source.idle_ms),
+        if source.is_selected { "yes" } else { "no" }.into(),
     ]
 }

@@ -11,6 +11,7 @@ mod snapshot;
 use self::flush::FlushTimer;
 pub(crate) use self::role::Role;
 pub use self::snapshot::SessionListing;
+pub(crate) use self::snapshot::create_snapshot_budget;
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
 use crate::node::Node;

@@ -1,5 +1,6 @@
 //! Read-only views of an endpoint's sessions and tables.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use super::{Engine, Role};
@@ -10,12 +11,19 @@ use crate::responder::Responder;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::status::{DirectionStatus, InterestStatus, Metrics, SessionStatus};
-use crate::{PeerKind, Prefix, Scope, SessionId, Timestamp};
+use crate::{Path, PeerKind, Prefix, Scope, SessionId, Timestamp};
 
-/// A list of an endpoint's established sessions, which is copied in slices. The interest sets beyond the
-/// first slice can therefore be newer than the other fields.
-#[derive(Debug)]
+/// Returns the budget for one slice of a snapshot, which is about a millisecond.
+pub(crate) fn create_snapshot_budget() -> WorkBudget {
+    WorkBudget::with_delay(Duration::from_micros(500))
+}
+
+/// A list of an endpoint's established sessions, which is copied in slices. An interest set that spans
+/// slices can therefore be newer than the other fields of its session.
+#[derive(Debug, Default)]
 pub struct SessionListing {
+    /// The sessions that are still to be copied; `None` before the first slice.
+    pending_ids: Option<std::vec::IntoIter<SessionId>>,
     sessions: Vec<SessionStatus>,
     /// The number of directions whose interest is complete. A session has [`DIRECTION_COUNT`].
     direction_count: usize,
@@ -31,8 +39,12 @@ fn list_directions(session: &mut SessionStatus) -> [&mut DirectionStatus; 2 * DI
 }
 
 impl SessionListing {
-    pub fn is_complete(&self) -> bool {
-        self.direction_count == DIRECTION_COUNT * self.sessions.len()
+    /// Removes the interest entries that do not cover `path`.
+    pub fn retain_covering(&mut self, path: &Path) {
+        let ancestors = Vec::from_iter((0..=path.segments().count()).map(|depth| path.truncate(depth)));
+        for direction in self.sessions.iter_mut().flat_map(list_directions) {
+            direction.interest.retain(|entry| ancestors.iter().any(|prefix| prefix.as_str() == entry.prefix));
+        }
     }
 
     pub fn into_sessions(mut self) -> Vec<SessionStatus> {
@@ -48,10 +60,8 @@ impl SessionListing {
 impl<R: Role> Engine<R> {
     /// Lists the established sessions in one call.
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
-        let mut listing = self.start_session_listing(now);
-        while !listing.is_complete() {
-            self.advance_session_listing(&mut listing);
-        }
+        let mut listing = SessionListing::default();
+        while self.advance_session_listing(now, &mut listing).is_continue() {}
         listing.into_sessions()
     }
 
@@ -59,16 +69,27 @@ impl<R: Role> Engine<R> {
         self.list_sessions(now).into_iter().find(|session| Slot::from(SessionId(session.id)) == slot)
     }
 
-    pub fn start_session_listing(&self, now: Timestamp) -> SessionListing {
-        let sessions =
-            self.node.sessions.iter().filter_map(|session| self.get_session_status(now, session)).collect();
-        let mut listing = SessionListing { sessions, direction_count: 0, start: None };
-        self.advance_session_listing(&mut listing);
-        listing
+    pub fn advance_session_listing(&self, now: Timestamp, listing: &mut SessionListing) -> ControlFlow<()> {
+        let list_ids = || Vec::from_iter(self.node.sessions.iter().map(|session| session.id)).into_iter();
+        let mut budget = create_snapshot_budget();
+        loop {
+            budget.spend(Work::Visit, self.copy_interest(listing));
+            if !budget.has_capacity() {
+                return ControlFlow::Continue(());
+            }
+            let Some(id) = listing.pending_ids.get_or_insert_with(list_ids).next() else {
+                return ControlFlow::Break(());
+            };
+            budget.spend(Work::Change, 1);
+            let session = self.node.find_slot(id).map(|slot| &self.node.sessions[slot]);
+            listing.sessions.extend(session.and_then(|session| self.get_session_status(now, session)));
+        }
     }
 
-    pub fn advance_session_listing(&self, listing: &mut SessionListing) {
-        let mut budget = WorkBudget::with_delay(Duration::MAX);
+    /// Copies the interest of the last listed session, and returns the number of entries copied. It has a
+    /// whole budget of its own, so that only a large interest set spans slices.
+    fn copy_interest(&self, listing: &mut SessionListing) -> usize {
+        let (mut budget, mut entry_count) = (create_snapshot_budget(), 0);
         while let Some(session) = listing.sessions.get_mut(listing.direction_count / DIRECTION_COUNT) {
             let index = listing.direction_count % DIRECTION_COUNT;
             let state =
@@ -78,15 +99,17 @@ impl<R: Role> Engine<R> {
             {
                 if !budget.has_capacity() {
                     listing.start = Some((origin, prefix.clone()));
-                    return;
+                    return entry_count;
                 }
                 budget.spend(Work::Visit, 1);
+                entry_count += 1;
                 list_directions(session)[index + if origin.has_records() { 0 } else { DIRECTION_COUNT }]
                     .interest
                     .push(InterestStatus { origin: origin.to_string(), prefix: prefix.as_str().into() });
             }
             listing.direction_count += 1;
         }
+        entry_count
     }
 
     /// Returns the states in the order of [`list_directions`].

@@ -24,6 +24,7 @@ mod scans;
 mod snapshot;
 mod stall_detector;
 mod supply;
+mod track_snapshot;
 mod upstream;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use std::time::Duration;
 
 pub use self::admission::{Authorizer, Grant};
 use self::role::Relay;
+pub use self::track_snapshot::{TrackScan, TrackView};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::node::Node;

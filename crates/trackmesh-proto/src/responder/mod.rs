@@ -13,6 +13,7 @@ mod resume_cursors;
 mod scheduler;
 mod send;
 mod send_buffer;
+mod snapshot;
 mod transmit;
 
 use crate::Path;

@@ -126,6 +126,12 @@ impl Scheduler {
         }
     }
 
+    /// Iterates over the first `length` cursors of each queue, and of those that are ranked.
+    pub fn iter_oldest(&self, length: usize) -> impl Iterator<Item = EntryId> {
+        let queued = self.queues.iter().flat_map(move |queue| queue.iter().take(length).copied());
+        queued.chain(self.by_ticket.values().take(length).map(|(_, entry)| *entry))
+    }
+
     pub fn iter_queue(&self, class: Class) -> impl Iterator<Item = EntryId> + Clone {
         self.queues[class as usize].iter().copied()
     }

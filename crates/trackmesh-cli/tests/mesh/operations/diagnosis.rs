@@ -119,7 +119,7 @@ fn status_shows_sessions_and_escapes_a_client_name() {
 
     let report = run_command(&["status", "--admin", &edge.admin_address]).assert_success();
 
-    let [summary, _, _, relay_row, client_row] = report.lines().collect::<Vec<_>>()[..] else {
+    let [summary, _, _, relay_row, client_row, ..] = report.lines().collect::<Vec<_>>()[..] else {
         panic!("{report}")
     };
     assert!(summary.starts_with(&format!("relay r1 on {}: ready", edge.address)), "{report}");
@@ -154,4 +154,68 @@ fn trace_follows_the_selected_source_and_verify_accepts_held_backups() {
     wait_until("the trace ends at the highest backup", || {
         list_upstreams("flowing") == json!(["r1", "backup"])
     });
+}
+
+#[test]
+fn trace_shows_an_idle_and_a_playing_source() {
+    let [first_origin, second_origin, edge] = start_chain();
+    let _playing =
+        spawn_synthetic_publisher(&[&first_origin], &[TRACK, "--name=playing", "--source-priority=200"]);
+    let mut viewer = JsonSubscriber::spawn(&[&edge], &[TRACK]);
+    viewer.wait_for_frames(&[TRACK]);
+    let _idle = [&first_origin, &second_origin].map(|origin| {
+        let mut publisher = JsonPublisher::spawn(&[origin], &["--name=idle"]);
+        publisher.write_frame(TRACK, true, b"frame");
+        wait_until("the source is idle", || origin.list_tracks().iter().any(|track| track.idle_ms > 2_000));
+        publisher
+    });
+
+    let sources = wait_for_value("the trace has three sources", || {
+        wait_for_diagnosis(&edge, TRACK, "flowing")["sources"]
+            .as_array()
+            .filter(|list| list.len() == 3)
+            .cloned()
+    });
+
+    let mut sources = Vec::from_iter(
+        sources
+            .iter()
+            .map(|source| format!("{} {} {}", source["publisher"], source["relay"], source["is_selected"])),
+    );
+    sources[1..].sort();
+    assert_eq!(sources, [r#""playing" "r0" true"#, r#""idle" "r0" false"#, r#""idle" "r1" false"#]);
+    let report = run_command(&["trace", "--admin", &edge.admin_address, TRACK]).assert_success();
+    let count_rows =
+        |start, end| report.lines().filter(|line| line.starts_with(start) && line.ends_with(end)).count();
+    assert_eq!((count_rows("playing ", "yes"), count_rows("idle ", "no")), (1, 2), "{report}");
+}
+
+#[test]
+fn trace_distinguishes_a_stopped_publisher_from_a_misspelled_path() {
+    let [origin, edge] = start_chain();
+    let mut publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+    wait_for_diagnosis(&edge, TRACK, "not_requested");
+    let get_idle_ms =
+        |path: &str| wait_for_diagnosis(&edge, path, "not_published")["diagnosis"]["idle_ms"].as_u64();
+
+    publisher.kill();
+
+    assert!(get_idle_ms(TRACK).is_some());
+    assert_eq!(get_idle_ms(&format!("{TRACK}/audio")), None);
+    wait_until("the track has left the cache", || origin.get_metric("tombstones") == 1);
+    assert!(get_idle_ms(TRACK) > Some(9_000));
+}
+
+#[test]
+fn verify_names_the_parts_of_a_split_mesh() {
+    let [first, _second, mut middle, last] = start_chain();
+    middle.process.kill();
+
+    let output = wait_for_value("no relay has a session with the killed one", || {
+        let output = run_command(&["verify", "--admin", &first.admin_address, &last.admin_address]);
+        output.stdout.contains("3 read, 0 unreachable").then_some(output)
+    });
+
+    output.assert_failure(1, &["split into 2 parts"]);
+    assert!(output.stdout.starts_with("part 1: r0, r1\npart 2: r3\n"), "{output:?}");
 }

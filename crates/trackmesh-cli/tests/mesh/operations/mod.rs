@@ -5,3 +5,4 @@ mod credentials;
 mod diagnosis;
 mod grants;
 mod identity;
+mod links;

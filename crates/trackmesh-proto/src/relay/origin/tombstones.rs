@@ -44,6 +44,11 @@ impl Tombstones {
         self.entries.len()
     }
 
+    /// Returns when the newest epoch of `path` had its last record.
+    pub fn find_end_time(&self, path: &Path) -> Option<Timestamp> {
+        self.entries.iter().rfind(|entry| entry.path == *path).map(|entry| entry.ended_at)
+    }
+
     pub(super) fn insert(&mut self, context: &mut Context, router: &mut Router, track: &Track) {
         if self.entries.len() == MAX_TOMBSTONES {
             self.last_dropped_at = Some(self.remove_oldest(context, router));
