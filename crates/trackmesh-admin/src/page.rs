@@ -20,8 +20,14 @@ const SHARED_ASSETS: &[Asset] = &[
 
 pub(crate) const RELAY_ASSETS: &[Asset] = &[
     ("/", include_str!("../web/index.html")),
+    ("/cells.js", include_str!("../web/cells.js")),
+    ("/links.js", include_str!("../web/links.js")),
+    ("/overview.js", include_str!("../web/overview.js")),
     ("/relay.css", include_str!("../web/relay.css")),
     ("/relay.js", include_str!("../web/relay.js")),
+    ("/sessions.js", include_str!("../web/sessions.js")),
+    ("/trace.js", include_str!("../web/trace.js")),
+    ("/tracks.js", include_str!("../web/tracks.js")),
 ];
 
 /// Returns routes for `assets` and for the files below `/shared`.

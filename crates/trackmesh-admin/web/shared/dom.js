@@ -12,7 +12,44 @@ export function createElement(tagName, properties = {}, ...children) {
 
 /** Sets the text of each element whose id is a key of `texts`. */
 export function setTexts(texts) {
-  for (const [id, text] of Object.entries(texts)) getElement(id).textContent = text;
+  for (const [id, text] of Object.entries(texts)) updateChildren(getElement(id), new Text(text));
+}
+
+/**
+ * Like `replaceChildren`, but keeps the nodes that it can, and with them the selection, focus and scroll position.
+ * A child takes over the old node that has its `key` property, or else its index.
+ */
+export function updateChildren(parent, ...children) {
+  const getKey = (node, index) => `${node.nodeName} ${node.key ?? `#${index}`}`;
+  const oldNodes = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
+  const nodes = new Set(children.map((child, index) => updateNode(oldNodes.get(getKey(child, index)), child)));
+  for (const node of oldNodes.values()) if (!nodes.has(node)) node.remove();
+  let nextNode = parent.firstChild;
+  for (const node of nodes) {
+    if (node === nextNode) nextNode = node.nextSibling;
+    else parent.insertBefore(node, nextNode);
+  }
+}
+
+/** Makes `node` equal to `template`, and returns it. Returns `template` if there is no `node`. */
+function updateNode(node, template) {
+  if (node instanceof Text) {
+    if (node.data !== template.data) node.data = template.data;
+  } else if (node) {
+    for (const name of node.getAttributeNames()) if (!template.hasAttribute(name)) node.removeAttribute(name);
+    for (const { name, value } of template.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+    node.onclick = template.onclick;
+    updateChildren(node, ...template.childNodes);
+  }
+  return node ?? template;
+}
+
+/** Returns buttons that call `openOffset` with the offset of the previous or the next page. */
+export function createPager(offset, pageLength, hasMore, openOffset) {
+  const createButton = (label, disabled, step) =>
+    createElement("button", { disabled, onclick: () => openOffset(offset + step) }, label);
+  const buttons = [createButton("Previous", offset === 0, -pageLength), createButton("Next", !hasMore, pageLength)];
+  return createElement("nav", { className: "row pager", hidden: offset === 0 && !hasMore }, ...buttons);
 }
 
 /** Returns the value of the custom property `--name` in style.css. */
@@ -32,16 +69,19 @@ export function resetCanvas(canvas) {
   return { context, width, height };
 }
 
-/** Fills `table` with `rows`. A column is `{ title, className, getCell(row) }`. */
-export function renderTable(table, columns, rows, emptyText) {
-  const createRow = (tagName, getContent) => {
-    const createCell = (column) => createElement(tagName, { className: column.className ?? "" }, getContent(column));
-    return createElement("tr", {}, ...columns.map(createCell));
+/**
+ * Fills `table` with `rows`. A column is `{ title, className, colSpan, getCell(row) }`.
+ * `getKey(row)` identifies a row across calls, and `getColumns(row)` may give it other columns.
+ */
+export function renderTable(table, columns, rows, emptyText, { getKey, getColumns } = {}) {
+  const createCell = (tagName, { className = "", colSpan = 1 }, content) =>
+    createElement(tagName, { className, colSpan }, createElement("div", {}, content));
+  const createRow = (row) => {
+    const cells = (getColumns?.(row) ?? columns).map((column) => createCell("td", column, column.getCell(row)));
+    return createElement("tr", { key: getKey?.(row) }, ...cells);
   };
-  const body = createElement("tbody", {}, ...rows.map((row) => createRow("td", (column) => column.getCell(row))));
-  if (rows.length === 0) {
-    body.insertRow().append(createElement("td", { className: "muted", colSpan: columns.length }, emptyText));
-  }
-  const header = createRow("th", (column) => column.title);
-  table.replaceChildren(createElement("thead", {}, header), body);
+  const body = createElement("tbody", {}, ...rows.map(createRow));
+  if (rows.length === 0) body.insertRow().append(createCell("td", { className: "muted", colSpan: columns.length }, emptyText));
+  const header = createElement("tr", {}, ...columns.map((column) => createCell("th", column, column.title)));
+  updateChildren(table, createElement("thead", {}, header), body);
 }

@@ -3,12 +3,14 @@
 import { getElement } from "./dom.js";
 
 const REQUEST_TIMEOUT_MS = 20_000;
+const NO_ANSWER_MESSAGE = "The server does not answer; the figures below are stale.";
 
 /** The newest failure of each task, until that task succeeds. */
 const failures = new Map();
+const pollingTasks = new Set();
 
-export async function getJson(path, query = {}) {
-  const response = await sendRequest(`${path}?${new URLSearchParams(query)}`);
+export async function getJson(path, query = {}, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const response = await sendRequest(`${path}?${new URLSearchParams(query)}`, {}, timeoutMs);
   return response.json();
 }
 
@@ -28,14 +30,24 @@ export async function runTask(key, task) {
   getElement("error").textContent = [...new Set(failures.values())].join(" ");
 }
 
-/** Runs `task` forever. Each run starts `getDelayMs()` after the last one ended, if the page is visible. */
+/** Runs `task` forever. Each run starts `getDelayMs(durationMs)` after the last one ended, if the page is visible. */
 export async function startPolling(task, getDelayMs) {
-  for (;;) {
+  pollingTasks.add(task);
+  for (let previousDurationMs = 0; ; ) {
+    const start = performance.now();
     await runTask(task, task);
-    await new Promise((resolve) => setTimeout(resolve, getDelayMs()));
+    const durationMs = failures.has(task) ? 0 : performance.now() - start;
+    // One slow run shows a pause of the server, and two in a row a costly task.
+    await new Promise((resolve) => setTimeout(resolve, getDelayMs(Math.min(durationMs, previousDurationMs))));
+    previousDurationMs = durationMs;
     // Browsers suspend animation frames while a page is hidden.
     await new Promise(requestAnimationFrame);
   }
+}
+
+/** Returns a delay of at least a second, with which a costly task takes a small part of the server's time. */
+export function computePollDelay(durationMs) {
+  return Math.max(1000, 10 * durationMs);
 }
 
 /** Converts running totals to rates. */
@@ -53,10 +65,12 @@ export class RateMeter {
   }
 }
 
-async function sendRequest(url, options = {}) {
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
-    throw new Error("The server does not answer; the figures below are stale.");
+async function sendRequest(url, options, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) }).catch(() => {
+    throw new Error(NO_ANSWER_MESSAGE);
   });
+  // No later run would clear the failure of a task that is not repeated.
+  for (const [key, message] of failures) if (message === NO_ANSWER_MESSAGE && !pollingTasks.has(key)) failures.delete(key);
   if (!response.ok) throw new Error(await response.text());
   return response;
 }

@@ -1,10 +1,10 @@
 // Browses the mesh's live tracks, one level of the path tree at a time.
 
-import { createElement } from "./dom.js";
+import { createElement, createPager, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 import { getJson, runTask } from "./http.js";
 
-const collator = new Intl.Collator("en", { numeric: true });
+const PAGE_LENGTH = 1000;
 
 /** Returns `/`, each further ancestor of `path`, and `path`. */
 export function listAncestors(path) {
@@ -20,7 +20,9 @@ export class TrackBrowser {
   #container;
   #listingUrl;
   #onSelect;
-  #requestedPrefix;
+  /** Each is `{ prefix, search, offset }`. */
+  #requestedQuery;
+  #shownQuery;
 
   /** `onSelect(path, isTrack)` is called when a prefix or a track is clicked. */
   constructor(container, listingUrl, onSelect) {
@@ -29,21 +31,43 @@ export class TrackBrowser {
     this.#onSelect = onSelect;
   }
 
-  /** Lists the children of `prefix`, and returns them. */
-  async openPrefix(prefix) {
-    this.#requestedPrefix = prefix;
-    const listing = await getJson(this.#listingUrl, { prefix });
-    const children = listing.children.sort((first, second) => collator.compare(first.path, second.path));
-    if (prefix !== this.#requestedPrefix) return children;
+  /** The text that each listed track's path contains. */
+  get search() {
+    return this.#shownQuery?.search ?? "";
+  }
 
-    const omittedCount = listing.child_count - children.length;
-    const summary = formatCount(listing.track_count, "track") + (omittedCount ? `, ${omittedCount} not shown` : "");
+  /** Lists one page of the children of `prefix`, and returns them. */
+  async openPrefix(prefix, search = this.search, offset = 0) {
+    const query = (this.#requestedQuery = { prefix, search, offset });
+    const listing = await this.#fetchListing(query);
+    if (query === this.#requestedQuery) this.#renderListing(query, listing);
+    return listing.children;
+  }
+
+  /** Lists the shown page again, which removes the tracks that have stopped. */
+  async refreshListing() {
+    const query = this.#shownQuery;
+    if (!query) return;
+    const listing = await this.#fetchListing(query);
+    if (query === this.#shownQuery) this.#renderListing(query, listing);
+  }
+
+  #fetchListing(query) {
+    return getJson(this.#listingUrl, { ...query, limit: PAGE_LENGTH });
+  }
+
+  #renderListing(query, { children, child_count, track_count }) {
+    const { prefix, search, offset } = (this.#shownQuery = query);
+    const pageCount = Math.ceil(child_count / PAGE_LENGTH);
+    const summary = formatCount(track_count, "track") + (pageCount > 1 ? `, page ${offset / PAGE_LENGTH + 1} of ${pageCount}` : "");
     const ancestors = listAncestors(prefix).map((path) => this.#createButton(path, false));
-    this.#container.replaceChildren(
+    const openOffset = (offset) => runTask(this, () => this.openPrefix(prefix, search, offset));
+    updateChildren(
+      this.#container,
       createElement("nav", { className: "breadcrumbs" }, ...ancestors, createElement("span", {}, summary)),
-      createElement("div", { className: "entries" }, ...children.map((child) => this.#createEntry(child, prefix))),
+      createElement("div", { className: "entries", key: `${offset} ${prefix}` }, ...children.map((child) => this.#createEntry(child, prefix))),
+      createPager(offset, PAGE_LENGTH, offset + PAGE_LENGTH < child_count, openOffset),
     );
-    return children;
   }
 
   #createEntry({ path, is_track, track_count }, prefix) {
@@ -60,6 +84,7 @@ export class TrackBrowser {
       if (!isTrack) await this.openPrefix(path);
       await this.#onSelect(path, isTrack);
     };
-    return createElement("button", { title: path, onclick: () => runTask(this, selectPath) }, getLastSegment(path));
+    const properties = { key: path, title: path, onclick: () => runTask(this, selectPath) };
+    return createElement("button", properties, getLastSegment(path));
   }
 }
