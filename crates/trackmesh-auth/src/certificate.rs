@@ -11,7 +11,7 @@ use trackmesh_proto::RelayId;
 use trackmesh_transport::RELAY_SERVER_NAME;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
-use crate::{AuthError, Pem, compute_expiry};
+use crate::{AuthError, Pem, compute_expiry, format_hex};
 
 /// Precedes the relay id in a URI name. Unlike a DNS name, a URI preserves case and allows `_`.
 const RELAY_URI_PREFIX: &str = "urn:trackmesh:relay:";
@@ -40,7 +40,7 @@ impl CertificateAuthority {
     pub fn generate(lifetime: Duration) -> Result<Self, AuthError> {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         // A distinct subject lets a verifier tell an unknown authority from a bad signature.
-        let suffix: String = key.public_key_raw()[1..5].iter().map(|byte| format!("{byte:02x}")).collect();
+        let suffix = format_hex(&key.public_key_raw()[1..5]);
         let name = format!("trackmesh CA {suffix}");
         let mut params = build_params(&name, Vec::new(), lifetime)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -110,17 +110,12 @@ pub fn parse_relay_id(certificate: &CertificateDer<'_>) -> Option<RelayId> {
     ids.next().filter(|_| ids.next().is_none())?.parse().ok()
 }
 
-/// Returns the end of the validity period of `certificate`.
-pub(crate) fn parse_expiry(certificate: &CertificateDer<'_>) -> Option<SystemTime> {
-    Some(parse_certificate(certificate)?.validity().not_after.to_datetime().into())
-}
-
 pub(crate) fn parse_key_pair(private_key: &Pem) -> Result<KeyPair, AuthError> {
-    let sections: Vec<PrivatePkcs8KeyDer> = private_key.parse_sections("PRIVATE KEY")?;
-    KeyPair::try_from(&sections[0]).map_err(|error| private_key.build_error(error))
+    let key: PrivatePkcs8KeyDer = private_key.parse_private_key()?;
+    KeyPair::try_from(&key).map_err(|error| private_key.build_error(error))
 }
 
-fn parse_certificate(der: &[u8]) -> Option<X509Certificate<'_>> {
+pub(crate) fn parse_certificate(der: &[u8]) -> Option<X509Certificate<'_>> {
     X509Certificate::from_der(der).ok().map(|(_, certificate)| certificate)
 }
 

@@ -18,20 +18,26 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod access;
 mod certificate;
+mod chain;
+mod deny_list;
 mod error;
-mod jwt_provider;
+mod file;
 mod pem;
 mod tls;
 mod token;
 
 use std::time::{Duration, SystemTime};
 
+pub use access::{AccessPolicy, AccessSettings};
 pub use certificate::{CertificateAuthority, CertificatePair, parse_relay_id};
+pub use chain::{PeerCertificate, find_chain_expiry};
+pub use deny_list::DenyList;
 pub use error::AuthError;
 pub use pem::Pem;
-pub use tls::{RelayTls, get_server_name};
-pub use token::{Permissions, TokenSigner, TokenVerifier, VerifiedToken};
+pub use tls::{RelayTls, get_server_name, parse_certified_key};
+pub use token::{Permissions, TokenLabels, TokenSigner, TokenVerifier, VerifiedToken, trim_token};
 
 /// Bounds the lifetime of a certificate or token at 100 years, so that its expiry is a valid date.
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 31_557_600);
@@ -42,4 +48,8 @@ fn compute_expiry(lifetime: Duration) -> Result<SystemTime, AuthError> {
         return Err(AuthError::LifetimeTooLong { lifetime: lifetime.into() });
     }
     Ok(SystemTime::now() + lifetime)
+}
+
+fn format_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }

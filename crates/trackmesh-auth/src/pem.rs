@@ -1,8 +1,8 @@
 //! PEM documents, and the files that store them.
 
 use std::fmt;
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read, Write};
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use trackmesh_transport::normalize_pem;
 
 use crate::AuthError;
+use crate::file::read_text_file;
 
 /// Bounds a PEM file at about 1,500 certificates.
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -28,14 +29,7 @@ impl Pem {
 
     pub fn read_file(path: impl AsRef<Path>) -> Result<Self, AuthError> {
         let path = path.as_ref();
-        let text = File::open(path)
-            .and_then(|file| io::read_to_string(file.take(MAX_FILE_BYTES + 1)))
-            .map_err(|cause| AuthError::Read { path: path.into(), cause })?;
-        let pem = Self::new(path.display().to_string(), &text);
-        if text.len() as u64 > MAX_FILE_BYTES {
-            return Err(pem.build_error(format!("the file exceeds {MAX_FILE_BYTES} bytes")));
-        }
-        Ok(pem)
+        Ok(Self::new(path.display().to_string(), &read_text_file(path, MAX_FILE_BYTES)?))
     }
 
     /// Creates the file `path`, which must not exist. A private key gets mode 0600.
@@ -80,6 +74,19 @@ impl Pem {
             return Err(self.build_error(format!("no PEM section has the label `{label}`")));
         }
         Ok(sections)
+    }
+
+    /// Returns the first private key of type `T`.
+    pub(crate) fn parse_private_key<T: PemObject>(&self) -> Result<T, AuthError> {
+        // The markers of PKCS #8, and of OpenSSL's traditional format.
+        if ["BEGIN ENCRYPTED PRIVATE KEY", "Proc-Type: 4,ENCRYPTED"]
+            .iter()
+            .any(|marker| self.text.contains(marker))
+        {
+            return Err(self
+                .build_error("the key is encrypted; decrypt it with `openssl pkey -in FILE -out NEW_FILE`"));
+        }
+        Ok(self.parse_sections("PRIVATE KEY")?.remove(0))
     }
 
     pub(crate) fn build_error(&self, cause: impl fmt::Display) -> AuthError {

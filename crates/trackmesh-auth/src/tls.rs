@@ -6,29 +6,31 @@ use std::time::SystemTime;
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, ServerConfig};
-use trackmesh_proto::RelayId;
+use trackmesh_proto::{CloseCode, CloseReason, RelayId};
 use trackmesh_transport::{RELAY_SERVER_NAME, build_client_config, create_crypto_provider, parse_ca_roots};
 
-use crate::certificate::parse_expiry;
-use crate::{AuthError, Pem, parse_relay_id};
+use crate::{AuthError, PeerCertificate, Pem, find_chain_expiry, parse_relay_id};
 
 /// A relay's TLS material, checked as its peers will check it.
 #[derive(Clone, Debug)]
 pub struct RelayTls {
     /// The id that the certificate names.
     pub id: RelayId,
-    /// The end of the certificate's validity period.
+    /// The earliest expiry of the certificate, its intermediates and its CA.
     pub expires_at: SystemTime,
     /// Accepts clients, which present no certificate, and relays, whose certificates it verifies.
     pub server_config: Arc<ServerConfig>,
     /// Dials relays, and presents the certificate.
     pub client_config: Arc<ClientConfig>,
     certificate: Pem,
+    client_verifier: Arc<dyn ClientCertVerifier>,
+    server_verifier: Arc<WebPkiServerVerifier>,
 }
 
 impl RelayTls {
@@ -44,7 +46,8 @@ impl RelayTls {
         let roots = parse_ca_roots(authorities.as_str().as_bytes());
         let roots = Arc::new(roots.map_err(|error| authorities.build_error(error))?);
         let chain: Vec<CertificateDer> = certificate.parse_sections("CERTIFICATE")?;
-        let (id, expires_at) = parse_relay_id(&chain[0]).zip(parse_expiry(&chain[0])).ok_or_else(|| {
+        let expires_at = find_chain_expiry(&chain, &authorities.parse_sections("CERTIFICATE")?);
+        let (id, expires_at) = parse_relay_id(&chain[0]).zip(expires_at).ok_or_else(|| {
             certificate.build_error("the certificate names no relay id; use `trackmesh cert issue`")
         })?;
 
@@ -61,19 +64,12 @@ impl RelayTls {
             .and_then(|_| client_verifier.verify_client_cert(&chain[0], &chain[1..], now))
             .map_err(|error| certificate.build_error(describe_rejection(&error, authorities, expires_at)))?;
 
-        let key = private_key.parse_sections::<PrivateKeyDer>("PRIVATE KEY")?.remove(0);
-        let certified_key = CertifiedKey::from_der(chain, key, &provider).map_err(|error| match error {
-            rustls::Error::InconsistentKeys(_) => {
-                private_key.build_error(format!("the key does not match {}", certificate.name()))
-            }
-            _ => private_key.build_error(error),
-        })?;
-        let resolver = Arc::new(SingleCertAndKey::from(certified_key));
+        let resolver = Arc::new(SingleCertAndKey::from(parse_certified_key(certificate, private_key)?));
 
         let mut server_config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("ring supports TLS 1.3")
-            .with_client_cert_verifier(client_verifier)
+            .with_client_cert_verifier(client_verifier.clone())
             .with_cert_resolver(resolver.clone());
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;
@@ -81,7 +77,33 @@ impl RelayTls {
         client_config.client_auth_cert_resolver = resolver;
 
         let (server_config, client_config) = (server_config.into(), client_config.into());
-        Ok(Self { id, expires_at, server_config, client_config, certificate: certificate.clone() })
+        Ok(Self {
+            id,
+            expires_at,
+            server_config,
+            client_config,
+            certificate: certificate.clone(),
+            client_verifier,
+            server_verifier,
+        })
+    }
+
+    /// Fails if no current CA issued the certificate of an established session. Validity periods are
+    /// checked at the time of its handshake, so that a reload does not cut a mesh whose certificates
+    /// have expired and are being replaced.
+    pub fn check_peer(&self, peer: &PeerCertificate) -> Result<(), CloseReason> {
+        let (leaf, intermediates, time) = (&peer.chain[0], &peer.chain[1..], peer.verified_at);
+        let result = if peer.is_server {
+            self.server_verifier
+                .verify_server_cert(leaf, intermediates, &get_server_name(), &[], time)
+                .map(drop)
+        } else {
+            self.client_verifier.verify_client_cert(leaf, intermediates, time).map(drop)
+        };
+        result.map_err(|_| {
+            let detail = format!("the CA of certificate {} is no longer trusted", peer.serial);
+            CloseReason::new(CloseCode::Unauthenticated, detail)
+        })
     }
 
     /// Fails unless the certificate names exactly `expected_id`.
@@ -92,6 +114,17 @@ impl RelayTls {
         let cause = format!("the certificate is for relay `{}`, but `id` is `{expected_id}`", self.id);
         Err(self.certificate.build_error(cause))
     }
+}
+
+/// Returns the chain in `certificate` with its signing key. Fails unless the two match.
+pub fn parse_certified_key(certificate: &Pem, private_key: &Pem) -> Result<CertifiedKey, AuthError> {
+    let (chain, key) = (certificate.parse_sections("CERTIFICATE")?, private_key.parse_private_key()?);
+    CertifiedKey::from_der(chain, key, &create_crypto_provider()).map_err(|error| match error {
+        rustls::Error::InconsistentKeys(_) => {
+            private_key.build_error(format!("the key does not match {}", certificate.name()))
+        }
+        _ => private_key.build_error(error),
+    })
 }
 
 /// Returns [`RELAY_SERVER_NAME`] in the form that rustls takes.
@@ -106,7 +139,10 @@ fn describe_rejection(error: &rustls::Error, authorities: &Pem, expires_at: Syst
             format!("the certificate was not issued by a CA in {}", authorities.name())
         }
         rustls::Error::InvalidCertificate(ExpiredContext { .. }) if expires_at < SystemTime::now() => {
-            format!("the certificate expired at {}", humantime::format_rfc3339_seconds(expires_at))
+            format!(
+                "the certificate expired at {}, the earliest expiry in its chain",
+                humantime::format_rfc3339_seconds(expires_at)
+            )
         }
         _ => format!("peers would reject the certificate ({error})"),
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use trackmesh::transport::{AddressError, validate_address};
 use trackmesh::{ClientOptions, CloseReason, Error, TlsConfig};
+use trackmesh_auth::trim_token;
 
 use crate::error::CliError;
 
@@ -81,18 +82,15 @@ impl CredentialArgs {
     }
 
     pub fn read_token(&self) -> anyhow::Result<Option<String>> {
-        let Some(path) = &self.token_file else { return Ok(self.token.clone()) };
+        let Some(path) = &self.token_file else {
+            return Ok(self.token.as_deref().map(|token| trim_token(token).into()));
+        };
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read token file {path:?}"))?;
         let token = trim_token(&text);
         ensure!(!token.is_empty(), "token file {path:?} is empty");
         Ok(Some(token.to_owned()))
     }
-}
-
-/// Returns the token in `text`, the content of a token file.
-pub fn trim_token(text: &str) -> &str {
-    text.trim_start_matches('\u{feff}').trim()
 }
 
 fn parse_address(text: &str) -> Result<String, AddressError> {

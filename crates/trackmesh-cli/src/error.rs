@@ -1,7 +1,9 @@
 //! The error of a command, and its exit status.
 
-use std::io::{self, Write};
+use std::io;
 use std::process::ExitCode;
+
+use trackmesh_service::{flush_log, write_final_line};
 
 /// Why a command stopped. `?` converts any error to [`CliError::Failure`].
 #[derive(Debug)]
@@ -27,18 +29,20 @@ impl CliError {
             _ => Self::Failure(anyhow::Error::new(error).context("cannot write to stdout")),
         }
     }
+}
 
-    /// Prints the error with its causes to stderr, and returns the exit status.
-    pub fn report(self) -> ExitCode {
-        let (error, exit_status) = match self {
-            Self::Failure(error) => (error, 1),
-            Self::Usage(error) => (error, 2),
-            Self::StdoutClosed => return ExitCode::SUCCESS,
-        };
-        // The exit status still reports the error if stderr is closed.
-        let _ = writeln!(io::stderr(), "error: {error:#}");
-        ExitCode::from(exit_status)
-    }
+/// Writes the queued log lines and any error with its causes to stderr, and returns the exit status.
+pub fn finish_command(result: Result<(), CliError>) -> ExitCode {
+    let (error, exit_status) = match result {
+        Err(CliError::Failure(error)) => (error, 1),
+        Err(CliError::Usage(error)) => (error, 2),
+        Ok(()) | Err(CliError::StdoutClosed) => {
+            flush_log();
+            return ExitCode::SUCCESS;
+        }
+    };
+    write_final_line(&format!("error: {error:#}"));
+    ExitCode::from(exit_status)
 }
 
 impl<E: Into<anyhow::Error>> From<E> for CliError {

@@ -35,7 +35,7 @@ struct Cli {
 async fn main() -> ExitCode {
     let cli = Cli::parse();
     cli.logging.install_subscriber();
-    serve_clients(cli.gateway).await.map_or_else(CliError::report, |()| ExitCode::SUCCESS)
+    error::finish_command(serve_clients(cli.gateway).await)
 }
 
 async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {

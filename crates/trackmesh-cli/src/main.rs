@@ -15,7 +15,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::error::CliError;
+use crate::error::finish_command;
 
 /// A relay mesh for live media.
 #[derive(Parser)]
@@ -33,9 +33,9 @@ struct Cli {
 
 fn main() -> ExitCode {
     if let Err(error) = trackmesh_bench::bind_lifetime_to_replayer() {
-        return CliError::from(error).report();
+        return finish_command(Err(error.into()));
     }
     let cli = Cli::parse();
     cli.logging.install_subscriber();
-    cli.command.run().map_or_else(CliError::report, |()| ExitCode::SUCCESS)
+    finish_command(cli.command.run())
 }

@@ -47,7 +47,7 @@ pub use ids::{Alias, EditId, Epoch, FetchId, GapReason, OriginId, RelayId, Relay
 pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
 pub use publisher::{PublishError, PublisherCore, TrackHandle, TrackOptions};
-pub use relay::{Authorizer, Grant, RelayCore};
+pub use relay::{Authorizer, Grant, RelayCore, TokenIdentity};
 pub use scope::{InterestClass, Scope};
 pub use source::{DEFAULT_PRIORITY, Source};
 pub use subscriber::{

@@ -9,12 +9,12 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
-use trackmesh_proto::{CloseCode, Credential, SessionOptions};
-use trackmesh_transport::{configure_socket, create_socket};
+use trackmesh_proto::{CloseCode, SessionOptions};
+use trackmesh_service::log_limited;
+use trackmesh_transport::create_socket;
 
+use crate::handshake::{PeerIdentity, accept_peer};
 use crate::io::Connection;
-use crate::rate_limit::log_limited;
 use crate::relay::Relay;
 use crate::session::{Session, close_session};
 
@@ -53,7 +53,8 @@ pub(crate) async fn accept_connections(relay: Arc<Relay>, listener: TcpListener,
                     Box::pin(open_session(relay.clone(), stream, address, permit, overload.clone()));
                 tokio::spawn(async move {
                     match handshake.await {
-                        Ok(session) => drop(session.wait_for_close().await),
+                        Ok(Some(session)) => drop(session.wait_for_close().await),
+                        Ok(None) => tracing::debug!(%address, "connection closed before its first byte"),
                         Err(error) => {
                             log_limited!(warn, 10, %address, error = error.to_string(), "handshake failed")
                         }
@@ -70,36 +71,42 @@ pub(crate) async fn accept_connections(relay: Arc<Relay>, listener: TcpListener,
     }
 }
 
-/// Returns a session that is established or closed.
+/// Returns a session that is established or closed, or `None` for a health check.
 async fn open_session(
     relay: Arc<Relay>,
     stream: TcpStream,
     address: SocketAddr,
     _permit: OwnedSemaphorePermit,
     overload: Arc<Notify>,
-) -> io::Result<Session> {
+) -> io::Result<Option<Session>> {
     let mut deadline = pin!(timeout(HANDSHAKE_TIMEOUT, async {
         sleep(OVERLOAD_HANDSHAKE_TIMEOUT).await;
         overload.notified().await;
     }));
-    let (connection, credential) = tokio::select! {
+    let transport = tokio::select! {
         biased;
         result = accept_transport(&relay, stream) => result?,
         _ = &mut deadline => return Err(io::ErrorKind::TimedOut.into()),
     };
-    let options = SessionOptions { credential, ..Default::default() };
-    let mut session = Session::open(&relay, connection, options, address.to_string());
+    let Some((connection, identity)) = transport else { return Ok(None) };
+    let mut session =
+        Session::open(&relay, connection, identity, SessionOptions::default(), address.to_string());
     tokio::select! {
         biased;
         () = session.wait_for_hello() => {}
         _ = deadline => close_session(&relay, session.get_id(), CloseCode::HandshakeTimeout, "no HELLO arrived"),
     }
-    Ok(session)
+    Ok(Some(session))
 }
 
-async fn accept_transport(relay: &Relay, stream: TcpStream) -> io::Result<(Connection, Credential)> {
-    configure_socket(&stream)?;
-    let Some(tls) = &relay.get_config().tls else { return relay.prepare_connection(stream, None) };
-    let (stream, tls) = TlsAcceptor::from(tls.server_config.clone()).accept(stream).await?.into_inner();
-    relay.prepare_connection(stream, Some(tls.into()))
+/// Returns `None` if the peer closes or resets the connection before its first byte, as a load
+/// balancer's health check does.
+async fn accept_transport(
+    relay: &Relay,
+    stream: TcpStream,
+) -> io::Result<Option<(Connection, PeerIdentity)>> {
+    match stream.peek(&mut [0]).await {
+        Ok(0) | Err(_) => Ok(None),
+        Ok(_) => accept_peer(relay.watch_config(), stream).await.map(Some),
+    }
 }

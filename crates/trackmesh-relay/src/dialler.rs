@@ -1,6 +1,5 @@
 //! Keeping a session with each configured peer.
 
-use std::io;
 use std::num::NonZeroU32;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,12 +9,13 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use trackmesh_proto::dial::DialPolicy;
-use trackmesh_proto::{CloseCode, CloseReason, Credential, SessionId, SessionOptions};
-use trackmesh_transport::{Connector, DialEvent, dial_plaintext, dial_tls};
+use trackmesh_proto::{CloseCode, CloseReason, SessionId, SessionOptions};
+use trackmesh_service::log_limited;
+use trackmesh_transport::{Connector, DialEvent};
 
 use crate::config::{PeerConfig, RemoteAddress};
+use crate::handshake::{PeerIdentity, dial_peer};
 use crate::io::Connection;
-use crate::rate_limit::log_limited;
 use crate::relay::Relay;
 use crate::session::{Session, close_session};
 
@@ -57,11 +57,11 @@ impl Dialler {
                 biased;
                 // The wait fails once the peer is removed from the configuration.
                 _ = self.peer.wait_for(|_| false) => return,
-                event = connector.receive_event(|_| dial_peer(self.relay.clone(), address.clone())) => event,
+                event = connector.receive_event(|_| dial_peer(self.relay.watch_config(), address.clone())) => event,
             };
             match event {
-                DialEvent::Connected { target, stream: (connection, credential), .. } => {
-                    let session = self.open_session(connection, credential);
+                DialEvent::Connected { target, stream: (connection, identity), .. } => {
+                    let session = self.open_session(connection, identity);
                     let reason;
                     (peer_id, reason) = self.supervise_session(session).await;
                     if !peer_id.is_empty() {
@@ -88,12 +88,12 @@ impl Dialler {
         }
     }
 
-    fn open_session(&mut self, connection: Connection, credential: Credential) -> Session {
+    fn open_session(&mut self, connection: Connection, identity: PeerIdentity) -> Session {
         let PeerConfig { address: RemoteAddress(address), cost, max_lag } =
             self.peer.borrow_and_update().clone();
         let link_cost = cost.map(NonZeroU32::get);
-        let options = SessionOptions { is_dialler: true, credential, link_cost, max_lag };
-        Session::open(&self.relay, connection, options, address)
+        let options = SessionOptions { is_dialler: true, link_cost, max_lag, ..Default::default() };
+        Session::open(&self.relay, connection, identity, options, address)
     }
 
     /// Waits until `session` closes, and closes it if the peer is removed.
@@ -134,15 +134,5 @@ impl Dialler {
 
     fn set_link_cost(&self, id: SessionId, cost: Option<NonZeroU32>) {
         self.relay.driver.update_core(|core, now| core.set_link_cost(now, id, cost.map(NonZeroU32::get)));
-    }
-}
-
-async fn dial_peer(relay: Arc<Relay>, address: String) -> io::Result<(Connection, Credential)> {
-    match &relay.get_config().tls {
-        Some(tls) => {
-            let (stream, tls) = dial_tls(&address, &tls.client_config.clone().into()).await?.into_inner();
-            relay.prepare_connection(stream, Some(tls.into()))
-        }
-        None => relay.prepare_connection(dial_plaintext(&address).await?, None),
     }
 }

@@ -14,9 +14,9 @@ mod acceptor;
 mod allocator;
 mod config;
 mod dialler;
+mod handshake;
 mod io;
 mod lifecycle;
-mod rate_limit;
 mod relay;
 mod session;
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use trackmesh_proto::{CloseCode, CloseReason};
+use trackmesh_service::{Signal, Signals, raise_descriptor_limit};
+use trackmesh_transport::warn_if_bbr_unavailable;
 
 use crate::Config;
 use crate::acceptor::{accept_connections, bind_listener};
@@ -27,18 +28,27 @@ pub fn run_relay(config: Config) -> anyhow::Result<()> {
 async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     crate::allocator::configure_allocator();
-    let mut hangup = signal(SignalKind::hangup())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let descriptor_limit =
-        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the descriptor limit")?;
+    let mut signals = Signals::register()?;
+    let descriptor_limit = raise_descriptor_limit()?;
     let bind = |name, address| {
         bind_listener(address).with_context(|| format!("cannot bind `{name}` address {address}"))
     };
     let (listener, admin_listener) = (bind("listen", config.listen)?, bind("admin", config.admin)?);
     let (listen, admin) = (listener.local_addr()?, admin_listener.local_addr()?);
-    tracing::info!(id = %config.protocol.id, %listen, %admin, tls = config.tls.is_some(), descriptor_limit, "listening");
-    if config.tls.is_some() && config.token_verifier.is_none() {
+    tracing::info!(
+        id = %config.protocol.id,
+        %listen,
+        %admin,
+        tls = config.tls.is_some(),
+        descriptor_limit,
+        congestion_control = config.get_congestion_control(),
+        cache_bytes = config.protocol.limits.cache_bytes,
+        "listening"
+    );
+    if config.congestion_control.is_none() {
+        warn_if_bbr_unavailable();
+    }
+    if config.tls.is_some() && config.access.token_verifier.is_none() {
         tracing::info!("no token key is configured, so only relays can connect");
     }
 
@@ -46,20 +56,24 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     tokio::spawn(trackmesh_admin::serve(admin_listener, relay.clone()));
     let acceptor = tokio::spawn(accept_connections(relay.clone(), listener, descriptor_limit));
     let mut diallers = Diallers::default();
-    let should_drain = loop {
+    let signal = loop {
         diallers.update_peers(&relay);
-        tokio::select! {
-            _ = hangup.recv() => reload_config(&relay),
-            _ = terminate.recv() => break true,
-            _ = interrupt.recv() => break false,
+        match signals.receive_signal().await {
+            Signal::Reload => reload_config(&relay),
+            signal => break signal,
         }
     };
 
-    if should_drain {
+    if signal == Signal::Drain {
+        // A draining relay still serves clients, so it still applies revocations.
+        let reload_until_stop = async {
+            while signals.receive_signal().await == Signal::Reload {
+                reload_config(&relay);
+            }
+        };
         tokio::select! {
             () = drain_traffic(&relay) => {}
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            () = reload_until_stop => {}
         }
     }
     acceptor.abort();
@@ -73,9 +87,10 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
 fn reload_config(relay: &Relay) {
     match relay.get_config().reload() {
         Ok(config) => {
-            let peer_count = config.peers.len();
+            let (peer_count, deny_list_entries) =
+                (config.peers.len(), config.access.deny_list.count_entries());
             relay.set_config(config);
-            tracing::info!(peer_count, "configuration reloaded");
+            tracing::info!(peer_count, deny_list_entries, "configuration reloaded");
         }
         Err(error) => tracing::error!(
             error = format!("{error:#}"),

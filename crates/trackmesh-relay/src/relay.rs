@@ -5,20 +5,17 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::{io, thread};
 
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
-use trackmesh_auth::{RelayTls, TokenVerifier, parse_relay_id};
+use trackmesh_auth::{RelayTls, TokenVerifier};
 use trackmesh_proto::{
-    Authorizer, CloseCode, CloseReason, Credential, Grant, RelayConfig, RelayCore, RelayId, SessionId,
-    Timestamp,
+    Authorizer, CloseReason, Grant, RelayConfig, RelayCore, RelayId, SessionId, Timestamp, TokenIdentity,
 };
+use trackmesh_service::log_limited;
 use trackmesh_transport::read_clock;
 
 use crate::Config;
-use crate::io::{Connection, IoDriver};
-use crate::rate_limit::log_limited;
+use crate::io::IoDriver;
 
 const MAX_QUEUED_ID_CONFLICTS: usize = 16;
 
@@ -33,7 +30,7 @@ pub(crate) struct Relay {
     bound_admin_address: SocketAddr,
 }
 
-struct CurrentConfig(Mutex<Arc<Config>>);
+struct CurrentConfig(watch::Sender<Arc<Config>>);
 
 impl Relay {
     pub fn start(
@@ -44,7 +41,7 @@ impl Relay {
         let max_threads =
             config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
         let protocol_config = build_protocol_config(&config, bound_admin_address);
-        let config = Arc::new(CurrentConfig(Mutex::new(Arc::new(config))));
+        let config = Arc::new(CurrentConfig(watch::Sender::new(Arc::new(config))));
         let mut core = RelayCore::new(read_clock(), protocol_config, getrandom::u64()?);
         core.set_authorizer(config.clone());
         let (id_conflict_sender, id_conflicts) = mpsc::channel(MAX_QUEUED_ID_CONFLICTS);
@@ -62,31 +59,19 @@ impl Relay {
     }
 
     pub fn get_config(&self) -> Arc<Config> {
-        self.config.0.lock().clone()
+        self.config.0.borrow().clone()
     }
 
-    /// Applies `config` to the protocol at once, and to connections from their next handshake.
+    /// Returns a receiver that is notified of each later reload.
+    pub fn watch_config(&self) -> watch::Receiver<Arc<Config>> {
+        self.config.0.subscribe()
+    }
+
+    /// Applies `config`, which closes the sessions whose credentials it does not accept.
     pub fn set_config(&self, config: Config) {
         let protocol_config = build_protocol_config(&config, self.bound_admin_address);
-        *self.config.0.lock() = Arc::new(config);
+        self.config.0.send_replace(Arc::new(config));
         self.driver.update_core(|core, now| core.update_config(now, protocol_config));
-    }
-
-    /// Takes `stream` out of the tokio runtime, and returns it with what it proves about the peer.
-    /// `tls` is `None` only on a relay without credentials, whose every connection is on loopback.
-    pub fn prepare_connection(
-        &self,
-        stream: TcpStream,
-        tls: Option<rustls::Connection>,
-    ) -> io::Result<(Connection, Credential)> {
-        if let Some(algorithm) = &self.get_config().congestion_control {
-            algorithm.configure_socket((&stream).into())?;
-        }
-        let credential = tls.as_ref().map_or(Credential::Trusted, |tls| {
-            let certificate = tls.peer_certificates().and_then(<[_]>::first);
-            certificate.and_then(parse_relay_id).map_or(Credential::Anonymous, Credential::Relay)
-        });
-        Ok((Connection::new(stream.into_std()?, tls), credential))
     }
 }
 
@@ -104,7 +89,7 @@ impl trackmesh_admin::Relay for Relay {
     }
 
     fn get_token_verifier(&self) -> Option<Arc<TokenVerifier>> {
-        self.get_config().token_verifier.clone()
+        self.get_config().access.token_verifier.clone()
     }
 
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp)) {
@@ -114,10 +99,11 @@ impl trackmesh_admin::Relay for Relay {
 
 impl Authorizer for CurrentConfig {
     fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
-        match &self.0.lock().token_verifier {
-            Some(verifier) => verifier.authorize(token),
-            None => Err(CloseReason::new(CloseCode::Unauthenticated, "the relay has no token key")),
-        }
+        self.0.borrow().access.authorize(token)
+    }
+
+    fn check_identity(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
+        self.0.borrow().access.check_identity(identity)
     }
 }
 

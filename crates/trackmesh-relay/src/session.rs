@@ -1,14 +1,16 @@
 //! A session as the main thread sees it: its log lines, and the closing of its connection.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::timeout;
 use trackmesh_proto::{CloseCode, CloseReason, Endpoint, PeerKind, SessionId, SessionOptions};
+use trackmesh_service::log_limited;
 
+use crate::handshake::PeerIdentity;
 use crate::io::{ClosedSession, Connection, OpenSession};
-use crate::rate_limit::log_limited;
 use crate::relay::Relay;
 
 /// How long a peer has to read the last bytes of a closed session.
@@ -18,6 +20,7 @@ pub(crate) struct Session {
     relay: Arc<Relay>,
     open: OpenSession,
     address: String,
+    identity: PeerIdentity,
     /// `None` until the session is established.
     peer_kind: Option<PeerKind>,
     connection_guard: watch::Receiver<()>,
@@ -28,12 +31,14 @@ impl Session {
     pub fn open(
         relay: &Arc<Relay>,
         connection: Connection,
+        identity: PeerIdentity,
         options: SessionOptions,
         address: String,
     ) -> Self {
+        let options = SessionOptions { credential: identity.credential.clone(), ..options };
         let open = relay.driver.open_session(connection, options);
         let connection_guard = relay.open_connections.subscribe();
-        Self { relay: relay.clone(), open, address, peer_kind: None, connection_guard }
+        Self { relay: relay.clone(), open, address, identity, peer_kind: None, connection_guard }
     }
 
     pub fn get_id(&self) -> SessionId {
@@ -45,11 +50,17 @@ impl Session {
         if self.open.established.is_terminated() {
             return;
         }
-        let Ok((peer, kind)) = (&mut self.open.established).await else { return };
+        let established = tokio::select! {
+            biased;
+            never = close_on_revocation(&self.relay, self.open.id, &mut self.identity) => match never {},
+            established = &mut self.open.established => established,
+        };
+        let Ok((peer, kind)) = established else { return };
         self.peer_kind = Some(kind);
         let (session, address) = (self.open.id.0, &self.address);
         if kind == PeerKind::Relay {
-            log_limited!(info, 500, session, peer, address, "link established");
+            let certificate_serial = self.identity.get_certificate_serial();
+            log_limited!(info, 500, session, peer, address, certificate_serial, "link established");
             self.relay.neighbours.send_modify(|neighbours| _ = neighbours.insert(self.open.id, peer));
         } else {
             tracing::debug!(session, peer, address, %kind, "client connected");
@@ -59,8 +70,10 @@ impl Session {
     /// Returns the peer's name, which is empty without a `HELLO`, and the reason once the session has closed.
     pub async fn wait_for_close(mut self) -> (String, CloseReason) {
         self.wait_for_hello().await;
-        let (closed, connection) =
-            (&mut self.open.closed).await.expect("the driver reports the close of every session");
+        let (closed, connection) = tokio::select! {
+            never = close_on_revocation(&self.relay, self.open.id, &mut self.identity) => match never {},
+            closed = &mut self.open.closed => closed.expect("the driver reports the close of every session"),
+        };
         self.log_close(&closed);
         let ClosedSession { peer, reason, final_output, .. } = closed;
         self.relay.neighbours.send_if_modified(|neighbours| neighbours.remove(&self.open.id).is_some());
@@ -96,6 +109,12 @@ impl Session {
             (None, _) => log_close!(warn, 10, "session refused"),
         }
     }
+}
+
+async fn close_on_revocation(relay: &Relay, id: SessionId, identity: &mut PeerIdentity) -> Infallible {
+    let reason = identity.wait_for_revocation().await;
+    close_session(relay, id, reason.code, &reason.detail);
+    std::future::pending().await
 }
 
 pub(crate) fn close_session(relay: &Relay, id: SessionId, code: CloseCode, detail: &str) {

@@ -8,16 +8,20 @@ mod address;
 mod clock;
 #[cfg_attr(not(target_os = "linux"), path = "congestion/unsupported.rs")]
 mod congestion;
+mod congestion_control;
 mod connector;
 mod dial;
+mod memory;
 mod socket;
 mod tls;
 
 pub use address::{AddressError, validate_address};
 pub use clock::{read_clock, to_instant};
 pub use congestion::BbrSupervisor;
+pub use congestion_control::{CongestionControl, warn_if_bbr_unavailable};
 pub use connector::{Connector, DialEvent};
 pub use dial::{dial_plaintext, dial_tls};
+pub use memory::{compute_default_cache_bytes, read_memory_limit};
 pub use socket::{configure_socket, create_socket};
 pub use tls::{
     RELAY_SERVER_NAME, TlsConfig, TlsError, build_client_config, create_crypto_provider, normalize_pem,

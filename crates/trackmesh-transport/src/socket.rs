@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use socket2::SockRef;
 use tokio::net::TcpSocket;
 
+use crate::congestion_control::request_bbr;
+
 /// Bounds the kernel's unsent backlog, which delays a marker: 131 ms at 1 Mbit/s.
 #[cfg(any(target_os = "android", target_os = "linux"))]
 const MAX_UNSENT_BYTES: u32 = 16 * 1024;
@@ -35,9 +37,11 @@ fn enlarge_receive_window(socket: &TcpSocket) -> nix::Result<()> {
     setsockopt(socket, WindowClamp, &0)
 }
 
-/// Sets `TCP_NODELAY` and, on Linux, `TCP_NOTSENT_LOWAT`. `socket` is a reference to any TCP stream.
+/// Asks for BBR, and sets `TCP_NODELAY` and, on Linux, `TCP_NOTSENT_LOWAT`.
+/// `socket` is a reference to any TCP stream.
 pub fn configure_socket<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
     let socket = socket.into();
+    request_bbr(&socket);
     #[cfg(any(target_os = "android", target_os = "linux"))]
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_nodelay(true)

@@ -4,12 +4,15 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use clap::builder::NonEmptyStringValueParser;
 use tempfile::NamedTempFile;
 use trackmesh::{Prefix, PrefixSet};
-use trackmesh_auth::{Pem, Permissions, TokenSigner, TokenVerifier, VerifiedToken};
+use trackmesh_auth::{
+    AccessPolicy, AccessSettings, Pem, Permissions, TokenLabels, TokenSigner, VerifiedToken, trim_token,
+};
 
 use super::cert::write_credentials;
-use crate::client_args::{CredentialArgs, trim_token};
+use crate::client_args::CredentialArgs;
 use crate::error::CliError;
 use crate::output::{print_json, print_line};
 
@@ -37,6 +40,18 @@ enum Command {
         #[command(flatten)]
         grant: GrantArgs,
 
+        /// Names this token in logs and in a deny list (the `jti` claim) [default: random]
+        #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+        id: Option<String>,
+
+        /// Names the holder in logs and in a deny list (the `sub` claim)
+        #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+        subject: Option<String>,
+
+        /// Restricts the token to relays and gateways with this --token-audience (the `aud` claim)
+        #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+        audience: Option<String>,
+
         #[arg(long, default_value = "12h", value_name = "DURATION")]
         lifetime: humantime::Duration,
 
@@ -47,9 +62,17 @@ enum Command {
     /// Print what a token grants, or why a relay would refuse it
     #[command(mut_arg("ca", |arg| arg.hide(true)))]
     Check {
-        /// The public key
+        /// PEM or JWKS file of public keys
         #[arg(long, default_value = "token.pub", value_name = "FILE")]
         key: PathBuf,
+
+        /// An audience that the relay accepts; repeatable
+        #[arg(long = "audience", value_name = "AUDIENCE")]
+        audiences: Vec<String>,
+
+        /// The relay's deny list
+        #[arg(long, value_name = "FILE")]
+        deny_list: Option<PathBuf>,
 
         #[command(flatten)]
         credentials: CredentialArgs,
@@ -81,27 +104,33 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 [("token.pub".into(), public_key), ("token.key".into(), private_key)],
             )
         }
-        Command::Issue { key, grant, lifetime, output } => {
+        Command::Issue { key, grant, id, subject, audience, lifetime, output } => {
             let permissions = Permissions {
                 publish: grant.publish.into_iter().collect(),
                 subscribe: grant.subscribe.into_iter().collect(),
                 is_admin: grant.admin,
             };
             let signer = Pem::read_file(key).and_then(TokenSigner::from_pem).map_err(CliError::usage)?;
-            let token = signer.issue_token(&permissions, *lifetime).map_err(CliError::usage)?;
+            let labels = TokenLabels { id, subject, audience };
+            let token =
+                signer.issue_labelled_token(&permissions, labels, *lifetime).map_err(CliError::usage)?;
             let Some(path) = output else { return print_line(token) };
             write_token_file(&path, &token)
                 .with_context(|| format!("cannot write {path:?}"))
                 .map_err(CliError::Usage)
         }
-        Command::Check { key, credentials } => {
-            let verifier = TokenVerifier::load_files(&[key]).map_err(CliError::usage)?;
+        Command::Check { key, audiences, deny_list, credentials } => {
+            let settings = AccessSettings { token_keys: vec![key], token_audiences: audiences, deny_list };
+            let policy = AccessPolicy::load(&settings).map_err(CliError::usage)?;
             let token =
                 credentials.read_token().and_then(|token| token.context("pass --token-file or --token"));
             let token = token.map_err(CliError::Usage)?;
-            let VerifiedToken { permissions, lifetime } = verifier.verify_token(&token)?;
+            let VerifiedToken { permissions, lifetime, identity } =
+                policy.get_verifier()?.verify_token(&token)?;
             let list_prefixes = |set: PrefixSet| set.iter().map(Prefix::to_string).collect::<Vec<_>>();
             print_json(&serde_json::json!({
+                "token_id": identity.id,
+                "subject": identity.subject,
                 "publish": list_prefixes(permissions.publish),
                 "subscribe": list_prefixes(permissions.subscribe),
                 "admin": permissions.is_admin,

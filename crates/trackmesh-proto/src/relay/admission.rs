@@ -18,12 +18,31 @@ pub struct Grant {
     pub subscribe: PrefixSet,
     /// Time until the session closes with `token_expired`, unless the token is renewed.
     pub lifetime: Option<Duration>,
+    pub identity: TokenIdentity,
+}
+
+/// What names a verified token in logs, and decides whether it is still accepted after a reload.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct TokenIdentity {
+    /// The `jti` claim.
+    pub id: Option<String>,
+    /// The `sub` claim.
+    pub subject: Option<String>,
+    /// The `aud` claim.
+    pub audiences: Option<Vec<String>>,
+    /// The SHA-256 digest of the public key that verified the signature.
+    pub key_digest: [u8; 32],
 }
 
 impl Grant {
     /// Returns a grant of every path that never expires.
     pub fn unrestricted() -> Self {
-        Self { publish: PrefixSet::all(), subscribe: PrefixSet::all(), lifetime: None }
+        Self {
+            publish: PrefixSet::all(),
+            subscribe: PrefixSet::all(),
+            lifetime: None,
+            identity: TokenIdentity::default(),
+        }
     }
 }
 
@@ -31,6 +50,11 @@ impl Grant {
 pub trait Authorizer: Send + Sync {
     /// Returns the grant of `token`, which is empty if the client presented none.
     fn authorize(&self, token: &str) -> Result<Grant, CloseReason>;
+
+    /// Fails if a token that was authorized earlier is no longer accepted. It verifies no signature.
+    fn check_identity(&self, _identity: &TokenIdentity) -> Result<(), CloseReason> {
+        Ok(())
+    }
 }
 
 #[derive(Default)]
@@ -75,6 +99,16 @@ impl Admission {
         context.start_timer(Timer::Token(session.id), grant.lifetime.unwrap_or(Duration::MAX));
         self.grants.insert(session.id, grant);
         Ok(())
+    }
+
+    /// Fails if `session` was admitted with a token that the authorizer no longer accepts.
+    pub fn check_token(&self, session: &Session) -> Result<(), CloseReason> {
+        match (&session.options.credential, &self.authorizer, self.get_grant(session.id)) {
+            (Credential::Anonymous, Some(authorizer), Some(grant)) => {
+                authorizer.check_identity(&grant.identity)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn remove_session(&mut self, context: &mut Context, session: SessionId) {

@@ -28,7 +28,7 @@ mod upstream;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::admission::{Authorizer, Grant};
+pub use self::admission::{Authorizer, Grant, TokenIdentity};
 use self::role::Relay;
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
@@ -54,11 +54,12 @@ impl RelayCore {
         self.0.role.admission.set_authorizer(authorizer);
     }
 
-    /// Applies all of `config` except `id`.
+    /// Applies all of `config` except `id`, and closes the sessions whose tokens the authorizer no longer accepts.
     pub fn update_config(&mut self, now: Timestamp, config: RelayConfig) {
         self.0.update(now, |relay, node| {
             relay.config = RelayConfig { id: relay.config.id.clone(), ..config };
             relay.apply_config(node);
+            relay.close_revoked_sessions(node);
         });
     }
 

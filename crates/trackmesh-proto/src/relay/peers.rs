@@ -95,6 +95,14 @@ impl Relay {
         )
     }
 
+    pub fn close_revoked_sessions(&self, node: &mut Node) {
+        for session in node.sessions.iter() {
+            if let Err(reason) = self.admission.check_token(session) {
+                node.pending_closes.push((session.id, reason));
+            }
+        }
+    }
+
     /// Replaces a client's grant, and cuts its interest to it. `GRANT` is the marker of that cut.
     pub fn renew_token(&mut self, node: &mut Node, id: SessionId, token: &str) -> Result<(), CloseReason> {
         let slot = Slot::from(id);

@@ -12,9 +12,11 @@ use anyhow::{Context, ensure};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use toml::de::DeTable;
+use trackmesh_auth::AccessSettings;
 use trackmesh_proto::{Limits, RelayId, Timers};
+use trackmesh_transport::CongestionControl;
 
-use super::values::{CongestionControl, ListenAddress, RemoteAddress};
+use super::values::{ListenAddress, RemoteAddress};
 
 /// A file with 10,000 peers takes under 1 MiB.
 const MAX_FILE_BYTES: u64 = 4 << 20;
@@ -41,7 +43,7 @@ pub(super) struct Settings {
     pub isolation_timeout: Option<Duration>,
     pub peers: Vec<PeerConfig>,
     pub tls: TlsSettings,
-    pub auth: AuthSettings,
+    pub auth: AccessSettings,
     #[serde(deserialize_with = "parse_timers")]
     pub timers: Timers,
     #[serde(deserialize_with = "parse_limits")]
@@ -65,12 +67,6 @@ pub(super) struct TlsSettings {
     pub ca: Option<PathBuf>,
     pub cert: Option<PathBuf>,
     pub key: Option<PathBuf>,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields, expecting = "an `[auth]` table")]
-pub(super) struct AuthSettings {
-    pub token_keys: Vec<PathBuf>,
 }
 
 /// Defines `$function`, which parses a table into `$target`. An absent key has the default of `$target`.
@@ -156,7 +152,7 @@ impl<'a> ConfigFile<'a> {
             toml::from_str(&self.text).with_context(|| self.path.display().to_string())?;
         let directory = self.path.parent().unwrap_or(Path::new(""));
         let Settings { tls, auth, .. } = &mut settings;
-        let optional_paths = [&mut tls.ca, &mut tls.cert, &mut tls.key];
+        let optional_paths = [&mut tls.ca, &mut tls.cert, &mut tls.key, &mut auth.deny_list];
         for path in optional_paths.into_iter().flatten().chain(&mut auth.token_keys) {
             *path = directory.join(&*path);
         }

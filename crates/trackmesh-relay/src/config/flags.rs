@@ -3,10 +3,12 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use trackmesh_auth::AccessSettings;
 use trackmesh_proto::RelayId;
+use trackmesh_transport::CongestionControl;
 
 use super::file::{PeerConfig, Settings};
-use super::values::{CongestionControl, ListenAddress, RemoteAddress};
+use super::values::{ListenAddress, RemoteAddress};
 
 /// Settings that override the configuration file. A flag overrides its environment variable.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -59,10 +61,8 @@ pub struct Flags {
     #[arg(long, env = "TRACKMESH_TLS_KEY", value_name = "FILE", help_heading = "Credentials")]
     tls_key: Option<PathBuf>,
 
-    /// Public key that verifies client tokens; repeatable
-    #[arg(long, env = "TRACKMESH_TOKEN_KEY", value_name = "FILE", help_heading = "Credentials")]
-    #[arg(value_delimiter = ',')]
-    token_key: Vec<PathBuf>,
+    #[command(flatten)]
+    access: AccessSettings,
 }
 
 impl Flags {
@@ -70,9 +70,9 @@ impl Flags {
     pub(super) fn override_settings(self, settings: &mut Settings) -> Vec<&'static str> {
         let mut keys = Vec::new();
         macro_rules! override_options {
-            ($($flag:ident => $($key:ident).+),+) => {$(
-                if self.$flag.is_some() {
-                    settings.$($key).+ = self.$flag;
+            ($($($flag:ident).+ => $($key:ident).+),+) => {$(
+                if self.$($flag).+.is_some() {
+                    settings.$($key).+ = self.$($flag).+;
                     keys.push(stringify!($($key).+));
                 }
             )+};
@@ -80,11 +80,15 @@ impl Flags {
         override_options!(
             id => id, listen => listen, admin => admin, admin_advertise => admin_advertise,
             transit_cost => transit_cost, threads => threads, congestion_control => congestion_control,
-            tls_ca => tls.ca, tls_cert => tls.cert, tls_key => tls.key
+            tls_ca => tls.ca, tls_cert => tls.cert, tls_key => tls.key, access.deny_list => auth.deny_list
         );
-        if !self.token_key.is_empty() {
-            settings.auth.token_keys = self.token_key;
+        if !self.access.token_keys.is_empty() {
+            settings.auth.token_keys = self.access.token_keys;
             keys.push("auth.token_keys");
+        }
+        if !self.access.token_audiences.is_empty() {
+            settings.auth.token_audiences = self.access.token_audiences;
+            keys.push("auth.token_audiences");
         }
         if !self.peer.is_empty() {
             let create_peer = |address| PeerConfig { address, cost: None, max_lag: None };

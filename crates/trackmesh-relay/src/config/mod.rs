@@ -7,7 +7,6 @@ mod values;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -15,10 +14,11 @@ pub(crate) use file::PeerConfig;
 use file::{ConfigFile, Settings, TlsSettings};
 pub use flags::Flags;
 use rustc_hash::FxHashSet;
-use trackmesh_auth::{RelayTls, TokenVerifier};
+use trackmesh_auth::{AccessPolicy, RelayTls};
 use trackmesh_proto::RelayConfig;
+use trackmesh_transport::{CongestionControl, compute_default_cache_bytes};
+use values::ListenAddress;
 pub(crate) use values::RemoteAddress;
-use values::{CongestionControl, ListenAddress};
 
 const DEFAULT_PORT: u16 = 4443;
 const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,11 +31,12 @@ pub struct Config {
     pub(crate) listen: SocketAddr,
     pub(crate) admin: SocketAddr,
     pub(crate) threads: Option<NonZeroUsize>,
+    /// `None` is BBR if the kernel allows it.
     pub(crate) congestion_control: Option<CongestionControl>,
     pub(crate) drain_timeout: Duration,
     pub(crate) peers: Vec<PeerConfig>,
     pub(crate) tls: Option<RelayTls>,
-    pub(crate) token_verifier: Option<Arc<TokenVerifier>>,
+    pub(crate) access: AccessPolicy,
 }
 
 /// An error about the setting with the dotted name `key`.
@@ -56,6 +57,9 @@ impl Config {
     pub fn load(flags: Flags) -> anyhow::Result<Self> {
         let file = flags.config.as_deref().map(ConfigFile::read).transpose()?;
         let mut settings = file.as_ref().map(ConfigFile::parse_settings).transpose()?.unwrap_or_default();
+        if file.as_ref().and_then(|file| file.locate_key("limits.cache_bytes")).is_none() {
+            settings.limits.cache_bytes = compute_default_cache_bytes();
+        }
         let overridden_keys = flags.clone().override_settings(&mut settings);
         Self::from_settings(settings, flags.clone()).map_err(|SettingError { key, error }| {
             let is_from_file = !overridden_keys.iter().any(|overridden| key.starts_with(overridden));
@@ -82,10 +86,13 @@ impl Config {
         }
     }
 
+    /// Returns the name of the TCP congestion control algorithm that new sessions get, if it is known.
+    pub(crate) fn get_congestion_control(&self) -> Option<String> {
+        Some(self.congestion_control.clone().or_else(CongestionControl::detect_default)?.as_str().into())
+    }
+
     fn from_settings(settings: Settings, flags: Flags) -> Result<Self, SettingError> {
         let tls = load_tls(&settings.tls)?;
-        let token_keys = Some(settings.auth.token_keys).filter(|paths| !paths.is_empty());
-        let token_verifier = token_keys.map(|paths| TokenVerifier::load_files(&paths).map(Arc::new));
         let id = settings.id.or_else(|| Some(tls.as_ref()?.id.clone()));
         let id = id.ok_or_else(|| {
             SettingError::new("id", anyhow!("`id` is missing; set --id, TRACKMESH_ID or `id` in the file"))
@@ -111,14 +118,11 @@ impl Config {
             listen: get_address(settings.listen, DEFAULT_PORT),
             admin: get_address(settings.admin, 0),
             threads: settings.threads,
-            // Cubic carries under 5 Mbit/s at 100 ms and 0.1% loss (journal/packet-loss.md).
-            congestion_control: settings.congestion_control.or_else(|| "bbr".parse().ok()),
+            congestion_control: settings.congestion_control,
             drain_timeout: settings.drain_timeout.unwrap_or(DEFAULT_DRAIN_TIMEOUT),
             peers: settings.peers,
             tls,
-            token_verifier: token_verifier
-                .transpose()
-                .map_err(|error| SettingError::new("auth.token_keys", error))?,
+            access: AccessPolicy::load(&settings.auth).map_err(|error| SettingError::new("auth", error))?,
         };
         config
             .protocol
@@ -136,10 +140,10 @@ impl Config {
             tls.check_id(&self.protocol.id).map_err(|error| SettingError::new("id", error))?;
         } else if !is_loopback(*listen) {
             return Err(require_tls("listen", &format!("the non-loopback `listen` address {listen}")));
-        } else if self.token_verifier.is_some() {
+        } else if self.access.token_verifier.is_some() {
             return Err(require_tls("auth.token_keys", "a token key"));
         }
-        if !is_loopback(*admin) && self.token_verifier.is_none() {
+        if !is_loopback(*admin) && self.access.token_verifier.is_none() {
             let error = anyhow!("the non-loopback `admin` address {admin} requires TLS and a token key");
             return Err(SettingError::new("admin", error));
         }
@@ -163,7 +167,7 @@ impl Config {
 
 impl fmt::Display for Config {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let access = match (&self.tls, &self.token_verifier) {
+        let access = match (&self.tls, &self.access.token_verifier) {
             (None, _) => "plaintext on loopback, no authentication",
             (Some(_), None) => "TLS, relays only (no token key)",
             (Some(_), Some(_)) => "TLS, relays and clients with a token",

@@ -1,10 +1,7 @@
 //! Values that flags and the file parse in the same way.
 
-use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
-
-use socket2::{Domain, SockRef, Socket, Type};
 
 /// `HOST:PORT` to bind, resolved once.
 #[derive(Clone, Copy, Debug)]
@@ -35,35 +32,5 @@ impl FromStr for RemoteAddress {
         let address = address.trim();
         trackmesh_transport::validate_address(address).map_err(|error| error.to_string())?;
         Ok(Self(address.into()))
-    }
-}
-
-/// The name of a TCP congestion control algorithm that the kernel offers to this process.
-#[derive(Clone, Debug)]
-pub(crate) struct CongestionControl(String);
-
-impl CongestionControl {
-    pub fn configure_socket(&self, socket: SockRef<'_>) -> io::Result<()> {
-        cfg_select! {
-            any(target_os = "linux", target_os = "freebsd") => socket.set_tcp_congestion(self.0.as_bytes()),
-            _ => Err(io::Error::other(format!("this system cannot set {:?} on {socket:?}", self.0))),
-        }
-    }
-}
-
-impl FromStr for CongestionControl {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        let algorithm = Self(name.into());
-        Socket::new(Domain::IPV4, Type::STREAM, None)
-            .and_then(|socket| algorithm.configure_socket((&socket).into()))
-            .map_err(|error| {
-                format!(
-                    "congestion control {name:?} is unavailable ({error}); \
-                     see `sysctl net.ipv4.tcp_allowed_congestion_control`"
-                )
-            })?;
-        Ok(algorithm)
     }
 }

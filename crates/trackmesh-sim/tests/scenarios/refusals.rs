@@ -84,7 +84,12 @@ struct LeagueAuthorizer;
 impl Authorizer for LeagueAuthorizer {
     fn authorize(&self, _: &str) -> Result<Grant, CloseReason> {
         let prefixes = parse_prefixes(&["/league"]);
-        Ok(Grant { publish: prefixes.clone(), subscribe: prefixes, lifetime: Some(seconds(1)) })
+        Ok(Grant {
+            publish: prefixes.clone(),
+            subscribe: prefixes,
+            lifetime: Some(seconds(1)),
+            ..Grant::unrestricted()
+        })
     }
 }
 

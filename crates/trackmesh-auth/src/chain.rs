@@ -1,0 +1,51 @@
+//! Certificate chains: when one expires, and what a peer's chain proves.
+
+use std::time::SystemTime;
+
+use rustls::pki_types::{CertificateDer, UnixTime};
+use trackmesh_proto::RelayId;
+
+use crate::certificate::parse_certificate;
+use crate::{format_hex, parse_relay_id};
+
+/// The chain that a peer presented, kept so that a reload can check it again.
+#[derive(Clone, Debug)]
+pub struct PeerCertificate {
+    pub relay_id: Option<RelayId>,
+    /// The serial number of the first certificate, in lower-case hexadecimal.
+    pub serial: String,
+    pub(crate) chain: Vec<CertificateDer<'static>>,
+    pub(crate) is_server: bool,
+    pub(crate) verified_at: UnixTime,
+}
+
+impl PeerCertificate {
+    /// `connection` has just completed its handshake. Returns `None` if the peer presented no certificate.
+    pub fn from_connection(connection: &rustls::Connection) -> Option<Self> {
+        let chain = connection.peer_certificates()?;
+        Some(Self {
+            relay_id: parse_relay_id(chain.first()?),
+            serial: format_hex(parse_certificate(&chain[0])?.raw_serial()),
+            chain: chain.to_vec(),
+            is_server: matches!(connection, rustls::Connection::Client(_)),
+            verified_at: UnixTime::now(),
+        })
+    }
+}
+
+/// Returns the earliest expiry of the first certificate of `chain` and of its issuers, which are in
+/// `chain` or `authorities`. Of an issuer that has been renewed, the later certificate counts.
+pub fn find_chain_expiry(
+    chain: &[CertificateDer<'_>],
+    authorities: &[CertificateDer<'_>],
+) -> Option<SystemTime> {
+    let (leaf, intermediates) = chain.split_first()?;
+    let mut candidates = Vec::from_iter(intermediates.iter().filter_map(|der| parse_certificate(der)));
+    candidates.extend(authorities.iter().filter_map(|der| parse_certificate(der)));
+    let path = std::iter::successors(parse_certificate(leaf), |certificate| {
+        candidates
+            .extract_if(.., |candidate| candidate.subject().as_raw() == certificate.issuer().as_raw())
+            .max_by_key(|issuer| issuer.validity().not_after)
+    });
+    path.map(|certificate| certificate.validity().not_after.to_datetime().into()).min()
+}

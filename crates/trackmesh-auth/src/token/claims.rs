@@ -1,0 +1,111 @@
+//! The JWT payload. Each refusal names its claim.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+use trackmesh_proto::{CloseCode, CloseReason, Prefix, PrefixSet, TokenIdentity};
+
+use super::{Permissions, TokenLabels, build_refusal};
+
+/// How far the issuer's clock may be ahead. `exp` has no leeway, because it ends a session.
+const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(60);
+/// The year 33658 in seconds, and 2001 in milliseconds.
+const MAX_UNIX_SECONDS: f64 = 1e12;
+
+/// A claim that is `null` counts as absent, and unknown claims are ignored.
+#[derive(Deserialize, Serialize)]
+pub(super) struct Claims(Map<String, Value>);
+
+impl Claims {
+    pub fn new(permissions: &Permissions, labels: &TokenLabels, expiry: SystemTime) -> Self {
+        let list_prefixes =
+            |set: &PrefixSet| (!set.is_empty()).then(|| Vec::from_iter(set.iter().map(Prefix::to_string)));
+        let claims = [
+            ("exp", json!(to_unix_time(expiry).as_secs())),
+            ("jti", json!(labels.id)),
+            ("sub", json!(labels.subject)),
+            ("aud", json!(labels.audience)),
+            ("publish", json!(list_prefixes(&permissions.publish))),
+            ("subscribe", json!(list_prefixes(&permissions.subscribe))),
+            ("admin", json!(permissions.is_admin.then_some(true))),
+        ];
+        let present_claims = claims.into_iter().filter(|(_, value)| !value.is_null());
+        Self(present_claims.map(|(name, value)| (name.into(), value)).collect())
+    }
+
+    /// Returns the time until `exp`. Fails unless the token is valid now.
+    pub fn compute_lifetime(&self) -> Result<Duration, CloseReason> {
+        let now = to_unix_time(SystemTime::now());
+        let expiry = self.parse_time("exp")?.ok_or_else(|| build_refusal("the token has no `exp` claim"))?;
+        if expiry <= now {
+            let detail = format!("the token expired {} s ago (`exp`)", (now - expiry).as_secs());
+            return Err(CloseReason::new(CloseCode::TokenExpired, detail));
+        }
+        match self.parse_time("nbf")? {
+            Some(start) if start > now + NOT_BEFORE_LEEWAY => Err(build_refusal(format!(
+                "the token's `nbf` is {} s in the future",
+                (start - now).as_secs()
+            ))),
+            _ => Ok(expiry - now),
+        }
+    }
+
+    pub fn parse_permissions(&self) -> Result<Permissions, CloseReason> {
+        Ok(Permissions {
+            publish: self.parse_prefixes("publish")?,
+            subscribe: self.parse_prefixes("subscribe")?,
+            is_admin: self.parse_claim("admin", "a boolean", Value::as_bool)?.unwrap_or(false),
+        })
+    }
+
+    pub fn parse_identity(&self, key_digest: [u8; 32]) -> Result<TokenIdentity, CloseReason> {
+        // Some issuers use a database key as it is.
+        let to_text = |value: &Value| match value {
+            Value::Number(number) if !number.is_f64() => Some(number.to_string()),
+            _ => value.as_str().map(String::from),
+        };
+        let to_list = |value: &Value| match value {
+            Value::String(audience) => Some(vec![audience.clone()]),
+            _ => Vec::deserialize(value).ok(),
+        };
+        Ok(TokenIdentity {
+            id: self.parse_claim("jti", "a string", to_text)?,
+            subject: self.parse_claim("sub", "a string", to_text)?,
+            audiences: self.parse_claim("aud", "a string or an array of strings", to_list)?,
+            key_digest,
+        })
+    }
+
+    fn parse_time(&self, name: &str) -> Result<Option<Duration>, CloseReason> {
+        match self.parse_claim(name, "a number", Value::as_f64)? {
+            Some(MAX_UNIX_SECONDS..) => Err(build_refusal(format!(
+                "the token's `{name}` is too large; it must be Unix time in seconds, not milliseconds"
+            ))),
+            seconds => Ok(seconds.map(|seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default())),
+        }
+    }
+
+    fn parse_prefixes(&self, name: &str) -> Result<PrefixSet, CloseReason> {
+        let texts =
+            self.parse_claim(name, "an array of strings", |value| Vec::<String>::deserialize(value).ok())?;
+        let prefixes: Result<_, _> = texts.iter().flatten().map(|text| text.parse::<Prefix>()).collect();
+        prefixes.map_err(|error| build_refusal(format!("the token's `{name}` claim is invalid: {error}")))
+    }
+
+    fn parse_claim<T>(
+        &self,
+        name: &str,
+        expected_type: &str,
+        convert: impl Fn(&Value) -> Option<T>,
+    ) -> Result<Option<T>, CloseReason> {
+        let Some(value) = self.0.get(name).filter(|value| !value.is_null()) else { return Ok(None) };
+        convert(value)
+            .map(Some)
+            .ok_or_else(|| build_refusal(format!("the token's `{name}` is not {expected_type}")))
+    }
+}
+
+fn to_unix_time(time: SystemTime) -> Duration {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default()
+}

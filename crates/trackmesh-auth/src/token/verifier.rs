@@ -1,0 +1,123 @@
+//! Deciding whether a token is accepted.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use jsonwebtoken::{Algorithm, crypto, dangerous};
+use trackmesh_proto::{Authorizer, CloseReason, Grant, TokenIdentity};
+
+use super::claims::Claims;
+use super::jwt_provider::install_provider;
+use super::public_key::PublicKey;
+use super::{VerifiedToken, build_refusal, trim_token};
+use crate::{AuthError, DenyList, Pem};
+
+/// Bounds the signature checks that one forged token causes. A rotation needs two keys.
+const MAX_PUBLIC_KEYS: usize = 16;
+
+/// Checks tokens against a set of public keys, any of which may have signed.
+#[derive(Clone, Debug)]
+pub struct TokenVerifier {
+    keys: Vec<PublicKey>,
+    audiences: Vec<String>,
+    deny_list: Arc<DenyList>,
+}
+
+impl TokenVerifier {
+    /// Reads the files and calls [`Self::new`].
+    pub fn load_files(paths: &[impl AsRef<Path>]) -> Result<Self, AuthError> {
+        Self::new(&paths.iter().map(Pem::read_file).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    /// Each of `key_files` holds one or more public keys, as PEM or as a JWKS.
+    pub fn new(key_files: &[Pem]) -> Result<Self, AuthError> {
+        install_provider();
+        let mut keys = Vec::new();
+        for file in key_files {
+            keys.extend(PublicKey::parse_file(file)?);
+            if keys.len() > MAX_PUBLIC_KEYS {
+                let cause = format!("there are {} token keys, the limit is {MAX_PUBLIC_KEYS}", keys.len());
+                return Err(file.build_error(cause));
+            }
+        }
+        Ok(Self { keys, audiences: Vec::new(), deny_list: Arc::default() })
+    }
+
+    /// Also accepts tokens whose `aud` claim names one of `audiences`.
+    #[must_use]
+    pub fn with_audiences(self, audiences: Vec<String>) -> Self {
+        Self { audiences, ..self }
+    }
+
+    pub(crate) fn with_deny_list(self, deny_list: Arc<DenyList>) -> Self {
+        Self { deny_list, ..self }
+    }
+
+    /// Fails with `token_expired` or `unauthenticated`. The reason never quotes `token`.
+    pub fn verify_token(&self, token: &str) -> Result<VerifiedToken, CloseReason> {
+        let token = trim_token(token);
+        let key = self.verify_signature(token)?;
+        // The library's `decode` would verify the signature again, and its errors name no claim.
+        let claims: Claims = dangerous::insecure_decode_claims(token)
+            .map_err(|_| build_refusal("the token's payload is not a JSON object"))?;
+        let (lifetime, identity) = (claims.compute_lifetime()?, claims.parse_identity(key.digest)?);
+        self.check_identity(&identity)?;
+        Ok(VerifiedToken { permissions: claims.parse_permissions()?, lifetime, identity })
+    }
+
+    /// Returns the key that signed `token`.
+    fn verify_signature(&self, token: &str) -> Result<&PublicKey, CloseReason> {
+        if token.is_empty() {
+            return Err(build_refusal("this relay requires a token"));
+        }
+        let (Ok(header), Some((message, signature))) =
+            (jsonwebtoken::decode_header(token), token.rsplit_once('.'))
+        else {
+            return Err(build_refusal("the token is not a JWT whose header has a known `alg`"));
+        };
+        if !matches!(header.alg, Algorithm::EdDSA | Algorithm::ES256 | Algorithm::RS256) {
+            return Err(build_refusal(format!(
+                "the token's `alg` is {:?}, not EdDSA, ES256 or RS256",
+                header.alg
+            )));
+        }
+        self.keys
+            .iter()
+            .filter(|key| key.algorithm == header.alg)
+            .find(|key| {
+                crypto::verify(signature, message.as_bytes(), &key.key, key.algorithm).unwrap_or(false)
+            })
+            .ok_or_else(|| {
+                build_refusal(format!(
+                    "the token's signature matches no key of this relay (`alg` is {:?})",
+                    header.alg
+                ))
+            })
+    }
+}
+
+impl Authorizer for TokenVerifier {
+    fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
+        let VerifiedToken { permissions, lifetime, identity } = self.verify_token(token)?;
+        Ok(Grant {
+            publish: permissions.publish,
+            subscribe: permissions.subscribe,
+            lifetime: Some(lifetime),
+            identity,
+        })
+    }
+
+    fn check_identity(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
+        if !self.keys.iter().any(|key| key.digest == identity.key_digest) {
+            return Err(build_refusal("the key that signed the token has been removed"));
+        }
+        if identity
+            .audiences
+            .as_ref()
+            .is_some_and(|names| !names.iter().any(|name| self.audiences.contains(name)))
+        {
+            return Err(build_refusal("the token's `aud` matches no configured audience (--token-audience)"));
+        }
+        self.deny_list.check_token(identity)
+    }
+}

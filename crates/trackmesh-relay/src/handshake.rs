@@ -1,0 +1,89 @@
+//! TLS handshakes in both directions, and whether what they proved still holds after a reload.
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+use trackmesh_auth::PeerCertificate;
+use trackmesh_proto::{CloseReason, Credential};
+use trackmesh_transport::{configure_socket, dial_plaintext, dial_tls};
+
+use crate::Config;
+use crate::io::Connection;
+
+/// Reports each reload since the start of a handshake, including one during it.
+type ConfigReceiver = watch::Receiver<Arc<Config>>;
+
+/// What a handshake proved about the peer.
+pub(crate) struct PeerIdentity {
+    pub credential: Credential,
+    certificate: Option<Box<(PeerCertificate, ConfigReceiver)>>,
+}
+
+impl PeerIdentity {
+    pub fn get_certificate_serial(&self) -> Option<&str> {
+        self.certificate.as_deref().map(|(certificate, _)| certificate.serial.as_str())
+    }
+
+    /// Returns once a reload has denied the peer's certificate or removed its CA. Cancel safe.
+    pub async fn wait_for_revocation(&mut self) -> CloseReason {
+        while let Some((certificate, configs)) = self.certificate.as_deref_mut()
+            && configs.changed().await.is_ok()
+        {
+            let config = configs.borrow_and_update().clone();
+            let tls = config.tls.as_ref().expect("a reload cannot remove TLS");
+            if let Err(reason) =
+                config.access.deny_list.check_certificate(certificate).and(tls.check_peer(certificate))
+            {
+                return reason;
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+pub(crate) async fn accept_peer(
+    configs: ConfigReceiver,
+    stream: TcpStream,
+) -> io::Result<(Connection, PeerIdentity)> {
+    configure_socket(&stream)?;
+    let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.server_config.clone());
+    let Some(tls_config) = tls_config else { return prepare_connection(configs, stream, None) };
+    let (stream, tls) = TlsAcceptor::from(tls_config).accept(stream).await?.into_inner();
+    prepare_connection(configs, stream, Some(tls.into()))
+}
+
+pub(crate) async fn dial_peer(
+    configs: ConfigReceiver,
+    address: String,
+) -> io::Result<(Connection, PeerIdentity)> {
+    let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.client_config.clone());
+    let Some(tls_config) = tls_config else {
+        return prepare_connection(configs, dial_plaintext(&address).await?, None);
+    };
+    let (stream, tls) = dial_tls(&address, &tls_config.into()).await?.into_inner();
+    prepare_connection(configs, stream, Some(tls.into()))
+}
+
+/// Takes `stream` out of the tokio runtime. `tls` is `None` only on a relay without credentials,
+/// whose every connection is on loopback.
+fn prepare_connection(
+    configs: ConfigReceiver,
+    stream: TcpStream,
+    tls: Option<rustls::Connection>,
+) -> io::Result<(Connection, PeerIdentity)> {
+    let config = configs.borrow().clone();
+    if let Some(algorithm) = &config.congestion_control {
+        algorithm.configure_socket((&stream).into())?;
+    }
+    let credential = if tls.is_some() { Credential::Anonymous } else { Credential::Trusted };
+    let mut identity = PeerIdentity { credential, certificate: None };
+    if let Some(certificate) = tls.as_ref().and_then(PeerCertificate::from_connection) {
+        config.access.deny_list.check_certificate(&certificate).map_err(io::Error::other)?;
+        identity.credential = certificate.relay_id.clone().map_or(Credential::Anonymous, Credential::Relay);
+        identity.certificate = Some(Box::new((certificate, configs)));
+    }
+    Ok((Connection::new(stream.into_std()?, tls), identity))
+}

@@ -1,0 +1,20 @@
+//! Logging, signals and process limits that the relay, the gateway and the commands share.
+//!
+//! This crate has no stable interface.
+
+mod log_queue;
+mod rate_limit;
+mod signals;
+
+use std::io;
+
+pub use log_queue::{LogWriter, flush_log, get_dropped_log_line_count, write_final_line};
+#[doc(hidden)]
+pub use rate_limit::RateLimiter;
+pub use signals::{Signal, Signals};
+
+/// Raises the soft `RLIMIT_NOFILE` to the hard limit, and returns it.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    rlimit::increase_nofile_limit(u64::MAX)
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot raise the descriptor limit: {error}")))
+}
