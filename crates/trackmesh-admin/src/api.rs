@@ -37,6 +37,10 @@ pub struct RelayStatus {
     pub uptime_ms: u64,
     /// Unix time in seconds; `None` without TLS.
     pub certificate_expiry: Option<u64>,
+    /// The TCP algorithm of new sessions, if it is known.
+    pub congestion_control: Option<String>,
+    /// Conditions that may cost frames, as sentences.
+    pub warnings: Vec<String>,
     pub counters: BTreeMap<String, u64>,
     pub gauges: BTreeMap<String, u64>,
 }
@@ -118,6 +122,7 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
     let copy_entries =
         |map: &BTreeMap<&str, u64>| map.iter().map(|(&key, &value)| (key.into(), value)).collect();
     let expiry = relay.get_tls().and_then(|tls| tls.expires_at.duration_since(UNIX_EPOCH).ok());
+    let congestion_control = relay.get_congestion_control();
     let status = RelayStatus {
         id: relay.get_id().to_string(),
         version: env!("CARGO_PKG_VERSION").into(),
@@ -127,10 +132,20 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
         // The monotonic clock's zero is its first reading, when the relay starts.
         uptime_ms: now.as_micros() / 1_000,
         certificate_expiry: expiry.map(|time| time.as_secs()),
+        warnings: list_warnings(congestion_control.as_deref()),
+        congestion_control,
         counters: copy_entries(&metrics.counters),
         gauges: copy_entries(&metrics.gauges),
     };
     (status, metrics)
+}
+
+fn list_warnings(congestion_control: Option<&str>) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if let Some(name) = congestion_control.filter(|name| *name != "bbr") {
+        warnings.push(format!("congestion control is {name}, not BBR: packet loss will slow long links"));
+    }
+    warnings
 }
 
 async fn get_relay(State(relay): RelayState) -> Json<RelayStatus> {

@@ -39,6 +39,8 @@ pub trait Relay: Send + Sync + 'static {
     fn get_listen_address(&self) -> SocketAddr;
     fn get_tls(&self) -> Option<RelayTls>;
     fn get_token_verifier(&self) -> Option<Arc<TokenVerifier>>;
+    /// Returns the TCP congestion control algorithm of new sessions, if it is known.
+    fn get_congestion_control(&self) -> Option<String>;
     /// Returns the addresses that the relay is configured to dial.
     fn list_peer_addresses(&self) -> Vec<String>;
     fn get_outages(&self) -> &Outages;

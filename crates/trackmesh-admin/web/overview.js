@@ -65,6 +65,7 @@ function renderFigures(relay, rates) {
     "relay-id": relay.id,
     identity: `${relay.listen_address} · ${security} · v${relay.version}`,
     uptime: `· up ${formatDuration(relay.uptime_ms)}`,
+    warnings: relay.warnings.map((warning) => `Warning: ${warning}.`).join("\n"),
     "relay-count": relay.gauges.relay_sessions.toLocaleString("en"),
     "client-count": relay.gauges.client_sessions.toLocaleString("en"),
     "track-count": relay.gauges.tracks.toLocaleString("en"),

@@ -30,7 +30,8 @@ getElement("prefix-form").onsubmit = (event) => {
   runTask(browser, listEnteredPrefix);
 };
 startPolling(updateTracks, computePollDelay);
-startPolling(() => browser.refreshListing(), computePollDelay);
+// A listing also loads other relays.
+startPolling(() => browser.refreshListing(), (durationMs) => 3 * computePollDelay(durationMs));
 
 async function listEnteredPrefix() {
   const [prefix, search] = [getElement("prefix").value, getElement("search").value.trim()];

@@ -95,6 +95,10 @@ impl trackmesh_admin::Relay for Relay {
         self.get_config().access.token_verifier.clone()
     }
 
+    fn get_congestion_control(&self) -> Option<String> {
+        self.get_config().get_congestion_control()
+    }
+
     fn list_peer_addresses(&self) -> Vec<String> {
         self.get_config().peers.iter().map(|peer| peer.address.0.clone()).collect()
     }

@@ -10,6 +10,8 @@ use super::Content;
 const MAX_PREFIXES: usize = 3;
 /// A prefix with this part of a link's bytes says little, so its children replace it.
 const SPLIT_RATIO: f64 = 0.9;
+/// It is not replaced if even its largest child is below this.
+const MIN_CHILD_RATIO: f64 = 0.02;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TrackSummary {
@@ -45,6 +47,10 @@ fn find_main_prefixes(mut tracks: Vec<&TrackTraffic>) -> Vec<Content> {
             Vec::from_iter(children.into_values().map(|(rate, path)| (rate / total_rate, path)));
         children.sort_unstable_by(|left, right| right.0.total_cmp(&left.0).then_with(|| left.1.cmp(right.1)));
         let (ratio, path) = children[0];
+        if ratio < MIN_CHILD_RATIO {
+            let ratio = children.iter().map(|(ratio, _)| ratio).sum::<f64>().min(1.0);
+            return vec![Content { prefix: path.truncate(depth).to_string(), ratio }];
+        }
         let Some(segment) = path.segments().nth(depth).filter(|_| ratio >= SPLIT_RATIO) else {
             let largest = children.into_iter().take(MAX_PREFIXES);
             return largest
@@ -62,7 +68,9 @@ mod tests {
 
     #[test]
     fn names_the_largest_children_of_the_prefix_with_nearly_all_bytes() {
-        let cases: [(&[(&str, f64)], &str); 4] = [
+        let small_paths = Vec::from_iter((0..64).map(|index| format!("/a/{index}")));
+        let cases: [(&[(&str, f64)], &str); 5] = [
+            (&Vec::from_iter(small_paths.iter().map(|path| (path.as_str(), 1.0))), "/a 1"),
             (&[("/a/b/c", 5.0)], "/a/b/c 1"),
             (&[("/a/x/1", 30.0), ("/a/x/2", 30.0), ("/a/y", 35.0), ("/b", 5.0)], "/a/x 0.6, /a/y 0.35"),
             (&[("/a", 95.0), ("/a/b", 5.0)], "/a 0.95, /a/b 0.05"),

@@ -69,6 +69,12 @@ impl Writer<'_> {
             let name = "trackmesh_certificate_expiry_timestamp_seconds";
             self.write_value(name, "When the loaded certificate expires.", ConstGauge::new(expiry))?;
         }
+        let dropped_lines = ConstCounter::new(trackmesh_service::get_dropped_log_line_count());
+        self.write_value(
+            "trackmesh_log_lines_dropped",
+            "Log lines dropped because stderr was full.",
+            dropped_lines,
+        )?;
         let usage = getrusage(UsageWho::RUSAGE_SELF).expect("`RUSAGE_SELF` is a valid argument");
         let cpu_seconds = (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
         self.write_value("process_cpu_seconds", "User and system CPU time.", ConstCounter::new(cpu_seconds))?;

@@ -25,10 +25,14 @@ pub(crate) async fn get_metrics(
     let links = monitor.list_links(SCAN_TIMEOUT).await;
     let (status, metrics) = read_status(&*relay);
     encode_response(move |writer| {
-        let labels = [("relay", &*status.id), ("version", &status.version)];
+        let labels = [
+            ("relay", &*status.id),
+            ("version", &status.version),
+            ("congestion_control", status.congestion_control.as_deref().unwrap_or_default()),
+        ];
         writer.write_family(
             "trackmesh_relay_info",
-            "The relay's id and version.",
+            "The relay's id, version and TCP algorithm.",
             [(labels, ConstGauge::new(1))],
         )?;
         let uptime = Duration::from_millis(status.uptime_ms);

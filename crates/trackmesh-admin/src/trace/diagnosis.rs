@@ -137,6 +137,8 @@ impl fmt::Display for Diagnosis {
 
 #[cfg(test)]
 mod tests {
+    use trackmesh_proto::status::{RouteStatus, TrackStatus};
+
     use super::*;
 
     fn build_flowing_hops() -> [Hop; 3] {

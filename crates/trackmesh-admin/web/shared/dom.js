@@ -34,7 +34,10 @@ export function updateChildren(parent, ...children) {
 /** Makes `node` equal to `template`, and returns it. Returns `template` if there is no `node`. */
 function updateNode(node, template) {
   if (node instanceof Text) {
-    if (node.data !== template.data) node.data = template.data;
+    const [oldText, text] = [node.data, template.data];
+    let commonLength = 0;
+    while (commonLength < text.length && oldText[commonLength] === text[commonLength]) commonLength++;
+    if (oldText !== text) node.replaceData(commonLength, node.length, text.slice(commonLength));
   } else if (node) {
     for (const name of node.getAttributeNames()) if (!template.hasAttribute(name)) node.removeAttribute(name);
     for (const { name, value } of template.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);

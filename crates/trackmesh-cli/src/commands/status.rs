@@ -44,7 +44,8 @@ pub fn run(Args { admin }: Args) -> Result<(), CliError> {
             "INTEREST OUT",
         ];
         print_table(titles, sessions.into_iter().map(format_session))?;
-        print_links(&links)
+        print_links(&links)?;
+        relay.warnings.iter().try_for_each(|warning| print_line(format_args!("\nwarning: {warning}")))
     })
 }
 

@@ -219,3 +219,14 @@ fn verify_names_the_parts_of_a_split_mesh() {
     output.assert_failure(1, &["split into 2 parts"]);
     assert!(output.stdout.starts_with("part 1: r0, r1\npart 2: r3\n"), "{output:?}");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn status_warns_of_a_congestion_control_other_than_bbr() {
+    let relay = Relay::start_with_flags("hub", &[], &["--congestion-control=reno"]);
+
+    let report = run_command(&["status", "--admin", &relay.admin_address]).assert_success();
+
+    assert!(report.contains("\nwarning: congestion control is reno, not BBR"), "{report}");
+    assert!(relay.request_admin("/metrics").unwrap().1.contains(r#",congestion_control="reno"} 1"#));
+}

@@ -80,7 +80,7 @@ fn names_a_full_link_and_its_main_content_before_any_gap() {
         spawn_synthetic_publisher(&[&origin], &[HEAVY_PREFIX, "--count=2", "--frame-bytes=1300"]),
         spawn_synthetic_publisher(&[&origin], &["/league/scores", "--count=9", "--frame-bytes=100"]),
     ];
-    let _viewer = JsonSubscriber::spawn(&[&edge], &["/league"]);
+    let mut viewer = JsonSubscriber::spawn(&[&edge], &["/league"]);
 
     let link = wait_for_link(&hub, "lags", |link| link["state"] == "lagging" && link["peer"] == "edge");
     let metrics = hub.request_admin("/metrics").unwrap().1;
@@ -114,4 +114,7 @@ fn names_a_full_link_and_its_main_content_before_any_gap() {
         let [link] = &top[key].as_array().unwrap()[..] else { panic!("{top}") };
         assert_eq!([&link["relay"], &link["peer"]], expected_ends, "{top}");
     }
+
+    viewer.process.kill();
+    wait_for_line("top", &origin, "Slowest: none", &[]);
 }
