@@ -28,6 +28,13 @@ pub struct AccessSettings {
     pub deny_list: Option<PathBuf>,
 }
 
+impl AccessSettings {
+    /// Returns an empty list if no file is set.
+    pub fn read_deny_list(&self) -> Result<DenyList, AuthError> {
+        self.deny_list.as_deref().map_or_else(|| Ok(DenyList::default()), DenyList::read_file)
+    }
+}
+
 /// The content of the files of [`AccessSettings`]. A reload replaces it as a whole.
 #[derive(Clone, Debug, Default)]
 pub struct AccessPolicy {
@@ -38,8 +45,12 @@ pub struct AccessPolicy {
 
 impl AccessPolicy {
     pub fn load(settings: &AccessSettings) -> Result<Self, AuthError> {
-        let deny_list = settings.deny_list.as_deref().map(DenyList::read_file).transpose()?;
-        let deny_list = Arc::new(deny_list.unwrap_or_default());
+        Self::load_token_keys(settings, settings.read_deny_list()?)
+    }
+
+    /// The second step of [`Self::load`], for a caller that reports which setting an error concerns.
+    pub fn load_token_keys(settings: &AccessSettings, deny_list: DenyList) -> Result<Self, AuthError> {
+        let deny_list = Arc::new(deny_list);
         if settings.token_keys.is_empty() {
             return Ok(Self { token_verifier: None, deny_list });
         }

@@ -46,8 +46,12 @@ impl DenyList {
 
     pub(crate) fn check_token(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
         match (&identity.id, &identity.subject) {
-            (Some(id), _) if self.token_ids.contains(id) => Err(build_refusal("the token's `jti`")),
-            (_, Some(subject)) if self.subjects.contains(subject) => Err(build_refusal("the token's `sub`")),
+            (Some(id), _) if self.token_ids.contains(id) => {
+                Err(build_refusal(&format!("the token's `jti` {id:?}")))
+            }
+            (_, Some(subject)) if self.subjects.contains(subject) => {
+                Err(build_refusal(&format!("the token's `sub` {subject:?}")))
+            }
             _ => Ok(()),
         }
     }

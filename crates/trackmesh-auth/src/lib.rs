@@ -37,7 +37,10 @@ pub use deny_list::DenyList;
 pub use error::AuthError;
 pub use pem::Pem;
 pub use tls::{RelayTls, get_server_name, parse_certified_key};
-pub use token::{Permissions, TokenLabels, TokenSigner, TokenVerifier, VerifiedToken, trim_token};
+pub use token::{
+    Permissions, TokenLabels, TokenSigner, TokenVerifier, VerifiedToken, parse_unverified_permissions,
+    trim_token,
+};
 
 /// Bounds the lifetime of a certificate or token at 100 years, so that its expiry is a valid date.
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 31_557_600);

@@ -146,3 +146,32 @@ fn keeps_a_private_key_out_of_debug_output_and_shared_files() {
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     assert!(!format!("{key:?}").contains(key.as_str().lines().nth(1).unwrap()));
 }
+
+#[test]
+fn reports_that_a_key_is_encrypted() {
+    let authority = generate_authority();
+    for (label, headers) in
+        [("ENCRYPTED", ""), ("EC", "Proc-Type: 4,ENCRYPTED\nDEK-Info: AES-128-CBC,00\n\n")]
+    {
+        let text = format!(
+            "-----BEGIN {label} PRIVATE KEY-----\n{headers}AAAA\n-----END {label} PRIVATE KEY-----\n"
+        );
+        let pair =
+            CertificatePair { private_key: Pem::new("hub.key", &text), ..issue_pair(&authority, "hub") };
+
+        let error = load_tls(&authority.pem.certificate, &pair).unwrap_err();
+
+        assert!(error.starts_with("hub.key: the key is encrypted"), "{error}");
+    }
+}
+
+#[test]
+fn expires_with_its_own_ca_and_with_no_other() {
+    let [own, other] =
+        [LIFETIME / 2, LIFETIME / 10].map(|lifetime| CertificateAuthority::generate(lifetime).unwrap());
+
+    let tls = load_tls(&build_bundle([&other, &own]), &issue_pair(&own, "hub")).unwrap();
+
+    let remaining = tls.expires_at.duration_since(std::time::SystemTime::now()).unwrap();
+    assert!((LIFETIME / 3..=LIFETIME / 2).contains(&remaining), "{remaining:?}");
+}

@@ -45,6 +45,61 @@ fn grants_the_normalised_prefixes_of_another_issuer() {
 }
 
 #[test]
+fn accepts_the_claim_forms_of_other_issuers() {
+    let (signer, verifier) = generate_keys();
+    let verifier = verifier.with_audiences(vec!["media".into()]);
+    let (now, later) = (get_current_timestamp(), get_current_timestamp() + 3600);
+    let verify_claims =
+        |claims: &Value| verifier.verify_token(&(sign_claims(&signer, "EdDSA", claims) + "\r\n"));
+
+    for claims in [
+        json!({"exp": later, "nbf": now + 3, "iat": now + 3}),
+        json!({"exp": later as f64 + 0.5}),
+        json!({"exp": later, "publish": null, "admin": null, "aud": null, "nbf": null}),
+        json!({"exp": later, "aud": "media"}),
+        json!({"exp": later, "aud": ["billing", "media"]}),
+    ] {
+        assert_eq!(
+            verify_claims(&claims).map(|token| token.permissions),
+            Ok(Permissions::default()),
+            "{claims}"
+        );
+    }
+    assert_eq!(verify_claims(&json!({"exp": later, "sub": 17})).unwrap().identity.subject.unwrap(), "17");
+    assert!(verify_claims(&json!({"exp": later, "aud": "billing"})).unwrap_err().detail.contains("`aud`"));
+}
+
+/// Node.js made these files. The JWKS also has keys for encryption and for unsupported curves.
+#[test]
+fn accepts_each_algorithm_with_keys_from_a_jwks_or_pem_file() {
+    let [jwks_verifier, pem_verifier] =
+        [include_str!("other_issuer/jwks.json"), include_str!("other_issuer/keys.pub")]
+            .map(|text| TokenVerifier::new(&[Pem::new("keys", text)]).unwrap());
+
+    let subjects = include_str!("other_issuer/tokens.txt").lines().map(|token| {
+        let identity = jwks_verifier.verify_token(token).unwrap().identity;
+        assert_eq!(pem_verifier.verify_token(token).unwrap().identity, identity);
+        let altered_token = token.replacen(".eyJ", ".eyK", 1);
+        assert!(jwks_verifier.verify_token(&altered_token).unwrap_err().detail.contains("signature"));
+        identity.subject.unwrap()
+    });
+
+    assert_eq!(Vec::from_iter(subjects), ["RS256", "ES256", "EdDSA"]);
+}
+
+#[test]
+fn refuses_a_jwks_without_a_safe_signature_key() {
+    for (text, expected_text) in [
+        (r#"{"keys": [{"kty": "oct", "k": "c2VjcmV0"}]}"#, "no signature key"),
+        (r#"{"keys": [{"kty": "RSA", "n": "AQAB", "e": "AQAB"}]}"#, "2048"),
+        (r#"{"keys": ["#, "not valid JSON"),
+    ] {
+        let error = TokenVerifier::new(&[Pem::new("jwks.json", text)]).unwrap_err().to_string();
+        assert!(error.starts_with("jwks.json") && error.contains(expected_text), "{error}");
+    }
+}
+
+#[test]
 fn accepts_each_listed_key_and_no_other() {
     let signers = [(); 3].map(|()| TokenSigner::generate().unwrap());
     let bundle =
@@ -84,6 +139,13 @@ fn refuses_invalid_tokens_without_quoting_them() {
         (sign_token(json!({"exp": now})), TokenExpired, "expired"),
         (sign_token(json!({"subscribe": ["/"]})), Unauthenticated, "`exp`"),
         (sign_token(json!({"exp": later.to_string()})), Unauthenticated, "`exp`"),
+        (sign_token(json!({"exp": later * 1000})), Unauthenticated, "`exp` is too large"),
+        (sign_token(json!({"exp": -1})), TokenExpired, "`exp`"),
+        (sign_token(json!({"exp": later, "publish": "/cup"})), Unauthenticated, "`publish`"),
+        (sign_token(json!({"exp": later, "admin": "true"})), Unauthenticated, "`admin`"),
+        (sign_token(json!({"exp": later, "sub": ["viewer-7"]})), Unauthenticated, "`sub`"),
+        (sign_token(json!({"exp": later, "aud": []})), Unauthenticated, "`aud`"),
+        (sign_claims(&signer, "ES256", &json!({"exp": later})), Unauthenticated, "signature"),
         (sign_token(json!({"exp": later, "nbf": later})), Unauthenticated, "`nbf`"),
         (sign_token(json!({"exp": later, "aud": "billing"})), Unauthenticated, "`aud`"),
         (sign_token(json!({"exp": later, "publish": [""]})), Unauthenticated, "path is empty"),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::RelayId;
 use crate::dial::MAX_REDIAL_DELAY;
+use crate::{PrefixSet, RelayId};
 
 /// Time that routing may take to converge after a failure, for the L4 check.
 const CONVERGENCE_ALLOWANCE: Duration = Duration::from_millis(500);
@@ -95,6 +95,8 @@ pub struct RelayConfig {
     pub admin_address: String,
     /// How long a relay that dials or has had a link may have none, and stay ready (L3). `None` is for ever.
     pub isolation_timeout: Option<Duration>,
+    /// No client gets a track below these, and no peer gets one from a local publisher.
+    pub denied_prefixes: PrefixSet,
     pub timers: Timers,
     pub limits: Limits,
 }
@@ -108,6 +110,7 @@ impl RelayConfig {
             peer_count: 0,
             admin_address: String::new(),
             isolation_timeout: Some(Duration::from_secs(5)),
+            denied_prefixes: PrefixSet::new(),
             timers,
             limits,
         }

@@ -113,13 +113,20 @@ pub enum PeerKind {
 pub enum SessionEvent {
     /// The peer's `HELLO` was accepted. A relay sends its `HELLO` to a client only after it has
     /// accepted the client's.
-    Established { session: SessionId, peer: String, kind: PeerKind },
+    Established {
+        session: SessionId,
+        peer: String,
+        kind: PeerKind,
+        token_identity: Option<Box<crate::TokenIdentity>>,
+    },
     /// The session is released; exactly one is emitted for each session. The driver writes its
     /// unsent bytes, then `final_output`, for a bounded time, and closes the transport.
     Closed {
         session: SessionId,
         /// The name in the peer's `HELLO`, or empty if none arrived.
         peer: String,
+        /// That of the last token that a relay accepted from the peer.
+        token_identity: Option<Box<crate::TokenIdentity>>,
         reason: CloseReason,
         /// Whether the peer sent `reason` in `CLOSE`.
         is_remote: bool,

@@ -46,10 +46,11 @@ pub use engine::SessionListing;
 pub use ids::{Alias, EditId, Epoch, FetchId, GapReason, OriginId, RelayId, RelayIdError, Seq, SessionId};
 pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
-pub use publisher::{PublishError, PublisherCore, TrackHandle, TrackOptions};
+pub use publisher::{PublishError, PublisherCore, PublisherHealth, TrackHandle, TrackOptions};
 pub use relay::{Authorizer, Grant, RelayCore, TokenIdentity};
 pub use scope::{InterestClass, Scope};
 pub use source::{DEFAULT_PRIORITY, Source};
+pub use store::CacheShortfall;
 pub use subscriber::{
     EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason, SubscriberCore, WatcherCore,
 };

@@ -20,6 +20,10 @@ define_snapshots! {
         pub peer: String,
         /// `relay` or `client`.
         pub kind: String,
+        /// The `jti` claim of a client's token.
+        pub token_id: Option<String>,
+        /// The `sub` claim of a client's token.
+        pub subject: Option<String>,
         /// The admin address that a relay peer reported; otherwise empty.
         pub admin_address: String,
         pub link_cost: u32,

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::time::{sleep, timeout};
-use trackmesh_proto::{CloseCode, CloseReason};
-use trackmesh_service::{Signal, Signals, raise_descriptor_limit};
+use trackmesh_proto::{CloseCode, CloseReason, RelayCore};
+use trackmesh_service::{Signal, Signals, monitor_cache, raise_descriptor_limit};
 use trackmesh_transport::warn_if_bbr_unavailable;
 
 use crate::Config;
@@ -54,6 +54,10 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
 
     let relay = Relay::start(config, listen, admin)?;
     tokio::spawn(trackmesh_admin::serve(admin_listener, relay.clone()));
+    let driver = relay.driver.clone();
+    tokio::spawn(monitor_cache("limits.cache_bytes", move || {
+        driver.read_core(RelayCore::find_cache_shortfall)
+    }));
     let acceptor = tokio::spawn(accept_connections(relay.clone(), listener, descriptor_limit));
     let mut diallers = Diallers::default();
     let signal = loop {

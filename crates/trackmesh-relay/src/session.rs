@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::timeout;
-use trackmesh_proto::{CloseCode, CloseReason, Endpoint, PeerKind, SessionId, SessionOptions};
+use trackmesh_proto::{CloseCode, CloseReason, Endpoint, PeerKind, SessionId, SessionOptions, TokenIdentity};
 use trackmesh_service::log_limited;
 
 use crate::handshake::PeerIdentity;
-use crate::io::{ClosedSession, Connection, OpenSession};
+use crate::io::{ClosedSession, Connection, EstablishedSession, OpenSession};
 use crate::relay::Relay;
 
 /// How long a peer has to read the last bytes of a closed session.
@@ -55,7 +55,7 @@ impl Session {
             never = close_on_revocation(&self.relay, self.open.id, &mut self.identity) => match never {},
             established = &mut self.open.established => established,
         };
-        let Ok((peer, kind)) = established else { return };
+        let Ok(EstablishedSession { peer, kind, token_identity }) = established else { return };
         self.peer_kind = Some(kind);
         let (session, address) = (self.open.id.0, &self.address);
         if kind == PeerKind::Relay {
@@ -63,7 +63,8 @@ impl Session {
             log_limited!(info, 500, session, peer, address, certificate_serial, "link established");
             self.relay.neighbours.send_modify(|neighbours| _ = neighbours.insert(self.open.id, peer));
         } else {
-            tracing::debug!(session, peer, address, %kind, "client connected");
+            let TokenIdentity { id: token_id, subject, .. } = *token_identity.unwrap_or_default();
+            tracing::debug!(session, peer, address, token_id, subject, %kind, "client connected");
         }
     }
 
@@ -92,9 +93,13 @@ impl Session {
         use CloseCode::{ConnectionLost, Draining, DuplicateSession, SelfDial, Shutdown};
         let ClosedSession { peer, is_remote, reason: CloseReason { code, detail, .. }, .. } = closed;
         let (session, address, reason) = (self.open.id.0, &self.address, <&str>::from(code));
+        let TokenIdentity { id: token_id, subject, .. } = *closed.token_identity.clone().unwrap_or_default();
         macro_rules! log_close {
             ($level:ident, $max_count:expr, $message:literal) => {
-                log_limited!($level, $max_count, session, peer, address, reason, detail, is_remote, $message)
+                log_limited!(
+                    $level, $max_count, session, peer, address, token_id, subject, reason, detail, is_remote,
+                    $message
+                )
             };
         }
         match (self.peer_kind, code) {

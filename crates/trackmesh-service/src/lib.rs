@@ -2,12 +2,14 @@
 //!
 //! This crate has no stable interface.
 
+mod cache_monitor;
 mod log_queue;
 mod rate_limit;
 mod signals;
 
 use std::io;
 
+pub use cache_monitor::monitor_cache;
 pub use log_queue::{LogWriter, flush_log, get_dropped_log_line_count, write_final_line};
 #[doc(hidden)]
 pub use rate_limit::RateLimiter;

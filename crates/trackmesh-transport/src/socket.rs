@@ -46,3 +46,20 @@ pub fn configure_socket<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_nodelay(true)
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::CongestionControl;
+
+    #[test]
+    fn replaces_the_kernel_default_with_bbr_if_that_is_allowed() {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.set_tcp_congestion(b"reno").unwrap();
+
+        configure_socket(&socket).unwrap();
+
+        let expected_name = if "bbr".parse::<CongestionControl>().is_ok() { "bbr" } else { "reno" };
+        assert!(socket.tcp_congestion().unwrap().starts_with(expected_name.as_bytes()));
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use trackmesh_proto::{CloseReason, PublishError, TokenSizeError};
+use trackmesh_proto::{CloseReason, Path, PublishError, TokenSizeError};
 
 /// Why a call failed. A client remains usable only after [`Error::Publish`] and [`Error::TokenSize`].
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -25,6 +25,9 @@ pub enum Error {
         "frames expired before a relay confirmed them: no relay was reachable, or fast enough, within `retention`"
     )]
     FramesLost,
+    /// A publisher has finished, but a relay withheld frames of this track, and possibly of others.
+    #[error("track {0} was denied: it is below a prefix on the relay's deny list")]
+    TrackDenied(Path),
     /// An argument of a publisher's method is invalid. The call changed nothing.
     #[error(transparent)]
     Publish(#[from] PublishError),

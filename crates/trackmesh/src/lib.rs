@@ -56,6 +56,7 @@ pub use subscriber::{Subscriber, SubscriberHandle};
 pub use trackmesh_proto::status::{
     DirectionStatus, HISTOGRAM_BOUNDS_MICROS, Histogram, InterestStatus, Metrics, SessionStatus,
 };
+pub use trackmesh_proto::{CacheShortfall, PublisherHealth};
 pub use trackmesh_proto::{
     CloseCode, CloseReason, DEFAULT_PRIORITY, EndReason, Epoch, Event, Frame, Gap, GapReason, Limits,
     ListingEvent, Path, PathError, Prefix, PrefixGapReason, PrefixSet, PublishError, Source, Timers,

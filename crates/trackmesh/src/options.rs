@@ -1,6 +1,7 @@
 //! Settings of a client.
 
 use std::fmt;
+use std::sync::LazyLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use trackmesh_proto::limits::{MAX_NAME_BYTES, MAX_TOKEN_BYTES};
@@ -14,7 +15,7 @@ use crate::{Error, TlsConfig};
 /// let options = trackmesh::ClientOptions::default().with_name("scoreboard").with_token("secret");
 /// assert!(!format!("{options:?}").contains("secret"));
 /// ```
-#[derive(Clone, Default)]
+#[derive(Clone)]
 #[non_exhaustive]
 pub struct ClientOptions {
     /// The name in the relay's logs and admin API.
@@ -29,8 +30,18 @@ pub struct ClientOptions {
     pub source_priority: Option<u8>,
     /// Heartbeat, timeout and retention durations.
     pub timers: Timers,
-    /// Resource limits, such as the size of a publisher's cache.
+    /// Resource limits, such as the size of a publisher's cache. That defaults to a quarter of the
+    /// memory that the process may use.
     pub limits: Limits,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        static CACHE_BYTES: LazyLock<usize> = LazyLock::new(trackmesh_transport::compute_default_cache_bytes);
+        let (name, token, tls, max_lag, source_priority, timers) = Default::default();
+        let limits = Limits::default().with_cache_bytes(*CACHE_BYTES);
+        Self { name, token, tls, max_lag, source_priority, timers, limits }
+    }
 }
 
 impl ClientOptions {

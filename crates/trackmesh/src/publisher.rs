@@ -7,7 +7,8 @@ use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Role, generate_seed};
 use crate::{
-    ClientOptions, CloseReason, Error, Metrics, Path, SessionStatus, Source, TrackHandle, TrackOptions,
+    ClientOptions, CloseReason, Error, Metrics, Path, PublisherHealth, SessionStatus, Source, TrackHandle,
+    TrackOptions,
 };
 
 /// `wait_for_capacity` waits above this backlog: a few batches, which stay in the CPU cache.
@@ -118,7 +119,8 @@ impl Publisher {
     }
 
     /// Ends every track, waits as [`flush`](Self::flush) does, and closes the sessions. It fails with
-    /// [`Error::FramesLost`] if any frame of this publisher expired unconfirmed.
+    /// [`Error::FramesLost`] if any frame of this publisher expired unconfirmed, and with
+    /// [`Error::TrackDenied`] if a relay has denied a track.
     pub async fn finish(&self) -> Result<(), Error> {
         self.driver.shared.update(|state, now| {
             state.role.is_finishing = true;
@@ -127,7 +129,11 @@ impl Publisher {
         self.flush().await?;
         let has_lost_records = self.driver.shared.update(|state, _| state.role.core.has_lost_records());
         self.driver.close().await;
-        if has_lost_records { Err(Error::FramesLost) } else { Ok(()) }
+        match self.get_health().last_denied_track {
+            _ if has_lost_records => Err(Error::FramesLost),
+            Some(track) => Err(Error::TrackDenied(track)),
+            None => Ok(()),
+        }
     }
 
     /// Waits for an active session to close, and returns the newest unread reason. A refusal is the error.
@@ -144,6 +150,11 @@ impl Publisher {
     /// Returns this end's view of the active session, or `None` while reconnecting.
     pub fn get_session_status(&self) -> Option<SessionStatus> {
         self.driver.shared.lock().role.core.get_session_status(read_clock())
+    }
+
+    /// Returns whether relays deny tracks, and whether the cache holds less than one retention.
+    pub fn get_health(&self) -> PublisherHealth {
+        self.driver.shared.lock().role.core.get_health(read_clock())
     }
 
     /// Returns totals over all sessions.

@@ -43,6 +43,12 @@ pub fn trim_token(text: &str) -> &str {
     text.trim_start_matches('\u{feff}').trim()
 }
 
+/// Returns what `token` claims to allow, for its own holder. It verifies nothing.
+pub fn parse_unverified_permissions(token: &str) -> Option<Permissions> {
+    let claims: claims::Claims = jsonwebtoken::dangerous::insecure_decode_claims(trim_token(token)).ok()?;
+    claims.parse_permissions().ok()
+}
+
 fn build_refusal(detail: impl Into<String>) -> CloseReason {
     CloseReason::new(CloseCode::Unauthenticated, detail)
 }

@@ -11,7 +11,12 @@ use crate::tolerance::{MAX_GROUP_BYTES, ORDER_TOLERANCE};
 use crate::violation::Shortfall;
 
 /// Returns the required parts of a gap of `groups` at `cursor`. The error says why the notice is inexact.
-pub(super) fn assess_gap(obligation: Obligation<'_>, cursor: Cursor, groups: RangeInclusive<u64>, now: Micros) -> Result<Vec<Shortfall>, String> {
+pub(super) fn assess_gap(
+    obligation: Obligation<'_>,
+    cursor: Cursor,
+    groups: RangeInclusive<u64>,
+    now: Micros,
+) -> Result<Vec<Shortfall>, String> {
     let (publication, (first_group, last_group)) = (obligation.publication, groups.into_inner());
     let expected_group = cursor.next_frame / publication.format.group_frames;
     let newest_group = publication.get_newest_group(now + ORDER_TOLERANCE);
@@ -24,7 +29,8 @@ pub(super) fn assess_gap(obligation: Obligation<'_>, cursor: Cursor, groups: Ran
     let due = get_group_time(first_group + 1).min(now)..get_group_time(last_group).max(first_time);
     let is_oversized_join = first_time < cursor.started_at
         && first_group == last_group
-        && count_bytes_due(publication, publication.get_first_frame(first_group), due.start) > MAX_GROUP_BYTES;
+        && count_bytes_due(publication, publication.get_first_frame(first_group), due.start)
+            > MAX_GROUP_BYTES;
     let max_lag = obligation.oracle.trace.subscribers[obligation.subscriber].max_lag;
     let is_requested_skip = max_lag.is_some_and(|max_lag| first_time + max_lag <= now + ORDER_TOLERANCE);
     Ok(if is_oversized_join || is_requested_skip { Vec::new() } else { obligation.list_lost_groups(due) })

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::io::Write;
 
 use trackmesh::{ListingEvent, Notification, Path, Prefix, PrefixSet, Watcher};
+use trackmesh_auth::parse_unverified_permissions;
 
 use crate::client_args::{ClientArgs, convert_error, log_reconnect, run_client};
 use crate::error::CliError;
@@ -22,8 +23,21 @@ pub struct Args {
     watch: bool,
 
     /// Matches whole segments: /league/match-1 does not select /league/match-17
-    #[arg(default_value = "/")]
-    prefix: Prefix,
+    /// [default: every prefix that the token grants]
+    prefix: Option<Prefix>,
+}
+
+impl Args {
+    /// A relay without TLS ignores the token. For a token that grants nothing, `/` gets the relay's refusal.
+    fn select_prefixes(&self, token: Option<&str>) -> PrefixSet {
+        let permissions =
+            token.filter(|_| self.client.credentials.ca.is_some()).and_then(parse_unverified_permissions);
+        match (&self.prefix, permissions) {
+            (Some(prefix), _) => PrefixSet::from_iter([prefix.clone()]),
+            (None, Some(permissions)) if !permissions.subscribe.is_empty() => permissions.subscribe,
+            (None, _) => PrefixSet::all(),
+        }
+    }
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
@@ -31,12 +45,19 @@ pub fn run(args: Args) -> Result<(), CliError> {
     run_client(async {
         let mut watcher =
             Watcher::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
-        watcher.set_interest(PrefixSet::from_iter([args.prefix]));
+        watcher.set_interest(args.select_prefixes(options.token.as_deref()));
         let result = if args.watch {
             let handle = watcher.handle();
+            let renew_token = |token: &str| {
+                handle.renew_token(token)?;
+                if args.prefix.is_none() {
+                    handle.set_interest(args.select_prefixes(Some(token)));
+                }
+                Ok(())
+            };
             tokio::select! {
                 result = print_changes(&mut watcher) => result,
-                never = args.client.credentials.follow_token_file(options.token, |token| handle.renew_token(token)) => match never {},
+                never = args.client.credentials.follow_token_file(options.token, renew_token) => match never {},
             }
         } else {
             print_listing(&mut watcher).await

@@ -191,6 +191,7 @@ impl<R: Role> Engine<R> {
             session: id,
             peer: hello.name.clone(),
             kind: hello.kind,
+            token_identity: self.node.sessions[Slot::from(id)].token_identity.clone(),
         });
         let session = &mut self.node.sessions[Slot::from(id)];
         (session.peer, session.is_ack_due) = (Some(hello), true);

@@ -131,6 +131,7 @@ impl<R: Role> Engine<R> {
         self.node.events.push_back(SessionEvent::Closed {
             session: id,
             peer,
+            token_identity: session.token_identity,
             reason,
             is_remote,
             is_standby: session.is_standby,

@@ -106,6 +106,8 @@ impl<R: Role> Engine<R> {
             id: session.id.0,
             peer: peer.name.clone(),
             kind: if peer.kind == PeerKind::Relay { "relay" } else { "client" }.into(),
+            token_id: session.token_identity.as_ref().and_then(|identity| identity.id.clone()),
+            subject: session.token_identity.as_ref().and_then(|identity| identity.subject.clone()),
             admin_address: peer.admin_address.clone(),
             link_cost: session.get_link_cost(),
             is_usable: session.is_usable,

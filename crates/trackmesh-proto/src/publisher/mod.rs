@@ -1,10 +1,12 @@
 //! The publisher: a responder with its own cache, which its relay has standing interest in (D9).
 
 mod confirmations;
+mod health;
 mod lifecycle;
 mod role;
 mod tracks;
 
+pub use self::health::PublisherHealth;
 use self::role::Publisher;
 use crate::client::{Client, TokenSizeError, check_token};
 use crate::engine::{Engine, implement_endpoint};

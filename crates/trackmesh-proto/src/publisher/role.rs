@@ -54,6 +54,7 @@ pub(super) struct Publisher {
     pub flush_id: u64,
     pub confirmed_flush_id: u64,
     pub has_lost_records: bool,
+    pub last_denied_path: Option<Path>,
     pub running_track_count: usize,
     /// Ended tracks that are still announced, oldest first (D6).
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
@@ -107,6 +108,7 @@ impl Publisher {
             flush_id,
             confirmed_flush_id,
             has_lost_records,
+            last_denied_path: None,
             running_track_count,
             ended_tracks,
         }
@@ -259,6 +261,10 @@ impl Role for Publisher {
                 get_session(&mut self.sessions, slot).confirmations.confirmed =
                     (flush_id.min(self.flush_id), is_complete);
                 self.client.set_degraded(slot, !is_complete && flush_id > self.confirmed_flush_id);
+            }
+            SessionMessage::Deny { path, epoch, is_denied } => {
+                self.tracks.observe_denial(&path, epoch, is_denied);
+                self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());
             }
             SessionMessage::Query(mut query) => {
                 if let QueryBody::Seek { path, epoch, target } = &query.body

@@ -75,6 +75,11 @@ impl PublishedTracks {
         self.last_start_time
     }
 
+    /// Handles `DENY`.
+    pub fn observe_denial(&mut self, path: &Path, epoch: crate::Epoch, is_denied: bool) {
+        self.store.observe_denial(path, epoch, is_denied);
+    }
+
     pub fn create_source(&mut self, now: Timestamp, priority: u8) -> Source {
         Source { priority, start_time: self.take_start_time(now), id: self.rng.u64(..) }
     }

@@ -85,13 +85,17 @@ impl Admission {
     pub fn authorize_client(
         &mut self,
         context: &mut Context,
-        session: &Session,
+        session: &mut Session,
         token: &str,
     ) -> Result<(), CloseReason> {
         let grant = match (&session.options.credential, &self.authorizer) {
             // A relay's certificate already gives access to every track.
             (Credential::Trusted | Credential::Relay(_), _) => Grant::unrestricted(),
-            (Credential::Anonymous, Some(authorizer)) => check_grant(authorizer.authorize(token)?)?,
+            (Credential::Anonymous, Some(authorizer)) => {
+                let grant = check_grant(authorizer.authorize(token)?)?;
+                session.token_identity = Some(grant.identity.clone().into());
+                grant
+            }
             (Credential::Anonymous, None) => {
                 return Err(CloseReason::new(CloseCode::Unauthenticated, "this relay has no token keys"));
             }
@@ -103,10 +107,8 @@ impl Admission {
 
     /// Fails if `session` was admitted with a token that the authorizer no longer accepts.
     pub fn check_token(&self, session: &Session) -> Result<(), CloseReason> {
-        match (&session.options.credential, &self.authorizer, self.get_grant(session.id)) {
-            (Credential::Anonymous, Some(authorizer), Some(grant)) => {
-                authorizer.check_identity(&grant.identity)
-            }
+        match (&self.authorizer, &session.token_identity) {
+            (Some(authorizer), Some(identity)) => authorizer.check_identity(identity),
             _ => Ok(()),
         }
     }

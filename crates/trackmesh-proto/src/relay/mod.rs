@@ -4,6 +4,7 @@ mod absences;
 mod admission;
 mod client_demand;
 mod demand;
+mod denials;
 mod drain;
 mod fan_in;
 mod fan_out;
@@ -33,7 +34,7 @@ use self::role::Relay;
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::node::Node;
-use crate::{OriginId, RelayConfig, SessionId, Timestamp};
+use crate::{CacheShortfall, OriginId, RelayConfig, SessionId, Timestamp};
 
 /// The state machine of one relay process.
 pub struct RelayCore(Engine<Relay>);
@@ -76,6 +77,11 @@ impl RelayCore {
     /// True once neighbours and publishers have had time to connect (L3), false while it drains or is isolated.
     pub fn is_ready(&self) -> bool {
         matches!(self.0.role.phase, lifecycle::Phase::Ready) && !self.0.role.is_isolated(self.0.node.now())
+    }
+
+    /// Returns a value while `cache_bytes` keeps the cache from holding one retention.
+    pub fn find_cache_shortfall(&self, now: Timestamp) -> Option<CacheShortfall> {
+        self.0.role.forwarder.get_supply().store.find_shortfall(&self.0.node.context, now)
     }
 
     /// Raises the transit cost, and tells clients that the process exits within `timeout`.

@@ -15,7 +15,7 @@ const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
 
 impl Relay {
     pub fn admit_peer(&mut self, node: &mut Node, id: SessionId, hello: &Hello) -> Result<(), CloseReason> {
-        let (session, max_sessions) = (&node.sessions[Slot::from(id)], self.config.limits.max_sessions);
+        let (session, max_sessions) = (&mut node.sessions[Slot::from(id)], self.config.limits.max_sessions);
         // Clients cannot use up the sessions that links need.
         let client_count = if hello.kind == PeerKind::Relay { 0 } else { self.admission.count_clients() };
         if self.neighbours.len() + client_count >= max_sessions {
@@ -37,6 +37,8 @@ impl Relay {
         let mut inbound = RequesterPolicy::for_relay(limits);
         let mut outbound = ResponderPolicy::for_relay(&node.context, peer.max_lag);
         outbound.names_origins = peer.kind == PeerKind::Relay;
+        outbound.denial = self.denials.build_policy(peer.kind, self.origin);
+        outbound.reports_denials = true;
         outbound.measures_joins = peer.kind == PeerKind::Subscriber;
         if let Some(grant) = self.admission.get_grant(id) {
             inbound = RequesterPolicy {
@@ -107,7 +109,7 @@ impl Relay {
     pub fn renew_token(&mut self, node: &mut Node, id: SessionId, token: &str) -> Result<(), CloseReason> {
         let slot = Slot::from(id);
         self.forwarder.get_responder_mut(slot).check_edit_rate(node.now())?;
-        self.admission.authorize_client(&mut node.context, &node.sessions[slot], token)?;
+        self.admission.authorize_client(&mut node.context, &mut node.sessions[slot], token)?;
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
         let supply = self.forwarder.get_supply();

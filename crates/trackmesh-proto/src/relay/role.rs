@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::admission::Admission;
+use super::denials::Denials;
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
 use super::origin::OriginTracks;
@@ -36,6 +37,7 @@ pub(super) struct Relay {
     is_transit_enabled: bool,
     pub router: Router,
     pub admission: Admission,
+    pub denials: Denials,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
     /// Until when the link to each neighbour whose session has timed out counts as intermittent.
@@ -65,6 +67,7 @@ impl Relay {
             phase: Phase::Starting,
             is_transit_enabled: false,
             admission: Admission::default(),
+            denials: Denials::default(),
             neighbours: BTreeMap::new(),
             hold_down_deadlines: BTreeMap::default(),
             unsent_messages: BTreeMap::new(),
@@ -258,6 +261,9 @@ impl Role for Relay {
                 return result;
             }
             (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
+            (SessionMessage::Deny { path, epoch, is_denied }, true) => {
+                self.forwarder.observe_denial(&path, epoch, is_denied)
+            }
             (SessionMessage::Refuse { scope, path }, true) => {
                 self.forwarder.handle_refusal(&mut node.context, id.into(), scope, &path)
             }
@@ -299,6 +305,7 @@ impl Role for Relay {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
+        self.denials.observe_message(context, &self.forwarder, slot, &message);
         self.forwarder.handle_message(context, slot, message)
     }
 
@@ -341,6 +348,7 @@ impl Role for Relay {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.admission.remove_session(&mut node.context, session.id);
+        self.denials.remove_session(session.id.into());
         self.seek_allowances.remove(&session.id);
         self.recalls.remove_session(session.id);
         self.origin_tracks.confirmations.remove_session(session.id.into());
@@ -431,7 +439,9 @@ impl Role for Relay {
             return !batch.has_capacity();
         }
         self.write_requests(node, session, batch);
-        self.write_tracks(node, session.into(), batch)
+        let has_denials = batch.has_capacity()
+            && self.denials.review_tracks(&mut node.context, &mut self.forwarder, session.into());
+        self.write_tracks(node, session.into(), batch) || has_denials
     }
 
     fn get_store(&self) -> &TrackStore {

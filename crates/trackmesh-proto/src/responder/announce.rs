@@ -149,7 +149,7 @@ impl Responder {
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
         let mut remaining: SmallVec<[(Scope, Availability); 2]> = SmallVec::new();
         for scope in scopes.iter().copied() {
-            let availability = provider.get_availability(id, scope);
+            let availability = self.get_permitted_availability(provider, id, scope);
             let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
             let Some(state) = availability.to_announced_state().filter(|state| {
                 entry.is_none_or(|entry| self.cursors[entry].needs_announcement(track, scope, *state))
@@ -198,6 +198,7 @@ impl Responder {
         let Some(entry) = entry else { return };
         for (scope, availability) in remaining {
             if self.try_withdraw_route(context, provider, entry, scope, availability) {
+                self.write_denial(track, scope, output.batch);
                 output.batch.write_message(TrackMessage::Withdraw { scope, alias: track.alias });
             }
         }
@@ -342,6 +343,7 @@ impl Responder {
             Some(state) if state.is_active() && availability == Availability::Gone => {
                 if provider.get_availability(id, Scope::ANY.with_class(scope.get_class()))
                     != Availability::Live
+                    && !self.is_denied(scope, &provider.get_store()[id].path)
                     && self.defer_withdrawal(context, entry, scope)
                 {
                     return false;

@@ -6,6 +6,7 @@
 mod announce;
 mod cursor;
 mod cut;
+mod denial;
 mod edit_validator;
 mod fetches;
 mod listings;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 pub(crate) use self::cursor::Cursor;
+pub(crate) use self::denial::DenialPolicy;
 use self::edit_validator::EditValidator;
 use self::fetches::FetchJobs;
 use self::listings::Listings;
@@ -86,6 +88,9 @@ pub(crate) struct ResponderPolicy {
     pub names_origins: bool,
     /// The prefixes within which the peer may have interest.
     pub subscribe: PrefixSet,
+    pub denial: Option<DenialPolicy>,
+    /// Whether `DENY` precedes the withdrawal of a denied track.
+    pub reports_denials: bool,
     pub max_prefixes: usize,
     /// The routes that the peer accepts (E10).
     pub max_routes: usize,

@@ -9,7 +9,7 @@ pub(crate) use self::failure_detector::FailureDetector;
 pub(crate) use self::table::SessionTable;
 use crate::Timers;
 use crate::wire::Hello;
-use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp};
+use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp, TokenIdentity};
 use std::time::Duration;
 
 /// The cost of a link that neither end has configured.
@@ -23,6 +23,8 @@ pub(crate) struct Session {
     pub options: SessionOptions,
     /// The peer's `HELLO` without its token, once it is accepted.
     pub peer: Option<Box<Hello>>,
+    /// That of the peer's current token, on a relay.
+    pub token_identity: Option<Box<TokenIdentity>>,
     pub has_sent_hello: bool,
     pub opened_at: Timestamp,
     /// The start of a message whose end has not arrived.
@@ -52,6 +54,7 @@ impl Session {
             id,
             options,
             peer: None,
+            token_identity: None,
             has_sent_hello: false,
             opened_at: now,
             partial_input: Vec::new(),

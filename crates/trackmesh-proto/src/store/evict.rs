@@ -70,7 +70,7 @@ pub(super) struct Evictor {
     /// Each [`Protection`] has its own, or cheaper evictions would keep moving it to the same track.
     next_indexes: [u32; 5],
     has_evicted_unread_records: bool,
-    newest_evicted_write: Option<Timestamp>,
+    pub newest_evicted_write: Option<Timestamp>,
 }
 
 impl Evictor {

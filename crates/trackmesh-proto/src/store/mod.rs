@@ -6,6 +6,7 @@ mod evict;
 mod expire;
 mod gaps;
 mod index;
+mod shortfall;
 mod side_tables;
 mod track;
 
@@ -26,6 +27,7 @@ pub(crate) use self::evict::Readers;
 pub(crate) use self::expire::Usage;
 pub(crate) use self::gaps::Gaps;
 pub(crate) use self::index::{TrackIndex, TrackKey, to_key_range};
+pub use self::shortfall::CacheShortfall;
 pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
 pub(crate) use self::track::{Eviction, Rank, Track, TrackId};
 use crate::collections::compute_growth;
@@ -177,6 +179,14 @@ impl TrackStore {
     pub fn observe_inbound_route(&mut self, id: TrackId, next_seq: Seq) {
         let track = &mut self.tracks[id.index()];
         (track.has_inbound_route, track.known_end) = (true, track.known_end.max(next_seq));
+        track.is_denied = false;
+    }
+
+    /// Handles `DENY`. The track may have been freed since the message was sent.
+    pub fn observe_denial(&mut self, path: &crate::Path, epoch: crate::Epoch, is_denied: bool) {
+        if let Some(id) = self.find(path, epoch) {
+            self.tracks[id.index()].is_denied = is_denied;
+        }
     }
 
     /// Undoes [`Self::observe_inbound_route`].

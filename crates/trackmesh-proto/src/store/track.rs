@@ -67,6 +67,8 @@ pub(crate) struct Track {
     pub has_inbound_route: bool,
     /// Whether it has been announced in a class with records.
     pub(super) is_carried: bool,
+    /// Whether a relay has sent `DENY`, and no route has been activated since.
+    pub is_denied: bool,
     /// That of the latest live chunk.
     pub queue_delay: u8,
     /// Why records have left the cache, if any have.
@@ -108,6 +110,7 @@ impl Track {
             known_end,
             has_inbound_route,
             is_carried: false,
+            is_denied: false,
             queue_delay: 0,
             eviction: None,
             path_id: None,

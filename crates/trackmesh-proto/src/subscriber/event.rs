@@ -105,6 +105,8 @@ pub enum EndReason {
     Superseded,
     /// The track was interrupted for longer than retention.
     Lost,
+    /// The track is below a prefix of a relay's deny list. It starts again if the entry is removed.
+    Denied,
 }
 
 /// Why the tracks of a break cannot be named.

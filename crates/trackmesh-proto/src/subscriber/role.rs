@@ -274,6 +274,9 @@ impl<C: Consumer> Role for Receiver<C> {
                 message,
                 &self.interest.applied,
             ),
+            SessionMessage::Deny { path, epoch, is_denied } => {
+                self.feed.observe_denial(&path, epoch, is_denied)
+            }
             message => self.client.handle_message(node, session.into(), message)?,
         }
         Ok(())

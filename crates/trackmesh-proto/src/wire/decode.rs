@@ -67,6 +67,11 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             is_complete: reader.read_bool("is_complete")?,
         }),
         MessageType::Partition => Message::Session(SessionMessage::Partition(reader.read_origin()?)),
+        MessageType::Deny => Message::Session(SessionMessage::Deny {
+            path: reader.read_path()?,
+            epoch: Epoch(reader.read_u64()?),
+            is_denied: reader.read_bool("is_denied")?,
+        }),
         MessageType::Refuse => Message::Session(SessionMessage::Refuse {
             scope: reader.read_scope()?,
             path: reader.read_path()?,

@@ -91,6 +91,12 @@ impl SessionMessage<'_> {
                 body.write_u64(origin.map_or(0, |origin| origin.0));
                 MessageType::Partition
             }
+            Self::Deny { path, epoch, is_denied } => {
+                body.write_text(path.as_str());
+                body.write_u64(epoch.0);
+                body.push((*is_denied).into());
+                MessageType::Deny
+            }
             Self::Refuse { scope, path } => {
                 body.write_u64(scope.0);
                 body.write_text(path.as_str());

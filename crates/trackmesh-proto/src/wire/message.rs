@@ -48,6 +48,7 @@ pub(super) enum MessageType {
     Tombstones = 0x45,
     PrefixGap = 0x46,
     Absence = 0x47,
+    Deny = 0x50,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -91,6 +92,13 @@ pub enum SessionMessage<'a> {
     },
     /// The lowest origin that the relay can reach, which names its partition of the mesh (L5).
     Partition(Option<OriginId>),
+    /// A track is below a denied prefix. It precedes `WITHDRAW`, or tells the track's publisher.
+    Deny {
+        path: Path,
+        epoch: Epoch,
+        /// False tells a publisher that the denial is over.
+        is_denied: bool,
+    },
     /// A link on the way to the origin has no capacity for interest that covers `path` (E10).
     Refuse {
         scope: Scope,

@@ -93,6 +93,10 @@ impl Config {
 
     fn from_settings(settings: Settings, flags: Flags) -> Result<Self, SettingError> {
         let tls = load_tls(&settings.tls)?;
+        let deny_list =
+            settings.auth.read_deny_list().map_err(|error| SettingError::new("auth.deny_list", error))?;
+        let access = AccessPolicy::load_token_keys(&settings.auth, deny_list)
+            .map_err(|error| SettingError::new("auth.token_keys", error))?;
         let id = settings.id.or_else(|| Some(tls.as_ref()?.id.clone()));
         let id = id.ok_or_else(|| {
             SettingError::new("id", anyhow!("`id` is missing; set --id, TRACKMESH_ID or `id` in the file"))
@@ -111,6 +115,7 @@ impl Config {
                     .isolation_timeout
                     .or(defaults.isolation_timeout)
                     .filter(|timeout| !timeout.is_zero()),
+                denied_prefixes: access.deny_list.prefixes.clone(),
                 timers: settings.timers,
                 limits: settings.limits,
                 ..defaults
@@ -122,7 +127,7 @@ impl Config {
             drain_timeout: settings.drain_timeout.unwrap_or(DEFAULT_DRAIN_TIMEOUT),
             peers: settings.peers,
             tls,
-            access: AccessPolicy::load(&settings.auth).map_err(|error| SettingError::new("auth", error))?,
+            access,
         };
         config
             .protocol

@@ -10,19 +10,27 @@ mod tests;
 pub(crate) use connection::Connection;
 pub(crate) use driver::IoDriver;
 use tokio::sync::oneshot;
-use trackmesh_proto::{CloseReason, PeerKind, SessionId};
+use trackmesh_proto::{CloseReason, PeerKind, SessionId, TokenIdentity};
 
 /// A session of the driver, and the notifications of its two state changes.
 pub(crate) struct OpenSession {
     pub id: SessionId,
-    /// The peer's name and kind. The sender is dropped if the session closes first.
-    pub established: oneshot::Receiver<(String, PeerKind)>,
+    /// The sender is dropped if the session closes first.
+    pub established: oneshot::Receiver<EstablishedSession>,
     pub closed: oneshot::Receiver<(ClosedSession, Connection)>,
+}
+
+/// The content of a [`trackmesh_proto::SessionEvent::Established`].
+pub(crate) struct EstablishedSession {
+    pub peer: String,
+    pub kind: PeerKind,
+    pub token_identity: Option<Box<TokenIdentity>>,
 }
 
 /// The content of a [`trackmesh_proto::SessionEvent::Closed`].
 pub(crate) struct ClosedSession {
     pub peer: String,
+    pub token_identity: Option<Box<TokenIdentity>>,
     pub reason: CloseReason,
     pub is_remote: bool,
     pub final_output: Vec<u8>,

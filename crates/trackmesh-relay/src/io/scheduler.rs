@@ -12,12 +12,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use trackmesh_proto::{
-    CloseCode, CloseReason, Endpoint, OutputStatus, PeerKind, RelayCore, RelayId, SessionEvent, SessionId,
+    CloseCode, CloseReason, Endpoint, OutputStatus, RelayCore, RelayId, SessionEvent, SessionId,
     SessionOptions, Timestamp,
 };
 
 use super::connection::ReadStatus;
-use super::{ClosedSession, Connection, OpenSession};
+use super::{ClosedSession, Connection, EstablishedSession, OpenSession};
 
 /// Bounds how long a socket event waits to be noticed while the queue is not empty.
 const TASKS_PER_POLL: usize = 32;
@@ -82,7 +82,7 @@ struct Session {
     backlog: Option<Backlog>,
     /// The close that is reported when `connection` returns.
     close: Option<ClosedSession>,
-    established_sender: Option<oneshot::Sender<(String, PeerKind)>>,
+    established_sender: Option<oneshot::Sender<EstablishedSession>>,
     closed_sender: oneshot::Sender<(ClosedSession, Connection)>,
 }
 
@@ -242,13 +242,24 @@ impl Scheduler {
         // A failed send loses only a notification that nobody awaits, or a repeated log line.
         while let Some(event) = self.core.poll_session_event() {
             match event {
-                SessionEvent::Established { session, peer, kind } => {
+                SessionEvent::Established { session, peer, kind, token_identity } => {
                     self.update_session(session, |session| {
-                        _ = session.established_sender.take().map(|sender| sender.send((peer, kind)));
+                        _ = session
+                            .established_sender
+                            .take()
+                            .map(|sender| sender.send(EstablishedSession { peer, kind, token_identity }));
                     })
                 }
-                SessionEvent::Closed { session, peer, reason, is_remote, final_output, .. } => {
-                    let close = ClosedSession { peer, reason, is_remote, final_output };
+                SessionEvent::Closed {
+                    session,
+                    peer,
+                    token_identity,
+                    reason,
+                    is_remote,
+                    final_output,
+                    ..
+                } => {
+                    let close = ClosedSession { peer, token_identity, reason, is_remote, final_output };
                     self.update_session(session, |session| session.close = Some(close));
                 }
                 SessionEvent::RelayIdConflict { id } => _ = self.id_conflicts.try_send(id),

@@ -1,5 +1,6 @@
 //! `trackmesh pub`
 
+mod health;
 mod json;
 mod synthetic;
 
@@ -36,13 +37,18 @@ pub struct Args {
     /// The priority of each track. Relays carry and show it, and do not yet schedule by it
     #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY, allow_negative_numbers = true)]
     priority: u8,
+    /// Memory for frames that are sent again after a break, such as 4GiB; 10 s of output should fit
+    /// [default: a quarter of the memory that the process may use]
+    #[arg(long, env = "TRACKMESH_CACHE_BYTES", value_name = "SIZE", value_parser = parse_cache_bytes)]
+    cache_bytes: Option<usize>,
 
     #[command(flatten)]
     synthetic: synthetic::SyntheticArgs,
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
-    let options = args.client.build_options("pub")?.with_source_priority(args.source_priority);
+    let mut options = args.client.build_options("pub")?.with_source_priority(args.source_priority);
+    options.limits.cache_bytes = args.cache_bytes.unwrap_or(options.limits.cache_bytes);
     let track_options = TrackOptions::default().with_priority(args.priority);
     let synthetic_paths =
         args.synthetic.list_paths(options.limits.max_client_routes).map_err(CliError::Usage)?;
@@ -50,6 +56,10 @@ pub fn run(args: Args) -> Result<(), CliError> {
         let publisher =
             Publisher::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
         let mut signals = StopSignals::register()?;
+        if options.tls.is_some() {
+            // Without TLS, every relay is on loopback.
+            trackmesh_transport::warn_if_bbr_unavailable();
+        }
         let write_tracks = async {
             if args.json {
                 json::publish_stdin(publisher.clone(), track_options).await
@@ -63,9 +73,18 @@ pub fn run(args: Args) -> Result<(), CliError> {
         tokio::select! {
             result = publish_and_finish(&publisher, write_tracks, &mut signals) => result,
             error @ trackmesh::Error::Refused(_) = log_session_closes(&publisher) => Err(error.into()),
+            error = health::monitor_health(&publisher) => Err(error.into()),
             never = args.client.credentials.follow_token_file(options.token, |token| publisher.renew_token(token)) => match never {},
         }
     })
+}
+
+fn parse_cache_bytes(text: &str) -> Result<usize, &'static str> {
+    let byte_count =
+        text.parse::<bytesize::ByteSize>().ok().and_then(|size| usize::try_from(size.as_u64()).ok());
+    byte_count
+        .filter(|byte_count| *byte_count > 0)
+        .ok_or("expected a positive byte count, or a size such as 512MiB")
 }
 
 /// Runs `write_tracks` until it returns or a signal arrives. Then it delivers all accepted records,

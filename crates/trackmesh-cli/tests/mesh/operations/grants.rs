@@ -137,9 +137,24 @@ fn bounds_listings_and_watches_by_the_grant() {
     assert_eq!(watcher.receive_line(), format!("- {}", TRACKS[1]));
     let list_tracks = |prefix| run_command(&flags.append_to(&["ls", "--relay", &mesh.edge.address, prefix]));
     assert_eq!(list_tracks("/league/match-1").assert_success().trim(), TRACKS[0]);
+    let granted_tracks = run_command(&flags.append_to(&["ls", "--relay", &mesh.edge.address]));
+    assert_eq!(granted_tracks.assert_success().trim(), TRACKS[0]);
     let output = list_tracks("/league");
     output.assert_failure(1, &["unauthorized"]);
     assert_eq!(output.stdout, "");
+}
+
+#[test]
+fn watches_the_whole_grant_of_each_token_if_no_prefix_is_given() {
+    let mesh = SecuredMesh::start();
+    let flags = mesh.credentials.issue_token("lister", &["--subscribe", "/league/match-1"]);
+    let watcher = Process::spawn(&flags.append_to(&["ls", "--watch", "--relay", &mesh.edge.address]));
+    assert_eq!(watcher.receive_line(), format!("+ {}", TRACKS[0]));
+
+    mesh.credentials.issue_token("lister", &["--subscribe", "/league/match-17"]);
+
+    assert_eq!(watcher.receive_line(), format!("- {}", TRACKS[0]));
+    assert_eq!(watcher.receive_line(), format!("+ {}", TRACKS[1]));
 }
 
 #[test]

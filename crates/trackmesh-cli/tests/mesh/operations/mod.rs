@@ -1,7 +1,9 @@
 //! Identity, grants, the admin API and the diagnostic commands.
 
 mod admin_api;
+mod certificate_expiry;
 mod credentials;
 mod diagnosis;
 mod grants;
 mod identity;
+mod revocation;

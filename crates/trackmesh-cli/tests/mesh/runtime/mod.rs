@@ -1,8 +1,10 @@
 //! The relay process: configuration, dialling, connection floods, reload and shutdown.
 
+mod cache;
 mod config;
 mod connections;
 mod dialling;
+mod logging;
 mod reload;
 mod shutdown;
 

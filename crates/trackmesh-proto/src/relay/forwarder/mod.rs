@@ -105,7 +105,14 @@ impl Forwarder {
     /// Iterates over the clients that want the records of `path`.
     pub fn iter_subscribers<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = Slot> + 'a {
         let classes = self.supply.upstreams.iter_classes().filter(|class| class.has_records());
-        classes.flat_map(|class| self.fan_out.iter_covering_slots(Scope::ANY.with_class(class), path))
+        classes
+            .flat_map(|class| self.fan_out.iter_covering_slots(Scope::ANY.with_class(class), path))
+            .filter(|slot| !self.fan_out[*slot].is_denied(Scope::ANY, path))
+    }
+
+    /// Handles `DENY`.
+    pub fn observe_denial(&mut self, path: &Path, epoch: crate::Epoch, is_denied: bool) {
+        self.supply.store.observe_denial(path, epoch, is_denied);
     }
 
     /// Limits the prefixes that are requested on a session (E10).

@@ -173,6 +173,8 @@ impl Flush {
             for session in slots.filter_map(|slot| node.sessions.get(slot)) {
                 if self.awaits_session(&node.context, session)
                     && !fan_out[session.id.into()].has_sent(id, end)
+                    && !fan_out[session.id.into()]
+                        .is_denied(supply.local_origin.into(), &supply.store[id].path)
                 {
                     return false;
                 }

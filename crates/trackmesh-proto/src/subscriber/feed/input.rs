@@ -37,6 +37,11 @@ impl Feed {
         result
     }
 
+    /// Handles `DENY`.
+    pub fn observe_denial(&mut self, path: &crate::Path, epoch: crate::Epoch, is_denied: bool) {
+        self.store.observe_denial(path, epoch, is_denied);
+    }
+
     pub fn advance_cut(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
         let Ok(requester) = find_requester(&mut self.links, slot) else { return Ok(()) };
         requester.advance_cut(context, &self.store)?;

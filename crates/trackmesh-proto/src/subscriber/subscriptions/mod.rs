@@ -273,7 +273,7 @@ impl Subscriber {
         subscription.progress = match reason {
             EndReason::Finished => Progress::Finished,
             EndReason::Lost => Progress::Lost(std::mem::take(delivery)),
-            EndReason::Superseded => Progress::Superseded(std::mem::take(delivery)),
+            EndReason::Superseded | EndReason::Denied => Progress::Superseded(std::mem::take(delivery)),
             EndReason::Uncovered => Progress::Joinable { was_due: false },
         };
         (subscription.blocked_at, subscription.interrupted_at, subscription.preempted_at) =

@@ -66,6 +66,9 @@ impl Subscriber {
         };
         subscription.set_state(context.now, availability);
         self.advance_delivery(context, feed, id);
+        if feed[id].is_denied && availability.to_announced_state().is_none() {
+            self.end_delivery(feed, id, EndReason::Denied);
+        }
         self.review_delivery(context, feed, id, availability);
         if self.subscriptions[&id].is_delivering() || self.review_idle_epoch(context, feed, id) {
             self.selector.update_track(feed, id, self.subscriptions.get(&id));

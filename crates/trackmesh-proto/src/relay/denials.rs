@@ -1,0 +1,109 @@
+//! Applying the denied prefixes to established sessions, in bounded slices (`journal/revocation.md`).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::forwarder::Forwarder;
+use crate::budget::Work;
+use crate::context::Context;
+use crate::node::Node;
+use crate::path::PathRanges;
+use crate::responder::DenialPolicy;
+use crate::slot::Slot;
+use crate::wire::{SessionMessage, TrackMessage};
+use crate::{OriginId, Path, PeerKind, PrefixSet, Scope};
+
+#[derive(Default)]
+pub(super) struct Denials {
+    prefixes: Arc<PrefixSet>,
+    /// For each session, the paths whose denial it has yet to be told about.
+    unreviewed_paths: BTreeMap<Slot, PathRanges>,
+}
+
+impl Denials {
+    /// A neighbour still gets other origins' tracks, because its own deny list governs its clients.
+    pub fn build_policy(&self, kind: PeerKind, local_origin: OriginId) -> Option<DenialPolicy> {
+        let origin = (kind == PeerKind::Relay).then_some(local_origin);
+        (!self.prefixes.is_empty()).then(|| DenialPolicy { prefixes: self.prefixes.clone(), origin })
+    }
+
+    /// Replaces the prefixes. Each session's policy must be rebuilt before its next output.
+    pub fn set_prefixes(&mut self, node: &mut Node, forwarder: &Forwarder, prefixes: &PrefixSet) {
+        let (removed, added) = self.prefixes.compute_edit(prefixes);
+        self.prefixes = Arc::new(prefixes.clone());
+        let index = forwarder.get_supply().store.get_index();
+        let changed = PrefixSet::from_iter(
+            removed
+                .into_iter()
+                .chain(added)
+                .filter(|prefix| index.has_tracks(Scope::ANY, &prefix.to_range())),
+        );
+        if changed.is_empty() {
+            return;
+        }
+        for slot in node.sessions.iter().map(|session| Slot::from(session.id)) {
+            let is_publisher = forwarder.get_supply().fan_in.is_publisher(slot);
+            let interest = forwarder.get_fan_out()[slot].get_state().get_interest();
+            for prefix in changed.iter() {
+                if is_publisher || interest.iter().any(|(_, members)| members.covers(prefix)) {
+                    self.schedule_review(&mut node.context, slot, prefix.to_range());
+                } else {
+                    for member in interest.iter().flat_map(|(_, members)| members.iter_within(prefix)) {
+                        self.schedule_review(&mut node.context, slot, member.to_range());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Schedules `DENY` if `message` is a publisher's announcement of a denied track.
+    #[inline]
+    pub fn observe_message(
+        &mut self,
+        context: &mut Context,
+        forwarder: &Forwarder,
+        slot: Slot,
+        message: &TrackMessage,
+    ) {
+        if let TrackMessage::Announce(announce) = message
+            && forwarder.get_supply().fan_in.is_publisher(slot)
+            && self.prefixes.covers(&announce.path)
+        {
+            self.schedule_review(context, slot, announce.path.to_exact_range());
+        }
+    }
+
+    fn schedule_review(&mut self, context: &mut Context, slot: Slot, paths: Range<Path>) {
+        self.unreviewed_paths
+            .entry(slot)
+            .or_default()
+            .insert((Scope::ANY, paths.start)..(Scope::ANY, paths.end));
+        context.urgent.push(slot);
+    }
+
+    /// Reviews one slice of tracks for a session whose batch has capacity. Returns whether more output is due.
+    #[inline]
+    pub fn review_tracks(&mut self, context: &mut Context, forwarder: &mut Forwarder, slot: Slot) -> bool {
+        let Some(paths) = self.unreviewed_paths.get_mut(&slot) else { return false };
+        let supply = forwarder.get_supply();
+        let Some((_, ids)) = supply.store.get_index().take_slice(paths) else {
+            self.remove_session(slot);
+            return false;
+        };
+        context.budget.spend(Work::Visit, ids.len());
+        if supply.fan_in.is_publisher(slot) {
+            let published_ids = ids.iter().filter(|id| supply.fan_in[slot].get_track(**id).is_some());
+            for track in published_ids.map(|id| &supply.store[*id]) {
+                let (path, is_denied) = (track.path.clone(), self.prefixes.covers(&track.path));
+                context.send_message(slot, SessionMessage::Deny { path, epoch: track.epoch, is_denied });
+            }
+        }
+        ids.into_iter().for_each(|id| forwarder.get_responder_mut(slot).review_denial(id));
+        true
+    }
+
+    pub fn remove_session(&mut self, slot: Slot) {
+        self.unreviewed_paths.remove(&slot);
+    }
+}

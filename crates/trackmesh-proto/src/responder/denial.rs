@@ -1,0 +1,54 @@
+//! Withholding the tracks below denied prefixes, whatever the peer's interest.
+
+use std::sync::Arc;
+
+use super::{Responder, TrackProvider};
+use crate::batch::Batch;
+use crate::interest::Availability;
+use crate::store::{Track, TrackId};
+use crate::wire::SessionMessage;
+use crate::{OriginId, Path, PrefixSet, Scope};
+
+/// The tracks that one peer may not have.
+#[derive(Clone, Debug)]
+pub(crate) struct DenialPolicy {
+    pub prefixes: Arc<PrefixSet>,
+    /// Limits the denial to the routes of one origin.
+    pub origin: Option<OriginId>,
+}
+
+impl Responder {
+    #[inline]
+    pub fn is_denied(&self, scope: Scope, path: &Path) -> bool {
+        self.policy.denial.as_ref().is_some_and(|denial| {
+            denial.origin.is_none_or(|origin| scope.matches(origin)) && denial.prefixes.covers(path)
+        })
+    }
+
+    /// Schedules the announcement or withdrawal that a change of the denied prefixes requires.
+    pub fn review_denial(&mut self, id: TrackId) {
+        self.listings.insert_changed_track(id);
+    }
+
+    #[inline]
+    pub(super) fn get_permitted_availability(
+        &self,
+        provider: &impl TrackProvider,
+        id: TrackId,
+        scope: Scope,
+    ) -> Availability {
+        match self.is_denied(scope, &provider.get_store()[id].path) {
+            true => Availability::Gone,
+            false => provider.get_availability(id, scope),
+        }
+    }
+
+    /// Precedes a `WITHDRAW`, and writes `DENY` if its cause is a denial here or upstream.
+    pub(super) fn write_denial(&self, track: &Track, scope: Scope, batch: &mut Batch<'_>) {
+        // A publisher's store has the flag too, but only relays send the message.
+        if self.policy.reports_denials && (track.is_denied || self.is_denied(scope, &track.path)) {
+            let (path, epoch) = (track.path.clone(), track.epoch);
+            batch.write_session_message(SessionMessage::Deny { path, epoch, is_denied: true });
+        }
+    }
+}
