@@ -7,6 +7,7 @@ use std::{io, thread};
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
+use trackmesh_admin::links::Outages;
 use trackmesh_auth::{RelayTls, TokenVerifier};
 use trackmesh_proto::{
     Authorizer, CloseReason, Grant, RelayConfig, RelayCore, RelayId, SessionId, Timestamp, TokenIdentity,
@@ -25,6 +26,7 @@ pub(crate) struct Relay {
     pub neighbours: watch::Sender<FxHashMap<SessionId, String>>,
     /// Has one receiver for each session's connection, until that connection is closed.
     pub open_connections: watch::Sender<()>,
+    pub outages: Outages,
     config: Arc<CurrentConfig>,
     bound_listen_address: SocketAddr,
     bound_admin_address: SocketAddr,
@@ -52,6 +54,7 @@ impl Relay {
             driver,
             neighbours,
             open_connections,
+            outages: Outages::default(),
             config,
             bound_listen_address,
             bound_admin_address,
@@ -90,6 +93,14 @@ impl trackmesh_admin::Relay for Relay {
 
     fn get_token_verifier(&self) -> Option<Arc<TokenVerifier>> {
         self.get_config().access.token_verifier.clone()
+    }
+
+    fn list_peer_addresses(&self) -> Vec<String> {
+        self.get_config().peers.iter().map(|peer| peer.address.0.clone()).collect()
+    }
+
+    fn get_outages(&self) -> &Outages {
+        &self.outages
     }
 
     fn inspect_core(&self, inspect: &mut dyn FnMut(&RelayCore, Timestamp)) {

@@ -2,6 +2,7 @@
 
 mod absences;
 mod admission;
+mod balancer;
 mod client_demand;
 mod demand;
 mod denials;
@@ -24,6 +25,7 @@ mod scans;
 mod snapshot;
 mod stall_detector;
 mod supply;
+mod track_snapshot;
 mod upstream;
 
 use std::sync::Arc;
@@ -31,6 +33,7 @@ use std::time::Duration;
 
 pub use self::admission::{Authorizer, Grant, TokenIdentity};
 use self::role::Relay;
+pub use self::track_snapshot::{TrackScan, TrackView};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::node::Node;

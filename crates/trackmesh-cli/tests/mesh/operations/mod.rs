@@ -6,4 +6,5 @@ mod credentials;
 mod diagnosis;
 mod grants;
 mod identity;
+mod links;
 mod revocation;

@@ -2,10 +2,12 @@
 
 use std::fs;
 
-use nix::sys::signal::Signal::SIGHUP;
+use nix::sys::signal::Signal;
 
 use super::credentials::{Credentials, Flags};
-use crate::harness::{JsonSubscriber, Process, Relay, run_command, spawn_synthetic_publisher, wait_until};
+use crate::harness::{
+    JsonSubscriber, Process, Relay, reload_relay, run_command, spawn_synthetic_publisher, wait_until,
+};
 
 const TRACKS: [&str; 2] = ["/league/match-1/cam-1", "/league/match-17/cam-1"];
 const DENY_FIRST_TRACK: &str = "prefixes = ['/league/match-1']";
@@ -43,7 +45,7 @@ impl Mesh {
 
     fn reload_deny_list(&self, relay: &Relay, content: &str) {
         fs::write(self.credentials.get_path(&format!("{}-deny.toml", relay.id)), content).unwrap();
-        reload_relay(relay);
+        reload_relay(relay, "reloaded");
     }
 
     fn start_viewer(&self, flags: &Flags) -> JsonSubscriber {
@@ -72,13 +74,6 @@ impl Mesh {
     }
 }
 
-fn reload_relay(relay: &Relay) {
-    let count_reloads = || relay.process.get_stderr().matches(" reload").count();
-    let reload_count = count_reloads();
-    relay.process.send_signal(SIGHUP);
-    wait_until("the relay has handled SIGHUP", || count_reloads() > reload_count);
-}
-
 #[test]
 fn closes_and_refuses_denied_token_ids_and_subjects() {
     let mut mesh = Mesh::start();
@@ -95,9 +90,10 @@ fn closes_and_refuses_denied_token_ids_and_subjects() {
     );
 
     mesh.reload_deny_list(&mesh.edge, &format!("token_ids = ['ticket-1']\nsubjects = [{subject:?}]"));
-    mesh.reload_deny_list(&mesh.edge, "token_ids = []\nprefixes = ['/league/..']");
+    fs::write(mesh.credentials.get_path("edge-deny.toml"), "token_ids = []\nprefixes = ['/league/..']")
+        .unwrap();
+    reload_relay(&mesh.edge, "edge-deny.toml: TOML parse error at line 2");
 
-    mesh.edge.process.wait_for_stderr("edge-deny.toml: TOML parse error at line 2");
     for (mut viewer, (flags, claim)) in viewers.into_iter().zip([(&leaked, "`jti`"), (&banned, "`sub`")]) {
         let expected_texts = ["unauthenticated", claim, "deny list"];
         viewer.process.wait_for_exit().assert_failure(1, &expected_texts);
@@ -117,12 +113,12 @@ fn closes_only_the_sessions_of_a_removed_token_key() {
     let key_path = mesh.credentials.get_path("token.pub");
     fs::write(&key_path, mesh.credentials.read_file("token.pub") + &next.read_file("token.pub")).unwrap();
     fs::copy(mesh.credentials.get_path("ca.pem"), next.get_path("ca.pem")).unwrap();
-    reload_relay(&mesh.edge);
+    reload_relay(&mesh.edge, "reloaded");
     let mut viewer = mesh.start_viewer(&next.issue_token("viewer", &["--subscribe", "/"]));
     assert!(mesh.observer.process.is_running());
 
     fs::write(&key_path, next.read_file("token.pub")).unwrap();
-    reload_relay(&mesh.edge);
+    reload_relay(&mesh.edge, "reloaded");
 
     mesh.observer.process.wait_for_exit().assert_failure(1, &["unauthenticated", "has been removed"]);
     viewer.apply_interest(&["/"]);
@@ -166,7 +162,7 @@ fn closes_a_link_whose_ca_is_removed() {
         fs::copy(next.get_path(file_name), mesh.credentials.get_path(file_name)).unwrap();
     }
 
-    reload_relay(&mesh.origin);
+    reload_relay(&mesh.origin, "reloaded");
 
     mesh.origin.process.wait_for_stderr("is no longer trusted");
     assert_eq!(mesh.origin.find_session("edge"), None);
@@ -198,7 +194,7 @@ fn withholds_denied_tracks_of_a_publisher_from_the_whole_mesh() {
     assert_eq!(mesh.observer.history.list_events("track_started").len(), TRACKS.len());
     mesh.publisher.wait_for_stderr("the relay has denied a track");
     // A flush must not wait for the readers from which a track is withheld.
-    mesh.publisher.send_signal(nix::sys::signal::Signal::SIGINT);
+    mesh.publisher.send_signal(Signal::SIGINT);
     mesh.publisher.wait_for_exit().assert_failure(1, &[TRACKS[0], "deny list"]);
     let event = mesh.observer.wait_for_event("track_ended");
     assert_eq!([&event["track"], &event["reason"]], [TRACKS[1], "finished"]);

@@ -3,26 +3,10 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
-
 use super::{format_peers, is_forwarding};
 use crate::harness::{
-    Clients, ConfigDirectory, Issuer, Output, Relay, TLS_SETTINGS, run_command, wait_for_value, wait_until,
+    Clients, ConfigDirectory, Issuer, Output, Relay, TLS_SETTINGS, reload_relay, run_command, wait_until,
 };
-
-/// Sends SIGHUP, and asserts that the log line about the outcome contains `expected_text`.
-#[track_caller]
-fn reload_relay(relay: &Relay, expected_text: &str) {
-    let log_offset = relay.process.get_stderr().len();
-    relay.process.send_signal(Signal::SIGHUP);
-    let line = wait_for_value("the relay logs the reload", || {
-        relay.process.get_stderr()[log_offset..]
-            .lines()
-            .find(|line| line.contains("reload"))
-            .map(String::from)
-    });
-    assert!(line.contains(expected_text), "expected {expected_text:?} in {line}");
-}
 
 fn list_tracks(relay: &Relay, [ca_flag, token_flag]: [&str; 2]) -> Output {
     run_command(&["ls", "--relay", &relay.address, ca_flag, token_flag])
