@@ -149,12 +149,13 @@ impl Responder {
         // Announcements come first, so that the cursor runs on when a track changes origin (D9).
         let mut remaining: SmallVec<[(Scope, Availability); 2]> = SmallVec::new();
         for scope in scopes.iter().copied() {
-            let availability = provider.get_availability(id, scope);
+            let availability = self.get_permitted_availability(provider, id, scope);
             // A relay's track that has expired in the queue is announced and then withdrawn, so that it is named (P4).
             let has_expired = availability == Availability::Gone
                 && entry.is_none()
                 && !track.origins.is_empty()
                 && track.is_ended
+                && !self.is_denied(scope, &track.path)
                 && scope.has_records()
                 && context.now >= track.join_time + context.timers.retention / 2
                 && self.state.get_synced().get(scope).covers(&track.path);
@@ -210,6 +211,7 @@ impl Responder {
         let Some(entry) = entry else { return };
         for (scope, availability) in remaining {
             if self.try_withdraw_route(context, provider, entry, scope, availability) {
+                self.write_denial(track, scope, output.batch);
                 output.batch.write_message(TrackMessage::Withdraw { scope, alias: track.alias });
             }
         }
@@ -354,6 +356,7 @@ impl Responder {
             Some(state) if state.is_active() && availability == Availability::Gone => {
                 if provider.get_availability(id, Scope::ANY.with_class(scope.get_class()))
                     != Availability::Live
+                    && !self.is_denied(scope, &provider.get_store()[id].path)
                     && self.defer_withdrawal(context, entry, scope)
                 {
                     return false;

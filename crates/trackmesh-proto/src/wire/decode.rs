@@ -80,6 +80,11 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             delay: reader.read_u8()?,
         }),
         MessageType::Partition => Message::Session(SessionMessage::Partition(reader.read_origin()?)),
+        MessageType::Deny => Message::Session(SessionMessage::Deny {
+            path: reader.read_path()?,
+            epoch: Epoch(reader.read_u64()?),
+            is_denied: reader.read_bool("is_denied")?,
+        }),
         MessageType::Refuse => Message::Session(SessionMessage::Refuse {
             scope: reader.read_scope()?,
             path: reader.read_path()?,
