@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value | humanize }} sessions a second: {{ $labels.reason }}"
 
+      - alert: TrackmeshCacheTooSmall
+        expr: trackmesh_cache_shortfall == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cache of {{ $labels.instance }} holds less than one retention"
+
       - alert: TrackmeshCertificateExpiring
         expr: trackmesh_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }

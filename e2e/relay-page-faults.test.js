@@ -51,9 +51,9 @@ it("gives the diagnosis of `trace` for each cause of a black screen", async (tes
   });
 });
 
-it("shows the lag behind a slow upstream, at both ends of the link", async (test) => {
+it("shows the lag behind a slow upstream, at both ends of the link, until it ends", async (test) => {
   const { page, waitForText, origin, listPrefix, startSubscriber } = await openEdgePage(test, 100_000);
-  startSubscriber();
+  const subscriber = startSubscriber();
 
   await waitForText("#tracks td:nth-last-child(2)", SECONDS_PATTERN);
   await waitForText("#links .danger", SECONDS_PATTERN);
@@ -61,6 +61,8 @@ it("shows the lag behind a slow upstream, at both ends of the link", async (test
   await waitForText("#diagnosis", /"edge" is \d+ ms behind origin/);
   await page.goto(`http://${origin.adminAddress}/`);
   await waitForText("#links tr", new RegExp(`^edgelagging.*kbit/s.*${TRACK}`));
+  subscriber.child.kill("SIGKILL");
+  await waitForText("#links tr", /^edgeup/);
 });
 
 it("marks a paused relay as stale, and recovers without charting the pause", async (test) => {

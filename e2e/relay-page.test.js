@@ -132,14 +132,15 @@ it("serves the page over HTTPS only for a valid admin token", async (test) => {
   const issueToken = (cwd, ...flags) => execFileSync(TRACKMESH, ["token", "issue", ...flags], { cwd }).toString().trim();
   const flags = ["--admin", "0.0.0.0:0", ...CREDENTIAL_FLAGS];
   const relay = await startRelay(test, "relay", flags, { cwd });
-  const clientFlags = ["--relay", relay.address, "--ca", "ca.pem", "--token", issueToken(cwd, "--publish", "/")];
-  spawnProcess(test, TRACKMESH, ["pub", ...clientFlags, "/final"], { cwd });
+  const publishToken = issueToken(cwd, "--publish", "/", "--subject", MARKUP, "--id", "token-7");
+  spawnProcess(test, TRACKMESH, ["pub", "--relay", relay.address, "--ca", "ca.pem", "--token", publishToken, "/final"], { cwd });
   const openWithToken = (password) =>
     openPage(test, `https://${relay.adminAddress}/`, { ignoreHTTPSErrors: true, httpCredentials: { username: "", password } });
 
   const { page, problems, waitForText } = await openWithToken(issueToken(cwd, "--admin"));
   await waitForText("#summary", "certificate expires");
   await waitForText("#tracks tr", "/final");
+  await waitForText("#sessions td", `${MARKUP} token-7`);
   await page.click("#prefix-form button");
   await page.click("#browser .track");
   await waitForText("#diagnosis", "no session of relay has interest");

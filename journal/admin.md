@@ -18,9 +18,30 @@ These were reasoned, not built both ways.
 - **A full server evicts its oldest connection.** With a semaphore, 64 stalled connections would fail the
   readiness probe for 10 s.
 - **The track browser is a client of its own relay.** It reuses the library's watcher, so the state machine
-  has no second listing path. It runs only on a click: listing 300,000 tracks takes 3 s.
+  has no second listing path. Listing 300,000 tracks takes 3 s, so it first ran only on a click. A stopped track
+  then stayed in the list. It now repeats after 30 times its own duration.
 - **The demo's map is radial**, with a sector for each region and a ring for each tier, so a relay keeps its
   position while traffic moves. A tree is read from the origin down, which asks only its members.
+
+## Link figures
+
+An operator could not see which link was full, and a lost peer had no row. These options were reasoned, not built both ways.
+
+- **Nothing is counted per record.** Outbound lag is read from the first eight cursors of each scheduler queue, plus the
+  buffer delay that the peer reports. The cursors alone miss what waits in socket buffers.
+- **A link stayed `lagging` after its traffic had stopped**, because an idle link does not measure its buffer delay again. That
+  delay now counts only while bytes are in flight.
+- **Content comes from a scan of all tracks.** A sample of cursors would miss one camera among thousands of scoreboards. The scan
+  takes 0.94 s at 300,000 tracks, in about 230 slices with a median of 0.4 ms of CPU time. It runs in a task of its own, so
+  a scrape does not wait for it.
+- **The first content rule descended too far.** With 1,000 equal matches it reported `/league/v1/match-999 (0%)`. It now stops
+  at a prefix whose largest child is below 2%.
+- **"Fullest" is the highest bit rate.** The time for which a session has a backlog would estimate utilisation, but socket buffers
+  hide a backlog until the link is already full.
+- **Every listing is sliced.** `/v1/tracks?limit=10000` was one hold of the lock, and is now 20 of at most 1.2 ms. Its wall time
+  is 76 ms, where an earlier run measured 41 ms. The holds were measured with the thread's CPU clock around `read_core`.
+- **The page's trace runs in the relay**, with the caller's token. The page's content policy forbids requests to other relays,
+  and a copy of the diagnosis in JavaScript would diverge.
 
 ## Does a scrape every second slow a match night?
 

@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::{Deserialize, Deserializer, Serialize};
 use trackmesh_proto::status::Metrics;
-use trackmesh_proto::{Path, Prefix, RelayCore, SessionListing, TrackScan};
+use trackmesh_proto::{CacheShortfall, Path, Prefix, RelayCore, SessionListing, TrackScan};
 
 use crate::links::{LinkMonitor, LinkStatus};
 use crate::slices::process_slices;
@@ -132,7 +132,7 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
         // The monotonic clock's zero is its first reading, when the relay starts.
         uptime_ms: now.as_micros() / 1_000,
         certificate_expiry: expiry.map(|time| time.as_secs()),
-        warnings: list_warnings(congestion_control.as_deref()),
+        warnings: list_warnings(relay, congestion_control.as_deref()),
         congestion_control,
         counters: copy_entries(&metrics.counters),
         gauges: copy_entries(&metrics.gauges),
@@ -140,10 +140,17 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
     (status, metrics)
 }
 
-fn list_warnings(congestion_control: Option<&str>) -> Vec<String> {
+fn list_warnings(relay: &dyn Relay, congestion_control: Option<&str>) -> Vec<String> {
     let mut warnings = Vec::new();
     if let Some(name) = congestion_control.filter(|name| *name != "bbr") {
         warnings.push(format!("congestion control is {name}, not BBR: packet loss will slow long links"));
+    }
+    if let Some(CacheShortfall { cached_duration, retention, cache_bytes, .. }) =
+        relay.read_core(RelayCore::find_cache_shortfall)
+    {
+        warnings.push(format!(
+            "`cache_bytes` is {cache_bytes}, which holds {cached_duration:.1?} of the {retention:?} retention"
+        ));
     }
     warnings
 }

@@ -15,6 +15,7 @@ const COLUMNS = [
   { title: "Uptime", className: "number", getCell: (session) => formatDuration(session.uptime_ms) },
   ...createDirectionColumns("inbound", "This relay's interest", "Received"),
   ...createDirectionColumns("outbound", "Peer's interest", "Sent"),
+  { title: "Subject and token id", className: "path", getCell: (session) => listTokenFields(session).join("\n") },
 ];
 
 const meters = { inbound: new RateMeter(), outbound: new RateMeter() };
@@ -44,11 +45,17 @@ function renderSessions() {
   const coveringPrefixes = filter.startsWith("/") ? listAncestors(filter) : [];
   const isMatch = (prefix) => prefix.includes(filter) || coveringPrefixes.includes(prefix);
   const matches = sessions.filter(
-    ({ peer, inbound, outbound }) => peer.includes(filter) || inbound.prefixes.some(isMatch) || outbound.prefixes.some(isMatch),
+    (session) =>
+      [session.peer, ...listTokenFields(session)].some((text) => text.includes(filter)) ||
+      [session.inbound, session.outbound].some(({ prefixes }) => prefixes.some(isMatch)),
   );
   const suffix = matches.length > MAX_ROWS ? `; the first ${MAX_ROWS} are shown` : "";
   setTexts({ "session-summary": `${matches.length.toLocaleString("en")} of ${formatCount(sessions.length, "session")}${suffix}` });
   renderTable(getElement("sessions"), COLUMNS, matches.slice(0, MAX_ROWS), "No session.", { getKey: (session) => session.id });
+}
+
+function listTokenFields({ subject, token_id }) {
+  return [subject, token_id].filter(Boolean);
 }
 
 function createSessionBadge({ is_usable, kind }) {

@@ -42,6 +42,8 @@ pub fn run(Args { admin }: Args) -> Result<(), CliError> {
             "FRAMES IN/OUT",
             "INTEREST IN",
             "INTEREST OUT",
+            "SUBJECT",
+            "TOKEN ID",
         ];
         print_table(titles, sessions.into_iter().map(format_session))?;
         print_links(&links)?;
@@ -96,7 +98,7 @@ fn format_summary(relay: &RelayStatus) -> String {
     format!("relay {} on {}: {readiness}, up {uptime}, {security}", relay.id, relay.listen_address)
 }
 
-fn format_session(session: SessionStatus) -> [String; 8] {
+fn format_session(session: SessionStatus) -> [String; 10] {
     let SessionStatus { inbound, outbound, .. } = session;
     [
         session.peer,
@@ -107,6 +109,8 @@ fn format_session(session: SessionStatus) -> [String; 8] {
         format!("{}/{}", inbound.frame_count, outbound.frame_count),
         format_interest(&inbound),
         format_interest(&outbound),
+        format_optional(session.subject),
+        format_optional(session.token_id),
     ]
 }
 

@@ -23,6 +23,9 @@ impl RelayCore {
     pub fn sample_links(&self, now: Timestamp) -> Vec<LinkSample> {
         let samples = self.0.node.sessions.iter().filter_map(|session| {
             let peer = session.peer.as_ref().filter(|peer| peer.kind == PeerKind::Relay)?;
+            let responder = self.0.role.get_responder(session.id.into())?;
+            let sent_bytes = session.detector.count_acknowledged_bytes();
+            let unacknowledged_bytes = session.detector.count_sent_bytes() - sent_bytes;
             Some(LinkSample {
                 session: session.id.0,
                 peer: peer.name.clone(),
@@ -30,12 +33,8 @@ impl RelayCore {
                 is_usable: session.is_usable,
                 uptime: now.duration_since(session.opened_at),
                 received_bytes: session.bytes_read,
-                sent_bytes: session.detector.count_acknowledged_bytes(),
-                outbound_lag: self
-                    .0
-                    .role
-                    .get_responder(session.id.into())?
-                    .estimate_lag(now, self.0.role.get_store()),
+                sent_bytes,
+                outbound_lag: responder.estimate_lag(now, self.0.role.get_store(), unacknowledged_bytes),
             })
         });
         samples.collect()
@@ -77,6 +76,7 @@ impl RelayCore {
         metrics.gauges.extend([
             ("tombstones", relay.origin_tracks.tombstones.len() as u64),
             ("detours", relay.balancer.count_detours() as u64),
+            ("cache_shortfall", self.find_cache_shortfall(self.0.node.context.now).is_some().into()),
             ("recalls", relay.recalls.len() as u64),
         ]);
         metrics

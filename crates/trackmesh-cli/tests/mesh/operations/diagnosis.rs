@@ -4,8 +4,8 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{
-    JsonPublisher, JsonSubscriber, Relay, ReservedAddress, run_command, spawn_synthetic_publisher,
-    start_chain, wait_for_value, wait_until,
+    ConfigDirectory, JsonPublisher, JsonSubscriber, Relay, ReservedAddress, run_command,
+    spawn_synthetic_publisher, start_chain, wait_for_value, wait_until,
 };
 
 const TRACK: &str = "/league/match-17/cam-4/720p";
@@ -124,7 +124,7 @@ fn status_shows_sessions_and_escapes_a_client_name() {
     };
     assert!(summary.starts_with(&format!("relay r1 on {}: ready", edge.address)), "{report}");
     assert!(relay_row.starts_with("r0 ") && relay_row.contains(" 1/0 "), "{report}");
-    assert!(client_row.ends_with("/cup (+1)") && !report.contains('\u{1b}'), "{report}");
+    assert!(client_row.contains(" /cup (+1) ") && !report.contains('\u{1b}'), "{report}");
 }
 
 #[test]
@@ -222,11 +222,16 @@ fn verify_names_the_parts_of_a_split_mesh() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn status_warns_of_a_congestion_control_other_than_bbr() {
-    let relay = Relay::start_with_flags("hub", &[], &["--congestion-control=reno"]);
+fn status_warns_of_a_congestion_control_other_than_bbr_and_of_a_small_cache() {
+    let config = ConfigDirectory::create("congestion_control = 'reno'\nlimits.cache_bytes = '1 MiB'");
+    let relay = config.start_relay("hub");
+    assert_eq!(relay.get_metric("cache_shortfall"), 0);
+    let _publisher = spawn_synthetic_publisher(&[&relay], &["--frame-bytes=30000", TRACK]);
+    wait_until("the cache is too small", || relay.get_metric("cache_shortfall") == 1);
 
     let report = run_command(&["status", "--admin", &relay.admin_address]).assert_success();
 
     assert!(report.contains("\nwarning: congestion control is reno, not BBR"), "{report}");
+    assert!(report.contains("\nwarning: `cache_bytes` is 1048576, which holds "), "{report}");
     assert!(relay.request_admin("/metrics").unwrap().1.contains(r#",congestion_control="reno"} 1"#));
 }
