@@ -264,6 +264,9 @@ impl Role for Relay {
                 self.apply_routing_events(node);
                 return result;
             }
+            (SessionMessage::Rate { alias, rate }, true) => {
+                return self.forwarder.handle_rate(id.into(), alias, rate);
+            }
             (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
             (SessionMessage::Deny { path, epoch, is_denied }, true) => {
                 self.forwarder.observe_denial(&path, epoch, is_denied)
