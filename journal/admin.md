@@ -29,8 +29,8 @@ An operator could not see which link was full, and a lost peer had no row. These
 
 - **Nothing is counted per record.** Outbound lag is read from the first eight cursors of each scheduler queue, plus the
   buffer delay that the peer reports. The cursors alone miss what waits in socket buffers.
-- **A link stayed `lagging` after its traffic had stopped**, because an idle link does not measure its buffer delay again. That
-  delay now counts only while bytes are in flight.
+- **A link stayed `lagging` after its traffic had stopped**, because an idle link did not measure its buffer delay again.
+  `CLOCK` now continues until the delay is 0.
 - **Content comes from a scan of all tracks.** A sample of cursors would miss one camera among thousands of scoreboards. The scan
   takes 0.94 s at 300,000 tracks, in about 230 slices with a median of 0.4 ms of CPU time. It runs in a task of its own, so
   a scrape does not wait for it.

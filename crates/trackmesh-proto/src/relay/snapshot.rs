@@ -24,8 +24,6 @@ impl RelayCore {
         let samples = self.0.node.sessions.iter().filter_map(|session| {
             let peer = session.peer.as_ref().filter(|peer| peer.kind == PeerKind::Relay)?;
             let responder = self.0.role.get_responder(session.id.into())?;
-            let sent_bytes = session.detector.count_acknowledged_bytes();
-            let unacknowledged_bytes = session.detector.count_sent_bytes() - sent_bytes;
             Some(LinkSample {
                 session: session.id.0,
                 peer: peer.name.clone(),
@@ -33,8 +31,8 @@ impl RelayCore {
                 is_usable: session.is_usable,
                 uptime: now.duration_since(session.opened_at),
                 received_bytes: session.bytes_read,
-                sent_bytes,
-                outbound_lag: responder.estimate_lag(now, self.0.role.get_store(), unacknowledged_bytes),
+                sent_bytes: session.detector.count_acknowledged_bytes(),
+                outbound_lag: responder.estimate_lag(now, self.0.role.get_store()),
             })
         });
         samples.collect()

@@ -9,19 +9,16 @@ use crate::wire::Chunk;
 
 /// The number of cursors that are examined at the head of each of the scheduler's queues.
 const SAMPLE_LENGTH: usize = 8;
-/// An idle link has fewer bytes in flight. Its delay is not measured again, so the last one is out of date.
-const MIN_BUFFERED_BYTES: u64 = 1024;
 
 impl Responder {
     /// Returns the longest wait of a due record in `store`, plus the wait in the buffers toward the peer.
-    pub fn estimate_lag(&self, now: Timestamp, store: &TrackStore, unacknowledged_bytes: u64) -> Duration {
+    pub fn estimate_lag(&self, now: Timestamp, store: &TrackStore) -> Duration {
         let waits = self.scheduler.iter_oldest(SAMPLE_LENGTH).filter_map(|entry| {
             let cursor = &self.cursors[entry];
             let record =
                 store[cursor.track].log.get(cursor.next_seq).filter(|_| cursor.routes.has_live_stream())?;
             Some(now.duration_since(record.get_arrival().max(cursor.changed_at)))
         });
-        let link_delay = if unacknowledged_bytes < MIN_BUFFERED_BYTES { 0 } else { self.link_delay };
-        waits.max().unwrap_or_default() + Chunk::decode_delay(link_delay)
+        waits.max().unwrap_or_default() + Chunk::decode_delay(self.link_delay)
     }
 }
