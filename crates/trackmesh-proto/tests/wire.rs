@@ -113,6 +113,10 @@ fn encodes_session_messages() {
         (SessionMessage::Partition(None), b"\x40\x08\0\0\0\0\0\0\0\0"),
         (SessionMessage::Partition(Some(OriginId::MAX)), b"\x40\x08\xff\xff\xff\xff\xff\xff\xff\0"),
         (SessionMessage::Refuse { scope: SCOPE, path: path.clone() }, b"\x41\x0b\x09\0\0\0\0\0\0\x02\x02/a"),
+        (
+            SessionMessage::Deny { path: path.clone(), epoch: Epoch(5), is_denied: true },
+            b"\x50\x0c\x02/a\x05\0\0\0\0\0\0\0\x01",
+        ),
         (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
         (SessionMessage::Unknown { message_type: 0x60, body: b"" }, b"\x60\0"),
         (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
+use trackmesh::{ClientOptions, Error, TlsConfig, Watcher};
 
 use super::credentials::Credentials;
 use crate::harness::{JsonSubscriber, Process, Relay, run_command, spawn_synthetic_publisher};
@@ -183,4 +184,24 @@ fn stops_a_publisher_whose_renewed_token_no_longer_covers_its_track() {
 
     assert_eq!(mesh.observer.wait_for_event("track_interrupted")["track"], "/cup/final");
     publisher.wait_for_exit().assert_failure(1, &["unauthorized"]);
+}
+
+#[tokio::test]
+async fn accepts_a_token_file_passed_to_the_library_if_its_audience_is_configured() {
+    let credentials = Credentials::generate();
+    let flags = credentials.issue_certificate("hub");
+    let relay = Relay::start_with_flags("hub", &[], &flags.append_to(&["--token-audience", "media"]));
+    let connect_watcher = async |audience| {
+        credentials.issue_token("viewer", &["--subscribe", "/", "--audience", audience]);
+        let (token, tls) =
+            (credentials.read_file("viewer.jwt"), TlsConfig::from_ca_file(credentials.get_path("ca.pem")));
+        assert!(token.ends_with('\n'));
+        Watcher::connect([&relay.address], ClientOptions::default().with_tls(tls.unwrap()).with_token(token))
+            .await
+    };
+
+    assert_eq!(connect_watcher("media").await.err(), None);
+    assert!(
+        matches!(connect_watcher("billing").await, Err(Error::Refused(reason)) if reason.detail.contains("`aud`"))
+    );
 }
