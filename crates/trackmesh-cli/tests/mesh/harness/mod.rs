@@ -13,7 +13,7 @@ pub use client::{JsonPublisher, JsonSubscriber, spawn_synthetic_publisher};
 pub use client_pair::{Clients, TRACKS};
 pub use credentials::{ConfigDirectory, Issuer, TLS_SETTINGS};
 pub use process::{Output, Process, run_command};
-pub use relay::{Relay, ReservedAddress, start_chain, wait_for_agreement};
+pub use relay::{Relay, ReservedAddress, reload_relay, start_chain, wait_for_agreement};
 
 /// Bounds every wait. Only a failing test reaches it.
 pub const TIMEOUT: Duration = Duration::from_secs(30);

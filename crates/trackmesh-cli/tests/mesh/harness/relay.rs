@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use nix::sys::signal::Signal;
 use socket2::{Domain, Socket, Type};
 use trackmesh_proto::status::{DirectionStatus, SessionStatus, TrackStatus};
 
@@ -133,4 +134,18 @@ pub fn wait_for_agreement(first: &Relay, second: &Relay) {
         [first_end.inbound, first_end.outbound].map(get_state)
             == [second_end.outbound, second_end.inbound].map(get_state)
     });
+}
+
+/// Sends SIGHUP, and asserts that the log line about the outcome contains `expected_text`.
+#[track_caller]
+pub fn reload_relay(relay: &Relay, expected_text: &str) {
+    let log_offset = relay.process.get_stderr().len();
+    relay.process.send_signal(Signal::SIGHUP);
+    let line = wait_for_value("the relay logs the reload", || {
+        relay.process.get_stderr()[log_offset..]
+            .lines()
+            .find(|line| line.contains("reload"))
+            .map(String::from)
+    });
+    assert!(line.contains(expected_text), "expected {expected_text:?} in {line}");
 }
