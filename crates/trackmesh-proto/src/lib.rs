@@ -31,6 +31,7 @@ mod scope;
 mod session;
 mod slot;
 mod source;
+mod stall_detector;
 mod statistics;
 pub mod status;
 mod store;

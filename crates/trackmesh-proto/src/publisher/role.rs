@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::engine::Role;
 use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::node::Node;
+use crate::publisher::tracks::get_route_state;
 use crate::responder::NewRecord;
 use crate::responder::Responder;
 use crate::responder::ResponderEvent;
@@ -24,6 +25,7 @@ use crate::responder::ResponderPolicy;
 use crate::responder::RouteChanges;
 use crate::session::Session;
 use crate::slot::Slot;
+use crate::stall_detector::StallDetector;
 use crate::store::Readers;
 use crate::store::Track;
 use crate::store::TrackId;
@@ -34,16 +36,17 @@ use crate::wire::Hello;
 use crate::wire::QueryBody;
 use crate::wire::Record;
 use crate::wire::RecordKind;
-use crate::wire::RouteState;
 use crate::wire::SessionMessage;
 use crate::wire::TrackMessage;
 use std::collections::BTreeMap;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 pub(super) struct Publisher {
     pub client: Client,
     pub tracks: PublishedTracks,
     pub sessions: BTreeMap<Slot, PublisherSession>,
+    stall_detector: StallDetector,
     /// The point after the latest write.
     pub written: Checkpoint,
     /// The latest point at which some session had nothing to send.
@@ -68,14 +71,20 @@ pub(super) struct PublisherSession {
 }
 
 impl PublisherSession {
-    fn announce_track(&mut self, context: &mut Context, store: &TrackStore, id: TrackId) {
+    fn announce_track(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        stall_detector: &StallDetector,
+        id: TrackId,
+    ) {
         let interest = self.responder.get_state().get_interest().get(Scope::ANY);
         if let Some(prefix) = self.activated_at.and(interest.find_covering(&store[id].path)).cloned() {
             self.responder.schedule_announcement(
                 context,
                 (id, &store[id]),
                 (Scope::ANY, &prefix),
-                RouteState::Live,
+                get_route_state(stall_detector, &store[id]),
             );
         }
     }
@@ -102,6 +111,7 @@ impl Publisher {
             client,
             tracks,
             sessions,
+            stall_detector: StallDetector::default(),
             written,
             sent,
             acknowledged,
@@ -122,14 +132,24 @@ impl Publisher {
     pub fn create_track(&mut self, context: &mut Context, path: Path, options: TrackOptions) -> TrackId {
         let id = self.tracks.create_track(context, path, options);
         self.running_track_count += 1;
+        self.stall_detector.insert_track(context.now, Slot::LOCAL, &self.tracks.get_store()[id], true);
         self.announce_track(context, id);
         id
     }
 
     fn announce_track(&mut self, context: &mut Context, id: TrackId) {
-        self.sessions
-            .values_mut()
-            .for_each(|session| session.announce_track(context, self.tracks.get_store(), id));
+        self.sessions.values_mut().for_each(|session| {
+            session.announce_track(context, self.tracks.get_store(), &self.stall_detector, id)
+        });
+    }
+
+    /// Announces the tracks in `paths` whose source has stalled or recovered.
+    #[inline]
+    fn announce_states(&mut self, context: &mut Context, paths: Option<Range<Path>>) {
+        let Some(paths) = paths else { return };
+        for id in Vec::from_iter(self.get_tracks().get_index().iter_range(Scope::ANY, paths)) {
+            self.announce_track(context, id);
+        }
     }
 
     /// Appends a frame, in fragments if it is large. `kind` is that of its first record.
@@ -141,6 +161,8 @@ impl Publisher {
             (kind, remainder) = (RecordKind::Continuation, &remainder[MAX_FRAGMENT_BYTES..]);
         }
         self.write_record(context, id, kind, false, remainder);
+        let paths = self.stall_detector.handle_records(context, self.tracks.get_store(), Slot::LOCAL, id);
+        self.announce_states(context, paths);
         self.tracks.enforce_cache_limit(context, &self.sessions);
         self.count_write(context.now, payload.len().max(1));
     }
@@ -149,6 +171,7 @@ impl Publisher {
         self.write_record(context, id, RecordKind::End { group_count }, false, &[]);
         self.count_write(context.now, 0);
         self.running_track_count -= 1;
+        self.stall_detector.remove_track(context, Slot::LOCAL, &self.tracks.get_store()[id]);
         self.ended_tracks.push_back((self.written, id));
         self.announce_track(context, id);
         context.timer_table.set_if_earlier(Timer::Release, context.now + context.timers.retention);
@@ -300,10 +323,9 @@ impl Role for Publisher {
                 let (session, store) = (get_session(&mut self.sessions, slot), self.tracks.get_store());
                 if session.activated_at.is_none() {
                     session.activated_at = Some(node.now());
-                    store
-                        .get_index()
-                        .iter_range(Scope::ANY, Path::root().to_range())
-                        .for_each(|id| session.announce_track(&mut node.context, store, id));
+                    store.get_index().iter_range(Scope::ANY, Path::root().to_range()).for_each(|id| {
+                        session.announce_track(&mut node.context, store, &self.stall_detector, id)
+                    });
                     // Its live streams pass over the records that have been evicted.
                     self.has_lost_records |= self.acknowledged.write_count < self.written.write_count
                         && store.has_evicted_since(self.acknowledged.time);
@@ -335,6 +357,7 @@ impl Role for Publisher {
             get_session(&mut self.sessions, slot);
         responder.write_cancellations(context, batch);
         let tracks = SessionTracks {
+            stall_detector: &self.stall_detector,
             tracks: &self.tracks,
             is_active: activated_at.is_some(),
             acknowledged_at: self.acknowledged.time,
@@ -362,6 +385,10 @@ impl Role for Publisher {
         match timer {
             Timer::Sweep => self.tracks.advance_sweep(&mut node.context, &mut self.sessions),
             Timer::Release => self.release_ended_tracks(node),
+            Timer::Stall(slot, source_id) => {
+                let paths = self.stall_detector.handle_timeout(&mut node.context, slot, source_id);
+                self.announce_states(&mut node.context, paths);
+            }
             Timer::Standby => self.client.mark_changed(),
             _ => unreachable!("a publisher does not set {timer:?}"),
         }

@@ -19,9 +19,10 @@ use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::responder::{MissingRecords, TrackProvider};
+use crate::stall_detector::StallDetector;
 use crate::statistics::Statistics;
 use crate::store::{Track, TrackColumn, TrackId, TrackStore};
-use crate::wire::{GapRange, JoinPoint, Record, RecordKind};
+use crate::wire::{GapRange, JoinPoint, Record, RecordKind, RouteState};
 use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
 
 #[derive(Debug)]
@@ -42,6 +43,7 @@ pub(super) struct PublishedTracks {
 /// The tracks as one session offers them.
 pub(super) struct SessionTracks<'a> {
     pub tracks: &'a PublishedTracks,
+    pub stall_detector: &'a StallDetector,
     pub is_active: bool,
     /// Some relay has read the records that were written before this time.
     pub acknowledged_at: Timestamp,
@@ -148,6 +150,11 @@ impl PublishedTracks {
     }
 }
 
+pub(super) fn get_route_state(stall_detector: &StallDetector, track: &Track) -> RouteState {
+    let is_stalled = !track.is_ended && stall_detector.is_stalled(Slot::LOCAL, track);
+    if is_stalled { RouteState::Stalled } else { RouteState::Live }
+}
+
 impl TrackProvider for SessionTracks<'_> {
     #[inline]
     fn get_store(&self) -> &TrackStore {
@@ -155,7 +162,10 @@ impl TrackProvider for SessionTracks<'_> {
     }
 
     fn get_availability(&self, id: TrackId, _origin: Scope) -> Availability {
-        if self.is_active && self.tracks.is_offered[id] { Availability::Live } else { Availability::Gone }
+        match self.is_active && self.tracks.is_offered[id] {
+            true => get_route_state(self.stall_detector, &self.tracks.store[id]).into(),
+            false => Availability::Gone,
+        }
     }
 
     /// Nobody else has a record that the publisher has evicted.

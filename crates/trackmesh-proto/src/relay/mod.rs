@@ -23,7 +23,6 @@ mod role;
 mod route_window;
 mod scans;
 mod snapshot;
-mod stall_detector;
 mod supply;
 mod track_snapshot;
 mod upstream;

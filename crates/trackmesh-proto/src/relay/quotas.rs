@@ -62,7 +62,7 @@ impl Quotas {
         announce: &Announce,
     ) -> Result<(), CloseReason> {
         let (Some(scopes), path) = (self.publishers.get(&slot), &announce.path) else { return Ok(()) };
-        if announce.state != RouteState::Live {
+        if !matches!(announce.state, RouteState::Live | RouteState::Stalled) {
             return Err(CloseReason::violation(format!(
                 "a publisher announces track {path} as {:?}",
                 announce.state

@@ -12,11 +12,11 @@ use crate::budget::SLICE_LENGTH;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::relay::stall_detector::StallDetector;
 use crate::requester::InboundTrack;
 use crate::responder::{MissingRecords, TrackProvider};
 use crate::routing::Upstream;
 use crate::slot::Slot;
+use crate::stall_detector::StallDetector;
 use crate::statistics::{Counter, Statistics};
 use crate::store::Eviction;
 use crate::store::Track;
@@ -120,7 +120,7 @@ impl Supply {
                         (origin, state)
                     }
                     Some(_) => return None,
-                    None => (self.local_origin, self.get_publisher_state(id, slot)),
+                    None => (self.local_origin, self.get_publisher_state(id, slot, state)),
                 };
                 Some(SelectedRoute { slot, scope, origin, state, next_seq: inbound.next_seq })
             })
@@ -138,7 +138,7 @@ impl Supply {
         })
     }
 
-    fn get_publisher_state(&self, id: TrackId, slot: Slot) -> RouteState {
+    fn get_publisher_state(&self, id: TrackId, slot: Slot, announced_state: RouteState) -> RouteState {
         let track = &self.store[id];
         if track.is_ended {
             RouteState::Live
@@ -147,7 +147,7 @@ impl Supply {
         } else if self.stall_detector.is_stalled(slot, track) || !self.fan_in.is_usable(slot) {
             RouteState::Stalled
         } else {
-            RouteState::Live
+            announced_state
         }
     }
 
@@ -254,6 +254,15 @@ impl TrackProvider for Supply {
                 (state, false) => has_other_publisher |= state >= RouteState::Stalled,
             }
         }
+        // Every class fills the same cache.
+        has_other_publisher |= class.has_records()
+            && track.origins.len() > 1
+            && self.upstreams.iter_classes().filter(|other| *other != class && other.has_records()).any(
+                |other| {
+                    self.iter_selected_routes(id, other)
+                        .any(|route| route.state >= RouteState::Held && !scope.matches(route.origin))
+                },
+            );
         let state = self.local_tracks.get_state(id);
         let has_local_state = match state {
             LocalState::Inherited => scope.get_origin() != Some(self.local_origin),

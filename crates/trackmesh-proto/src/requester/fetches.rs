@@ -116,7 +116,10 @@ impl Fetches {
             seqs.end = seqs.end.min(seqs.start + MAX_FETCH_RECORDS_UNDER_PRESSURE);
         }
         let fetches = &mut self.by_track.get_or_insert_default(id).fetches;
-        for fetch in fetches.iter().filter(|fetch| fetch.scope == scope && fetch.seqs.end > seqs.start) {
+        for fetch in fetches
+            .iter()
+            .filter(|fetch| fetch.scope.get_origin() == scope.get_origin() && fetch.seqs.end > seqs.start)
+        {
             seqs.end = seqs.end.min(fetch.seqs.start);
         }
         let is_new = !seqs.is_empty() && fetches.len() < MAX_OUTSTANDING_FETCHES;

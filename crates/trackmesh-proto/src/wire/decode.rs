@@ -16,7 +16,7 @@ use super::{
     Announce, Edit, Fetch, FetchRange, GapRange, Hello, Message, Reader, SessionMessage, Token, TrackMessage,
     UnparkRun, WireError,
 };
-use crate::limits::{MAX_SEQ, MAX_TOKEN_BYTES};
+use crate::limits::{MAX_MESSAGE_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, Seq};
 
 impl<'a> Message<'a> {
@@ -156,6 +156,18 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         }
     };
     body.finish()?;
+    // Normalisation can lengthen a path, and these lists cannot be split when they are encoded again.
+    if let Message::Session(
+        list @ (SessionMessage::Grant(_) | SessionMessage::Query(_) | SessionMessage::PrefixGap { .. }),
+    ) = &message
+        && let byte_count = list.count_body_bytes()
+        && byte_count > MAX_MESSAGE_BYTES
+    {
+        return Err(WireError::MessageTooLarge {
+            byte_count: byte_count as u64,
+            max_bytes: MAX_MESSAGE_BYTES,
+        });
+    }
     Ok(message)
 }
 

@@ -114,16 +114,14 @@ impl PreviousUpstream {
                 .list_slice(self.scope, start.max(prefix).clone()..prefix.to_upper_bound());
             self.unchecked_paths.start = end;
             context.budget.spend(Work::Visit, 2 + ids.len());
+            let get_last_write = |id: TrackId| supply.store[id].log.get_last_write().unwrap_or_default();
             let is_needed = |id: TrackId| match has_timed_out {
-                true => {
-                    self.is_exclusive(supply, id)
-                        && supply.store[id].log.find_first_written(self.renewed_at).is_some()
-                }
+                true => self.is_exclusive(supply, id) && context.now < get_last_write(id) + timeout,
                 false => self.is_exclusive(supply, id) || self.awaits_repair(supply, fan_out, id),
             };
-            if ids.into_iter().any(is_needed) {
+            if let Some(id) = ids.into_iter().find(|id| is_needed(*id)) {
                 if has_timed_out {
-                    self.renewed_at = context.now;
+                    self.renewed_at = get_last_write(id);
                 }
                 return self.schedule_check(context);
             }

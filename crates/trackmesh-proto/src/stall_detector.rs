@@ -1,4 +1,5 @@
-//! Whether each source of a local publisher is sending (S2).
+//! Whether each source is sending (S2). A publisher judges its writes, so that a stall outlasts its sessions, and an
+//! origin judges their arrivals.
 
 use crate::Path;
 use crate::Scope;
@@ -31,7 +32,7 @@ const MIN_HISTORY_LENGTH: usize = 4;
 const MAX_ABSENT_SOURCES: usize = 256;
 
 #[derive(Debug, Default)]
-pub(super) struct StallDetector {
+pub(crate) struct StallDetector {
     /// By session and source id. A publisher chooses its ids, so they count only within its session.
     sources: HashMap<(Slot, u64), Activity>,
     /// The last sources that lost their tracks while stalled, by id. One that returns must still recover.
