@@ -11,6 +11,7 @@ mod snapshot;
 use self::flush::FlushTimer;
 pub(crate) use self::role::Role;
 pub use self::snapshot::SessionListing;
+pub(crate) use self::snapshot::create_snapshot_budget;
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
 use crate::node::Node;
@@ -131,6 +132,7 @@ impl<R: Role> Engine<R> {
         self.node.events.push_back(SessionEvent::Closed {
             session: id,
             peer,
+            token_identity: session.token_identity,
             reason,
             is_remote,
             is_standby: session.is_standby,

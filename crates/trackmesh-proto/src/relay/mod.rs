@@ -5,6 +5,7 @@ mod admission;
 mod balancer;
 mod client_demand;
 mod demand;
+mod denials;
 mod drain;
 mod fan_in;
 mod fan_out;
@@ -22,19 +23,20 @@ mod role;
 mod route_window;
 mod scans;
 mod snapshot;
-mod stall_detector;
 mod supply;
+mod track_snapshot;
 mod upstream;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::admission::{Authorizer, Grant};
+pub use self::admission::{Authorizer, Grant, TokenIdentity};
 use self::role::Relay;
+pub use self::track_snapshot::{TrackScan, TrackView};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::node::Node;
-use crate::{OriginId, RelayConfig, SessionId, Timestamp};
+use crate::{CacheShortfall, OriginId, RelayConfig, SessionId, Timestamp};
 
 /// The state machine of one relay process.
 pub struct RelayCore(Engine<Relay>);
@@ -55,11 +57,12 @@ impl RelayCore {
         self.0.role.admission.set_authorizer(authorizer);
     }
 
-    /// Applies all of `config` except `id`.
+    /// Applies all of `config` except `id`, and closes the sessions whose tokens the authorizer no longer accepts.
     pub fn update_config(&mut self, now: Timestamp, config: RelayConfig) {
         self.0.update(now, |relay, node| {
             relay.config = RelayConfig { id: relay.config.id.clone(), ..config };
             relay.apply_config(node);
+            relay.close_revoked_sessions(node);
         });
     }
 
@@ -76,6 +79,11 @@ impl RelayCore {
     /// True once neighbours and publishers have had time to connect (L3), false while it drains or is isolated.
     pub fn is_ready(&self) -> bool {
         matches!(self.0.role.phase, lifecycle::Phase::Ready) && !self.0.role.is_isolated(self.0.node.now())
+    }
+
+    /// Returns a value while `cache_bytes` keeps the cache from holding one retention.
+    pub fn find_cache_shortfall(&self, now: Timestamp) -> Option<CacheShortfall> {
+        self.0.role.forwarder.get_supply().store.find_shortfall(&self.0.node.context, now)
     }
 
     /// Raises the transit cost, and tells clients that the process exits within `timeout`.

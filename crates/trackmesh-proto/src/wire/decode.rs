@@ -16,7 +16,7 @@ use super::{
     Announce, Edit, Fetch, FetchRange, GapRange, Hello, Message, Reader, SessionMessage, Token, TrackMessage,
     UnparkRun, WireError,
 };
-use crate::limits::{MAX_SEQ, MAX_TOKEN_BYTES};
+use crate::limits::{MAX_MESSAGE_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, Seq};
 
 impl<'a> Message<'a> {
@@ -81,6 +81,11 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             delay: reader.read_u8()?,
         }),
         MessageType::Partition => Message::Session(SessionMessage::Partition(reader.read_origin()?)),
+        MessageType::Deny => Message::Session(SessionMessage::Deny {
+            path: reader.read_path()?,
+            epoch: Epoch(reader.read_u64()?),
+            is_denied: reader.read_bool("is_denied")?,
+        }),
         MessageType::Refuse => Message::Session(SessionMessage::Refuse {
             scope: reader.read_scope()?,
             path: reader.read_path()?,
@@ -147,6 +152,18 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         }
     };
     body.finish()?;
+    // Normalisation can lengthen a path, and these lists cannot be split when they are encoded again.
+    if let Message::Session(
+        list @ (SessionMessage::Grant(_) | SessionMessage::Query(_) | SessionMessage::PrefixGap { .. }),
+    ) = &message
+        && let byte_count = list.count_body_bytes()
+        && byte_count > MAX_MESSAGE_BYTES
+    {
+        return Err(WireError::MessageTooLarge {
+            byte_count: byte_count as u64,
+            max_bytes: MAX_MESSAGE_BYTES,
+        });
+    }
     Ok(message)
 }
 
