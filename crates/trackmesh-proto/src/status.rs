@@ -140,7 +140,7 @@ pub struct LinkSample {
 #[derive(Clone, Debug)]
 pub struct TrackTraffic {
     pub path: Path,
-    /// The recent rate at which it arrives. It is above 0.
+    /// The rate at which it is published; 1 if that is unknown or the track is idle.
     pub bytes_per_second: f64,
     /// As [`TrackStatus::queue_delay_ms`], but zero for an idle track.
     pub queue_delay: Duration,

@@ -14,7 +14,7 @@ use crate::store::{Track, TrackId, TrackKey, to_key_range};
 use crate::wire::Chunk;
 use crate::{Path, PeerKind, Prefix, Scope, Seq, Timestamp};
 
-/// The `queue_delay` of a track that has had no record for this long is out of date.
+/// The `rate` and `queue_delay` of a track that has had no record for this long are out of date.
 const QUEUE_DELAY_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The tracks that [`RelayCore::scan_tracks`] has yet to visit.
@@ -110,10 +110,12 @@ impl<'a> TrackView<'a> {
             }
         }
         let is_current = self.now < track.log.get_last_write()? + QUEUE_DELAY_LIFETIME;
+        let (rate, queue_delay) =
+            if is_current { (track.rate, track.queue_delay) } else { Default::default() };
         (!links.is_empty()).then(|| TrackTraffic {
             path: track.path.clone(),
-            bytes_per_second: track.log.estimate_rate(self.now).into(),
-            queue_delay: Chunk::decode_delay(if is_current { track.queue_delay } else { 0 }),
+            bytes_per_second: rate.to_bytes_per_second() as f64,
+            queue_delay: Chunk::decode_delay(queue_delay),
             links,
         })
     }
