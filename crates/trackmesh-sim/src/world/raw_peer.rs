@@ -32,6 +32,7 @@ impl Endpoint for RawPeer {
         self.is_open = false;
         let (peer, final_output) = Default::default();
         self.closed_event = Some(SessionEvent::Closed {
+            token_identity: None,
             session,
             peer,
             reason,
