@@ -14,7 +14,6 @@ use crate::slot::Slot;
 use crate::wire::{SessionMessage, TrackMessage};
 use crate::{OriginId, Path, PeerKind, PrefixSet, Scope};
 
-#[derive(Default)]
 pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
     /// For each session, the paths whose denial it has yet to be told about.
@@ -22,6 +21,10 @@ pub(super) struct Denials {
 }
 
 impl Denials {
+    pub fn new(prefixes: &PrefixSet) -> Self {
+        Self { prefixes: Arc::new(prefixes.clone()), unreviewed_paths: BTreeMap::new() }
+    }
+
     /// A neighbour still gets other origins' tracks, because its own deny list governs its clients.
     pub fn build_policy(&self, kind: PeerKind, local_origin: OriginId) -> Option<DenialPolicy> {
         let origin = (kind == PeerKind::Relay).then_some(local_origin);
@@ -70,6 +73,11 @@ impl Denials {
             && forwarder.get_supply().fan_in.is_publisher(slot)
             && self.prefixes.covers(&announce.path)
         {
+            // One `DENY` must precede the `CONFIRM` of a flush in the same input.
+            if !self.unreviewed_paths.contains_key(&slot) {
+                let (path, epoch) = (announce.path.clone(), announce.epoch);
+                context.send_message(slot, SessionMessage::Deny { path, epoch, is_denied: true });
+            }
             self.schedule_review(context, slot, announce.path.to_exact_range());
         }
     }

@@ -63,13 +63,13 @@ pub(super) struct Relay {
 impl Relay {
     pub fn new(node: &mut Node, config: RelayConfig, origin: OriginId) -> Self {
         let mut relay = Self {
+            denials: Denials::new(&config.denied_prefixes),
             router: Router::new(node.now(), &config, origin),
             config,
             origin,
             phase: Phase::Starting,
             is_transit_enabled: false,
             admission: Admission::default(),
-            denials: Denials::default(),
             neighbours: BTreeMap::new(),
             hold_down_deadlines: BTreeMap::default(),
             unsent_messages: BTreeMap::new(),

@@ -34,7 +34,6 @@ impl Scans {
         scope: Scope,
         paths: Range<Path>,
     ) {
-        let scope = scope;
         if store.get_index().has_tracks(scope, &paths) {
             context.schedule_work(Timer::Scan);
             self.pending.entry(scan).or_default().insert((scope, paths.start)..(scope, paths.end));

@@ -7,6 +7,7 @@ mod backup_sources;
 mod breaks;
 mod common;
 mod control_bytes;
+mod denials;
 mod dialling;
 mod edits;
 mod epoch_counts;

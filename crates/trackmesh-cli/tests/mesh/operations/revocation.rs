@@ -6,7 +6,8 @@ use nix::sys::signal::Signal;
 
 use super::credentials::{Credentials, Flags};
 use crate::harness::{
-    JsonSubscriber, Process, Relay, reload_relay, run_command, spawn_synthetic_publisher, wait_until,
+    ConfigDirectory, JsonPublisher, JsonSubscriber, Process, Relay, reload_relay, run_command,
+    spawn_synthetic_publisher, wait_until,
 };
 
 const TRACKS: [&str; 2] = ["/league/match-1/cam-1", "/league/match-17/cam-1"];
@@ -198,4 +199,17 @@ fn withholds_denied_tracks_of_a_publisher_from_the_whole_mesh() {
     mesh.publisher.wait_for_exit().assert_failure(1, &[TRACKS[0], "deny list"]);
     let event = mesh.observer.wait_for_event("track_ended");
     assert_eq!([&event["track"], &event["reason"]], [TRACKS[1], "finished"]);
+}
+
+#[test]
+fn applies_the_list_of_a_configuration_file_from_start_up() {
+    let directory = ConfigDirectory::create("auth.deny_list = 'deny.toml'");
+    fs::write(directory.get_path("deny.toml"), format!("\u{feff}{DENY_FIRST_TRACK}\r\n")).unwrap();
+    let relay = directory.start_relay("hub");
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+
+    publisher.write_frame(TRACKS[0], true, b"frame");
+    publisher.process.close_stdin();
+
+    publisher.process.wait_for_exit().assert_failure(1, &[TRACKS[0], "deny list"]);
 }

@@ -1,0 +1,92 @@
+//! Tracks below a denied prefix.
+
+use trackmesh_proto::wire::*;
+use trackmesh_proto::*;
+
+use crate::common::*;
+
+fn deny_prefixes(world: &mut World, relay: NodeId, prefixes: &[&str]) {
+    let defaults = RelayConfig::new(world.get_name(relay).parse().unwrap());
+    let config = RelayConfig { denied_prefixes: parse_prefixes(prefixes), ..defaults };
+    world.update_relay(relay, |core, now| core.update_config(now, config));
+}
+
+#[test]
+fn fetch_of_a_cached_record_is_cancelled_once_its_track_is_denied() {
+    let mut world = World::new(1);
+    let relay = world.add_relay("relay");
+    let publisher = world.add_publisher("publisher", &[relay]);
+    let track = create_idle_tracks(&mut world, publisher, "/league", 1)[0];
+    world.update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame")).unwrap();
+    let peer = add_raw_peer(
+        &mut world,
+        relay,
+        [encode_hello(PeerKind::Subscriber), encode_edit(1, &[], &["/"])].concat(),
+    );
+    world.run_for(millis(300));
+    let fetch_record = |world: &mut World, fetch_id| {
+        let range = FetchRange { fetch_id, scope: Scope::ANY, seqs: Seq(0)..Seq(1) };
+        let fetch = Fetch { path: parse_path(&format_track_path("/league", 0)), epoch: track.epoch(), range };
+        world.update_raw_peer(peer, |peer, _| peer.output = encode_data(TrackMessage::Fetch(fetch)));
+        world.run_for(millis(100));
+        let counters = world.get_metrics(relay).counters;
+        (counters["payload_bytes_sent"], counters["fetches_cancelled"])
+    };
+    assert_eq!(fetch_record(&mut world, FetchId(1)), (10, 0));
+
+    deny_prefixes(&mut world, relay, &["/league"]);
+
+    assert_eq!(fetch_record(&mut world, FetchId(2)), (10, 1));
+}
+
+#[test]
+fn denial_does_not_wait_for_the_backlog_of_a_slow_subscriber() {
+    let mut world = World::new(1);
+    let relay = world.add_relay("relay");
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[relay]), world.add_subscriber("subscriber", &[relay]));
+    let track = create_idle_tracks(&mut world, publisher, "/league", 1)[0];
+    request_interest(&mut world, subscriber, &["/"]);
+    world.run_for(seconds(2));
+    world.set_read_rate(subscriber, Some(4_000_000));
+    for _ in 0..2_000 {
+        world
+            .update_publisher(publisher, |core, now| core.write_frame(now, track, true, &[0; 10_000]))
+            .unwrap();
+    }
+    world.run_for(millis(500));
+
+    deny_prefixes(&mut world, relay, &["/league"]);
+
+    let observations = collect_observations(&mut world, seconds(2));
+    assert_eq!(count_events(&observations, subscriber, is_denial), 1);
+}
+
+#[test]
+fn only_the_list_of_an_origin_applies_beyond_its_own_clients() {
+    let mut world = World::new(1);
+    let [origin, transit, edge] = add_chain(&mut world, LinkConfig::default());
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let subscribers =
+        [("near", transit), ("far", edge)].map(|(name, relay)| world.add_subscriber(name, &[relay]));
+    for track in create_idle_tracks(&mut world, publisher, "/league", 1_000) {
+        world.update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame")).unwrap();
+    }
+    subscribers.iter().for_each(|subscriber| request_interest(&mut world, *subscriber, &["/"]));
+    world.run_for(seconds(3));
+
+    for (relay, prefix, expected_counts) in
+        [(transit, "/league/match-1", [100, 0]), (origin, "/league", [900, 1_000])]
+    {
+        deny_prefixes(&mut world, relay, &[prefix]);
+        let observations = collect_observations(&mut world, seconds(1));
+        assert_eq!(
+            subscribers.map(|subscriber| count_events(&observations, subscriber, is_denial)),
+            expected_counts
+        );
+    }
+}
+
+fn is_denial(event: &Event) -> bool {
+    matches!(event, Event::TrackEnded { reason: EndReason::Denied, .. })
+}
