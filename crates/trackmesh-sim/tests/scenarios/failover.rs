@@ -197,7 +197,8 @@ fn origin_reports_what_left_with_the_publisher() -> CheckResult {
     simulation.end_faults(simulation.oracle.conditions.retention)?;
 
     assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "interrupted", "finished"]);
-    assert!(matches!(list_gaps(&simulation, subscriber)[..], [Gap { reason: GapReason::PublisherLost, .. }]));
+    let gaps = list_gaps(&simulation, subscriber);
+    assert!(matches!(gaps[..], [Gap { reason: GapReason::PublisherLost, .. }]), "{gaps:?}");
     assert!(count_frames(&simulation, subscriber) > 0);
     Ok(())
 }
