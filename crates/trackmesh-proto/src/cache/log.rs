@@ -1,10 +1,17 @@
 //! A sparse log of one track's records.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::segment::{CachedRecord, Segment};
 use crate::wire::{JoinPoint, Record, RecordKind};
 use crate::{Seq, Timestamp};
+
+/// A bit rate is measured over three groups of video, but over a bounded number of segments.
+const RATE_DURATION: Duration = Duration::from_secs(6);
+const MAX_RATE_SEGMENTS: usize = 64;
+/// The first records are a keyframe or a backlog, so a bit rate omits those that arrive within this time.
+const BURST_DURATION: Duration = Duration::from_millis(20);
 
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
@@ -104,6 +111,17 @@ impl Log {
             self.segments.shrink_to(2 * self.segments.len());
         }
         freed_bytes
+    }
+
+    /// Returns the bytes of the newest segments, and the time in which they have arrived.
+    pub fn measure_arrivals(&self, now: Timestamp) -> (u64, Duration) {
+        let old_count =
+            self.segments.partition_point(|segment| segment.first_arrival() + RATE_DURATION <= now);
+        let segments = self
+            .segments
+            .range(old_count.saturating_sub(1).max(self.segments.len().saturating_sub(MAX_RATE_SEGMENTS))..);
+        let start = segments.clone().next().map_or(now, Segment::first_arrival) + BURST_DURATION;
+        (segments.map(|segment| segment.count_bytes_since(start) as u64).sum(), now.duration_since(start))
     }
 
     pub fn count_allocated_bytes(&self) -> usize {

@@ -5,7 +5,7 @@ use crate::budget::{Work, WorkBudget};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::timer::Timer;
-use crate::wire::{Hello, Message, SessionMessage};
+use crate::wire::{Chunk, Hello, Message, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
@@ -42,7 +42,11 @@ impl<R: Role> Engine<R> {
         if !(input.is_empty() && session.backlog.is_empty()) {
             session.detector.handle_input(self.node.context.now);
         }
-        let id = session.id;
+        let (id, ack_delay) =
+            (session.id, session.get_ack_delay(self.node.context.now, &self.node.context.timers));
+        if ack_delay > 0 {
+            self.report_link_delays(slot, ack_delay);
+        }
         match self.decode_with_backlog(id, input) {
             Ok(()) => {}
             Err(Close::Local(reason)) => self.node.pending_closes.push((id, reason)),
@@ -57,6 +61,11 @@ impl<R: Role> Engine<R> {
         if !session.is_usable {
             context.timer_table.set_if_earlier(Timer::Liveness, context.now + context.timers.flush_interval);
         }
+    }
+
+    fn report_link_delays(&mut self, slot: Slot, ack_delay: u8) {
+        let delay = &self.node.sessions[slot].link_delay;
+        self.role.handle_link_delays(slot, delay.inbound.saturating_add(ack_delay), delay.outbound);
     }
 
     fn decode_with_backlog(&mut self, id: SessionId, input: &[u8]) -> Result<(), Close> {
@@ -97,6 +106,9 @@ impl<R: Role> Engine<R> {
     /// Decodes in place, and copies only a message that spans two inputs.
     fn decode_messages<'a>(&mut self, id: SessionId, mut input: &'a [u8]) -> Result<&'a [u8], Close> {
         let slot = Slot::from(id);
+        if let (0, Some(first_byte)) = (self.node.sessions[slot].bytes_read, input.first()) {
+            Message::check_first_byte(*first_byte)?;
+        }
         let mut partial = std::mem::take(&mut self.node.sessions[slot].partial_input);
         while !partial.is_empty() && !input.is_empty() {
             let old_length = partial.len();
@@ -155,7 +167,18 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
                 let interval = session.get_heartbeat_interval(&self.node.context.timers);
                 session.detector.handle_ack(now, bytes_read, interval)?;
+                if session.send_window.is_limited() {
+                    self.node.context.urgent.push(slot);
+                }
+                session
+                    .send_window
+                    .handle_ack(session.get_progress(now), Chunk::decode_delay(session.link_delay.inbound));
                 self.role.handle_ack(&mut self.node.context, slot, bytes_read);
+                self.report_link_delays(slot, 0);
+            }
+            (Message::Session(SessionMessage::Clock { time_ms, delay }), true) => {
+                session.link_delay.handle_clock(now, time_ms, delay);
+                self.report_link_delays(slot, 0);
             }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;
@@ -191,6 +214,7 @@ impl<R: Role> Engine<R> {
             session: id,
             peer: hello.name.clone(),
             kind: hello.kind,
+            token_identity: self.node.sessions[Slot::from(id)].token_identity.clone(),
         });
         let session = &mut self.node.sessions[Slot::from(id)];
         (session.peer, session.is_ack_due) = (Some(hello), true);

@@ -2,6 +2,7 @@
 
 use crate::limits::MAX_FETCHES_PER_TRACK;
 use std::ops::Range;
+use std::time::Duration;
 
 use crate::batch::Batch;
 use crate::collections::ShardedMap;
@@ -57,8 +58,8 @@ impl Fetches {
         self.by_track.get(&id).map(|repairs| &repairs.gaps)
     }
 
-    pub fn insert_gap(&mut self, now: Timestamp, id: TrackId, gap: GapRange) {
-        self.by_track.get_or_insert_default(id).gaps.push(now, gap);
+    pub fn insert_gap(&mut self, now: Timestamp, id: TrackId, max_lag: Duration, gap: GapRange) {
+        self.by_track.get_or_insert_default(id).gaps.push(now, max_lag, gap);
     }
 
     pub fn insert_cache_miss(&mut self, fetch_id: FetchId, gap: GapRange) {
@@ -115,7 +116,10 @@ impl Fetches {
             seqs.end = seqs.end.min(seqs.start + MAX_FETCH_RECORDS_UNDER_PRESSURE);
         }
         let fetches = &mut self.by_track.get_or_insert_default(id).fetches;
-        for fetch in fetches.iter().filter(|fetch| fetch.scope == scope && fetch.seqs.end > seqs.start) {
+        for fetch in fetches
+            .iter()
+            .filter(|fetch| fetch.scope.get_origin() == scope.get_origin() && fetch.seqs.end > seqs.start)
+        {
             seqs.end = seqs.end.min(fetch.seqs.start);
         }
         let is_new = !seqs.is_empty() && fetches.len() < MAX_OUTSTANDING_FETCHES;

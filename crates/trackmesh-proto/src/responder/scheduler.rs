@@ -1,6 +1,13 @@
 //! How one session's bandwidth is shared between routes, joins, live records and backlog (D11).
 
+use crate::budget::SLICE_LENGTH;
+use crate::store::Track;
+use crate::{Rate, Timestamp};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::Cursor;
 use super::cursor::QueueState;
@@ -8,6 +15,13 @@ use crate::store::EntryId;
 
 /// The payload of one packet. A smaller write costs about as much CPU time.
 const PACKET_BYTES: usize = 1400;
+
+/// A session that has had a backlog for this long ranks its cursors.
+const RANKING_DELAY: Duration = Duration::from_millis(50);
+/// A ranked cursor yields after about this many bytes.
+const RANKED_QUANTUM_BYTES: usize = 2048;
+/// While cursors are ranked, the one that has waited longest gets 5% of the bytes, so that each skips with notice.
+const OLDEST_CURSOR_COST: u64 = 40;
 
 /// A kind of output that competes for a saturated session.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -36,11 +50,24 @@ impl Class {
     }
 }
 
+/// A track's priority, and its start tag in start-time fair queueing. The lowest goes first.
+type Rank = (Reverse<u8>, u128);
+
 /// The cursors that may have records to send. Each is in at most one queue.
 #[derive(Debug, Default)]
 pub(super) struct Scheduler {
     /// One for each class of records.
     queues: [VecDeque<EntryId>; 3],
+    /// Since when the session has had a backlog.
+    saturated_at: Option<Timestamp>,
+    /// The live and backlog cursors of a saturated session, by rank and by when they were queued.
+    by_rank: BTreeSet<(Rank, u64)>,
+    by_ticket: BTreeMap<u64, (Rank, EntryId)>,
+    ticket_count: u64,
+    /// For each priority: the start tag of the cursor that was last served in order of rank.
+    start_tags: BTreeMap<Reverse<u8>, u128>,
+    /// That of the last cursor popped, if it was ranked.
+    popped_rank: Option<Rank>,
     /// For each class: how far it is ahead of its share.
     virtual_times: [u64; 4],
     /// Payload that has arrived since the session last had nothing to send.
@@ -54,19 +81,84 @@ impl Scheduler {
     pub fn push(&mut self, class: Class, entry: EntryId, cursor: &mut Cursor) {
         if cursor.queue_state == QueueState::Idle {
             cursor.queue_state = QueueState::Queued;
-            self.requeue(class, entry);
+            self.queues[class as usize].push_back(entry);
         }
     }
 
-    /// Appends a cursor that has been popped, and is still marked as queued.
+    /// Queues the cursor that was last popped again, after it has written `byte_count` bytes.
+    ///
+    /// Within a priority, a track's weight is the inverse square of its `rate`, so small tracks suffer last.
     #[inline]
-    pub fn requeue(&mut self, class: Class, entry: EntryId) {
-        self.queues[class as usize].push_back(entry);
+    pub fn requeue(&mut self, class: Class, entry: EntryId, byte_count: usize, rate: Rate) {
+        match self.popped_rank {
+            Some((priority, start_tag)) => {
+                let cost = byte_count as u128 * (rate.to_bytes_per_second() as u128).pow(2);
+                self.insert_ranked((priority, start_tag + cost), entry)
+            }
+            None => self.queues[class as usize].push_back(entry),
+        }
+    }
+
+    /// Returns the bytes after which the cursor that was last popped yields.
+    #[inline]
+    pub fn get_quantum(&self, class: Class) -> usize {
+        match (class, self.popped_rank) {
+            // A join sends one record at a time, so that every first frame precedes any backlog.
+            (Class::Join, _) => 1,
+            (_, Some(_)) => RANKED_QUANTUM_BYTES,
+            (_, None) => usize::MAX,
+        }
+    }
+
+    fn insert_ranked(&mut self, rank: Rank, entry: EntryId) {
+        self.ticket_count += 1;
+        self.by_rank.insert((rank, self.ticket_count));
+        self.by_ticket.insert(self.ticket_count, (rank, entry));
     }
 
     #[inline]
     pub fn pop(&mut self, class: Class) -> Option<EntryId> {
-        self.queues[class as usize].pop_front()
+        let ticket = match class {
+            Class::Live => self.by_rank.first().map(|key| key.1),
+            Class::Backlog => self.by_ticket.first_key_value().map(|entry| *entry.0),
+            _ => None,
+        };
+        let Some((ticket, (rank, entry))) = ticket.and_then(|ticket| self.by_ticket.remove_entry(&ticket))
+        else {
+            self.popped_rank = None;
+            return self.queues[class as usize].pop_front();
+        };
+        self.popped_rank = Some(rank);
+        if class == Class::Live {
+            self.start_tags.insert(rank.0, rank.1);
+        }
+        self.by_rank.remove(&(rank, ticket));
+        Some(entry)
+    }
+
+    pub fn mark_saturated(&mut self, now: Timestamp) {
+        self.saturated_at.get_or_insert(now);
+    }
+
+    /// Ranks the newly queued cursors of a saturated session.
+    #[inline]
+    pub fn rank_cursors<'a>(&mut self, now: Timestamp, get_track: impl Fn(EntryId) -> &'a Track) {
+        if self.saturated_at.is_none_or(|time| now < time + RANKING_DELAY) {
+            return;
+        }
+        for class in [Class::Live, Class::Backlog] {
+            for _ in 0..SLICE_LENGTH {
+                let Some(entry) = self.queues[class as usize].pop_front() else { break };
+                let priority = Reverse(get_track(entry).metadata.priority);
+                self.insert_ranked((priority, self.start_tags.get(&priority).copied().unwrap_or(0)), entry);
+            }
+        }
+    }
+
+    /// Iterates over the first `length` cursors of each queue, and of those that are ranked.
+    pub fn iter_oldest(&self, length: usize) -> impl Iterator<Item = EntryId> {
+        let queued = self.queues.iter().flat_map(move |queue| queue.iter().take(length).copied());
+        queued.chain(self.by_ticket.values().take(length).map(|(_, entry)| *entry))
     }
 
     pub fn iter_queue(&self, class: Class) -> impl Iterator<Item = EntryId> + Clone {
@@ -91,6 +183,7 @@ impl Scheduler {
     pub fn select_class(&self, has_routes: bool) -> Option<Class> {
         let runnable = Class::ALL.into_iter().filter(|class| match class {
             Class::Routes => has_routes,
+            Class::Live | Class::Backlog if !self.by_rank.is_empty() => true,
             _ => !self.queues[*class as usize].is_empty(),
         });
         runnable.min_by_key(|class| self.virtual_times[*class as usize])
@@ -100,11 +193,17 @@ impl Scheduler {
     pub fn charge_class(&mut self, class: Class, byte_count: usize) {
         let elapsed = self.virtual_times[class as usize];
         self.virtual_times = self.virtual_times.map(|time| time.saturating_sub(elapsed));
-        self.virtual_times[class as usize] = byte_count as u64 * class.get_cost();
+        let cost = if class == Class::Backlog && !self.by_rank.is_empty() {
+            OLDEST_CURSOR_COST
+        } else {
+            class.get_cost()
+        };
+        self.virtual_times[class as usize] = byte_count as u64 * cost;
     }
 
     /// Records that the session has nothing to send.
     pub fn reset_shares(&mut self) {
-        (self.virtual_times, self.waiting_bytes, self.has_group_start) = Default::default();
+        (self.virtual_times, self.waiting_bytes, self.has_group_start, self.saturated_at) =
+            Default::default();
     }
 }

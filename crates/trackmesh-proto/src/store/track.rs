@@ -3,6 +3,8 @@
 use crate::GapReason;
 use crate::Scope;
 use crate::Source;
+use crate::rate::{Rate, RateSource};
+use crate::scope::Share;
 use crate::wire::Announce;
 use crate::wire::GapRange;
 use crate::wire::QueryBody;
@@ -67,8 +69,16 @@ pub(crate) struct Track {
     pub has_inbound_route: bool,
     /// Whether it has been announced in a class with records.
     pub(super) is_carried: bool,
+    /// Whether a relay has sent `DENY`, and no route has been activated since.
+    pub is_denied: bool,
     /// That of the latest live chunk.
     pub queue_delay: u8,
+    pub share: Share,
+    /// That at which it is published (R9).
+    pub rate: Rate,
+    pub rate_source: RateSource,
+    /// Whether a reported rate has changed since the last record.
+    pub has_new_rate: bool,
     /// Why records have left the cache, if any have.
     pub eviction: Option<Eviction>,
     /// Set while the store has another track with this path.
@@ -85,6 +95,11 @@ pub(crate) struct Track {
 }
 
 impl Track {
+    #[inline]
+    pub fn is_rate_reported(&self) -> bool {
+        self.rate_source != RateSource::Arrivals
+    }
+
     pub(super) fn new(
         now: Timestamp,
         path: Path,
@@ -95,6 +110,10 @@ impl Track {
         let (join, is_ended, head_seq, known_end, has_inbound_route, log, origins, open_group_bytes) =
             Default::default();
         Self {
+            share: Share::from_path(&path),
+            rate: Rate::default(),
+            rate_source: RateSource::Arrivals,
+            has_new_rate: false,
             path,
             epoch: announce.epoch,
             alias,
@@ -108,6 +127,7 @@ impl Track {
             known_end,
             has_inbound_route,
             is_carried: false,
+            is_denied: false,
             queue_delay: 0,
             eviction: None,
             path_id: None,

@@ -91,10 +91,26 @@ impl SessionMessage<'_> {
                 body.write_u64(origin.map_or(0, |origin| origin.0));
                 MessageType::Partition
             }
+            Self::Deny { path, epoch, is_denied } => {
+                body.write_text(path.as_str());
+                body.write_u64(epoch.0);
+                body.push((*is_denied).into());
+                MessageType::Deny
+            }
             Self::Refuse { scope, path } => {
                 body.write_u64(scope.0);
                 body.write_text(path.as_str());
                 MessageType::Refuse
+            }
+            Self::Rate { alias, rate } => {
+                body.write_varint(alias.0);
+                body.write_varint(rate.0.into());
+                MessageType::Rate
+            }
+            Self::Clock { time_ms, delay } => {
+                body.write_varint(*time_ms);
+                body.push(*delay);
+                MessageType::Clock
             }
             Self::Query(query) => query.encode(body),
             Self::PrefixGap { prefixes, age, reason } => {

@@ -3,26 +3,10 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
-
 use super::{format_peers, is_forwarding};
 use crate::harness::{
-    Clients, ConfigDirectory, Issuer, Output, Relay, TLS_SETTINGS, run_command, wait_for_value, wait_until,
+    Clients, ConfigDirectory, Issuer, Output, Relay, TLS_SETTINGS, reload_relay, run_command, wait_until,
 };
-
-/// Sends SIGHUP, and asserts that the log line about the outcome contains `expected_text`.
-#[track_caller]
-fn reload_relay(relay: &Relay, expected_text: &str) {
-    let log_offset = relay.process.get_stderr().len();
-    relay.process.send_signal(Signal::SIGHUP);
-    let line = wait_for_value("the relay logs the reload", || {
-        relay.process.get_stderr()[log_offset..]
-            .lines()
-            .find(|line| line.contains("reload"))
-            .map(String::from)
-    });
-    assert!(line.contains(expected_text), "expected {expected_text:?} in {line}");
-}
 
 fn list_tracks(relay: &Relay, [ca_flag, token_flag]: [&str; 2]) -> Output {
     run_command(&["ls", "--relay", &relay.address, ca_flag, token_flag])
@@ -89,7 +73,12 @@ fn rotation_applies_to_new_handshakes_and_a_mismatched_pair_is_refused() {
     let dialled = start_relay("dialled", &new_issuer, &[]);
     dialling.process.wait_for_stderr("invalid peer certificate");
 
+    let trust_paths = ["current/ca.pem", "current/token.pub"].map(|name| hub_directory.get_path(name));
+    let old_contents = trust_paths.each_ref().map(|path| fs::read(path).unwrap());
     hub_directory.install_credentials("hub", &new_issuer);
+    for (path, old_content) in trust_paths.iter().zip(old_contents) {
+        fs::write(path, [old_content, fs::read(path).unwrap()].concat()).unwrap();
+    }
     hub_directory.write_settings(&format!("{TLS_SETTINGS}{}", format_peers(&[(&dialled, 10)])));
     reload_relay(&hub, "reloaded");
     hub.wait_for_session("dialling");
@@ -99,9 +88,12 @@ fn rotation_applies_to_new_handshakes_and_a_mismatched_pair_is_refused() {
 
     let [new_ca, new_token] = hub_directory.get_client_flags();
     list_tracks(&hub, [&new_ca, &new_token]).assert_success();
-    list_tracks(&hub, [&new_ca, &old_token]).assert_failure(1, &["unauthenticated"]);
     list_tracks(&hub, [&old_ca, &new_token]).assert_failure(1, &["invalid peer certificate"]);
     clients.assert_lossless_delivery();
+
+    hub_directory.install_credentials("hub", &new_issuer);
+    reload_relay(&hub, "reloaded");
+    list_tracks(&hub, [&new_ca, &old_token]).assert_failure(1, &["unauthenticated"]);
 }
 
 #[test]

@@ -163,16 +163,19 @@ impl Flush {
                 return false;
             }
             node.context.budget.spend(Work::Visit, 1);
-            let classes = supply
-                .upstreams
-                .iter_classes()
-                .filter(|class| class.has_records() && supply.fan_in[publisher].get_track(id).is_some());
+            let classes = supply.upstreams.iter_classes().filter(|class| {
+                class.has_records()
+                    && supply.fan_in[publisher].get_track(id).is_some()
+                    && class.includes(supply.store[id].share)
+            });
             let scopes = classes
                 .flat_map(|class| [Scope::new(supply.local_origin, class), Scope::ANY.with_class(class)]);
             let slots = scopes.flat_map(|scope| fan_out.iter_covering_slots(scope, &supply.store[id].path));
             for session in slots.filter_map(|slot| node.sessions.get(slot)) {
                 if self.awaits_session(&node.context, session)
                     && !fan_out[session.id.into()].has_sent(id, end)
+                    && !fan_out[session.id.into()]
+                        .is_denied(supply.local_origin.into(), &supply.store[id].path)
                 {
                     return false;
                 }

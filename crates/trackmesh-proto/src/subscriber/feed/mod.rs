@@ -23,6 +23,7 @@ use crate::wire::GapRange;
 use crate::wire::RouteState;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 /// A subscriber keeps only the open group, so small segments are reused while still in the CPU cache.
 const MAX_SEGMENT_BYTES: usize = 4 * 1024;
@@ -34,6 +35,8 @@ pub(super) struct Feed {
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
     is_reconnecting: bool,
     events: VecDeque<FeedEvent>,
+    /// How long the input that is being read may have waited on its session.
+    pub max_input_delay: std::time::Duration,
 }
 
 /// An active session.
@@ -63,7 +66,12 @@ impl Feed {
             links: Vec::new(),
             is_reconnecting: false,
             events: VecDeque::new(),
+            max_input_delay: Default::default(),
         }
+    }
+
+    pub fn get_scope(&self) -> Scope {
+        self.scope
     }
 
     #[inline]
@@ -202,8 +210,9 @@ impl Feed {
     ) -> Option<GapRange> {
         let withdrawn_gaps = self.store.get_withdrawn_gaps(id).filter(|_| !self.is_available(id));
         let stored_gaps = self.iter_routes(id).filter_map(|(link, _)| link.requester.get_gaps(id));
-        if let Some(gap) =
-            stored_gaps.chain(withdrawn_gaps).find_map(|gaps| gaps.find(seqs.start, is_joining))
+        if let Some(gap) = stored_gaps
+            .chain(withdrawn_gaps)
+            .find_map(|gaps| gaps.find(seqs.start, is_joining, Duration::ZERO))
         {
             context.statistics.increment(Counter::GapsForwarded);
             return Some(gap);
