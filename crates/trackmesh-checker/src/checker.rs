@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, RwLockRea
 
 use trackmesh_trace::{Action, Fault, InvalidEdit, Micros, Prefixes, SECOND, Trace, to_milliseconds};
 
-use crate::oracle::{Catalog, EditIndex, FaultState, Outages, Overloads, PathFaultCache, Sources, Topology};
+use crate::oracle::{Backlogs, Catalog, EditIndex, FaultState, Outages, PathFaultCache, Sources, Topology};
 use crate::tolerance::*;
 use crate::{PartialReport, ViolationKind};
 
@@ -26,7 +26,7 @@ impl Checker {
         let catalog = Catalog::new(&trace);
         let edits = EditIndex::new(&trace);
         Self(Arc::new(Oracle {
-            overloads: Overloads::new(&trace, &topology, &catalog, &edits, &faults),
+            backlogs: Backlogs::new(&trace, &topology, &catalog, &edits, &faults),
             outages: RwLock::new(Outages::new(&trace, &topology, faults, min_uptime)),
             sources: Sources::new(&trace),
             path_faults: PathFaultCache::default(),
@@ -108,7 +108,7 @@ pub(crate) struct Oracle {
     /// Added to every timeout, for link delay.
     pub delay_allowance: Micros,
     pub sources: Sources,
-    pub overloads: Overloads,
+    pub backlogs: Backlogs,
     pub path_faults: PathFaultCache,
     outages: RwLock<Outages>,
     /// The time for a handshake on one link and a fetch along a whole path.

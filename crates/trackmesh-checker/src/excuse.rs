@@ -18,7 +18,12 @@ impl Oracle {
         let publication = shortfall.publication.map(|index| &self.trace.publications[index]);
         let flow = Flow { oracle: self, subscriber, publication };
         let due = first_due..shortfall.last_due.min(until);
+        // Frames that a successor has displaced can no longer arrive.
+        let is_displaced = kind == MissingTail && switched_at.is_some();
         flow.is_overloaded(&due)
+            || !is_displaced
+                && kind != LateStart
+                && flow.is_queued(first_due..switched_at.filter(|_| kind == WrongSource).unwrap_or(until))
             || switched_at.is_some_and(|switched_at| flow.is_disrupted(first_due..switched_at))
             || match kind {
                 LateStart => false,
@@ -41,12 +46,28 @@ struct Flow<'a> {
 }
 
 impl Flow<'_> {
+    /// Whether no combination of live paths could carry the frames of `due` before they expired, or
+    /// within the subscriber's `max_lag`.
     fn is_overloaded(&self, due: &Interval) -> bool {
         let Some(publication) = self.publication else { return false };
-        self.oracle.overloads.get_intervals(self.subscriber, publication.publisher).iter().any(|overload| {
-            self.subtract_delivery_timeout(overload.start) <= due.start
-                && due.end <= self.add_recovery_timeout(overload.end)
-        })
+        let max_lag = self.oracle.trace.subscribers[self.subscriber].max_lag;
+        let min_lag = max_lag.unwrap_or(Micros::MAX).min(RETENTION - DELIVERY_TIMEOUT);
+        self.oracle.backlogs.list_overloads((self.subscriber, publication.index), min_lag).iter().any(
+            |overload| {
+                self.subtract_delivery_timeout(overload.start) <= due.start
+                    && due.end <= self.add_recovery_timeout(overload.end)
+            },
+        )
+    }
+
+    /// Whether a backlog that no combination of live paths avoids explains a wait of `times`.
+    fn is_queued(&self, times: Interval) -> bool {
+        let find_lag = |epoch: &Publication| {
+            self.oracle.backlogs.find_longest_lag((self.subscriber, epoch.index), &times)
+        };
+        self.publication
+            .and_then(find_lag)
+            .is_some_and(|lag| times.end <= self.add_recovery_timeout(times.start + lag))
     }
 
     /// Whether one break outlasted the retention of the frames of `due`.

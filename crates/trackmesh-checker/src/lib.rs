@@ -21,7 +21,9 @@ mod violation;
 pub use checker::Checker;
 pub use event::{EndReason, Event};
 pub use histogram::Distribution;
-pub use mesh::{AdminError, Endpoint, LinkInterval, MeshChecker, MonitoredLink, RestartSummary, Sample};
+pub use mesh::{
+    AdminError, Endpoint, InterestMoves, LinkInterval, MeshChecker, MonitoredLink, RestartSummary, Sample,
+};
 pub use report::{
     BackupTimes, BlackScreen, FaultSummary, PartialReport, RelayUsage, Report, SecondSummary,
     ViolationSummary,

@@ -20,8 +20,8 @@ pub(crate) const RECOVERY_ROUND_TRIPS: u64 = 4;
 /// Events of different processes that are closer than this have no certain order, because of
 /// clock offsets between hosts and the replayer's schedule lag.
 pub(crate) const ORDER_TOLERANCE: Micros = 100 * MILLISECOND;
-/// The share of a link's capacity that is available to frames; the rest is for TLS and control.
-pub(crate) const USABLE_CAPACITY: f64 = 0.8;
+/// The share of a link's capacity that is available to frames; the rest is for packet headers and control.
+pub(crate) const USABLE_CAPACITY: f64 = 0.9;
 /// Bytes that a frame may cost beside its payload: a record header and a TLS record of its own.
 pub(crate) const FRAME_OVERHEAD_BYTES: f64 = 32.0;
 /// An open group above this size cannot be joined (D1), so a join may start with a gap.

@@ -10,6 +10,7 @@ use crate::{Action, Event, Fault, Micros, Publication, PublisherFault, Trace};
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum RelayState {
     Running,
+    /// Stopped for all or a part of the time.
     Paused,
     Draining,
     Killed,
@@ -96,7 +97,9 @@ impl TraceBuilder {
                 self.change_state(relay, &[Running, Paused, Draining], Killed)
             }
             Action::Fault(Fault::Drain { relay }) => self.change_state(relay, &[Running], Draining),
-            Action::Fault(Fault::Pause { relay }) => self.change_state(relay, &[Running], Paused),
+            Action::Fault(Fault::Pause { relay } | Fault::Throttle { relay, .. }) => {
+                self.change_state(relay, &[Running], Paused)
+            }
             Action::Fault(Fault::Resume { relay }) => self.change_state(relay, &[Paused], Running),
             Action::Fault(Fault::Restart { relay }) => {
                 if self.change_state(relay, &[Running, Paused], Killed) {

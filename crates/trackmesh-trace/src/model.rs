@@ -131,6 +131,8 @@ pub enum Fault {
     Restart { relay: usize },
     /// SIGSTOP.
     Pause { relay: usize },
+    /// The relay runs for only `run_percent` of the time, until it is resumed.
+    Throttle { relay: usize, run_percent: u8 },
     /// SIGCONT.
     Resume { relay: usize },
     /// The link silently stops carrying data.

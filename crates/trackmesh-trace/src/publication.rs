@@ -20,6 +20,14 @@ pub struct FrameFormat {
     pub keyframe_bytes: usize,
 }
 
+impl FrameFormat {
+    /// Returns the mean payload bits per second.
+    pub fn compute_bit_rate(&self) -> f64 {
+        let group_bytes = self.keyframe_bytes as u64 + (self.group_frames - 1) * self.frame_bytes as u64;
+        8.0 * self.fps * group_bytes as f64 / self.group_frames as f64
+    }
+}
+
 /// One epoch of a track. Frames are numbered from 0 across groups.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Publication {

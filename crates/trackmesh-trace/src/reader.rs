@@ -20,6 +20,8 @@ const MAX_LINE_BYTES: u64 = 80 << 20;
 const FRAME_BYTES_RANGE: RangeInclusive<u32> = PAYLOAD_HEADER_BYTES as u32..=16 << 20;
 /// From one frame in about a day to one in 10 µs.
 const FPS_RANGE: RangeInclusive<f64> = 0.00001..=100_000.0;
+pub(crate) const MBIT_S_RANGE: RangeInclusive<f64> = 0.001..=1e9;
+pub(crate) const RUN_PERCENT_RANGE: RangeInclusive<u32> = 1..=99;
 
 /// Takes a required field out of a record.
 macro_rules! require {
@@ -150,7 +152,7 @@ impl Reader {
             kind: record.kind.unwrap_or_default(),
             cost: parse_integer("cost", record.cost.unwrap_or(10.into()), 1..=u32::MAX)?,
             rtt: record.rtt_ms.map_or(Ok(0), |rtt_ms| parse_time("rtt_ms", rtt_ms, 0))?,
-            mbit_s: record.mbit_s.map(|mbit_s| parse_float("mbit_s", mbit_s, 0.001..=1e9)).transpose()?,
+            mbit_s: record.mbit_s.map(|mbit_s| parse_float("mbit_s", mbit_s, MBIT_S_RANGE)).transpose()?,
             is_monitored: record.monitor.unwrap_or(false),
         };
         let links = &mut self.builder.trace.links;
@@ -277,6 +279,11 @@ impl Reader {
             RecordType::Drain => Action::Fault(Fault::Drain { relay }),
             RecordType::Restart => Action::Fault(Fault::Restart { relay }),
             RecordType::Pause => Action::Fault(Fault::Pause { relay }),
+            RecordType::Throttle => {
+                let run_percent =
+                    parse_integer("run_percent", require!(record.run_percent), RUN_PERCENT_RANGE)? as u8;
+                Action::Fault(Fault::Throttle { relay, run_percent })
+            }
             RecordType::Resume => Action::Fault(Fault::Resume { relay }),
             RecordType::RotateCertificate => Action::RotateCertificate { relay },
             _ => {

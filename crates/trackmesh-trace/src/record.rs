@@ -21,6 +21,7 @@ pub(crate) enum RecordType {
     Drain,
     Restart,
     Pause,
+    Throttle,
     Resume,
     Cut,
     Heal,
@@ -76,4 +77,5 @@ define_record! {
     remove: Vec<String>,
     add: Vec<String>,
     until_ms: Number,
+    run_percent: Number,
 }

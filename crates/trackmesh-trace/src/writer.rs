@@ -101,6 +101,10 @@ impl Trace {
             Fault::Drain { relay } => self.encode_relay(RecordType::Drain, relay),
             Fault::Restart { relay } => self.encode_relay(RecordType::Restart, relay),
             Fault::Pause { relay } => self.encode_relay(RecordType::Pause, relay),
+            Fault::Throttle { relay, run_percent } => Record {
+                run_percent: Some(run_percent.into()),
+                ..self.encode_relay(RecordType::Throttle, relay)
+            },
             Fault::Resume { relay } => self.encode_relay(RecordType::Resume, relay),
             Fault::Cut { link } => self.encode_link_ends(RecordType::Cut, &self.links[link]),
             Fault::Heal { link } => self.encode_link_ends(RecordType::Heal, &self.links[link]),

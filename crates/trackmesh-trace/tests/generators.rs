@@ -31,6 +31,21 @@ fn writes_valid_trace_at_any_size() {
     });
     variants.push(Options { hubs: 64, ..Options::new(Scenario::MatchNight) });
     variants.push(Options { silent: true, ..Options::new(Scenario::Diamond) });
+    variants.push(Options {
+        video: true,
+        fps_scale: 0.05,
+        recorders: Some(3),
+        hub_crashes: Some(100),
+        peer_rings: true,
+        ..Options::new(Scenario::MatchNight)
+    });
+    variants.push(Options {
+        slow_hub: Some(10),
+        backup_hub_cost: Some(20),
+        first_hub_mbit_s: Some(1.5),
+        max_lag: Some(Duration::from_millis(500)),
+        ..Options::new(Scenario::MatchNight)
+    });
     for variant in variants {
         for (relay_count, track_count) in
             [(1, 1), (2, 7), (3, 300), (4, 2), (5, 61), (13, 3), (21, 500), (83, 1)]
@@ -59,6 +74,15 @@ fn names_option_that_is_out_of_range() {
         (Options { origins: Some(41), ..defaults.clone() }, "`--origins` is 41, expected 1 to 40"),
         (Options { fps_scale: f64::NAN, ..defaults.clone() }, "`--fps-scale` is NaN"),
         (Options { silent: true, ..defaults.clone() }, "`--silent` is set, expected scenario diamond"),
+        (Options { slow_hub: Some(100), ..defaults.clone() }, "`--slow-hub` is 100, expected 1 to 99"),
+        (
+            Options { slow_hub: Some(10), hub_crashes: Some(1), ..defaults.clone() },
+            "`--slow-hub` is set, expected no --hub-crashes",
+        ),
+        (
+            Options { video: true, video_mbit_s: Some(1.0), ..defaults.clone() },
+            "`--video-mbit-s` is 1.0, expected at least 25",
+        ),
     ];
     for (options, expected) in cases {
         let message = generate_trace(&options).unwrap_err().to_string();

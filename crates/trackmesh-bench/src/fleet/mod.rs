@@ -1,6 +1,7 @@
 //! The relay processes and link proxies of one shard, and the faults imposed on them.
 
 mod files;
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::process::Stdio;
@@ -10,6 +11,7 @@ use anyhow::{Result, bail};
 use files::RelayFiles;
 use nix::sys::signal::Signal;
 use nix::sys::wait::WaitStatus;
+use throttle::Throttle;
 use trackmesh_trace::Fault;
 
 use crate::process::{ChildProcess, create_bound_command};
@@ -33,6 +35,8 @@ pub(crate) struct ProcessUsage {
 }
 
 struct RelayProcess {
+    /// Precedes `child`, so that it is dropped before the process is reaped.
+    throttle: Option<Throttle>,
     child: ChildProcess,
     state: ProcessState,
     /// A new process starts as soon as this one has exited and released its addresses.
@@ -80,6 +84,12 @@ impl<'a> Fleet<'a> {
             Fault::Kill { relay } => self.change_state(relay, ProcessState::Killed)?,
             Fault::Drain { relay } => self.change_state(relay, ProcessState::Draining)?,
             Fault::Pause { relay } => self.change_state(relay, ProcessState::Paused)?,
+            Fault::Throttle { relay, run_percent } => {
+                self.change_state(relay, ProcessState::Paused)?;
+                if let Some(process) = self.processes.get_mut(&relay) {
+                    process.throttle = Some(Throttle::start(process.child.pid(), run_percent)?);
+                }
+            }
             Fault::Resume { relay } => self.change_state(relay, ProcessState::Running)?,
             Fault::Restart { relay } => {
                 self.change_state(relay, ProcessState::Killed)?;
@@ -147,8 +157,10 @@ impl<'a> Fleet<'a> {
         command.args(["relay", "--config"]).arg(self.files.get_config_path(relay));
         let child = ChildProcess::spawn(command.stdout(Stdio::null()).stderr(self.files.open_log(relay)?))?;
         let state = ProcessState::Running;
-        self.processes
-            .insert(relay, RelayProcess { child, state, is_restart_pending: false, peak_rss_bytes: 0 });
+        self.processes.insert(
+            relay,
+            RelayProcess { throttle: None, child, state, is_restart_pending: false, peak_rss_bytes: 0 },
+        );
         Ok(())
     }
 
@@ -159,7 +171,7 @@ impl<'a> Fleet<'a> {
             return Ok(());
         }
         process.peak_rss_bytes = process.read_usage(relay)?.peak_rss_bytes;
-        process.state = state;
+        (process.state, process.throttle) = (state, None);
         process.child.send_signal(match state {
             ProcessState::Running => Signal::SIGCONT,
             ProcessState::Paused => Signal::SIGSTOP,

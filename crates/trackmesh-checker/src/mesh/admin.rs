@@ -88,6 +88,10 @@ define_counters!(
 
 fn parse_counter(text: &str, key: &str) -> Result<u64, AdminError> {
     let name = format!("trackmesh_{key}_total");
-    let value = text.lines().find_map(|line| line.strip_prefix(&name)?.strip_prefix(' ')?.parse().ok());
-    value.ok_or(AdminError::MissingCounter { name })
+    find_metric(text, &name).ok_or(AdminError::MissingCounter { name })
+}
+
+/// Returns the value of the metric `name` that has no labels.
+pub(super) fn find_metric(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
 }

@@ -23,20 +23,24 @@ pub(crate) struct Duplicates {
 pub(super) struct CounterSample {
     at: Micros,
     pub counters: Counters,
-    /// `upstream_changes` one sample earlier, because a change precedes the duplicates that it causes.
-    previous_change_count: u64,
+    /// The time of the last sample that showed a change of path, which precedes the duplicates that it causes.
+    changed_at: Option<Micros>,
 }
 
 impl CounterSample {
-    /// Replaces the sample. Returns the new duplicates, unless a change of upstream explains them.
-    pub fn update_counters(&mut self, relay: usize, at: Micros, counters: Counters) -> Option<Duplicates> {
-        let previous = std::mem::replace(
-            self,
-            Self { at, counters, previous_change_count: self.counters.upstream_changes },
-        );
+    /// Replaces the sample. Returns the new duplicates, unless a change of path explains them.
+    pub fn update_counters(
+        &mut self,
+        relay: usize,
+        at: Micros,
+        counters: Counters,
+        has_path_change: bool,
+    ) -> Option<Duplicates> {
+        let changed_at = has_path_change.then_some(at).or(self.changed_at);
+        let previous = std::mem::replace(self, Self { at, counters, changed_at });
         let byte_count =
             counters.duplicate_bytes_received.saturating_sub(previous.counters.duplicate_bytes_received);
-        (byte_count > 0 && counters.upstream_changes == previous.previous_change_count)
+        (byte_count > 0 && changed_at.is_none_or(|changed_at| changed_at + RECOVERY_TIMEOUT <= previous.at))
             .then_some(Duplicates { relay, since: previous.at, until: at, byte_count })
     }
 }

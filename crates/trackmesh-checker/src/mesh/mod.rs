@@ -5,6 +5,7 @@ mod agreement;
 mod duplicates;
 mod interest;
 mod monitor;
+mod moves;
 mod sampling;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,8 +26,11 @@ pub(crate) use self::duplicates::{Duplicates, check_duplicates};
 use self::interest::{FinalDemand, Finding};
 use self::monitor::LinkSample;
 pub use self::monitor::{LinkInterval, MonitoredLink};
+pub use self::moves::InterestMoves;
+pub(crate) use self::moves::MoveSeries;
+use self::moves::{MoveSample, find_round_length};
 pub use self::sampling::{Endpoint, Sample};
-use self::sampling::{RESTART_WINDOW, list_sampled_restarts};
+use self::sampling::{RESTART_WINDOW, has_restart_during, list_sampled_restarts};
 use crate::checker::Oracle;
 use crate::violation::Violations;
 use crate::{Checker, PartialReport, RelayUsage, ViolationKind};
@@ -37,6 +41,7 @@ const MAX_STATES: usize = 6;
 #[derive(Default)]
 struct RelayState {
     sample: CounterSample,
+    move_sample: MoveSample,
     usage: RelayUsage,
     /// What was wrong in the last sample at rest.
     last_findings: BTreeSet<Finding>,
@@ -49,6 +54,7 @@ pub struct MeshChecker {
     oracle: Arc<Oracle>,
     relay_indices: FxHashMap<String, usize>,
     sampled_restarts: Vec<(Micros, usize)>,
+    round_length: Option<Micros>,
     /// Fixed once the trace has ended.
     final_demand: Option<FinalDemand>,
     relays: BTreeMap<usize, RelayState>,
@@ -67,6 +73,7 @@ impl MeshChecker {
             oracle: checker.0.clone(),
             relay_indices: trace.relays.iter().map(|relay| relay.id.clone()).zip(0..).collect(),
             sampled_restarts: list_sampled_restarts(&checker.0),
+            round_length: find_round_length(trace),
             final_demand: None,
             relays: BTreeMap::new(),
             outbound_samples: FxHashMap::default(),
@@ -112,9 +119,18 @@ impl MeshChecker {
     /// Records the body of `GET /metrics`.
     pub fn record_metrics(&mut self, relay: usize, at: Micros, text: &str) -> Result<(), AdminError> {
         let counters = Counters::parse(text)?;
-        self.report
-            .duplicates
-            .extend(self.relays.entry(relay).or_default().sample.update_counters(relay, at, counters));
+        let state = self.relays.entry(relay).or_default();
+        let round_start = self.round_length.map(|length| at - at % length);
+        let moves = state.move_sample.update_totals(round_start.unwrap_or(at), &counters, text);
+        self.report.duplicates.extend(state.sample.update_counters(
+            relay,
+            at,
+            counters,
+            moves.has_path_change(),
+        ));
+        if round_start.is_some() {
+            self.report.moves.add_moves(moves);
+        }
         Ok(())
     }
 
@@ -122,6 +138,7 @@ impl MeshChecker {
     pub fn record_process_exit(&mut self, relay: usize, cpu_s: f64, peak_rss_bytes: u64) {
         let state = self.relays.entry(relay).or_default();
         self.report.counters.merge(std::mem::take(&mut state.sample).counters);
+        state.move_sample = MoveSample::default();
         state.usage.cpu_s += cpu_s;
         state.usage.rss_max_bytes = state.usage.rss_max_bytes.max(peak_rss_bytes);
     }
@@ -196,6 +213,7 @@ impl MeshChecker {
         let is_recent = |(restarted_at, restarted_relay): &&(Micros, usize)| {
             // An older session belongs to the previous process, which a lagging replayer kills late.
             [relay, peer].contains(restarted_relay)
+                && !has_restart_during(&self.oracle, *restarted_relay, restarted_at + 1..at)
                 && restarted_at + session.uptime_ms * MILLISECOND <= at
                 && (*restarted_at..restarted_at + RESTART_WINDOW).contains(&at)
         };

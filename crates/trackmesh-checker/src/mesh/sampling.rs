@@ -5,8 +5,10 @@ use std::cmp::Reverse;
 
 use trackmesh_trace::{Fault, MILLISECOND, Micros, SECOND};
 
+use super::moves::find_round_length;
 use crate::Checker;
 use crate::checker::Oracle;
+use crate::oracle::Interval;
 
 /// How long, and how often, the sessions around a restarted relay are sampled.
 pub(super) const RESTART_WINDOW: Micros = 4 * SECOND;
@@ -71,8 +73,13 @@ impl Checker {
         // Duplicates before the first fault and after the last recovery violate P6. The requests are
         // spread over one second.
         let fault_free_time = outages.faults.first().and_then(|(at, _)| at.checked_sub(3 * SECOND / 2));
-        for start in fault_free_time.into_iter().chain(recovery_time) {
-            let get_time = |relay| start + relay as u64 * SECOND / trace.relays.len() as u64;
+        let fault_rounds = fault_free_time.into_iter().chain(recovery_time).map(|start| (start, SECOND));
+        // The last tenth of a round is free, so that a late response still counts in its own round.
+        let move_rounds = find_round_length(trace).into_iter().flat_map(|length| {
+            (0..trace.end).step_by(length as usize).map(move |start| (start, length * 9 / 10))
+        });
+        for (start, span) in fault_rounds.chain(move_rounds) {
+            let get_time = |relay| start + relay as u64 * span / trace.relays.len() as u64;
             samples.extend((0..trace.relays.len()).map(|relay| Sample {
                 at: get_time(relay),
                 relay,
@@ -80,7 +87,11 @@ impl Checker {
             }));
         }
         for (at, fault) in &outages.faults {
-            if let Fault::Kill { relay } | Fault::Drain { relay } | Fault::Pause { relay } = *fault {
+            if let Fault::Kill { relay }
+            | Fault::Drain { relay }
+            | Fault::Pause { relay }
+            | Fault::Throttle { relay, .. } = *fault
+            {
                 samples.push(Sample {
                     at: at.saturating_sub(EXIT_SAMPLE_LEAD),
                     relay,
@@ -92,6 +103,14 @@ impl Checker {
         samples.dedup();
         samples
     }
+}
+
+pub(super) fn has_restart_during(oracle: &Oracle, relay: usize, times: Interval) -> bool {
+    oracle
+        .read_outages()
+        .faults
+        .iter()
+        .any(|(at, fault)| times.contains(at) && *fault == Fault::Restart { relay })
 }
 
 /// Returns the time and the relay of the restarts with the most neighbours.

@@ -8,7 +8,7 @@ mod path_faults;
 mod sources;
 mod topology;
 
-pub(crate) use capacity::Overloads;
+pub(crate) use capacity::Backlogs;
 pub(crate) use catalog::{Catalog, TrackRanges};
 pub(crate) use edits::EditIndex;
 pub(crate) use outages::{Outages, Target, get_fault_end};

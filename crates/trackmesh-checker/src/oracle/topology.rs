@@ -20,9 +20,10 @@ pub(super) enum Change {
 impl Change {
     pub fn from_fault(fault: &Fault) -> Option<Self> {
         match *fault {
-            Fault::Kill { relay } | Fault::Drain { relay } | Fault::Pause { relay } => {
-                Some(Self::Failure(Element::Relay(relay)))
-            }
+            Fault::Kill { relay }
+            | Fault::Drain { relay }
+            | Fault::Pause { relay }
+            | Fault::Throttle { relay, .. } => Some(Self::Failure(Element::Relay(relay))),
             Fault::Restart { relay } | Fault::Resume { relay } => Some(Self::Recovery(Element::Relay(relay))),
             Fault::Cut { link } => Some(Self::Failure(Element::Link(link))),
             Fault::Heal { link } => Some(Self::Recovery(Element::Link(link))),
@@ -62,7 +63,10 @@ impl FaultState {
         (due_faults, *faults) = faults.split_at(faults.partition_point(|(at, _)| *at <= now));
         for (_, fault) in due_faults {
             match *fault {
-                Fault::Kill { relay } | Fault::Drain { relay } | Fault::Pause { relay } => {
+                Fault::Kill { relay }
+                | Fault::Drain { relay }
+                | Fault::Pause { relay }
+                | Fault::Throttle { relay, .. } => {
                     (self.is_stopped[relay], self.was_stopped[relay]) = (true, true);
                 }
                 Fault::Restart { relay } | Fault::Resume { relay } => self.is_stopped[relay] = false,

@@ -13,7 +13,7 @@ pub use self::partial::{PartialReport, SecondSummary};
 use crate::checker::Oracle;
 use crate::mesh::check_duplicates;
 use crate::tolerance::{ORDER_TOLERANCE, RECOVERY_TIMEOUT};
-use crate::{Checker, Distribution, MonitoredLink, Promise, RestartSummary, ViolationKind};
+use crate::{Checker, Distribution, InterestMoves, MonitoredLink, Promise, RestartSummary, ViolationKind};
 
 /// A second with fewer black-screen samples has no meaningful p99.
 const MIN_SAMPLES_PER_SECOND: u64 = 100;
@@ -46,6 +46,7 @@ pub struct Report {
     pub header_bytes_per_frame: f64,
     pub control_bytes: u64,
     pub upstream_change_count: u64,
+    pub interest_moves: Vec<InterestMoves>,
     pub relay_cpu_s: f64,
     pub relay_rss_max_bytes: u64,
     /// The relay that used the most CPU time.
@@ -161,6 +162,7 @@ impl Checker {
             header_bytes_per_frame: counters.header_bytes_sent as f64 / counters.frames_sent.max(1) as f64,
             control_bytes: counters.control_bytes_sent,
             upstream_change_count: counters.upstream_changes,
+            interest_moves: partial.moves.list_rounds(),
             relay_cpu_s: usages.iter().fold(0.0, |sum, usage| sum + usage.cpu_s),
             relay_rss_max_bytes: usages.iter().map(|usage| usage.rss_max_bytes).max().unwrap_or(0),
             busiest_relay: usages

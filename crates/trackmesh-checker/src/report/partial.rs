@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Micros, SECOND, to_milliseconds};
 
 use crate::histogram::Histogram;
-use crate::mesh::{Counters, Duplicates, LinkStates};
+use crate::mesh::{Counters, Duplicates, LinkStates, MoveSeries};
 use crate::violation::Violations;
 use crate::{Distribution, MonitoredLink, RelayUsage};
 
@@ -52,6 +52,7 @@ pub struct PartialReport {
     pub(crate) seconds: BTreeMap<u64, SecondTotals>,
     pub(crate) checked_subscribers: Vec<usize>,
     pub(crate) counters: Counters,
+    pub(crate) moves: MoveSeries,
     pub(crate) relay_usages: Vec<RelayUsage>,
     pub(crate) duplicates: Vec<Duplicates>,
     /// Pairs of tied sources of which a subscriber preferred the first.
@@ -89,6 +90,7 @@ impl PartialReport {
         }
         self.checked_subscribers.extend(other.checked_subscribers);
         self.counters.merge(other.counters);
+        self.moves.merge(other.moves);
         self.relay_usages.extend(other.relay_usages);
         self.duplicates.extend(other.duplicates);
         self.source_preferences.extend(other.source_preferences);

@@ -140,18 +140,6 @@ fn requires_notice_when_only_relay_of_client_dies() {
 }
 
 #[test]
-fn accepts_gap_only_if_cheapest_path_lacks_capacity() {
-    // The track needs 0.04 Mbit/s, and link 2 is not on the cheapest path.
-    for (link_index, mbit_s, expected) in
-        [(0, 0.02, &[][..]), (0, 0.2, &[NeedlessGap]), (2, 0.02, &[NeedlessGap])]
-    {
-        let edit = json!({"at_ms": 0, "type": "interest", "subscriber": "viewer", "prefixes": ["/m/1"]});
-        let setup = create_checker_with_link(link_index, json!({"mbit_s": mbit_s}), &[edit]);
-        lose_groups(History::with_five_groups(setup), 15).assert_kinds(expected);
-    }
-}
-
-#[test]
 fn applies_fault_that_is_added_while_running() {
     let history = start_history();
     history.checker.add_fault(5 * SECOND, Fault::Kill { relay: 0 });
@@ -173,11 +161,4 @@ fn applies_fault_that_is_known_only_at_merge() {
 fn expects_no_results_from_host_without_power() {
     let power_loss = json!({"at_ms": 5_000, "type": "power_loss", "relays": RELAYS, "until_ms": 7_000});
     assert!(!create_checker(&[power_loss]).1.build_report(PartialReport::default()).has_violations());
-}
-
-#[test]
-fn accepts_gap_before_join_of_track_that_lags_by_overload() {
-    let edit = json!({"at_ms": 15_000, "type": "interest", "subscriber": "viewer", "prefixes": ["/m/1"]});
-    let history = History::new(create_checker_with_link(0, json!({"mbit_s": 0.02}), &[edit]));
-    lose_groups(history.wait_until(15_000).edit_interest(&["/m/1"]).start_track(0, 5), 15).assert_kinds(&[]);
 }

@@ -1,5 +1,6 @@
 //! Correct histories pass, and each way of breaking a promise is reported as that promise.
 
+mod capacity;
 mod delivery;
 mod edits;
 mod epochs;

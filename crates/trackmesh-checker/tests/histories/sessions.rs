@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use trackmesh_checker::ViolationKind::*;
-use trackmesh_checker::{Checker, Endpoint, MeshChecker, PartialReport, Promise, Report};
+use trackmesh_checker::{Checker, Endpoint, InterestMoves, MeshChecker, PartialReport, Promise, Report};
 use trackmesh_trace::{MILLISECOND, SECOND};
 
 use crate::support::*;
@@ -180,6 +180,39 @@ fn accepts_duplicate_bytes_only_near_fault_on_path_from_publisher() {
         }
         assert_kinds(&checker.build_report(mesh.finish()), expected);
     }
+}
+
+#[test]
+fn sums_interest_moves_of_all_hosts_for_each_round() {
+    let (_, checker) = create_checker_with_link(0, json!({"mbit_s": 1}), &[]);
+    let mut partial = PartialReport::default();
+    for relay in [1, 3] {
+        let mut mesh = MeshChecker::new(&checker);
+        for sample in checker.list_samples().into_iter().filter(|sample| sample.relay == relay) {
+            let [move_count, duplicate_bytes, return_count] =
+                [5, 8, 30].map(|second| u64::from(sample.at >= second * SECOND));
+            let text = format!(
+                "{}trackmesh_load_moves_total {move_count}\ntrackmesh_load_returns_total {return_count}\n\
+                 trackmesh_detours {}\n",
+                create_metrics(duplicate_bytes, 0),
+                move_count - return_count
+            );
+            for at in [sample.at, sample.at + 1] {
+                mesh.record_metrics(relay, at, &text).unwrap();
+            }
+        }
+        partial.merge(serde_json::from_str(&json!(mesh.finish()).to_string()).unwrap());
+    }
+    let report = checker.build_report(partial);
+    let expected = (0..40).map(|second| InterestMoves {
+        at_ms: second * 1_000,
+        load_moves: if second == 5 { 2 } else { 0 },
+        load_returns: if second == 30 { 2 } else { 0 },
+        detours: if (5..30).contains(&second) { 2 } else { 0 },
+        ..InterestMoves::default()
+    });
+    assert_eq!(report.interest_moves, Vec::from_iter(expected));
+    assert_kinds(&report, &[]);
 }
 
 #[test]

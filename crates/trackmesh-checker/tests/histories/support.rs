@@ -26,9 +26,17 @@ pub fn create_checker_with_link(
     link_fields: Value,
     events: &[Value],
 ) -> (Arc<Trace>, Checker) {
+    let select_fields = |index| if index == link_index { link_fields.clone() } else { json!({}) };
+    create_checker_with_links(std::array::from_fn(select_fields), events)
+}
+
+/// Adds to each of `LINKS` its entry of `link_fields`.
+pub fn create_checker_with_links(link_fields: [Value; 4], events: &[Value]) -> (Arc<Trace>, Checker) {
     let mut records =
         LINKS.map(|(from, to, cost)| json!({"type": "link", "from": from, "to": to, "cost": cost})).to_vec();
-    records[link_index].as_object_mut().unwrap().extend(link_fields.as_object().unwrap().clone());
+    for (link, fields) in records.iter_mut().zip(link_fields) {
+        link.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    }
     records.extend(RELAYS.map(|id| json!({"type": "relay", "id": id})));
     records.push(json!({"type": "subscriber", "id": "viewer", "relays": ["edge"]}));
     records.extend(["main", "backup"].map(|id| json!({"type": "publisher", "id": id, "relays": ["origin"]})));

@@ -1,6 +1,6 @@
 //! The tiered mesh of every scenario: peered cores, and clusters of hubs with multi-homed edges.
 
-use super::options::Sizes;
+use super::options::{Options, Sizes};
 use crate::{Link, LinkKind, MILLISECOND, Relay, Trace};
 
 /// Each region's name, share of the relays, latitude and longitude.
@@ -47,7 +47,7 @@ pub(super) fn list_with_partner(tier: &[usize], index: usize) -> Vec<usize> {
 }
 
 /// Adds the relays and their links to `trace`. The first region is the largest.
-pub(super) fn build_mesh(trace: &mut Trace, sizes: Sizes, has_delay: bool) -> Vec<Region> {
+pub(super) fn build_mesh(trace: &mut Trace, sizes: Sizes, options: &Options) -> Vec<Region> {
     let Sizes { relay_count, region_count, hub_count, .. } = sizes;
     let region_count = region_count.min(relay_count / MIN_REGION_SIZE).max(1);
     let weights = REGIONS[..region_count].iter().map(|(_, weight, _, _)| weight);
@@ -68,12 +68,38 @@ pub(super) fn build_mesh(trace: &mut Trace, sizes: Sizes, has_delay: bool) -> Ve
             for (&core, &other_core) in region.cores.iter().cycle().zip(&other_region.cores) {
                 let link = add_link(trace, core, other_core, LinkKind::Peer);
                 link.cost = rtt_ms;
-                link.rtt = if has_delay { u64::from(rtt_ms) * MILLISECOND } else { 0 };
+                link.rtt = if options.link_delay { u64::from(rtt_ms) * MILLISECOND } else { 0 };
             }
         }
         regions.push(region);
     }
+    // The edges of a region without hubs are already peers.
+    for region in regions.iter().filter(|region| options.peer_rings && !region.hubs.is_empty()) {
+        add_ring(trace, &region.edges);
+    }
+    configure_links(trace, options);
     regions
+}
+
+fn add_ring(trace: &mut Trace, relays: &[usize]) {
+    let closing_pair = (relays.len() > 2).then(|| [relays[relays.len() - 1], relays[0]]);
+    for [to, from] in relays.array_windows().copied().chain(closing_pair) {
+        add_link(trace, from, to, LinkKind::Peer);
+    }
+}
+
+/// Applies the options for capacity and cost.
+fn configure_links(trace: &mut Trace, options: &Options) {
+    trace.links.iter_mut().for_each(|link| link.mbit_s = options.link_mbit_s);
+    for links in trace.links.chunk_by_mut(|link, next| (link.from, link.kind) == (next.from, next.kind)) {
+        if let [first_link, backup_links @ ..] = links
+            && first_link.kind == LinkKind::Upstream
+            && trace.relays[first_link.from].transit_cost == EDGE_TRANSIT_COST
+        {
+            first_link.mbit_s = options.first_hub_mbit_s.or(options.link_mbit_s);
+            backup_links.iter_mut().for_each(|link| link.cost = options.backup_hub_cost.unwrap_or(link.cost));
+        }
+    }
 }
 
 fn build_region(trace: &mut Trace, name: &str, size: usize, hub_count: usize, core_count: usize) -> Region {

@@ -6,6 +6,7 @@ mod mesh;
 mod options;
 mod plan;
 mod stress;
+mod video;
 mod viewers;
 
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use self::options::Sizes;
 pub use self::options::{BackupLocation, Options, Scenario};
 use self::plan::Plan;
 use self::stress::{TrackSet, add_edit_storm, add_snapshot_flood, align_to_storm_edit};
-use self::viewers::{SURGE_DURATION_MS, Surge, add_viewers, watch_matches};
+use self::viewers::{SURGE_DURATION_MS, Surge, add_recorders, add_viewers, watch_matches};
 use crate::{Action, Fault, InvalidEdit, RecordError, Trace};
 
 /// The routes on one link at full scale.
@@ -28,10 +29,10 @@ const RESTART_WAVE_MS: u64 = 10_000;
 pub fn generate_trace(options: &Options) -> Result<Trace, RecordError> {
     let mut plan = Plan::new(options, Sizes::new(options)?);
     match options.scenario {
-        Scenario::MatchNight => plan_match_night(&mut plan, options),
+        Scenario::MatchNight => plan_match_night(&mut plan, options)?,
         Scenario::EditStorm => plan_edit_storm(&mut plan),
         Scenario::SnapshotFlood => plan_snapshot_flood(&mut plan),
-        Scenario::RestartCascade => plan_restart_cascade(&mut plan, options),
+        Scenario::RestartCascade => plan_restart_cascade(&mut plan, options)?,
         Scenario::Diamond => plan_diamond(&mut plan, options),
         Scenario::BackupEncoder => plan_backup_encoder(&mut plan, options),
     }
@@ -39,7 +40,7 @@ pub fn generate_trace(options: &Options) -> Result<Trace, RecordError> {
     Ok(plan.finish())
 }
 
-fn plan_match_night(plan: &mut Plan, options: &Options) {
+fn plan_match_night(plan: &mut Plan, options: &Options) -> Result<(), RecordError> {
     let (mut track_count, last_region) = (plan.sizes.track_count, plan.regions.len() - 1);
     if options.scale_failures {
         let stress_track_count = (track_count / 4).min(LINK_ROUTE_COUNT);
@@ -48,20 +49,28 @@ fn plan_match_night(plan: &mut Plan, options: &Options) {
         add_snapshot_flood(plan, flood_pair, stress_track_count);
         track_count -= 2 * stress_track_count;
     }
-    let matches = publish_matches(plan, track_count, options.publish_rate);
+    let matches = publish_matches(plan, track_count, options)?;
     let surges = [(25, last_region.min(1)), (40, 0), (60, 0)]
         .map(|(percent, region)| Surge { at_ms: plan.get_time(percent), region });
-    watch_matches(plan, &matches, &surges, &[]);
+    watch_matches(plan, options, &matches, &surges, &[]);
+    add_recorders(plan, &matches, options.recorders.unwrap_or(0));
+    let hub = plan.regions[0].hubs.first().copied();
     if options.rolling_restart {
         add_rolling_restart(plan);
+    } else if let Some(crash_count) = options.hub_crashes {
+        for crash_index in 0..crash_count {
+            let period_ms = plan.sizes.duration_ms / 3 / crash_count;
+            let kill_ms = surges[1].at_ms + SURGE_DURATION_MS / 2 + crash_index * period_ms;
+            plan.kill_relay(kill_ms, hub, Some(period_ms / 3));
+        }
+    } else if let Some((relay, run_percent)) = hub.zip(options.slow_hub) {
+        plan.add_action(surges[1].at_ms, Action::Fault(Fault::Throttle { relay, run_percent }));
+        plan.add_action(plan.get_time(90), Action::Fault(Fault::Resume { relay }));
     } else {
         let kill_ms = align_to_storm_edit(plan, surges[2].at_ms + SURGE_DURATION_MS / 2);
-        plan.kill_relay(
-            kill_ms,
-            plan.regions[0].hubs.first().copied(),
-            options.scale_failures.then(|| plan.get_time(10)),
-        );
+        plan.kill_relay(kill_ms, hub, options.scale_failures.then(|| plan.get_time(10)));
     }
+    Ok(())
 }
 
 fn plan_edit_storm(plan: &mut Plan) {
@@ -78,8 +87,8 @@ fn plan_snapshot_flood(plan: &mut Plan) {
 }
 
 /// Restarts the first hub after a second of downtime, and later its partner at once.
-fn plan_restart_cascade(plan: &mut Plan, options: &Options) {
-    let matches = publish_matches(plan, plan.sizes.track_count, options.publish_rate);
+fn plan_restart_cascade(plan: &mut Plan, options: &Options) -> Result<(), RecordError> {
+    let matches = publish_matches(plan, plan.sizes.track_count, options)?;
     let mut quiet_windows = Vec::new();
     for (hub_index, percent, downtime_ms) in [(0, 25, plan.get_time(4).min(1_000)), (1, 65, 0)] {
         let kill_ms = plan.get_time(percent);
@@ -87,7 +96,8 @@ fn plan_restart_cascade(plan: &mut Plan, options: &Options) {
         // Agreement after the restart can be observed only while no edit is in flight.
         quiet_windows.push(kill_ms + downtime_ms..kill_ms + downtime_ms + plan.get_time(15).min(4_000));
     }
-    watch_matches(plan, &matches, &[], &quiet_windows);
+    watch_matches(plan, options, &matches, &[], &quiet_windows);
+    Ok(())
 }
 
 fn plan_diamond(plan: &mut Plan, options: &Options) {

@@ -1,5 +1,7 @@
 //! Generator parameters, which are also the arguments of `trackmesh bench generate`.
 
+use std::fmt::Debug;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
@@ -7,9 +9,11 @@ use clap::{Args, ValueEnum};
 use super::mesh::{MIN_TIER_SIZE, REGIONS};
 use crate::RecordError;
 use crate::error::check_range;
+use crate::reader::{MBIT_S_RANGE, RUN_PERCENT_RANGE};
 
 const DEFAULT_SEED: u64 = 1;
 const DEFAULT_PUBLISH_RATE: u64 = 1_000_000;
+const DEFAULT_VIDEO_MBIT_S: f64 = 1_000.0;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
 pub enum Scenario {
@@ -42,7 +46,7 @@ pub struct Options {
     /// Number of relays [default: 40 for match-night, 401 for restart-cascade, 6 for backup-encoder, otherwise 4]
     #[arg(long, value_name = "N")]
     pub relays: Option<usize>,
-    /// Number of track paths [default: 10020 for edit-storm and snapshot-flood, 100 for diamond and backup-encoder, otherwise 6000]
+    /// Number of track paths [default: 10020 for edit-storm and snapshot-flood, 100 for diamond and backup-encoder, 500 with --video, otherwise 6000]
     #[arg(long, value_name = "N")]
     pub tracks: Option<usize>,
     /// Seed of all random choices
@@ -72,6 +76,36 @@ pub struct Options {
     /// Give the links between regions round trips of 20 to 250 ms
     #[arg(long)]
     pub link_delay: bool,
+    /// Cost of an edge's links to every hub but its first, 1 to 500. The link to the first costs 10
+    #[arg(long, value_name = "COST")]
+    pub backup_hub_cost: Option<u32>,
+    /// Link the edges of each region in a ring
+    #[arg(long)]
+    pub peer_rings: bool,
+    /// Capacity of every link [default: unlimited]
+    #[arg(long, value_name = "MBIT_S")]
+    pub link_mbit_s: Option<f64>,
+    /// Capacity of each edge's link to its first hub [default: that of --link-mbit-s]
+    #[arg(long, value_name = "MBIT_S")]
+    pub first_hub_mbit_s: Option<f64>,
+    /// The lag at which every subscriber asks to skip to the newest group
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub max_lag: Option<Duration>,
+    /// match-night: cameras have a ladder of 0.5 to 6 Mbit/s, and a viewer takes one rendition and the audio
+    #[arg(long)]
+    pub video: bool,
+    /// With --video: limit of the published bit rate. The least popular cameras have small frames to meet it [default: 1000]
+    #[arg(long, value_name = "MBIT_S")]
+    pub video_mbit_s: Option<f64>,
+    /// match-night: further subscribers in the largest region, which each take up to 10,000 tracks
+    #[arg(long, value_name = "N")]
+    pub recorders: Option<usize>,
+    /// match-night: the hub is killed and restarted this many times in a third of the duration
+    #[arg(long, value_name = "N")]
+    pub hub_crashes: Option<u64>,
+    /// match-night: instead of being killed, the hub runs for only this share of the time
+    #[arg(long, value_name = "PERCENT")]
+    pub slow_hub: Option<u8>,
     /// match-night: instead of killing a hub, rotate every certificate and restart every relay
     #[arg(long)]
     pub rolling_restart: bool,
@@ -105,6 +139,16 @@ impl Options {
             fps_scale: 1.0,
             publish_rate: DEFAULT_PUBLISH_RATE,
             link_delay: false,
+            backup_hub_cost: None,
+            peer_rings: false,
+            link_mbit_s: None,
+            first_hub_mbit_s: None,
+            max_lag: None,
+            video: false,
+            video_mbit_s: None,
+            recorders: None,
+            hub_crashes: None,
+            slow_hub: None,
             rolling_restart: false,
             scale_failures: false,
             silent: false,
@@ -112,6 +156,58 @@ impl Options {
             no_faults: false,
         }
     }
+
+    /// Returns the limit of the published bit rate, or `None` without `--video`.
+    pub(super) fn get_video_mbit_s(&self) -> Option<f64> {
+        self.video.then(|| self.video_mbit_s.unwrap_or(DEFAULT_VIDEO_MBIT_S))
+    }
+
+    /// Rejects a flag that has no effect in the scenario, or that conflicts with another.
+    fn check_flags(&self) -> Result<(), RecordError> {
+        let match_night = (self.scenario == Scenario::MatchNight, "scenario match-night");
+        let backup_encoder = (self.scenario == Scenario::BackupEncoder, "scenario backup-encoder");
+        let no_rolling_restart = (!self.rolling_restart, "no --rolling-restart");
+        let no_hub_crashes = (self.hub_crashes.is_none(), "no --hub-crashes");
+        let flags: [(_, _, &[_]); _] = [
+            ("--backup", self.backup.is_some(), &[backup_encoder]),
+            ("--no-faults", self.no_faults, &[backup_encoder]),
+            ("--silent", self.silent, &[(self.scenario == Scenario::Diamond, "scenario diamond")]),
+            ("--rolling-restart", self.rolling_restart, &[match_night]),
+            ("--scale-failures", self.scale_failures, &[match_night, no_rolling_restart]),
+            ("--hub-crashes", self.hub_crashes.is_some(), &[match_night, no_rolling_restart]),
+            ("--slow-hub", self.slow_hub.is_some(), &[match_night, no_rolling_restart, no_hub_crashes]),
+            ("--recorders", self.recorders.is_some(), &[match_night]),
+            ("--video", self.video, &[match_night]),
+            ("--video-mbit-s", self.video_mbit_s.is_some(), &[(self.video, "--video")]),
+        ];
+        for (flag, is_set, requirements) in flags {
+            if let Some((_, expected)) = requirements.iter().find(|(is_met, _)| is_set && !is_met) {
+                return Err(RecordError::from_value(flag, format_args!("set"), *expected));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the values that are not in [`Sizes`].
+    fn check_ranges(&self) -> Result<(), RecordError> {
+        check_range("--fps-scale", self.fps_scale, 0.001..=1_000.0)?;
+        check_optional_range("--backup-hub-cost", self.backup_hub_cost, 1..=500)?;
+        check_optional_range("--link-mbit-s", self.link_mbit_s, MBIT_S_RANGE)?;
+        check_optional_range("--first-hub-mbit-s", self.first_hub_mbit_s, MBIT_S_RANGE)?;
+        check_optional_range("--video-mbit-s", self.video_mbit_s, MBIT_S_RANGE)?;
+        check_optional_range("--max-lag", self.max_lag, Duration::from_millis(1)..=Duration::from_hours(24))?;
+        check_optional_range("--recorders", self.recorders, 0..=10_000)?;
+        check_optional_range("--hub-crashes", self.hub_crashes, 0..=100)?;
+        check_optional_range("--slow-hub", self.slow_hub.map(u32::from), RUN_PERCENT_RANGE)
+    }
+}
+
+fn check_optional_range<T: Debug + PartialOrd>(
+    flag: &'static str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Result<(), RecordError> {
+    value.map_or(Ok(()), |value| check_range(flag, value, range).map(drop))
 }
 
 /// The sizes in [`Options`], validated and with their defaults applied.
@@ -128,21 +224,10 @@ pub(super) struct Sizes {
 
 impl Sizes {
     pub fn new(options: &Options) -> Result<Self, RecordError> {
-        let is_match_night = options.scenario == Scenario::MatchNight;
-        let has_encoders = options.scenario == Scenario::BackupEncoder;
-        let flags = [
-            ("--backup", options.backup.is_some() && !has_encoders, "scenario backup-encoder"),
-            ("--no-faults", options.no_faults && !has_encoders, "scenario backup-encoder"),
-            ("--silent", options.silent && options.scenario != Scenario::Diamond, "scenario diamond"),
-            ("--rolling-restart", options.rolling_restart && !is_match_night, "scenario match-night"),
-            ("--scale-failures", options.scale_failures && !is_match_night, "scenario match-night"),
-            ("--scale-failures", options.scale_failures && options.rolling_restart, "no --rolling-restart"),
-        ];
-        if let Some((flag, _, expected)) = flags.into_iter().find(|(_, is_misplaced, _)| *is_misplaced) {
-            return Err(RecordError::from_value(flag, format_args!("set"), expected));
-        }
-        check_range("--fps-scale", options.fps_scale, 0.001..=1_000.0)?;
+        options.check_flags()?;
+        options.check_ranges()?;
         let (default_relays, default_tracks) = match options.scenario {
+            Scenario::MatchNight if options.video => (40, 500),
             Scenario::MatchNight => (40, 6_000),
             Scenario::EditStorm | Scenario::SnapshotFlood => (4, 10_020),
             Scenario::RestartCascade => (401, 6_000),

@@ -9,11 +9,12 @@ use super::options::Sizes;
 use crate::builder::TraceBuilder;
 use crate::path::build_prefixes;
 use crate::{
-    Action, Client, DEFAULT_PRIORITY, Fault, FrameFormat, MILLISECOND, Publication, PublisherFault, Trace,
+    Action, Client, DEFAULT_PRIORITY, Fault, FrameFormat, MILLISECOND, Micros, Publication, PublisherFault,
+    Trace,
 };
 
 enum PlannedAction {
-    Publish { publisher: usize, track: Arc<str>, format: FrameFormat },
+    Publish { publisher: usize, track: Arc<str>, format: FrameFormat, priority: u8 },
     Unpublish { publisher: usize, track: Arc<str> },
     PublisherFault { publisher: usize, kind: PublisherFault },
     RestartPublisher { publisher: usize },
@@ -36,16 +37,27 @@ pub(super) struct Plan {
     /// Indexed by publisher.
     pub source_priorities: Vec<u8>,
     fps_scale: f64,
+    max_lag: Option<Micros>,
     actions: Vec<(u64, PlannedAction)>,
 }
 
 impl Plan {
     pub fn new(options: &Options, sizes: Sizes) -> Self {
         let mut builder = TraceBuilder::default();
-        let regions = build_mesh(&mut builder.trace, sizes, options.link_delay);
+        let regions = build_mesh(&mut builder.trace, sizes, options);
         let rng = fastrand::Rng::with_seed(options.seed);
         let (source_priorities, actions) = Default::default();
-        Self { sizes, regions, rng, builder, source_priorities, fps_scale: options.fps_scale, actions }
+        let max_lag = options.max_lag.map(|max_lag| max_lag.as_micros() as Micros);
+        Self {
+            sizes,
+            regions,
+            rng,
+            builder,
+            source_priorities,
+            fps_scale: options.fps_scale,
+            max_lag,
+            actions,
+        }
     }
 
     /// Returns the time at `percent` of the duration.
@@ -89,7 +101,7 @@ impl Plan {
     }
 
     pub fn add_subscriber(&mut self, id: String, relays: Vec<usize>) -> usize {
-        self.builder.trace.subscribers.push(Client { id, relays, max_lag: None });
+        self.builder.trace.subscribers.push(Client { id, relays, max_lag: self.max_lag });
         self.builder.trace.subscribers.len() - 1
     }
 
@@ -101,7 +113,19 @@ impl Plan {
     }
 
     pub fn publish_track(&mut self, at_ms: u64, publisher: usize, track: &Arc<str>, format: FrameFormat) {
-        self.actions.push((at_ms, PlannedAction::Publish { publisher, track: track.clone(), format }));
+        self.publish_with_priority(at_ms, publisher, track, format, DEFAULT_PRIORITY);
+    }
+
+    pub fn publish_with_priority(
+        &mut self,
+        at_ms: u64,
+        publisher: usize,
+        track: &Arc<str>,
+        format: FrameFormat,
+        priority: u8,
+    ) {
+        self.actions
+            .push((at_ms, PlannedAction::Publish { publisher, track: track.clone(), format, priority }));
     }
 
     pub fn unpublish_track(&mut self, at_ms: u64, publisher: usize, track: &Arc<str>) {
@@ -139,10 +163,13 @@ impl Plan {
         for (at_ms, action) in self.actions {
             let at = at_ms * MILLISECOND;
             match action {
-                PlannedAction::Publish { publisher, track, format } => {
+                PlannedAction::Publish { publisher, track, format, priority } => {
                     let source_priority = self.source_priorities[publisher];
-                    let publication =
-                        Publication { source_priority, ..Publication::new(publisher, track, format) };
+                    let publication = Publication {
+                        priority,
+                        source_priority,
+                        ..Publication::new(publisher, track, format)
+                    };
                     self.builder.publish_track(at, publication)
                 }
                 PlannedAction::Unpublish { publisher, track } => {

@@ -1,4 +1,4 @@
-//! Viewers who watch three cameras and change one of them about once a second.
+//! Viewers who change one of their cameras about once a second, and recorders that make no edits.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,6 +8,8 @@ use fastrand::Rng;
 use super::matches::{Camera, Match};
 use super::mesh::list_with_partner;
 use super::plan::Plan;
+use super::video::AUDIO_INDEX;
+use super::{LINK_ROUTE_COUNT, Options};
 
 /// Three cameras are about 500 frames/s.
 const TILE_COUNT: usize = 3;
@@ -41,9 +43,27 @@ pub(super) fn add_viewers(plan: &mut Plan) -> Vec<(usize, usize)> {
     (0..viewer_count).map(add_viewer).collect()
 }
 
+/// Adds subscribers to edges of the largest region. Each takes the least popular matches, up to the routes of one link.
+pub(super) fn add_recorders(plan: &mut Plan, matches: &[Match], recorder_count: usize) {
+    let mut route_count = 0;
+    let recorded_matches = matches.iter().rev().take_while(|game| {
+        route_count += game.cameras.iter().map(|camera| camera.tracks.len()).sum::<usize>();
+        route_count <= LINK_ROUTE_COUNT
+    });
+    let prefixes: Vec<_> = recorded_matches.map(|game| game.prefix.clone()).collect();
+    let edges = plan.regions[0].edges.clone();
+    for recorder in 0..recorder_count {
+        let relays = list_with_partner(&edges, recorder * edges.len() / recorder_count);
+        let subscriber = plan.add_subscriber(format!("recorder-{}", recorder + 1), relays);
+        let at_ms = plan.get_edit_window().start + plan.draw_start_time();
+        plan.set_interest(at_ms, subscriber, prefixes.clone());
+    }
+}
+
 /// Adds viewers of `matches`. They make no edits during `quiet_windows`.
 pub(super) fn watch_matches(
     plan: &mut Plan,
+    options: &Options,
     matches: &[Match],
     surges: &[Surge],
     quiet_windows: &[Range<u64>],
@@ -68,8 +88,17 @@ pub(super) fn watch_matches(
 
         let mut tiles = [(); TILE_COUNT].map(|()| Tile::choose_match(&mut plan.rng, matches));
         for (at_ms, goal_match) in edits {
-            change_tile(&mut plan.rng, matches, &mut tiles, goal_match);
-            plan.set_interest(at_ms, subscriber, tiles.iter().map(|tile| tile.prefix.clone()).collect());
+            let prefixes = if options.video {
+                let tracks = &change_camera(&mut plan.rng, matches, &mut tiles[0], goal_match).tracks;
+                [subscriber % AUDIO_INDEX, AUDIO_INDEX]
+                    .iter()
+                    .filter_map(|index| tracks.get(*index).cloned())
+                    .collect()
+            } else {
+                change_tile(&mut plan.rng, matches, &mut tiles, goal_match);
+                tiles.iter().map(|tile| tile.prefix.clone()).collect()
+            };
+            plan.set_interest(at_ms, subscriber, prefixes);
         }
     }
 }
@@ -91,6 +120,26 @@ impl<'a> Tile<'a> {
     }
 }
 
+/// Moves `tile` to another camera, which it returns. Four times in five it is of the same match.
+fn change_camera<'a>(
+    rng: &mut Rng,
+    matches: &'a [Match],
+    tile: &mut Tile<'a>,
+    goal_match: Option<&'a Match>,
+) -> &'a Camera {
+    let game = goal_match
+        .unwrap_or_else(|| if rng.u8(..5) > 0 { tile.game } else { choose_by_popularity(rng, matches) });
+    let other_cameras = list_other_cameras(game, tile.prefix);
+    let camera =
+        if other_cameras.is_empty() { &game.cameras[0] } else { *choose_by_popularity(rng, &other_cameras) };
+    *tile = Tile { game, prefix: &camera.prefix };
+    camera
+}
+
+fn list_other_cameras<'a>(game: &'a Match, prefix: &str) -> Vec<&'a Camera> {
+    game.cameras.iter().filter(|camera| *camera.prefix != *prefix).collect()
+}
+
 /// Narrows a tile that shows a whole match. Otherwise flips, narrows, widens or changes a random one.
 fn change_tile<'a>(
     rng: &mut Rng,
@@ -104,8 +153,7 @@ fn change_tile<'a>(
         *tile = Tile::choose_camera(rng, goal_match.unwrap_or(tile.game));
         return;
     }
-    let other_cameras: Vec<&Camera> =
-        tile.game.cameras.iter().filter(|camera| camera.prefix != *tile.prefix).collect();
+    let other_cameras = list_other_cameras(tile.game, tile.prefix);
     let own_camera = tile.game.cameras.iter().find(|camera| camera.prefix == *tile.prefix);
     match (rng.u8(..100), own_camera) {
         (..6, _) => tile.prefix = &tile.game.prefix,

@@ -1,0 +1,46 @@
+//! Slows a process by stopping it for a part of every period.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+/// Too short for a neighbour's failure detector to suspect the process.
+const PERIOD: Duration = Duration::from_millis(50);
+
+/// Alternates SIGSTOP and SIGCONT until it is dropped, which may leave the process stopped. It must be
+/// dropped before the process is reaped, because the kernel may then reuse the pid.
+pub(super) struct Throttle {
+    stop_sender: mpsc::Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Throttle {
+    pub fn start(pid: Pid, run_percent: u8) -> Result<Self> {
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let run_time = PERIOD * run_percent.into() / 100;
+        let phases = [(Signal::SIGSTOP, PERIOD - run_time), (Signal::SIGCONT, run_time)];
+        let send_signals = move || {
+            for (signal, duration) in phases.into_iter().cycle() {
+                if kill(pid, signal).is_err()
+                    || stop_receiver.recv_timeout(duration) != Err(RecvTimeoutError::Timeout)
+                {
+                    return;
+                }
+            }
+        };
+        let thread = (thread::Builder::new().name("throttle".into()).spawn(send_signals))
+            .with_context(|| format!("cannot start the thread that throttles process {pid}"))?;
+        Ok(Self { stop_sender, thread: Some(thread) })
+    }
+}
+
+impl Drop for Throttle {
+    fn drop(&mut self) {
+        _ = self.stop_sender.send(());
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
