@@ -25,8 +25,10 @@ impl Checker {
         let min_uptime = CONVERGENCE_TIME + (RECOVERY_ROUND_TRIPS - 1) * longest_link_rtt + longest_rtt;
         let catalog = Catalog::new(&trace);
         let edits = EditIndex::new(&trace);
+        let backlogs = Backlogs::new(&trace, &topology, &catalog, &edits, &faults);
         Self(Arc::new(Oracle {
-            backlogs: Backlogs::new(&trace, &topology, &catalog, &edits, &faults),
+            final_backlog: backlogs.find_drain_time().saturating_sub(trace.end),
+            backlogs,
             outages: RwLock::new(Outages::new(&trace, &topology, faults, min_uptime)),
             sources: Sources::new(&trace),
             path_faults: PathFaultCache::default(),
@@ -111,6 +113,8 @@ pub(crate) struct Oracle {
     pub backlogs: Backlogs,
     pub path_faults: PathFaultCache,
     outages: RwLock<Outages>,
+    /// How long limited links need after the end of the trace to send what is queued.
+    final_backlog: Micros,
     /// The time for a handshake on one link and a fetch along a whole path.
     min_uptime: Micros,
     /// For each relay, the round-trip time of the cheapest fault-free path to each other relay.
@@ -151,7 +155,7 @@ impl Oracle {
 
     /// Exceeds every tolerance, so that whatever is then missing needs an outage or an overload.
     pub fn get_drain_timeout(&self) -> Micros {
-        RECOVERY_TIMEOUT + self.delay_allowance + SECOND
+        self.final_backlog + RECOVERY_TIMEOUT + self.delay_allowance + SECOND
     }
 
     pub fn get_round_trip(&self, relay: usize, other_relay: usize) -> Micros {

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use trackmesh_checker::EndReason;
 use trackmesh_checker::ViolationKind::{self, *};
+use trackmesh_trace::SECOND;
 
 use crate::support::*;
 
@@ -125,13 +126,26 @@ fn requires_tail_that_is_late_behind_slow_link() {
 }
 
 #[test]
-fn accepts_only_frames_that_are_still_queued_when_replay_ends() {
-    for (group_count, expected) in [(36, EXCUSED), (25, &[MissingTail][..])] {
+fn accepts_only_frames_that_are_still_queued_when_interest_ends() {
+    for (group_count, expected) in [(35, EXCUSED), (25, &[MissingTail][..])] {
         let history = create_history([0.9; 4], 0, &[create_second_path_fault()])
             .start_track(0, 0)
             .receive_groups(0..group_count);
-        history.interrupt_track().assert_kinds(expected);
+        history
+            .interrupt_track()
+            .wait_until(39_000)
+            .edit_interest(&[])
+            .end_track(EndReason::Uncovered)
+            .assert_kinds(expected);
     }
+}
+
+#[test]
+fn extends_drain_timeout_by_final_backlog() {
+    let get_timeout = |track_count| {
+        create_history([track_count; 4], 0, &[create_second_path_fault()]).checker.get_drain_timeout()
+    };
+    assert_eq!([1.1, 0.9].map(get_timeout), [6 * SECOND, 11 * SECOND]);
 }
 
 #[test]

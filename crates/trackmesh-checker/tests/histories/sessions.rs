@@ -265,14 +265,17 @@ fn reports_storm_only_when_all_rates_coincide() {
     assert_eq!(link.intervals[0].bytes, 2_700);
 }
 
-/// Returns the agreed sessions, `reconnect_ms` and `agreement_ms`, when routes change until `rest_time`.
-fn measure_restart(rest_time: u64) -> (usize, u64, Option<u64>) {
-    let checker = create_interested_checker(&[create_relay_fault(10_000, "restart", "left")]);
+/// Returns the agreed sessions, `reconnect_ms` and `agreement_ms` of the first restart, when routes change until `rest_time`.
+fn measure_restart(restart_times_ms: &[u64], rest_time: u64) -> (usize, u64, Option<u64>) {
+    let restarts = restart_times_ms.iter().map(|at_ms| create_relay_fault(*at_ms, "restart", "left"));
+    let checker = create_interested_checker(&Vec::from_iter(restarts));
     let mut mesh = MeshChecker::new(&checker);
     for sample in checker.list_samples().into_iter().filter(|sample| sample.endpoint == Endpoint::Sessions) {
         let mut sessions = create_sessions(RELAYS[sample.relay], TREE);
         for session in &mut sessions {
-            session["uptime_ms"] = json!(sample.at / MILLISECOND - 10_100);
+            let restart_ms =
+                restart_times_ms.iter().rfind(|at_ms| **at_ms < sample.at / MILLISECOND).unwrap();
+            session["uptime_ms"] = json!(sample.at / MILLISECOND - restart_ms - 100);
             session["inbound"]["route_digest"] =
                 json!(if sample.at < rest_time { sample.at } else { 0 }.to_string());
         }
@@ -284,7 +287,12 @@ fn measure_restart(rest_time: u64) -> (usize, u64, Option<u64>) {
 
 #[test]
 fn measures_agreement_from_last_reconnect() {
-    assert_eq!(measure_restart(11 * SECOND), (2, 100, Some(900)));
-    assert_eq!(measure_restart(13 * SECOND), (2, 100, Some(2_900)));
-    assert_eq!(measure_restart(15 * SECOND), (0, 100, None));
+    assert_eq!(measure_restart(&[10_000], 11 * SECOND), (2, 100, Some(900)));
+    assert_eq!(measure_restart(&[10_000], 13 * SECOND), (2, 100, Some(2_900)));
+    assert_eq!(measure_restart(&[10_000], 15 * SECOND), (0, 100, None));
+}
+
+#[test]
+fn ignores_sessions_of_next_process_in_crash_loop() {
+    assert_eq!(measure_restart(&[10_000, 12_500], 11 * SECOND), (2, 100, Some(900)));
 }

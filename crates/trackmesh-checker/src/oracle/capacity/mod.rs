@@ -67,6 +67,11 @@ impl Backlogs {
         backlogs
     }
 
+    /// Returns the time by which every queue is empty for good.
+    pub fn find_drain_time(&self) -> Micros {
+        self.0.values().filter_map(|backlogs| Some(backlogs.last()?.end + STEP)).max().unwrap_or(0)
+    }
+
     /// Returns the longest lag of `flow` in a backlog that overlaps `times`.
     pub fn find_longest_lag(&self, flow: Flow, times: &Interval) -> Option<Micros> {
         let backlogs = self
