@@ -22,6 +22,7 @@ pub mod limits;
 mod node;
 mod path;
 mod publisher;
+mod rate;
 mod relay;
 mod requester;
 mod responder;
@@ -30,6 +31,7 @@ mod scope;
 mod session;
 mod slot;
 mod source;
+mod stall_detector;
 mod statistics;
 pub mod status;
 mod store;
@@ -38,6 +40,7 @@ mod time;
 mod timer;
 pub mod wire;
 
+pub use crate::rate::Rate;
 pub use client::TokenSizeError;
 pub use close::{CloseCode, CloseReason};
 pub use config::{ClientConfig, ConfigError, Limits, RelayConfig, Timers};
@@ -46,10 +49,11 @@ pub use engine::SessionListing;
 pub use ids::{Alias, EditId, Epoch, FetchId, GapReason, OriginId, RelayId, RelayIdError, Seq, SessionId};
 pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
-pub use publisher::{PublishError, PublisherCore, TrackHandle, TrackOptions};
-pub use relay::{Authorizer, Grant, RelayCore};
+pub use publisher::{PublishError, PublisherCore, PublisherHealth, TrackHandle, TrackOptions};
+pub use relay::{Authorizer, Grant, RelayCore, TokenIdentity, TrackScan, TrackView};
 pub use scope::{InterestClass, Scope};
 pub use source::{DEFAULT_PRIORITY, Source};
+pub use store::CacheShortfall;
 pub use subscriber::{
     EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason, SubscriberCore, WatcherCore,
 };

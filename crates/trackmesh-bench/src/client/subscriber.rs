@@ -152,7 +152,7 @@ impl SubscriberTask {
                     EndReason::Finished => checker::EndReason::Finished,
                     EndReason::Uncovered => checker::EndReason::Uncovered,
                     EndReason::Superseded => checker::EndReason::Superseded,
-                    EndReason::Lost => checker::EndReason::Lost,
+                    EndReason::Lost | EndReason::Denied => checker::EndReason::Lost,
                     _ => unreachable!("`reason` is {reason:?}, which has no match arm"),
                 };
                 checker::Event::TrackEnded { track: track.as_str(), epoch: epoch.0, reason }

@@ -2,6 +2,7 @@
 
 use crate::Scope;
 use crate::relay::absences::Absences;
+use crate::relay::balancer::Balancer;
 use crate::relay::queries::SeekAllowance;
 use crate::relay::recalls::Recalls;
 use crate::wire::Chunk;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::admission::Admission;
+use super::denials::Denials;
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
 use super::origin::OriginTracks;
@@ -36,6 +38,7 @@ pub(super) struct Relay {
     is_transit_enabled: bool,
     pub router: Router,
     pub admission: Admission,
+    pub denials: Denials,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
     /// Until when the link to each neighbour whose session has timed out counts as intermittent.
@@ -45,6 +48,7 @@ pub(super) struct Relay {
     pub forwarder: Forwarder,
     pub origin_tracks: OriginTracks,
     pub recalls: Recalls,
+    pub balancer: Balancer,
     pub absences: Absences,
     pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
     /// The value that clients have been sent (L5).
@@ -65,6 +69,7 @@ impl Relay {
             phase: Phase::Starting,
             is_transit_enabled: false,
             admission: Admission::default(),
+            denials: Denials::default(),
             neighbours: BTreeMap::new(),
             hold_down_deadlines: BTreeMap::default(),
             unsent_messages: BTreeMap::new(),
@@ -72,6 +77,7 @@ impl Relay {
             recalls: Recalls::new(node.now()),
             seek_allowances: BTreeMap::new(),
             absences: Absences::default(),
+            balancer: Balancer::new(origin.0),
             partition: None,
             isolated_at: Some(node.now()),
             has_had_link: false,
@@ -134,6 +140,7 @@ impl Relay {
                 );
             }
         }
+        self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
         if std::mem::replace(&mut self.partition, partition) != partition {
             for session in node.sessions.iter().filter(|session| self.admission.is_client(session.id)) {
@@ -257,7 +264,13 @@ impl Role for Relay {
                 self.apply_routing_events(node);
                 return result;
             }
+            (SessionMessage::Rate { alias, rate }, true) => {
+                return self.forwarder.handle_rate(id.into(), alias, rate);
+            }
             (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
+            (SessionMessage::Deny { path, epoch, is_denied }, true) => {
+                self.forwarder.observe_denial(&path, epoch, is_denied)
+            }
             (SessionMessage::Refuse { scope, path }, true) => {
                 self.forwarder.handle_refusal(&mut node.context, id.into(), scope, &path)
             }
@@ -299,6 +312,7 @@ impl Role for Relay {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
+        self.denials.observe_message(context, &self.forwarder, slot, &message);
         self.forwarder.handle_message(context, slot, message)
     }
 
@@ -307,6 +321,11 @@ impl Role for Relay {
             window.handle_ack(context.now, bytes_read);
         }
         self.wake_route_changes(context, slot);
+    }
+
+    fn handle_link_delays(&mut self, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
+        self.forwarder.get_requester_mut(slot).set_link_delay(inbound_delay);
+        self.forwarder.get_responder_mut(slot).set_link_delay(outbound_delay);
     }
 
     fn reserves_slot(&self, slot: Slot) -> bool {
@@ -341,6 +360,8 @@ impl Role for Relay {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         self.unsent_messages.remove(&session.id);
         self.admission.remove_session(&mut node.context, session.id);
+        self.denials.remove_session(session.id.into());
+        self.forget_session_load(session.id);
         self.seek_allowances.remove(&session.id);
         self.recalls.remove_session(session.id);
         self.origin_tracks.confirmations.remove_session(session.id.into());
@@ -401,6 +422,8 @@ impl Role for Relay {
                 self.apply_routing_events(node);
             }
             Timer::Recall => self.recalls.advance(node, &self.forwarder, &self.router, &self.origin_tracks),
+            Timer::Balance => self.balance_load(node),
+            Timer::Split(origin) => self.forwarder.advance_split(context, &self.router, origin),
             Timer::Isolation => {}
             Timer::ClientDemand(slot) | Timer::Close(slot) => {
                 let was_closing = self.reserves_slot(slot);
@@ -431,7 +454,9 @@ impl Role for Relay {
             return !batch.has_capacity();
         }
         self.write_requests(node, session, batch);
-        self.write_tracks(node, session.into(), batch)
+        let has_denials = batch.has_capacity()
+            && self.denials.review_tracks(&mut node.context, &mut self.forwarder, session.into());
+        self.write_tracks(node, session.into(), batch) || has_denials
     }
 
     fn get_store(&self) -> &TrackStore {

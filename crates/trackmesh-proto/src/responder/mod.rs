@@ -6,6 +6,7 @@
 mod announce;
 mod cursor;
 mod cut;
+mod denial;
 mod edit_validator;
 mod fetches;
 mod listings;
@@ -13,6 +14,7 @@ mod resume_cursors;
 mod scheduler;
 mod send;
 mod send_buffer;
+mod snapshot;
 mod transmit;
 
 use crate::Path;
@@ -27,6 +29,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 pub(crate) use self::cursor::Cursor;
+pub(crate) use self::denial::DenialPolicy;
 use self::edit_validator::EditValidator;
 use self::fetches::FetchJobs;
 use self::listings::Listings;
@@ -50,6 +53,8 @@ const MAX_RELAY_RESUME_BYTES: usize = 64 << 20;
 pub(crate) struct Responder {
     slot: Slot,
     policy: ResponderPolicy,
+    /// In [`crate::wire::Chunk::DELAY_UNIT`] (L6).
+    link_delay: u8,
     state: DirectionState,
     edit_validator: EditValidator,
     classes: ClassSet,
@@ -86,6 +91,9 @@ pub(crate) struct ResponderPolicy {
     pub names_origins: bool,
     /// The prefixes within which the peer may have interest.
     pub subscribe: PrefixSet,
+    pub denial: Option<DenialPolicy>,
+    /// Whether `DENY` precedes the withdrawal of a denied track.
+    pub reports_denials: bool,
     pub max_prefixes: usize,
     /// The routes that the peer accepts (E10).
     pub max_routes: usize,
@@ -119,6 +127,9 @@ impl ResponderPolicy {
 
 /// A responder's read-only view of its endpoint: the store, and which of its tracks are offered.
 pub(crate) trait TrackProvider {
+    /// Whether chunks have a `queue_delay`. Neither another path nor a skip downstream shortens a wait at the publisher.
+    const REPORTS_DELAY: bool = false;
+
     fn get_store(&self) -> &TrackStore;
 
     /// Returns the best availability of a track among the origins that `origin` selects.
@@ -181,6 +192,7 @@ impl Responder {
             edit_parameters: Parameters::default(),
             parked_tracks: Vec::new(),
             grant_edits: Vec::new(),
+            link_delay: 0,
             input_yield_count: 0,
             uncovered_paths,
             last_marker_id,
@@ -198,6 +210,10 @@ impl Responder {
 
     pub fn set_policy(&mut self, policy: ResponderPolicy) {
         self.policy = policy;
+    }
+
+    pub fn set_link_delay(&mut self, link_delay: u8) {
+        self.link_delay = link_delay;
     }
 
     pub fn get_state(&self) -> &DirectionState {

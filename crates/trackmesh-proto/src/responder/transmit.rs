@@ -5,6 +5,7 @@ use std::hint::black_box;
 use super::cursor::{CursorState, QueueState};
 use super::scheduler::Class;
 use super::{Responder, TrackProvider};
+use crate::Rate;
 use crate::batch::Batch;
 use crate::budget::Work;
 use crate::context::Context;
@@ -37,6 +38,21 @@ impl Responder {
         if !self.park_uncovered_routes(context, provider.get_store()) {
             return true;
         }
+        let has_more = batch.with_limit(batch.count_free_window_bytes(), |batch| {
+            self.fill_batch(context, provider, batch, route_changes)
+        });
+        // The `ACK` that opens a full window wakes the session.
+        has_more && batch.count_free_window_bytes() > 0
+    }
+
+    #[inline]
+    fn fill_batch(
+        &mut self,
+        context: &mut Context,
+        provider: &impl TrackProvider,
+        batch: &mut Batch<'_>,
+        route_changes: RouteChanges,
+    ) -> bool {
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting();
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
         while batch.has_capacity()
@@ -57,11 +73,13 @@ impl Responder {
         self.send_buffer.set_open(batch.has_capacity() && !has_records);
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();
+        } else if has_records {
+            self.scheduler.mark_saturated(context.now);
         }
         has_records || has_routes(self)
     }
 
-    /// Serves the cursors of one class in round-robin order.
+    /// Serves the cursors of one class in round-robin order, or by rank.
     fn write_queue(
         &mut self,
         context: &mut Context,
@@ -71,9 +89,9 @@ impl Responder {
     ) {
         let (store, mut should_sample_lag) = (provider.get_store(), class == Class::Live);
         let mut prefetched = 0..0;
-        while batch.has_capacity()
-            && let Some(entry) = self.scheduler.pop(class)
-        {
+        while batch.has_capacity() {
+            self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
+            let Some(entry) = self.scheduler.pop(class) else { return };
             if prefetched.next().is_none() && store.exceeds_cpu_cache() {
                 prefetched = 1..self.prefetch_queue(store, class);
             }
@@ -82,15 +100,23 @@ impl Responder {
             {
                 context.statistics.lag.record(context.now.duration_since(record.get_arrival()));
             }
-            // A join sends one record at a time, so that every first frame precedes any backlog.
-            let max_bytes = if class == Class::Join { 1 } else { usize::MAX };
+            let max_bytes = self.scheduler.get_quantum(class);
             let start = batch.len();
             let has_more =
                 batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
             let cursor = &mut self.cursors[entry];
             if has_more {
+                // Until the first sweep, a large track must not count as the smallest.
+                let rate = Some(store[cursor.track].rate)
+                    .filter(|rate| *rate != Rate::default())
+                    .unwrap_or(Rate::TYPICAL);
                 let has_joined = class == Class::Join && cursor.state == CursorState::Live;
-                self.scheduler.requeue(if has_joined { Class::Backlog } else { class }, entry);
+                self.scheduler.requeue(
+                    if has_joined { Class::Backlog } else { class },
+                    entry,
+                    batch.len() - start,
+                    rate,
+                );
             } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeWithdrawal {
                 self.listings.insert_changed_track(cursor.track);
             }

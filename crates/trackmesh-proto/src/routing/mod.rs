@@ -16,6 +16,7 @@ mod neighbour;
 mod neighbour_table;
 mod origin;
 mod output;
+mod penalties;
 mod replication;
 mod selection;
 #[cfg(test)]

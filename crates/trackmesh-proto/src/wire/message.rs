@@ -1,6 +1,7 @@
 //! The messages of a session.
 
 use crate::PrefixGapReason;
+use crate::Rate;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -48,6 +49,9 @@ pub(super) enum MessageType {
     Tombstones = 0x45,
     PrefixGap = 0x46,
     Absence = 0x47,
+    Clock = 0x48,
+    Rate = 0x49,
+    Deny = 0x50,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -91,12 +95,29 @@ pub enum SessionMessage<'a> {
     },
     /// The lowest origin that the relay can reach, which names its partition of the mesh (L5).
     Partition(Option<OriginId>),
+    /// A track is below a denied prefix. It precedes `WITHDRAW`, or tells the track's publisher.
+    Deny {
+        path: Path,
+        epoch: Epoch,
+        /// False tells a publisher that the denial is over.
+        is_denied: bool,
+    },
     /// A link on the way to the origin has no capacity for interest that covers `path` (E10).
     Refuse {
         scope: Scope,
         path: Path,
     },
     Query(Box<Query>),
+    /// The rate at which the track of an active route is published (R9). Only between relays.
+    Rate {
+        alias: Alias,
+        rate: Rate,
+    },
+    /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
+    Clock {
+        time_ms: u64,
+        delay: u8,
+    },
     /// Tracks within `prefixes` that stopped more than `age` ago may have been missed (D12).
     PrefixGap {
         prefixes: Vec<Prefix>,
