@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, RwLockRea
 
 use trackmesh_trace::{Action, Fault, InvalidEdit, Micros, Prefixes, SECOND, Trace, to_milliseconds};
 
-use crate::oracle::{Catalog, EditIndex, FaultState, Outages, Overloads, PathFaultCache, Sources, Topology};
+use crate::oracle::{Backlogs, Catalog, EditIndex, FaultState, Outages, PathFaultCache, Sources, Topology};
 use crate::tolerance::*;
 use crate::{PartialReport, ViolationKind};
 
@@ -25,8 +25,10 @@ impl Checker {
         let min_uptime = CONVERGENCE_TIME + (RECOVERY_ROUND_TRIPS - 1) * longest_link_rtt + longest_rtt;
         let catalog = Catalog::new(&trace);
         let edits = EditIndex::new(&trace);
+        let backlogs = Backlogs::new(&trace, &topology, &catalog, &edits, &faults);
         Self(Arc::new(Oracle {
-            overloads: Overloads::new(&trace, &topology, &catalog, &edits, &faults),
+            final_backlog: backlogs.find_drain_time().saturating_sub(trace.end),
+            backlogs,
             outages: RwLock::new(Outages::new(&trace, &topology, faults, min_uptime)),
             sources: Sources::new(&trace),
             path_faults: PathFaultCache::default(),
@@ -108,9 +110,11 @@ pub(crate) struct Oracle {
     /// Added to every timeout, for link delay.
     pub delay_allowance: Micros,
     pub sources: Sources,
-    pub overloads: Overloads,
+    pub backlogs: Backlogs,
     pub path_faults: PathFaultCache,
     outages: RwLock<Outages>,
+    /// How long limited links need after the end of the trace to send what is queued.
+    final_backlog: Micros,
     /// The time for a handshake on one link and a fetch along a whole path.
     min_uptime: Micros,
     /// For each relay, the round-trip time of the cheapest fault-free path to each other relay.
@@ -151,7 +155,7 @@ impl Oracle {
 
     /// Exceeds every tolerance, so that whatever is then missing needs an outage or an overload.
     pub fn get_drain_timeout(&self) -> Micros {
-        RECOVERY_TIMEOUT + self.delay_allowance + SECOND
+        self.final_backlog + RECOVERY_TIMEOUT + self.delay_allowance + SECOND
     }
 
     pub fn get_round_trip(&self, relay: usize, other_relay: usize) -> Micros {

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use trackmesh_checker::ViolationKind::*;
-use trackmesh_checker::{Checker, Endpoint, MeshChecker, PartialReport, Promise, Report};
+use trackmesh_checker::{Checker, Endpoint, InterestMoves, MeshChecker, PartialReport, Promise, Report};
 use trackmesh_trace::{MILLISECOND, SECOND};
 
 use crate::support::*;
@@ -183,6 +183,39 @@ fn accepts_duplicate_bytes_only_near_fault_on_path_from_publisher() {
 }
 
 #[test]
+fn sums_interest_moves_of_all_hosts_for_each_round() {
+    let (_, checker) = create_checker_with_link(0, json!({"mbit_s": 1}), &[]);
+    let mut partial = PartialReport::default();
+    for relay in [1, 3] {
+        let mut mesh = MeshChecker::new(&checker);
+        for sample in checker.list_samples().into_iter().filter(|sample| sample.relay == relay) {
+            let [move_count, duplicate_bytes, return_count] =
+                [5, 8, 30].map(|second| u64::from(sample.at >= second * SECOND));
+            let text = format!(
+                "{}trackmesh_load_moves_total {move_count}\ntrackmesh_load_returns_total {return_count}\n\
+                 trackmesh_detours {}\n",
+                create_metrics(duplicate_bytes, 0),
+                move_count - return_count
+            );
+            for at in [sample.at, sample.at + 1] {
+                mesh.record_metrics(relay, at, &text).unwrap();
+            }
+        }
+        partial.merge(serde_json::from_str(&json!(mesh.finish()).to_string()).unwrap());
+    }
+    let report = checker.build_report(partial);
+    let expected = (0..40).map(|second| InterestMoves {
+        at_ms: second * 1_000,
+        load_moves: if second == 5 { 2 } else { 0 },
+        load_returns: if second == 30 { 2 } else { 0 },
+        detours: if (5..30).contains(&second) { 2 } else { 0 },
+        ..InterestMoves::default()
+    });
+    assert_eq!(report.interest_moves, Vec::from_iter(expected));
+    assert_kinds(&report, &[]);
+}
+
+#[test]
 fn rejects_duplicate_bytes_without_fault_or_path_change() {
     let (_, checker) = create_checker(&[create_relay_fault(20_000, "kill", "left")]);
     for (second, change_count, expected_count) in [(19, 0, 2), (19, 1, 0), (21, 0, 0)] {
@@ -232,14 +265,17 @@ fn reports_storm_only_when_all_rates_coincide() {
     assert_eq!(link.intervals[0].bytes, 2_700);
 }
 
-/// Returns the agreed sessions, `reconnect_ms` and `agreement_ms`, when routes change until `rest_time`.
-fn measure_restart(rest_time: u64) -> (usize, u64, Option<u64>) {
-    let checker = create_interested_checker(&[create_relay_fault(10_000, "restart", "left")]);
+/// Returns the agreed sessions, `reconnect_ms` and `agreement_ms` of the first restart, when routes change until `rest_time`.
+fn measure_restart(restart_times_ms: &[u64], rest_time: u64) -> (usize, u64, Option<u64>) {
+    let restarts = restart_times_ms.iter().map(|at_ms| create_relay_fault(*at_ms, "restart", "left"));
+    let checker = create_interested_checker(&Vec::from_iter(restarts));
     let mut mesh = MeshChecker::new(&checker);
     for sample in checker.list_samples().into_iter().filter(|sample| sample.endpoint == Endpoint::Sessions) {
         let mut sessions = create_sessions(RELAYS[sample.relay], TREE);
         for session in &mut sessions {
-            session["uptime_ms"] = json!(sample.at / MILLISECOND - 10_100);
+            let restart_ms =
+                restart_times_ms.iter().rfind(|at_ms| **at_ms < sample.at / MILLISECOND).unwrap();
+            session["uptime_ms"] = json!(sample.at / MILLISECOND - restart_ms - 100);
             session["inbound"]["route_digest"] =
                 json!(if sample.at < rest_time { sample.at } else { 0 }.to_string());
         }
@@ -251,7 +287,12 @@ fn measure_restart(rest_time: u64) -> (usize, u64, Option<u64>) {
 
 #[test]
 fn measures_agreement_from_last_reconnect() {
-    assert_eq!(measure_restart(11 * SECOND), (2, 100, Some(900)));
-    assert_eq!(measure_restart(13 * SECOND), (2, 100, Some(2_900)));
-    assert_eq!(measure_restart(15 * SECOND), (0, 100, None));
+    assert_eq!(measure_restart(&[10_000], 11 * SECOND), (2, 100, Some(900)));
+    assert_eq!(measure_restart(&[10_000], 13 * SECOND), (2, 100, Some(2_900)));
+    assert_eq!(measure_restart(&[10_000], 15 * SECOND), (0, 100, None));
+}
+
+#[test]
+fn ignores_sessions_of_next_process_in_crash_loop() {
+    assert_eq!(measure_restart(&[10_000, 12_500], 11 * SECOND), (2, 100, Some(900)));
 }
