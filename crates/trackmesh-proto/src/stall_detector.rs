@@ -158,6 +158,10 @@ impl StallDetector {
     ) -> Option<Range<Path>> {
         let (now, source_id) = (context.now, store[id].metadata.source.id);
         let source = self.sources.get_mut(&(slot, source_id))?;
+        if store[id].is_ended {
+            // The remaining tracks may be much slower, or idle.
+            source.intervals.clear();
+        }
         if now < source.last_arrival + MIN_INTERVAL && source.state != State::Starting {
             return None;
         }

@@ -171,6 +171,8 @@ impl Publisher {
         self.write_record(context, id, RecordKind::End { group_count }, false, &[]);
         self.count_write(context.now, 0);
         self.running_track_count -= 1;
+        let paths = self.stall_detector.handle_records(context, self.tracks.get_store(), Slot::LOCAL, id);
+        self.announce_states(context, paths);
         self.stall_detector.remove_track(context, Slot::LOCAL, &self.tracks.get_store()[id]);
         self.ended_tracks.push_back((self.written, id));
         self.announce_track(context, id);

@@ -53,6 +53,8 @@ pub(super) struct Delivery {
     last_progress_at: Timestamp,
     hole_policy: HolePolicy,
     cursor: Seq,
+    /// Whether every route has answered `NOT_CACHED` for the record at the cursor.
+    has_cache_miss: bool,
     /// The `seq` at which a running track was joined. No later group may be skipped for its size (D1).
     join_seq: Option<Seq>,
     /// The first group that has neither begun nor been reported as lost.
@@ -135,11 +137,12 @@ impl Delivery {
 
     /// Returns the gap that replaces the missing record at the cursor, or else requests it.
     #[cold]
-    fn resolve_hole(&self, context: &mut Context, feed: &mut Feed, id: TrackId) -> Option<GapRange> {
+    fn resolve_hole(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> Option<GapRange> {
         let gap =
             feed.resolve_missing(context, id, self.cursor..Seq::MAX, self.join_seq == Some(self.cursor));
         match (gap, self.hole_policy) {
             (Some(gap), HolePolicy::Wait) if gap.reason == GapReason::PublisherLost => {
+                self.has_cache_miss = true;
                 // The records after it are fetched while they last.
                 feed.resolve_missing(
                     context,
@@ -170,6 +173,7 @@ impl Delivery {
         queue: &mut EventQueue,
     ) -> bool {
         let (known_end, mut group_start) = (feed[id].known_end, None);
+        self.has_cache_miss = false;
         while self.cursor < known_end {
             let track = &feed[id];
             if let Some(record) = track.log.get(self.cursor).map(|record| record.decode()) {
@@ -265,6 +269,10 @@ impl Delivery {
 
     pub fn get_cursor(&self) -> Seq {
         self.cursor
+    }
+
+    pub fn has_cache_miss(&self) -> bool {
+        self.has_cache_miss
     }
 
     pub fn has_pending_gap(&self) -> bool {

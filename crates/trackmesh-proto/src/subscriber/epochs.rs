@@ -187,6 +187,14 @@ impl Subscription {
                     Duration::ZERO
                 }
             }
+            // Only its publisher has the tail, and another source is live.
+            Availability::Detached
+                if !track.is_ended
+                    && next.is_running(next_track)
+                    && matches!(&self.progress, Progress::Delivering(delivery) if delivery.has_cache_miss()) =>
+            {
+                OVERLAP_TIMEOUT
+            }
             state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
             Availability::Detached => Duration::ZERO,
             // Two stalled epochs are ordered by rank, so that all subscribers agree.

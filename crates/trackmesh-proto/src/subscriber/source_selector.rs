@@ -134,9 +134,16 @@ impl<'a> PathEpochs<'a> {
     /// Returns an epoch that is preferable to `current`.
     pub fn find_successor(&self, current: TrackId) -> Option<TrackId> {
         let (track, subscription) = (&self.feed[current], &self.subscriptions[&current]);
+        // The routes of one source change their state one at a time.
+        let is_replaced = |id: &TrackId| {
+            !track.is_ended
+                && self.feed[*id].metadata.source == track.metadata.source
+                && self.feed[*id].get_rank() < track.get_rank()
+        };
         if subscription.is_running(track) {
             return self.find_greatest_live().filter(|id| {
-                self.feed[*id].get_rank() > track.get_rank() || subscription.state == Availability::Held
+                self.feed[*id].get_rank() > track.get_rank()
+                    || (subscription.state == Availability::Held && !is_replaced(id))
             });
         }
         let has_stopped = subscription.has_stopped(track);
@@ -148,12 +155,6 @@ impl<'a> PathEpochs<'a> {
             self.iter_list(List::Stalled)
                 .next_back()
                 .filter(|id| has_stopped || self.feed[*id].get_rank() > track.get_rank())
-        };
-        // The routes of one source change their state one at a time.
-        let is_replaced = |id: &TrackId| {
-            !track.is_ended
-                && self.feed[*id].metadata.source == track.metadata.source
-                && self.feed[*id].get_rank() < track.get_rank()
         };
         [self.find_greatest_live(), queued, stalled].into_iter().flatten().find(|id| !is_replaced(id))
     }

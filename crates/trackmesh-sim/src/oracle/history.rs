@@ -207,6 +207,7 @@ impl History {
     pub fn end_track(&mut self, now: Timestamp, track: TrackId) {
         self.publications[track.0].stopped_at = Some(now);
         self.publications[track.0].is_finished = true;
+        self.sources[self.publications[track.0].source].track_ended_at = now;
     }
 
     /// Records that the flush of `publisher`, which is about to stop, has succeeded.

@@ -23,6 +23,8 @@ pub(super) struct SourceHistory {
     pub stopped_at: Option<Timestamp>,
     /// Whether the process stopped after a successful flush.
     pub is_flushed: bool,
+    /// When a track last ended. The remaining ones may be much slower.
+    pub track_ended_at: Timestamp,
     cache_bytes: usize,
     /// The time of the first track and of each write, with the total bytes written by then.
     writes: Vec<(Timestamp, usize)>,
@@ -36,6 +38,7 @@ impl SourceHistory {
             rank: (config.source_priority, config.clock_offset + now.duration_since(Timestamp::ZERO)),
             stopped_at: None,
             is_flushed: false,
+            track_ended_at: Timestamp::ZERO,
             cache_bytes: config.limits.cache_bytes,
             writes: vec![(now, 0)],
             pauses: Vec::new(),
@@ -82,7 +85,7 @@ impl SourceHistory {
     fn iter_bursts(&self) -> impl Iterator<Item = Timestamp> {
         let find_write =
             |start| Some(self.writes.get(self.writes.partition_point(|(time, _)| *time < start))?.0);
-        std::iter::successors(find_write(Timestamp::ZERO), move |time| find_write(*time + BURST_DURATION))
+        std::iter::successors(find_write(self.track_ended_at), move |time| find_write(*time + BURST_DURATION))
     }
 
     fn get_last_write(&self) -> (Timestamp, usize) {
