@@ -140,3 +140,30 @@ are undercounted. Version 2 has no ranks, which explains the three rows about th
 | stalled source is delivered | 4 | |
 | start at an unwritten group | 3 | |
 | interruption without a fault | 1 | The oracle's mistake: it did not count the exit of a draining relay as a fault |
+
+### What it found in wire version 3
+
+| Bug | Seeds |
+|---|---|
+| An origin that dropped its last claim counted as lost | 62% |
+| An ended epoch waited forever behind a live but idle one, with no event | 5 in 2,000 |
+| A live backup was skipped after the subscriber's own break | 4 in 2,000 |
+| A former origin forwarded a stalled track a second time | 6 in 20,000 |
+| An ended track that was older than the edit started 10 s later, with a gap | 5 in 20,000 |
+| A source that froze during a break counted as sending on its new session, and displaced its backup | 3 in 20,000 |
+| A standby session kept a removed prefix until the slow primary session answered | 2 in 20,000 |
+| A hold outlived the session that caused it: a permanent black screen | 1 in 20,000 |
+| A track expired while its announcement waited for a slow reader | 1 in 20,000 |
+| With a skew of seconds, a short epoch was skipped as earlier than its predecessor | 5 in 15,000 |
+
+Gaps at publishers with the smallest cache were first blamed on the order of eviction. Changing it fixed few of
+them: segments of 64 KiB filled 256 KiB with 66 KB of payload.
+
+The oracle was wrong where it demanded what no process can know:
+
+| Demand | Why it cannot hold |
+|---|---|
+| Only a stopped epoch is skipped | To an origin, a publisher that is away for a retention has stopped. If it returns, P1 requires it to play. |
+| Two sources play in their true order | Skew and a delayed announcement look the same. |
+| A source with one frame stalls | It may be a catalog. |
+| Duplicates end 3.5 s after a publisher changes origin | The change reaches a relay only when that next activates the route. |

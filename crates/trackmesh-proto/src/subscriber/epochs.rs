@@ -71,10 +71,11 @@ pub(super) struct EpochStart {
 }
 
 impl EpochStart {
-    /// Returns whether this is certain to be before `other`. No delay in the mesh explains clocks that differ by a retention.
+    /// Returns whether this is certain to be before `other`. Clocks that differ by more than the delay of a usable path are skewed.
     pub fn precedes(self, other: Self, timers: &Timers) -> bool {
         let get_offset = |start: Self| i128::from(start.publisher_micros) - i128::from(start.local_micros);
-        let max_delay = timers.retention.saturating_add(self.max_input_delay.max(other.max_input_delay));
+        let max_delay =
+            timers.unusable_timeout.saturating_add(self.max_input_delay.max(other.max_input_delay));
         if self.source_id != other.source_id
             && get_offset(self).abs_diff(get_offset(other)) > max_delay.as_micros()
         {
@@ -129,6 +130,10 @@ impl Subscription {
             source_id: track.metadata.source.id,
             max_input_delay: self.max_input_delay,
         }
+    }
+
+    fn has_cache_miss(&self) -> bool {
+        matches!(&self.progress, Progress::Delivering(delivery) if delivery.has_cache_miss())
     }
 
     pub fn is_delivering(&self) -> bool {
@@ -189,14 +194,16 @@ impl Subscription {
             }
             // Only its publisher has the tail, and another source is live.
             Availability::Detached
-                if !track.is_ended
-                    && next.is_running(next_track)
-                    && matches!(&self.progress, Progress::Delivering(delivery) if delivery.has_cache_miss()) =>
+                if !track.is_ended && next.is_running(next_track) && self.has_cache_miss() =>
             {
                 OVERLAP_TIMEOUT
             }
+            // No cache has the tail, and its publisher keeps it for one retention.
+            _ if track.is_ended && self.has_cache_miss() => {
+                (track.join_time + retention).duration_since(self.preempted_at.unwrap_or(context.now))
+            }
             state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
-            Availability::Detached => Duration::ZERO,
+            Availability::Detached if !next_track.is_ended => Duration::ZERO,
             // Two stalled epochs are ordered by rank, so that all subscribers agree.
             Availability::Stalled if next.state == Availability::Stalled && !next_track.is_ended => {
                 OVERLAP_TIMEOUT

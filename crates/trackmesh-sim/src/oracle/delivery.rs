@@ -30,6 +30,7 @@ pub(super) struct Delivery {
     /// Every frame before this position has been delivered, reported lost or skipped by the start.
     pub cursor: Position,
     pub interrupted_at: Option<Timestamp>,
+    pub ended_at: Option<Timestamp>,
     pub end_reason: Option<EndReason>,
 }
 
@@ -115,6 +116,7 @@ impl Track<'_> {
             first_group: start.group,
             cursor: start,
             interrupted_at: None,
+            ended_at: None,
             end_reason: None,
         })
     }
@@ -209,7 +211,8 @@ impl Track<'_> {
 
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn check_end(&self, delivery: &mut Delivery, reason: EndReason) -> CheckResult {
-        delivery.end_reason = Some(reason);
+        let now = self.context.now;
+        (delivery.end_reason, delivery.ended_at) = (Some(reason), Some(now));
         match reason {
             EndReason::Finished => {
                 let is_complete = self.publication.find_frame(delivery.cursor).is_none();

@@ -85,6 +85,15 @@ impl SubscriberModel {
         path: &str,
         active: Option<&Publication>,
     ) -> CheckResult {
+        let mut deliveries =
+            context.history.iter_epochs(path).filter_map(|epoch| self.deliveries.get(&epoch.epoch));
+        if active.is_none()
+            && deliveries.any(|delivery| {
+                delivery.end_reason == Some(EndReason::Superseded) && delivery.ended_at > Some(horizon)
+            })
+        {
+            return Ok(());
+        }
         let active = active.filter(|publication| publication.is_live());
         ensure!(active.is_some(), "live track is not started", "{path}");
         let active = active.expect("checked above");

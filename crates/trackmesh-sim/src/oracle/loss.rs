@@ -14,7 +14,7 @@ enum Excuse {
     Retention,
     CacheBudget,
     Capacity,
-    /// Not a physical limit: one chain had capacity, but routing follows cost and may have used a slow one.
+    /// Not a physical limit: one chain had capacity, but traffic may have been on a slow one.
     CostBasedRouting,
     MaxLag,
     MaxGroupBytes,

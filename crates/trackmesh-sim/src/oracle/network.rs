@@ -211,7 +211,7 @@ impl Paths<'_> {
             && self.is_connected(span)
     }
 
-    /// Returns whether any link was slow in `span`. Routing follows cost, so traffic may have been on that link.
+    /// Returns whether any link was slow in `span`. Traffic may have been on that link.
     pub fn has_slow_link(&self, span: Period) -> bool {
         let span = subtract_duration(span.start, SLOW_PACKET_TIME)..span.end;
         self.iter_links().any(|link| link.slow.overlaps(span.clone()))

@@ -14,6 +14,9 @@ use crate::millis;
 /// A running epoch continues for this long beside a higher rank, in case its end is in flight.
 const OVERLAP_TIME: Duration = millis(500);
 
+/// A subscriber cannot tell a smaller skew between two sources from the delay of an announcement.
+const MAX_HIDDEN_SKEW: Duration = millis(2_000);
+
 /// Other epochs of a path that one subscriber has started, with their latest deliveries.
 pub(super) type StartedEpochs<'a> = [(&'a Publication, &'a Delivery)];
 
@@ -77,7 +80,13 @@ impl Track<'_> {
                     .get_paths()
                     .can_transfer(created_at..delivery.first_started_at, conditions.propagation_bound)
         });
-        if is_overtaken || self.may_be_unselected() || !self.is_covered_from_start() {
+        let appears_earlier = started_epochs.iter().any(|(other, _)| {
+            let get_offset = |epoch: &Publication| epoch.wall_start_time.duration_since(epoch.created_at);
+            self.publication.wall_start_time < other.wall_start_time
+                && other.created_at <= created_at
+                && get_offset(other).abs_diff(get_offset(self.publication)) < MAX_HIDDEN_SKEW
+        });
+        if is_overtaken || appears_earlier || self.may_be_unselected() || !self.is_covered_from_start() {
             return Ok(());
         }
         let position = self.find_avoidable_loss(&Loss::from_tail(Position::default(), self.covered_since));
