@@ -137,17 +137,6 @@ impl Relay {
             measurement.capacity = measurement.capacity.max(self.balancer.capacities.get_capacity(session));
         }
         let load = Load::measure(&mut node.context, self.forwarder.get_supply(), slot, &measurement);
-        if std::env::var_os("LOADLOG").is_some() {
-            println!(
-                "LOAD {:?} {} from {} cap {} spare {} lag {:?}",
-                now,
-                self.config.id,
-                node.sessions[slot].get_peer().name,
-                measurement.capacity,
-                load.get_spare_rate(),
-                load.lag
-            );
-        }
         self.balancer.capacities.record_measurement(now, session, measurement);
         if !load.is_full() {
             return self.shorten_queue(node, session, load);
@@ -211,16 +200,6 @@ impl Relay {
         });
         for ((origin, target), shares) in moves {
             if self.forwarder.move_shares(context, &self.router, origin, &shares, source, target) {
-                if std::env::var_os("LOADLOG").is_some() {
-                    println!(
-                        "LOAD {:?} {} moves {} shares to {} spare {}",
-                        context.now,
-                        self.config.id,
-                        shares.len(),
-                        node.sessions[crate::slot::Slot::from(target)].get_peer().name,
-                        load.get_spare_rate()
-                    );
-                }
                 context.statistics.increment(Counter::LoadMoves);
                 self.balancer.postpone_return(context.now, origin);
                 self.balancer.move_times.insert(source, context.now);
@@ -243,9 +222,6 @@ impl Relay {
                         && load.get_spare_ratio() < max_spare_ratio
                 });
             if is_due && self.router.set_penalty(node.now(), origin, true) {
-                if std::env::var_os("LOADLOG").is_some() {
-                    println!("LOAD {:?} {} penalty", node.now(), self.config.id);
-                }
                 node.context.statistics.increment(Counter::LoadPenalties);
             }
             if is_due {
@@ -261,9 +237,6 @@ impl Relay {
         if is_lagging || self.forwarder.return_share(&mut node.context, &self.router, origin) {
             self.balancer.return_times.insert(origin, node.now() + RETURN_STEP);
         } else {
-            if std::env::var_os("LOADLOG").is_some() {
-                println!("LOAD {:?} {} returned", node.now(), self.config.id);
-            }
             self.router.set_penalty(node.now(), origin, false);
         }
     }
