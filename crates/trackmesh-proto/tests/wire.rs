@@ -118,6 +118,8 @@ fn encodes_session_messages() {
             b"\x50\x0c\x02/a\x05\0\0\0\0\0\0\0\x01",
         ),
         (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
+        (SessionMessage::Clock { time_ms: 300, delay: 255 }, b"\x48\x03\xac\x02\xff"),
+        (SessionMessage::Rate { alias: Alias(4), rate: Rate(100) }, b"\x49\x02\x04\x64"),
         (SessionMessage::Unknown { message_type: 0x60, body: b"" }, b"\x60\0"),
         (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),
     ] {
@@ -277,7 +279,6 @@ fn names_the_cause_of_malformed_input() {
         (b"\x0b\x02\x07\x02", "`is_complete` has the invalid value 2"),
         (b"\x25\x09\0\0\0\0\0\0\0\0\0", "`state` has the invalid value 0"),
         (b"\x25\x09\0\0\0\0\0\0\0\0\x05", "`state` has the invalid value 5"),
-        (b"\x26\x09\0\0\0\0\0\0\0\x20\0", "`scope` has the invalid value 2305843009213693952"),
         (b"\x40\x08\0\0\0\0\0\0\0\x01", "`origin` has the invalid value 72057594037927936"),
         (b"\x80\0\x06", "`record flags` has the invalid value 6"),
         (b"\x81\0\0\x03", "`record flags` has the invalid value 3"),

@@ -151,7 +151,12 @@ impl Peer {
     }
 
     fn build_subject(&self, subject: ScriptedSubject) -> Subject {
-        let classes = [InterestClass::ALL_RECORDS, InterestClass::ROUTES_ONLY, InterestClass::MAX];
+        let classes = [
+            InterestClass::ALL_RECORDS,
+            InterestClass::ROUTES_ONLY,
+            InterestClass::MAX,
+            InterestClass(subject.class & !3),
+        ];
         Subject {
             scope: choose_item(&self.origins, subject.origin)
                 .with_class(choose_item(&classes, subject.class)),

@@ -3,7 +3,7 @@
 use arbitrary::Arbitrary;
 use trackmesh_proto::limits::{MAX_MESSAGE_BYTES, MAX_QUERY_HOPS, MAX_TOKEN_BYTES};
 use trackmesh_proto::wire::*;
-use trackmesh_proto::{PrefixGapReason, SessionId};
+use trackmesh_proto::{Alias, PrefixGapReason, Rate, SessionId};
 use trackmesh_sim::world::take_message;
 
 use crate::values::*;
@@ -28,6 +28,18 @@ pub enum ScriptedSessionMessage {
     },
     Partition,
     Refuse,
+    Deny {
+        is_denied: bool,
+    },
+    Rate {
+        alias: Number,
+        rate: u16,
+    },
+    Clock {
+        time_ms: u64,
+        shift: u8,
+        delay: u8,
+    },
     PrefixGap {
         paths: u8,
         age: Number,
@@ -71,6 +83,13 @@ impl ScriptedSessionMessage {
                 SessionMessage::Confirm { flush_id: flush_id.to_u64(), is_complete }
             }
             Self::Partition => SessionMessage::Partition(scope.get_origin()),
+            Self::Deny { is_denied } => SessionMessage::Deny { path, epoch: subject.epoch, is_denied },
+            Self::Rate { alias, rate } => {
+                SessionMessage::Rate { alias: Alias(alias.to_u64()), rate: Rate(rate) }
+            }
+            Self::Clock { time_ms, shift, delay } => {
+                SessionMessage::Clock { time_ms: time_ms >> (1 + shift % 63), delay }
+            }
             Self::Refuse => SessionMessage::Refuse { scope, path },
             Self::PrefixGap { paths, age, reason } => SessionMessage::PrefixGap {
                 prefixes: expand_path(path, paths),
