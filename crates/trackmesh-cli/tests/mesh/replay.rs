@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
-use crate::harness::{Process, ReservedAddress, wait_until};
+use crate::harness::{ReservedAddress, wait_until};
+use crate::workspace::Workspace;
 
 /// A diamond whose preferred path is `origin`, `left`, `edge`.
 const DIAMOND: &str = r#"
@@ -25,69 +25,6 @@ const DIAMOND: &str = r#"
 {"at_ms":0,"type":"interest","subscriber":"s1","prefixes":["/a"]}
 {"at_ms":500,"type":"publish","publisher":"p1","track":"/a/1","fps":30,"group_frames":30,"frame_bytes":200}
 "#;
-
-/// The working directory of the commands of one test. Their temporary files go into `tmp` below it.
-struct Workspace(TempDir);
-
-impl Workspace {
-    fn create() -> Self {
-        let directory = TempDir::new().unwrap();
-        fs::create_dir(directory.path().join("tmp")).unwrap();
-        Self(directory)
-    }
-
-    fn with_diamond(events: &[Value], end_ms: u64) -> Self {
-        let workspace = Self::create();
-        let events: String = events.iter().map(|event| format!("{event}\n")).collect();
-        workspace
-            .write_file("trace", &format!("{DIAMOND}{events}{}", json!({"at_ms": end_ms, "type": "end"})));
-        workspace
-    }
-
-    fn with_scenario(arguments: &str) -> Self {
-        let workspace = Self::create();
-        workspace.write_file("trace", &workspace.run_successfully(&format!("bench generate {arguments}")));
-        workspace
-    }
-
-    fn write_file(&self, name: &str, text: &str) {
-        fs::write(self.0.path().join(name), text).unwrap();
-    }
-
-    fn spawn_command(&self, arguments: &str) -> Process {
-        let mut command = Process::create_command(env!("CARGO_BIN_EXE_trackmesh"));
-        command
-            .args(arguments.split(' '))
-            .current_dir(self.0.path())
-            .env("TMPDIR", self.0.path().join("tmp"));
-        Process::spawn_command(&mut command)
-    }
-
-    #[track_caller]
-    fn run_successfully(&self, arguments: &str) -> String {
-        self.spawn_command(arguments).wait_for_exit().assert_success()
-    }
-
-    fn count_temporary_files(&self) -> usize {
-        fs::read_dir(self.0.path().join("tmp")).unwrap().count()
-    }
-
-    /// Runs a command that writes a report, and returns the report.
-    #[track_caller]
-    fn assert_lossless(&self, arguments: &str) -> Value {
-        self.run_successfully(&format!("{arguments} --report report"));
-        let report: Value = serde_json::from_slice(&fs::read(self.0.path().join("report")).unwrap()).unwrap();
-        assert_eq!(report["violations"], json!({"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0}));
-        assert_eq!(report["gap_count"], 0);
-        for field in
-            ["frames_published", "frames_delivered", "control_bytes", "relay_cpu_s", "relay_rss_max_bytes"]
-        {
-            assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
-        }
-        assert_eq!(self.count_temporary_files(), 0);
-        report
-    }
-}
 
 fn list_descendants(pid: Pid) -> Vec<Pid> {
     let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
@@ -151,7 +88,8 @@ fn imposes_silent_faults_across_shard_processes() {
         json!({"at_ms": 3000, "type": "resume", "relay": "right"}),
         json!({"at_ms": 3500, "type": "heal", "from": "edge", "to": "left"}),
     ];
-    let report = Workspace::with_diamond(&faults, 4500).assert_lossless("bench replay trace --shards 2");
+    let report =
+        Workspace::with_records(DIAMOND, &faults, 4500).assert_lossless("bench replay trace --shards 2");
     assert_eq!(report["frames_delivered"], 120);
     assert!(report["delivery_ms"]["max"].as_f64().unwrap() > 1000.0, "{report}");
 }
@@ -159,7 +97,7 @@ fn imposes_silent_faults_across_shard_processes() {
 #[test]
 fn leaves_no_process_or_file_after_a_signal() {
     let workspace =
-        Workspace::with_diamond(&[json!({"at_ms": 500, "type": "pause", "relay": "left"})], 600_000);
+        Workspace::with_records(DIAMOND, &[json!({"at_ms": 500, "type": "pause", "relay": "left"})], 600_000);
     for (signal, shard_count) in
         [(Signal::SIGINT, 1), (Signal::SIGTERM, 2), (Signal::SIGKILL, 1), (Signal::SIGKILL, 2)]
     {
@@ -179,7 +117,7 @@ fn leaves_no_process_or_file_after_a_signal() {
 
 #[test]
 fn fails_with_the_log_of_a_relay_that_exits_unexpectedly() {
-    let workspace = Workspace::with_diamond(&[], 600_000);
+    let workspace = Workspace::with_records(DIAMOND, &[], 600_000);
     let mut replayer = workspace.spawn_command("bench replay trace --keep-logs logs");
     replayer.wait_for_stderr("relays running");
     let is_target = |pid: &Pid| read_process_file(*pid, "cmdline").contains("left.toml");
@@ -192,9 +130,9 @@ fn fails_with_the_log_of_a_relay_that_exits_unexpectedly() {
 #[test]
 fn rejects_bad_input_before_it_starts_a_relay() {
     let workspace =
-        Workspace::with_diamond(&[json!({"at_ms": 600, "type": "kill", "relay": "absent"})], 1000);
+        Workspace::with_records(DIAMOND, &[json!({"at_ms": 600, "type": "kill", "relay": "absent"})], 1000);
     workspace.spawn_command("bench replay trace").wait_for_exit().assert_failure(2, &["line 14", "absent"]);
-    let workspace = Workspace::with_diamond(&[], 1000);
+    let workspace = Workspace::with_records(DIAMOND, &[], 1000);
     for (arguments, expected_text) in [
         ("bench replay absent", "absent"),
         ("bench replay trace --report absent/report", "absent/report"),
@@ -207,7 +145,7 @@ fn rejects_bad_input_before_it_starts_a_relay() {
 
 #[test]
 fn merges_the_partial_reports_of_two_hosts() {
-    let workspace = Workspace::with_diamond(&[], 2500);
+    let workspace = Workspace::with_records(DIAMOND, &[], 2500);
     workspace.write_file("hosts", "127.0.0.2\n127.0.0.3\n");
     workspace.run_successfully("cert ca");
     workspace.run_successfully("token keygen");
