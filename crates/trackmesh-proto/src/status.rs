@@ -71,6 +71,8 @@ define_snapshots! {
         /// An origin's incarnation in hexadecimal, or `*` for any origin.
         pub origin: String,
         pub prefix: String,
+        /// The part of the tracks that is requested, if the origin is split between upstreams (R9).
+        pub share: Option<u8>,
     }
 
     /// One track that the relay carries.

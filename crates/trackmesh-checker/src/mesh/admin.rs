@@ -55,6 +55,8 @@ pub(super) struct DirectionTotals {
 pub(super) struct Interest {
     pub origin: String,
     pub prefix: String,
+    /// Different shares have no track in common. `None` is all tracks.
+    pub share: Option<u8>,
 }
 
 macro_rules! define_counters {

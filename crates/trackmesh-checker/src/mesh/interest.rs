@@ -82,25 +82,19 @@ impl FinalDemand {
             sessions.iter().partition(|session| session.kind == SessionKind::Relay);
         let mut findings: Vec<Finding> =
             client_sessions.into_iter().filter_map(|session| self.check_client(session)).collect();
-        let downstream = count_entries(sessions.iter().map(|session| &session.outbound));
-        let upstream = count_entries(relay_sessions.iter().map(|session| &session.inbound));
+        let downstream = EntryIndex::new(sessions.iter().map(|session| &session.outbound));
+        let upstream = EntryIndex::new(relay_sessions.iter().map(|session| &session.inbound));
         for Session { peer, inbound, outbound, .. } in relay_sessions {
-            let reflected = count_entries([outbound].into_iter());
             let mut track_count = 0;
-            for entry @ Interest { origin, prefix } in &inbound.interest {
+            for entry @ Interest { prefix, .. } in &inbound.interest {
                 track_count +=
                     oracle.catalog.get_publications(oracle.catalog.find_covered_tracks(prefix)).len() as u64;
-                let count_covering = |entries: &EntryCounts<'_>| -> usize {
-                    let keys = list_covering_prefixes(prefix)
-                        .flat_map(|prefix| [(&**origin, prefix), (ANY_ORIGIN, prefix)]);
-                    keys.filter_map(|key| entries.get(&key).copied()).sum()
-                };
                 let describe = |problem| describe_request(entry, peer, problem);
-                if count_covering(&downstream) == count_covering(&reflected) {
+                if !downstream.has_covering_entry(entry, outbound) {
                     findings.push((StaleInterest, describe("but no other session requests it")));
                 } else if !self.is_requested(prefix) {
                     findings.push((StaleInterest, describe(UNREQUESTED)));
-                } else if count_covering(&upstream) > 1 {
+                } else if upstream.has_covering_entry(entry, inbound) {
                     findings.push((DuplicateUpstream, describe("and also from another neighbour")));
                 }
             }
@@ -131,17 +125,36 @@ impl FinalDemand {
     }
 }
 
-fn describe_request(Interest { origin, prefix }: &Interest, peer: &str, problem: &str) -> String {
+fn describe_request(Interest { origin, prefix, .. }: &Interest, peer: &str, problem: &str) -> String {
     format!("requests {prefix} of origin {origin} from {peer}, {problem}")
 }
 
-/// The number of sessions that have each (origin, prefix).
-type EntryCounts<'a> = FxHashMap<(&'a str, &'a str), usize>;
+/// The entries of several directions, by (origin, prefix).
+struct EntryIndex<'a>(FxHashMap<(&'a str, &'a str), Vec<Request<'a>>>);
 
-fn count_entries<'a>(directions: impl Iterator<Item = &'a Direction>) -> EntryCounts<'a> {
-    let mut counts = EntryCounts::default();
-    for entry in directions.flat_map(|direction| &direction.interest) {
-        *counts.entry((&entry.origin, &entry.prefix)).or_default() += 1;
+struct Request<'a> {
+    direction: &'a Direction,
+    share: Option<u8>,
+}
+
+impl<'a> EntryIndex<'a> {
+    fn new(directions: impl Iterator<Item = &'a Direction>) -> Self {
+        let mut index = Self(FxHashMap::default());
+        for direction in directions {
+            for Interest { origin, prefix, share } in &direction.interest {
+                index.0.entry((origin, prefix)).or_default().push(Request { direction, share: *share });
+            }
+        }
+        index
     }
-    counts
+
+    /// Returns whether a direction other than `excluded` covers the prefix of `entry`, for a share that overlaps its own.
+    fn has_covering_entry(&self, entry: &'a Interest, excluded: &Direction) -> bool {
+        let keys = list_covering_prefixes(&entry.prefix)
+            .flat_map(|prefix| [(&*entry.origin, prefix), (ANY_ORIGIN, prefix)]);
+        keys.filter_map(|key| self.0.get(&key)).flatten().any(|request| {
+            !std::ptr::eq(request.direction, excluded)
+                && request.share.zip(entry.share).is_none_or(|(share, own_share)| share == own_share)
+        })
+    }
 }

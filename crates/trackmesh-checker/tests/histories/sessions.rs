@@ -120,6 +120,24 @@ fn rejects_request_to_two_upstreams() {
 }
 
 #[test]
+fn accepts_two_upstreams_only_for_disjoint_shares() {
+    let checker = create_interested_checker(&[]);
+    for (other_share, expected) in
+        [(Some(2), &[][..]), (Some(1), &[DuplicateUpstream]), (None, &[DuplicateUpstream])]
+    {
+        let mut sessions = create_sessions("edge", TREE);
+        for (peer, shares) in [("left", vec![Some(0), Some(1)]), ("right", vec![other_share])] {
+            let session = sessions.iter_mut().find(|session| session["peer"] == peer).unwrap();
+            let entries = shares.iter().map(|share| json!({"origin": "a1", "prefix": "/m", "share": share}));
+            session["inbound"]["interest"] = entries.collect();
+        }
+        let mut mesh = MeshChecker::new(&checker);
+        record_sessions(&mut mesh, 3, checker.get_rest_time(), &sessions);
+        assert_kinds(&checker.build_report(mesh.finish()), expected);
+    }
+}
+
+#[test]
 fn rejects_routes_and_frames_outside_interest() {
     let (_, checker) = create_checker(&[]);
     for field in ["/inbound/route_count", "/outbound/frame_count"] {

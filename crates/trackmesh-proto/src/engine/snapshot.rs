@@ -105,7 +105,11 @@ impl<R: Role> Engine<R> {
                 entry_count += 1;
                 list_directions(session)[index + if origin.has_records() { 0 } else { DIRECTION_COUNT }]
                     .interest
-                    .push(InterestStatus { origin: origin.to_string(), prefix: prefix.as_str().into() });
+                    .push(InterestStatus {
+                        origin: origin.to_string(),
+                        prefix: prefix.as_str().into(),
+                        share: origin.get_class().get_share().map(|share| share.index() as u8),
+                    });
             }
             listing.direction_count += 1;
         }
