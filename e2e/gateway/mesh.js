@@ -21,16 +21,19 @@ export async function findFreePort() {
   return port;
 }
 
+export async function startGateway(test, relay, flags = ["--listen=127.0.0.1:0"]) {
+  const gateway = spawnProcess(test, TRACKMESH, ["gateway", `--relay=${relay.address}`, ...flags]);
+  const address = await gateway.waitForOutput(/listening address=(\S+)\s/);
+  return { ...gateway, relay, address, url: `http://${address}/` };
+}
+
 /** Starts two gateways that are three relays apart. `transit` carries the traffic, and has a backup. */
 export async function startDiamond(test) {
   const transit = await startRelay(test, "transit-1");
   const backup = await startRelay(test, "transit-2", ["--transit-cost=10"]);
-  const startGateway = async (relayId) => {
-    const relay = await startRelay(test, relayId, [`--peer=${transit.address},${backup.address}`]);
-    const gateway = spawnProcess(test, TRACKMESH, ["gateway", "--listen=127.0.0.1:0", `--relay=${relay.address}`]);
-    return { ...gateway, url: `http://${await gateway.waitForOutput(/listening address=(\S+)\s/)}/` };
-  };
-  return { transit, ingest: await startGateway("venue"), egress: await startGateway("edge") };
+  const startSite = async (relayId) =>
+    startGateway(test, await startRelay(test, relayId, [`--peer=${transit.address},${backup.address}`]));
+  return { transit, ingest: await startSite("venue"), egress: await startSite("edge") };
 }
 
 /** Starts `moq VERB...` on `broadcast`. `redirection` is Bash syntax, and may name the variables in `env`. */

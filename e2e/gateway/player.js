@@ -53,19 +53,24 @@ export async function openPlayer(test, gatewayUrl, transport) {
 
 /** Clicks the button of camera `index`, and returns the milliseconds until the canvas shows its picture. */
 export function selectCamera(page, index) {
-  const clickAndWait = async ([index, expectedColour]) => {
+  return waitForPicture(page, index, true);
+}
+
+/** Returns the milliseconds until the canvas shows the colour of camera `index`. */
+export function waitForPicture(page, index, shouldClick = false) {
+  const clickAndWait = async ([index, expectedColour, shouldClick]) => {
     const context = document.querySelector("canvas").getContext("2d");
     const isShown = () => {
       const pixel = context.getImageData(8, 8, 1, 1).data;
       return expectedColour.every((value, channel) => Math.abs(pixel[channel] - value) < 48);
     };
     const clickTime = performance.now();
-    document.querySelectorAll("button")[index].click();
+    if (shouldClick) document.querySelectorAll("button")[index].click();
     while (!isShown()) {
       if (performance.now() - clickTime > 30_000) throw new Error(`camera ${index + 1} shows no picture after 30 s`);
       await new Promise((resolve) => setTimeout(resolve, 1));
     }
     return performance.now() - clickTime;
   };
-  return page.evaluate(clickAndWait, [index, CAMERA_COLOURS[index][1]]);
+  return page.evaluate(clickAndWait, [index, CAMERA_COLOURS[index][1], shouldClick]);
 }

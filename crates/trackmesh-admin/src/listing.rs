@@ -89,6 +89,7 @@ async fn collect_listing(
             ListingEvent::Added { track, .. } => (track, true),
             ListingEvent::Removed { track, .. } => (track, false),
             ListingEvent::Synced { .. } => break,
+            ListingEvent::SourceChanged { .. } => continue,
             event => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         let child = children.entry(track.truncate(child_depth)).or_insert_with_key(|path| Child {

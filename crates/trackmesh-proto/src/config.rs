@@ -13,8 +13,10 @@ const CONVERGENCE_ALLOWANCE: Duration = Duration::from_millis(500);
 #[getset(set_with = "pub")]
 #[non_exhaustive]
 pub struct Timers {
-    /// How long a cache keeps records (D1).
+    /// The longest break that loses no record. Recovery timeouts derive from it (D1).
     pub retention: Duration,
+    /// How long a cache keeps records for rewinds, if that is longer than `retention` (D10).
+    pub cache_duration: Duration,
     /// How long records of running tracks may wait, so that they share a write. It grows up to
     /// tenfold while the process is short of CPU. A publisher waits half as long.
     pub flush_interval: Duration,
@@ -36,6 +38,7 @@ impl Default for Timers {
     fn default() -> Self {
         Self {
             retention: Duration::from_secs(10),
+            cache_duration: Duration::ZERO,
             flush_interval: Duration::from_millis(4),
             heartbeat_interval: Duration::from_millis(250),
             unusable_timeout: Duration::from_millis(750),

@@ -51,6 +51,7 @@ pub use relay::{Authorizer, Grant, RelayCore};
 pub use scope::{InterestClass, Scope};
 pub use source::{DEFAULT_PRIORITY, Source};
 pub use subscriber::{
-    EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason, SubscriberCore, WatcherCore,
+    EndReason, Event, FetchError, Frame, Gap, ListingEvent, PrefixGapReason, SourceState, SubscriberCore,
+    WatcherCore,
 };
 pub use time::Timestamp;

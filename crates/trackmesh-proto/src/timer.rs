@@ -68,6 +68,8 @@ pub(crate) enum Timer {
     Release,
     /// A subscriber starts the tracks that have just been announced.
     NewTracks,
+    /// A subscriber repeats or gives up its fetches of past groups.
+    GroupFetches,
 }
 
 /// Each lane gets its own work budget, because hundreds of thousands of tracks can time out together.

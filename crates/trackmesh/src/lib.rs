@@ -57,9 +57,9 @@ pub use trackmesh_proto::status::{
     DirectionStatus, HISTOGRAM_BOUNDS_MICROS, Histogram, InterestStatus, Metrics, SessionStatus,
 };
 pub use trackmesh_proto::{
-    CloseCode, CloseReason, DEFAULT_PRIORITY, EndReason, Epoch, Event, Frame, Gap, GapReason, Limits,
-    ListingEvent, Path, PathError, Prefix, PrefixGapReason, PrefixSet, PublishError, Source, Timers,
-    TokenSizeError, TrackHandle, TrackOptions,
+    CloseCode, CloseReason, DEFAULT_PRIORITY, EndReason, Epoch, Event, FetchError, Frame, Gap, GapReason,
+    Limits, ListingEvent, Path, PathError, Prefix, PrefixGapReason, PrefixSet, PublishError, Source,
+    SourceState, Timers, TokenSizeError, TrackHandle, TrackOptions,
 };
 pub use trackmesh_transport::{TlsConfig, TlsError};
 pub use watcher::{Watcher, WatcherHandle};

@@ -1,6 +1,6 @@
 //! The client that receives tracks.
 
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use trackmesh_proto::{SubscriberCore, Timestamp};
@@ -8,7 +8,9 @@ use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Shared};
 use crate::event_queue::{EventQueue, EventReceiver, EventSource};
-use crate::{ClientOptions, Error, Event, Metrics, Notification, Prefix, PrefixSet, SessionStatus};
+use crate::{
+    ClientOptions, Epoch, Error, Event, Metrics, Notification, Path, Prefix, PrefixSet, SessionStatus,
+};
 
 /// Receives the tracks below a set of prefixes, as one ordered stream of [`Event`]s.
 ///
@@ -100,6 +102,12 @@ impl SubscriberHandle {
         self.shared.update_source(|core, now| core.request_raw_edit(now, remove, add))
     }
 
+    /// Requests past `groups` of an epoch that the interest set covers, up to its open group. Live delivery
+    /// continues. Returns the `fetch_id` of the one [`Event::Fetched`] that answers it.
+    pub fn request_groups(&self, track: Path, epoch: Epoch, groups: Range<u64>) -> u64 {
+        self.shared.update_source(|core, now| core.request_groups(now, track, epoch, groups))
+    }
+
     /// Returns the interest set after all requested edits.
     pub fn get_requested_interest(&self) -> PrefixSet {
         self.shared.lock().role.source.get_requested_interest().clone()
@@ -143,6 +151,9 @@ impl EventSource for SubscriberCore {
     fn count_heap_bytes(event: &Event) -> usize {
         match event {
             Event::Frame(frame) => frame.payload.len(),
+            Event::Fetched { result: Ok(frames), .. } => {
+                frames.iter().map(|frame| size_of_val(frame) + frame.payload.len()).sum()
+            }
             Event::EditApplied { prefixes, .. } => prefixes.len() * size_of::<Prefix>(),
             _ => 0,
         }

@@ -92,6 +92,11 @@ impl WatcherHandle {
         self.shared.update_source(|core, now| core.set_interest(now, prefixes));
     }
 
+    /// Requests [`ListingEvent::SourceChanged`]. Call it before [`set_interest`](Self::set_interest).
+    pub fn enable_source_events(&self) {
+        self.shared.update_source(|core, _| core.enable_source_events());
+    }
+
     /// Replaces the token, on the active session and on later ones.
     pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
         Ok(self.shared.update_source(|core, now| core.renew_token(now, token.into()))?)

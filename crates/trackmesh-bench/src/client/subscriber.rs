@@ -157,6 +157,7 @@ impl SubscriberTask {
                 };
                 checker::Event::TrackEnded { track: track.as_str(), epoch: epoch.0, reason }
             }
+            Event::Fetched { .. } => unreachable!("the replayer requests no group"),
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         if !matches!(event, checker::Event::Frame { .. }) {

@@ -5,6 +5,7 @@ mod context;
 mod coverage;
 mod end;
 mod failover;
+mod gap;
 mod history;
 mod join;
 mod missing;

@@ -54,6 +54,7 @@ async fn print_listing(watcher: &mut Watcher) -> Result<(), CliError> {
             ListingEvent::Added { track, .. } => tracks.insert(track),
             ListingEvent::Removed { track, .. } => tracks.remove(&track),
             ListingEvent::Synced { .. } => break,
+            ListingEvent::SourceChanged { .. } => {}
             event => unreachable!("`event` is {event:?}, which has no match arm"),
         };
     }
@@ -74,7 +75,7 @@ async fn print_changes(watcher: &mut Watcher) -> Result<(), CliError> {
             match event {
                 ListingEvent::Added { track, .. } => writeln!(stdout.bytes, "+ {track}")?,
                 ListingEvent::Removed { track, .. } => writeln!(stdout.bytes, "- {track}")?,
-                ListingEvent::Synced { .. } => {}
+                ListingEvent::Synced { .. } | ListingEvent::SourceChanged { .. } => {}
                 _ => unreachable!("`event` is {event:?}, which has no match arm"),
             }
             // An error is terminal, so `receive_event` returns it again after the flush.

@@ -2,18 +2,27 @@
 
 use crate::CloseReason;
 use crate::PeerKind;
+use crate::Seq;
 use crate::SessionId;
+use crate::Timers;
 use crate::Timestamp;
+use crate::context::Context;
 use crate::limits::MAX_QUERY_HOPS;
 use crate::node::Node;
 use crate::relay::role::Relay;
 use crate::slot::Slot;
 use crate::statistics::Counter;
+use crate::store::Track;
 use crate::wire::Query;
 use crate::wire::QueryBody;
+use crate::wire::SeekTarget;
 use crate::wire::SessionMessage;
 use std::time::Duration;
-/// How many `SEEK`s a client has sent in the current second. It needs at most one for each track.
+
+/// The `SEEK`s per second that a client may send for its fetches, whatever its number of tracks.
+const FETCH_SEEK_RATE: usize = 64;
+
+/// How many `SEEK`s a client has sent in the current second. It needs one to start each track.
 #[derive(Debug, Default)]
 pub(super) struct SeekAllowance {
     interval_end: Timestamp,
@@ -26,8 +35,26 @@ impl SeekAllowance {
             *self = Self { interval_end: now + Duration::from_secs(1), seek_count: 0 };
         }
         self.seek_count += 1;
-        self.seek_count <= 4 * track_count
+        self.seek_count <= FETCH_SEEK_RATE + 4 * track_count
     }
+}
+
+/// Returns whether `target` is old, and `cache_duration` has kept groups of `track` that its publisher may have dropped.
+fn is_in_extended_cache(context: &Context, track: &Track, target: SeekTarget) -> bool {
+    let Timers { retention, cache_duration, .. } = context.timers;
+    let mut ages = track
+        .log
+        .iter_boundaries(Seq::ZERO)
+        .map(|(start, arrival)| (start.group, context.now.duration_since(arrival)))
+        .peekable();
+    cache_duration > retention
+        && ages.peek().is_some_and(|(_, age)| *age >= retention)
+        && match target {
+            SeekTarget::Age(age) => age >= retention / 2,
+            SeekTarget::Group(target) => {
+                ages.take_while(|(_, age)| *age >= retention / 2).any(|(group, _)| group >= target)
+            }
+        }
 }
 
 impl Relay {
@@ -63,8 +90,15 @@ impl Relay {
                 {
                     return Ok(());
                 }
-                // Only a publisher's cache has the times of publication, so a relay answers only for one that has gone.
-                let route = supply.iter_accepted_routes(id, &[query.scope]).max_by_key(|route| route.state);
+                // Only a publisher's cache has the times of publication, so a relay answers only for one that has
+                // gone, or as an origin that has kept more.
+                let route = supply
+                    .iter_accepted_routes(id, &[query.scope])
+                    .max_by_key(|route| route.state)
+                    .filter(|route| {
+                        node.sessions[route.slot].has_relay_peer()
+                            || !is_in_extended_cache(context, &supply.store[id], *target)
+                    });
                 match route {
                     Some(route) => query.scope = route.scope,
                     None => query.body = supply.store[id].answer_seek(context.now, *target),

@@ -62,12 +62,12 @@ impl TrackStore {
         SweepStep(start..end)
     }
 
-    /// Drops the records and withdrawn gaps of a track that are older than one retention.
+    /// Drops the expired records and withdrawn gaps of a track.
     pub fn expire_records(&mut self, context: &mut Context, readers: &impl Readers, id: TrackId) {
         self.approach_lowered_limit(context, readers);
         self.update_tier(id);
-        let retention = context.timers.retention;
-        if self.evict_segments(context, readers, id, retention, Protection::OpenAndCurrentGroups) > 0 {
+        let max_age = context.timers.retention.max(context.timers.cache_duration);
+        if self.evict_segments(context, readers, id, max_age, Protection::OpenAndCurrentGroups) > 0 {
             self.tracks[id.index()].eviction.get_or_insert(Eviction::Retention);
         }
         if let Some(gaps) = self.withdrawn_gaps.get_mut(&id) {

@@ -100,6 +100,7 @@ impl Delivery {
                 epoch: track.epoch,
                 group,
                 frame,
+                source: track.metadata.source,
             });
         }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Epoch, GapReason, Path, Prefix, PrefixSet};
+use crate::{Epoch, FetchError, GapReason, Path, Prefix, PrefixSet, Source, SourceState};
 
 /// One event of a subscriber. While a path stays covered, no frame arrives twice.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -30,6 +30,14 @@ pub enum Event {
         epoch: Epoch,
         group: u64,
         frame: u64,
+        /// The encoder that publishes the epoch.
+        source: Source,
+    },
+    /// The answer to a request for past groups: all their frames, in order. It does not affect delivery.
+    #[non_exhaustive]
+    Fetched {
+        fetch_id: u64,
+        result: Result<Vec<Frame>, FetchError>,
     },
     Frame(Frame),
     Gap(Gap),
@@ -129,6 +137,9 @@ pub enum ListingEvent {
     /// `track` no longer has a live epoch, or is no longer covered.
     #[non_exhaustive]
     Removed { track: Path },
+    /// An epoch of `track` has changed its state. It is reported only on request.
+    #[non_exhaustive]
+    SourceChanged { track: Path, source: Source, previous_state: SourceState, state: SourceState },
     /// The initial listing of `prefix` is complete.
     #[non_exhaustive]
     Synced { prefix: Prefix },

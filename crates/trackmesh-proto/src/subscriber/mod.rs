@@ -5,22 +5,26 @@ mod delivery;
 mod epochs;
 mod event;
 mod feed;
+mod group_fetches;
 mod interest;
 mod role;
 mod source_selector;
+mod source_states;
 mod subscriptions;
 mod tombstones;
 mod watcher;
 
 pub use self::event::{EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason};
+pub use self::group_fetches::FetchError;
 use self::role::Receiver;
+pub use self::source_states::SourceState;
 use self::subscriptions::Subscriber;
 pub use self::watcher::WatcherCore;
 use crate::client::{TokenSizeError, check_token};
 use crate::engine::{Engine, implement_endpoint};
 use crate::status::{Metrics, SessionStatus};
 use crate::wire::Edit;
-use crate::{ClientConfig, Prefix, PrefixSet, Scope, Timestamp};
+use crate::{ClientConfig, Epoch, Path, Prefix, PrefixSet, Scope, Timestamp};
 
 /// The state machine of a subscriber.
 pub struct SubscriberCore(Engine<Receiver<Subscriber>>);
@@ -41,6 +45,20 @@ impl SubscriberCore {
     pub fn request_raw_edit(&mut self, now: Timestamp, remove: Vec<Prefix>, add: Vec<Prefix>) -> u64 {
         self.0.update(now, |client, node| {
             client.request_edit(&mut node.context, Edit { remove, add, ..Edit::new(Scope::ANY) })
+        })
+    }
+
+    /// Requests the complete groups among `groups` of a covered epoch. Returns the `fetch_id` of the matching `Fetched`.
+    pub fn request_groups(
+        &mut self,
+        now: Timestamp,
+        track: Path,
+        epoch: Epoch,
+        groups: std::ops::Range<u64>,
+    ) -> u64 {
+        self.0.update(now, |client, node| {
+            let (Subscriber { fetches, queue, .. }, feed) = client.get_consumer_and_feed();
+            fetches.start_fetch(&mut node.context, feed, (track, epoch), groups, &mut queue.events)
         })
     }
 

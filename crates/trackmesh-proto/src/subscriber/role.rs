@@ -107,6 +107,10 @@ impl<C: Consumer> Receiver<C> {
         &mut self.consumer
     }
 
+    pub fn get_consumer_and_feed(&mut self) -> (&mut C, &mut Feed) {
+        (&mut self.consumer, &mut self.feed)
+    }
+
     /// Returns the interest set after all requested edits.
     pub fn get_requested_interest(&self) -> &PrefixSet {
         &self.interest.requested

@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use super::event::ListingEvent;
 use super::feed::Feed;
 use super::role::{Consumer, Receiver};
+use super::source_states::SourceStates;
 use crate::client::{TokenSizeError, check_token};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
@@ -26,6 +27,11 @@ impl WatcherCore {
     /// Replaces the watched prefixes.
     pub fn set_interest(&mut self, now: Timestamp, prefixes: PrefixSet) {
         self.0.update(now, |client, node| client.set_interest(&mut node.context, &prefixes));
+    }
+
+    /// Requests [`ListingEvent::SourceChanged`]. It must precede the first edit.
+    pub fn enable_source_events(&mut self) {
+        self.0.role.get_consumer_mut().sources.enable_events();
     }
 
     /// Presents a new token on the current session and on later ones.
@@ -51,6 +57,7 @@ struct Watcher {
     /// The available epochs of the paths that the application has been told are live.
     tracks: BTreeSet<TrackKey>,
     is_listed: TrackColumn<bool>,
+    sources: SourceStates,
     events: VecDeque<ListingEvent>,
 }
 
@@ -69,7 +76,7 @@ impl Consumer for Watcher {
     fn handle_removed(
         &mut self,
         _context: &mut Context,
-        _feed: &mut Feed,
+        feed: &mut Feed,
         prefixes: &[Prefix],
         interest: &PrefixSet,
     ) {
@@ -77,6 +84,7 @@ impl Consumer for Watcher {
             let mut last_path = None;
             for (track, id) in self.tracks.extract_if(to_key_range(range), |_| true) {
                 self.is_listed[id] = false;
+                self.events.extend(self.sources.update_track(feed, id, false));
                 if last_path.replace(track.clone()).as_ref() != Some(&track) {
                     self.events.push_back(ListingEvent::Removed { track });
                 }
@@ -111,6 +119,7 @@ impl Consumer for Watcher {
                 self.events.push_back(ListingEvent::Removed { track: path.clone() });
             }
         }
+        self.events.extend(self.sources.update_track(feed, id, self.is_listed[id]));
     }
 
     fn refers_to(&self, id: TrackId) -> bool {

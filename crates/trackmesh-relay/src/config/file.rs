@@ -101,6 +101,8 @@ define_table_parser!(fn parse_timers -> Timers as TimerSettings {
     #[serde(with = "humantime_serde")]
     retention: Duration,
     #[serde(with = "humantime_serde")]
+    cache_duration: Duration,
+    #[serde(with = "humantime_serde")]
     flush_interval: Duration,
     #[serde(with = "humantime_serde")]
     heartbeat_interval: Duration,

@@ -64,6 +64,7 @@ impl SubscriberModel {
                 return self.check_edit(context, *edit_id, prefixes);
             }
             Event::Synced { prefix, .. } => return self.check_synced(context, prefix.as_str()),
+            Event::Fetched { .. } => unreachable!("a checked subscriber requests no group"),
             Event::PrefixGap { prefix, .. } => return self.check_prefix_gap(context, prefix.as_str()),
             Event::TrackStarted { track, epoch, .. }
             | Event::Frame(Frame { track, epoch, .. })

@@ -49,6 +49,7 @@ impl WatcherModel {
                     ensure!(!is_missing, "listing is synced too early", "{prefix} lacks {path}");
                 }
             }
+            ListingEvent::SourceChanged { .. } => unreachable!("a checked watcher requests no source events"),
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }
         Ok(())

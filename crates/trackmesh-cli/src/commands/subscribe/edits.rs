@@ -1,13 +1,14 @@
-//! Requests the edits on stdin. They are sent even while stdout blocks.
+//! Requests the edits and fetches on stdin. They are sent even while stdout blocks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
-use trackmesh::{Prefix, PrefixSet, SubscriberHandle};
+use trackmesh::{Epoch, Prefix, PrefixSet, SubscriberHandle};
 
 use crate::error::CliError;
 use crate::json_lines::{parse_record, spawn_stdin_reader};
@@ -28,6 +29,11 @@ enum Record {
         remove: Vec<String>,
         #[serde(default)]
         add: Vec<String>,
+    },
+    Fetch {
+        track: String,
+        epoch: String,
+        group: u64,
     },
 }
 
@@ -74,6 +80,15 @@ impl EditReader {
 fn request_edit(subscriber: &SubscriberHandle, record: Record) -> Result<u64, CliError> {
     Ok(match record {
         Record::Interest { prefixes } => subscriber.set_interest(parse_prefixes(&prefixes)?),
+        Record::Fetch { track, epoch, group } => {
+            let epoch = u64::from_str_radix(&epoch, 16)
+                .with_context(|| format!("`epoch` {epoch:?} is not hexadecimal"));
+            subscriber.request_groups(
+                track.parse().map_err(CliError::usage)?,
+                Epoch(epoch.map_err(CliError::Usage)?),
+                group.min(u64::MAX - 1)..group.saturating_add(1),
+            )
+        }
         Record::RawEdit { remove, add } => {
             subscriber.request_raw_edit(parse_prefixes(&remove)?, parse_prefixes(&add)?)
         }

@@ -26,6 +26,8 @@ enum Record<'a> {
     TrackInterrupted { track: &'a str, epoch: String },
     TrackSkipped { track: &'a str, epoch: String },
     TrackEnded { track: &'a str, epoch: String, reason: &'a str },
+    Fetched { fetch_id: u64, payloads: Vec<String> },
+    FetchFailed { fetch_id: u64, reason: &'a str, detail: String },
     SessionClosed { reason: &'a str, detail: &'a str },
 }
 
@@ -42,7 +44,9 @@ pub async fn print_events(
             notification = subscriber.receive_notification() => notification.map(Some),
         };
         while let Ok(Some(notification)) = next {
-            if let Notification::Event(Event::EditApplied { edit_id: Some(_), .. }) = notification {
+            if let Notification::Event(Event::EditApplied { edit_id: Some(_), .. } | Event::Fetched { .. }) =
+                notification
+            {
                 edits.record_applied_edit();
             }
             match &notification {
@@ -67,6 +71,13 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
             let mut prefixes: Vec<_> = prefixes.iter().map(Path::as_str).collect();
             prefixes.sort();
             Record::EditApplied { prefixes, edit_id: *edit_id }
+        }
+        Event::Fetched { fetch_id, result: Ok(frames), .. } => Record::Fetched {
+            fetch_id: *fetch_id,
+            payloads: frames.iter().map(|frame| base64.encode(&frame.payload)).collect(),
+        },
+        Event::Fetched { fetch_id, result: Err(error), .. } => {
+            Record::FetchFailed { fetch_id: *fetch_id, reason: error.into(), detail: error.to_string() }
         }
         Event::Synced { prefix, .. } => Record::Synced { prefix: prefix.as_str() },
         Event::TrackStarted { track, epoch, group, frame, .. } => Record::TrackStarted {

@@ -68,6 +68,7 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
                 summary.track_count -= 1;
                 ("ended", format!("{track}: {reason}"))
             }
+            Event::Fetched { .. } => unreachable!("only `sub --json` requests groups"),
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         });
     }

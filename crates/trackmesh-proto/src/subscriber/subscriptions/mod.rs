@@ -15,6 +15,7 @@ use super::delivery::EventQueue;
 use super::epochs::{Progress, Subscription};
 use super::event::{EndReason, Event};
 use super::feed::Feed;
+use super::group_fetches::GroupFetches;
 use super::interest::Request;
 use super::role::Consumer;
 use super::source_selector::SourceSelector;
@@ -46,6 +47,7 @@ pub(super) struct Subscriber {
     /// Changed tracks whose paths have several epochs. One choice for each path follows the run of changes.
     changed_epochs: BTreeSet<TrackId>,
     selector: SourceSelector,
+    pub fetches: GroupFetches,
     pub queue: EventQueue,
 }
 
@@ -112,6 +114,7 @@ impl Consumer for Subscriber {
 
     #[inline]
     fn handle_track_readable(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        self.fetches.handle_track_readable(context, feed, id, &mut self.queue.events);
         self.start_new_tracks(context, feed);
         if self.advance_delivery(context, feed, id) {
             self.reconcile_epochs(context, feed, id);
@@ -126,7 +129,10 @@ impl Consumer for Subscriber {
         interest: &PrefixSet,
     ) {
         match message {
-            SessionMessage::Query(answer) => self.handle_query_answer(context, feed, *answer),
+            SessionMessage::Query(answer) => {
+                self.fetches.handle_answer(context, feed, &answer, &mut self.queue.events);
+                self.handle_query_answer(context, feed, *answer)
+            }
             SessionMessage::PrefixGap { prefixes, age, reason } => {
                 self.report_prefix_gap(context.now, interest, &prefixes, age, reason)
             }
@@ -146,6 +152,9 @@ impl Consumer for Subscriber {
     }
 
     fn handle_timer(&mut self, context: &mut Context, feed: &mut Feed, timer: Timer) {
+        if timer == Timer::GroupFetches {
+            return self.fetches.handle_timeout(context, feed, &mut self.queue.events);
+        }
         let Timer::Track(id) = timer else { return self.start_new_tracks(context, feed) };
         if feed[id].path_id.is_some() {
             context.budget.spend(Work::Change, 1);

@@ -1,0 +1,228 @@
+//! Fetches past groups by number, without moving the cursor of their track (D5, D10).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use super::event::{Event, Frame};
+use super::feed::Feed;
+use crate::context::Context;
+use crate::store::TrackId;
+use crate::timer::Timer;
+use crate::wire::{Query, QueryBody, RecordKind, SeekTarget};
+use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
+
+/// Relays may drop a `SEEK`, so an unanswered one is repeated this often.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The ids of other queries are times, which stay below this.
+const FIRST_QUERY_ID: u64 = 1 << 61;
+
+/// Why groups could not be fetched.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::IntoStaticStr, thiserror::Error)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+pub enum FetchError {
+    #[error("the group has expired; the oldest retained one is {oldest_group}")]
+    Expired { oldest_group: u64 },
+    #[error("the group is still open, or has not begun")]
+    Incomplete,
+    #[error("the interest set covers no track with this path and epoch")]
+    UnknownTrack,
+    #[error("no reachable cache has the group")]
+    Unavailable,
+    #[error("the groups exceed `max_group_bytes`")]
+    TooLarge,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct GroupFetches {
+    /// By `fetch_id`.
+    fetches: BTreeMap<u64, GroupFetch>,
+    last_fetch_id: u64,
+}
+
+#[derive(Debug)]
+struct GroupFetch {
+    path: Path,
+    epoch: Epoch,
+    /// The first group, and the one after the last.
+    groups: [u64; 2],
+    /// The `seq` of each of `groups`, once it is known. The first advances as records are read.
+    seqs: [Option<Seq>; 2],
+    /// The group and the index of the next frame.
+    position: (u64, u64),
+    fragments: Vec<u8>,
+    frames: Vec<Frame>,
+    byte_count: usize,
+    last_progress_at: Timestamp,
+}
+
+impl GroupFetches {
+    /// Returns the `fetch_id` of the one [`Event::Fetched`] that follows.
+    pub fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        (path, epoch): (Path, Epoch),
+        groups: Range<u64>,
+        events: &mut VecDeque<Event>,
+    ) -> u64 {
+        self.last_fetch_id += 1;
+        let (fetch_id, (seqs, position, fragments, frames, byte_count)) =
+            (self.last_fetch_id, Default::default());
+        let (groups, last_progress_at) = ([groups.start, groups.end], context.now);
+        let fetch = GroupFetch {
+            path,
+            epoch,
+            groups,
+            seqs,
+            position,
+            fragments,
+            frames,
+            byte_count,
+            last_progress_at,
+        };
+        self.fetches.insert(fetch_id, fetch);
+        self.update_fetches(fetch_id..fetch_id + 1, events, |_, fetch| {
+            fetch.send_seeks(context, feed, fetch_id)
+        });
+        fetch_id
+    }
+
+    /// Precedes the delivery of the track's live records, which drops the earlier ones.
+    #[inline]
+    pub fn handle_track_readable(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        id: TrackId,
+        events: &mut VecDeque<Event>,
+    ) {
+        if !self.fetches.is_empty() {
+            self.update_fetches(0..u64::MAX, events, |_, fetch| {
+                Ok(fetch.epoch == feed[id].epoch && fetch.read_records(context, feed)?)
+            });
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        answer: &Query,
+        events: &mut VecDeque<Event>,
+    ) {
+        let (QueryBody::Position { path, epoch, start, is_retained }, Some(number)) =
+            (&answer.body, answer.query_id.checked_sub(FIRST_QUERY_ID))
+        else {
+            return;
+        };
+        self.update_fetches(number / 2..number / 2 + 1, events, |_, fetch| {
+            let seq = &mut fetch.seqs[number as usize % 2];
+            if seq.is_none() && (path, *epoch) == (&fetch.path, fetch.epoch) {
+                *seq = Some(
+                    is_retained
+                        .then_some(start.seq)
+                        .ok_or(FetchError::Expired { oldest_group: start.group })?,
+                );
+            }
+            fetch.read_records(context, feed)
+        });
+    }
+
+    /// Handles [`Timer::GroupFetches`].
+    pub fn handle_timeout(&mut self, context: &mut Context, feed: &mut Feed, events: &mut VecDeque<Event>) {
+        self.update_fetches(0..u64::MAX, events, |fetch_id, fetch| {
+            // A failover takes less than this (L4).
+            if context.now >= fetch.last_progress_at + context.timers.retention / 2 {
+                return Err(FetchError::Unavailable);
+            }
+            Ok(fetch.send_seeks(context, feed, fetch_id)? || fetch.read_records(context, feed)?)
+        });
+    }
+
+    /// Reports and removes each fetch for which `update` fails or returns true.
+    #[cold]
+    fn update_fetches(
+        &mut self,
+        fetch_ids: Range<u64>,
+        events: &mut VecDeque<Event>,
+        mut update: impl FnMut(u64, &mut GroupFetch) -> Result<bool, FetchError>,
+    ) {
+        let report_result = |&fetch_id: &u64, fetch: &mut GroupFetch| {
+            let result = match update(fetch_id, fetch) {
+                Ok(false) => return false,
+                result => result.map(|_| std::mem::take(&mut fetch.frames)),
+            };
+            events.push_back(Event::Fetched { fetch_id, result });
+            true
+        };
+        self.fetches.extract_if(fetch_ids, report_result).for_each(drop);
+    }
+}
+
+/// Each step returns whether the fetch is complete.
+impl GroupFetch {
+    fn find_track(&self, feed: &Feed) -> Result<TrackId, FetchError> {
+        let id = feed.get_store().find(&self.path, self.epoch);
+        id.filter(|id| feed.is_available(*id) || feed.find_supplier(*id).is_some())
+            .ok_or(FetchError::UnknownTrack)
+    }
+
+    fn send_seeks(&mut self, context: &mut Context, feed: &Feed, fetch_id: u64) -> Result<bool, FetchError> {
+        let id = self.find_track(feed)?;
+        let ([first_group, end_group], join) = (self.groups, feed[id].join);
+        if first_group >= end_group {
+            return Ok(true);
+        } else if first_group >= join.group {
+            return Err(FetchError::Incomplete);
+        } else if end_group >= join.group {
+            self.seqs[1].get_or_insert(join.seq);
+        }
+        for index in (0..2).filter(|index| self.seqs[*index].is_none()) {
+            let Some(slot) = feed.find_supplier(id) else { break };
+            let body = QueryBody::Seek {
+                path: self.path.clone(),
+                epoch: self.epoch,
+                target: SeekTarget::Group(self.groups[index]),
+            };
+            context.send_message(
+                slot,
+                Query::new(FIRST_QUERY_ID + 2 * fetch_id + index as u64, Scope::ANY, body).into(),
+            );
+        }
+        context.timer_table.set_if_earlier(Timer::GroupFetches, context.now + RETRY_INTERVAL);
+        Ok(false)
+    }
+
+    fn read_records(&mut self, context: &mut Context, feed: &mut Feed) -> Result<bool, FetchError> {
+        let id = self.find_track(feed)?;
+        let [Some(cursor), Some(end)] = &mut self.seqs else { return Ok(false) };
+        while cursor < end {
+            let Some(record) = feed[id].log.get(*cursor).map(|record| record.decode()) else {
+                return match feed.resolve_missing(context, id, *cursor..*end, false) {
+                    Some(gap) if gap.reason == GapReason::Expired => {
+                        Err(FetchError::Expired { oldest_group: gap.last_group + 1 })
+                    }
+                    Some(_) => Err(FetchError::Unavailable),
+                    None => Ok(false),
+                };
+            };
+            if let RecordKind::GroupStart { group } = record.kind {
+                (self.position, self.fragments) = ((group, 0), Vec::new());
+            }
+            self.byte_count += size_of::<Frame>() + record.payload.len();
+            if self.byte_count > context.limits.max_group_bytes {
+                return Err(FetchError::TooLarge);
+            }
+            self.fragments.extend_from_slice(record.payload);
+            if !record.has_more_fragments {
+                let ((group, index), payload) = (self.position, std::mem::take(&mut self.fragments));
+                self.frames.push(Frame::new(self.path.clone(), self.epoch, group, index, payload.into()));
+                self.position.1 += 1;
+            }
+            (*cursor, self.last_progress_at) = (*cursor + 1, context.now);
+        }
+        Ok(true)
+    }
+}
