@@ -54,7 +54,7 @@ async fn print_listing(watcher: &mut Watcher) -> Result<(), CliError> {
             ListingEvent::Added { track, .. } => tracks.insert(track),
             ListingEvent::Removed { track, .. } => tracks.remove(&track),
             ListingEvent::Synced { .. } => break,
-            ListingEvent::SourceChanged { .. } => {}
+            ListingEvent::SourceChanged { .. } => continue,
             event => unreachable!("`event` is {event:?}, which has no match arm"),
         };
     }
