@@ -1,173 +1,212 @@
-//! The gateway's settings and accept loop.
+//! The gateway's start, accept loop, reload and shutdown.
 
 use std::convert::Infallible;
-use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tracing::Instrument;
-use trackmesh::{ClientOptions, PrefixSet, Subscriber, Watcher};
-use trackmesh_proto::Authorizer;
+use tracing::field::{Empty, display};
+use trackmesh_auth::{AccessPolicy, AuthError};
+use trackmesh_service::{Signal, Signals, log_limited};
+use web_transport_moq::noq;
 
+use crate::certificate::Certificate;
+use crate::config::{GatewayConfig, GatewayError};
+use crate::context::{Context, Phase};
 use crate::egress::Egress;
-use crate::listeners::{bind_listeners, bind_quic_listener};
-use crate::session::{SessionContext, serve_quic_session};
+use crate::listeners::{bind_listeners, bind_tcp_listener, bind_udp_socket};
+use crate::refusal::Refusal;
+use crate::session::{ClientSession, HandshakeError};
 use crate::web::WebServer;
+use crate::{admin, load, quic};
 
-/// QUIC sessions and TCP connections together. A further one is closed at once.
-const MAX_CONNECTIONS: usize = 16_384;
+/// Connections beyond `max_sessions` that may be in their handshake. A further one is closed at once.
+const MAX_PENDING_CONNECTIONS: usize = 4096;
+/// Bounds the TLS, HTTP and MoQ handshakes and the wait for admission together.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keeps the accept loop from spinning while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-
-/// Settings of a [`Gateway`].
-pub struct GatewayConfig {
-    /// The UDP address for QUIC and WebTransport, and the TCP address for WebSocket.
-    pub listen: SocketAddr,
-    /// Without files, QUIC uses a generated certificate that clients pin, and TCP is plaintext.
-    pub certificate: Option<CertificateFiles>,
-    /// Checks the tokens of MoQ clients. Without one, every client may do everything.
-    pub authorizer: Option<Arc<dyn Authorizer>>,
-    /// Relay addresses; later ones are fallbacks.
-    pub relays: Vec<String>,
-    /// The gateway's own credentials, which must allow subscribing to `prefixes`.
-    pub client_options: ClientOptions,
-    /// The part of the mesh that is announced to viewers.
-    pub prefixes: PrefixSet,
-    /// Tracks to request from every published broadcast, besides those that its catalog names.
-    pub extra_track_names: Vec<String>,
-}
-
-/// The PEM files that the gateway serves. It reloads them when they change.
-#[derive(Debug)]
-pub struct CertificateFiles {
-    pub certificate_chain: PathBuf,
-    pub private_key: PathBuf,
-}
-
-/// Why a gateway could not start.
-#[derive(Debug, thiserror::Error)]
-pub enum GatewayError {
-    #[error("listen address {0} is not loopback, so it needs a TLS certificate and a token key")]
-    MissingCredentials(SocketAddr),
-    #[error(
-        "cannot load TLS certificate {} and key {}, which must be PEM in UTF-8 with no byte order mark",
-        .0.certificate_chain.display(),
-        .0.private_key.display()
-    )]
-    Certificate(CertificateFiles, #[source] moq_tokio::tls::Error),
-    #[error("cannot listen on TCP address {0}")]
-    TcpListener(SocketAddr, #[source] io::Error),
-    #[error("cannot listen on UDP address {0}")]
-    QuicListener(SocketAddr, #[source] Box<moq_tokio::Error>),
-    #[error(transparent)]
-    Relay(#[from] trackmesh::Error),
-}
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The time in which closes reach the clients, before the UDP port is released.
+const CLOSE_DURATION: Duration = Duration::from_millis(100);
+/// Bounds the delivery of encoders' last frames at shutdown, which delays a restart.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A gateway that is listening and connected to its relay.
 pub struct Gateway {
-    quic_listener: moq_tokio::Listener,
+    context: Arc<Context>,
+    endpoint: noq::Endpoint,
     tcp_listener: TcpListener,
-    web_server: Arc<WebServer>,
-    egress: Egress,
+    egress: JoinSet<Result<Infallible, trackmesh::Error>>,
+    /// The tasks that run until the gateway stops.
+    services: JoinSet<()>,
+    connections: JoinSet<()>,
 }
 
 impl Gateway {
     pub async fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
-        if !config.listen.ip().is_loopback() && (config.certificate.is_none() || config.authorizer.is_none())
-        {
-            return Err(GatewayError::MissingCredentials(config.listen));
-        }
-        // The moq crates use the process's provider. One that is already installed serves as well.
-        // The mesh's own provider lacks P-384, and a QUIC client that offers it first fails to connect.
-        let _ = moq_tokio::crypto::install_default();
-        let mut quic_config = moq_tokio::listen::Config::default();
-        let tls = if let Some(files) = config.certificate {
-            quic_config.tls.cert.push(files.certificate_chain.clone());
-            quic_config.tls.key.push(files.private_key.clone());
-            let tls = quic_config.tls.server_config_reloading(vec![b"http/1.1".into()]);
-            Some(tls.map_err(|error| GatewayError::Certificate(files, error))?)
-        } else {
-            quic_config.tls.generate.push("localhost".into());
-            None
-        };
+        config.check_addresses()?;
+        let policy = watch::Sender::new(AccessPolicy::load(&config.access)?);
+        let certificate = Arc::new(Certificate::load(config.certificate.clone())?);
+        let (address, tcp_listener, udp_socket) = bind_listeners(config.listen, bind_udp_socket).await?;
+        let endpoint = quic::create_endpoint(udp_socket, &certificate)
+            .map_err(|error| GatewayError::QuicListener(address, error))?;
 
-        let (address, tcp_listener, quic_listener) =
-            bind_listeners(config.listen, |address| bind_quic_listener(quic_config.clone(), address)).await?;
-
-        let subscriber = Subscriber::connect(&config.relays, config.client_options.clone()).await?;
-        let watcher = Watcher::connect(&config.relays, config.client_options.clone()).await?;
-        watcher.set_interest(config.prefixes);
-        let egress = Egress::new(subscriber, watcher);
-        let context = Arc::new(SessionContext {
-            authorizer: config.authorizer,
-            relays: config.relays,
-            client_options: config.client_options,
-            extra_track_names: config.extra_track_names,
-            egress_origin: egress.get_origin(),
+        let (egress, egress_handle) = Egress::connect(&config, policy.subscribe()).await?;
+        let (phase, sessions, load) = Default::default();
+        let token = config.client_options.token.clone().into();
+        let context = Arc::new(Context {
+            config,
+            token,
+            certificate,
+            policy,
+            phase,
+            egress: egress_handle,
+            sessions,
+            load,
         });
-        let web_server = Arc::new(WebServer { context, tls, certificates: quic_listener.certificates() });
-        tracing::info!(%address, "gateway is listening");
-        Ok(Self { quic_listener, tcp_listener, web_server, egress })
+        let (mut services, mut admin) = (JoinSet::new(), None);
+        if let Some(address) = context.config.admin {
+            let (address, listener) = bind_tcp_listener(address).await?;
+            services.spawn(admin::serve_api(listener, context.clone()));
+            admin = Some(display(address));
+        }
+        services.spawn(load::follow_load(context.clone()));
+        services.spawn(follow_certificate(context.certificate.clone()));
+        tracing::info!(%address, admin, "gateway is listening");
+        let egress = JoinSet::from_iter([egress.serve_tracks()]);
+        Ok(Self { context, endpoint, tcp_listener, egress, services, connections: JoinSet::new() })
     }
 
     /// Returns a function that replaces the gateway's own token.
     pub fn get_token_renewer(&self) -> impl Fn(&str) -> Result<(), trackmesh::Error> + use<> {
-        let (subscriber, watcher) = (self.egress.subscriber.handle(), self.egress.watcher.handle());
-        move |token| {
-            subscriber.renew_token(token)?;
-            watcher.renew_token(token)
-        }
+        let context = self.context.clone();
+        move |token| context.egress.renew_token(token).map(|()| *context.token.lock() = Some(token.into()))
     }
 
-    /// Serves clients until the relay refuses the gateway's own token or prefixes.
-    pub async fn serve_clients(mut self) -> Result<Infallible, trackmesh::Error> {
-        let mut egress = JoinSet::from_iter([self.egress.serve_tracks()]);
-        let mut connections = JoinSet::new();
+    /// Serves clients until SIGTERM or SIGINT, or until the relay refuses the gateway's own token or
+    /// prefixes. After SIGTERM, clients have `drain_timeout` to move to another gateway.
+    pub async fn serve_clients(
+        mut self,
+        mut signals: Signals,
+        drain_timeout: Duration,
+    ) -> Result<(), trackmesh::Error> {
+        let context = self.context.clone();
+        let result = tokio::select! {
+            Err(error) = self.accept_connections() => Err(error),
+            () = follow_signals(&context, &mut signals, drain_timeout) => Ok(()),
+        };
+        context.phase.send_replace(Phase::Stopping);
+        drop((self.tcp_listener, self.services));
+        sleep(CLOSE_DURATION).await;
+        self.endpoint.close(0_u32.into(), b"draining");
+        drop(self.endpoint);
+        let _ = timeout(LINGER_TIMEOUT, self.connections.join_all()).await;
+        tracing::info!("stopped");
+        result
+    }
+
+    async fn accept_connections(&mut self) -> Result<Infallible, trackmesh::Error> {
+        let web_server = Arc::new(WebServer::new(self.context.clone()));
         loop {
             tokio::select! {
-                Some(result) = egress.join_next() => return result.expect("egress does not panic"),
-                Some(_) = connections.join_next() => {}
-                Some(request) = self.quic_listener.accept() => {
-                    let peer = request.remote_addr();
-                    let session = serve_quic_session(self.web_server.context.clone(), request);
-                    spawn_connection(&mut connections, peer, session);
+                Some(result) = self.egress.join_next() => return result.expect("egress does not panic"),
+                Some(_) = self.connections.join_next() => {}
+                Some(incoming) = self.endpoint.accept() => {
+                    let peer = incoming.remote_address();
+                    self.spawn_connection(peer, quic::accept_connection(self.context.clone(), incoming));
                 }
                 result = self.tcp_listener.accept() => match result {
-                    Ok((stream, peer)) => {
-                        let connection = self.web_server.clone().serve_connection(stream);
-                        spawn_connection(&mut connections, Some(peer), connection);
-                    }
+                    Ok((stream, peer)) => self.spawn_connection(peer, web_server.clone().accept_connection(stream)),
                     Err(error) => {
-                        tracing::warn!(%error, "cannot accept a TCP connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                        log_limited!(warn, 1, %error, "cannot accept a TCP connection");
+                        sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 },
             }
         }
     }
+
+    fn spawn_connection(
+        &mut self,
+        peer: SocketAddr,
+        handshake: impl Future<Output = Result<Option<ClientSession>, HandshakeError>> + Send + 'static,
+    ) {
+        let span = tracing::warn_span!("client", %peer, token_id = Empty, subject = Empty);
+        let max_sessions = self.context.config.max_sessions;
+        if self.connections.len() >= max_sessions.saturating_add(MAX_PENDING_CONNECTIONS) {
+            return span.in_scope(|| {
+                self.context.sessions.record_refusal(&Refusal::TooManySessions { max_sessions })
+            });
+        }
+        // The box frees the handshake's state when it ends.
+        let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake));
+        let task = async {
+            match handshake.await.unwrap_or_else(|error| Err(error.into())) {
+                Ok(Some(session)) => session.run_session().await,
+                Ok(None) => {}
+                Err(error) => log_limited!(debug, 100, error = error.to_string(), "handshake failed"),
+            }
+        };
+        self.connections.spawn(task.instrument(span));
+    }
 }
 
-/// The failure of one client's handshake.
-pub(crate) type HandshakeError = Box<dyn std::error::Error + Send + Sync>;
-
-fn spawn_connection(
-    connections: &mut JoinSet<()>,
-    peer: Option<SocketAddr>,
-    connection: impl Future<Output = Result<(), HandshakeError>> + Send + 'static,
-) {
-    let span = tracing::warn_span!("client", peer = peer.map(tracing::field::display));
-    if connections.len() >= MAX_CONNECTIONS {
-        tracing::warn!(parent: &span, "too_many_sessions: the limit is {MAX_CONNECTIONS}");
-        return;
+/// Returns when the gateway is to stop.
+async fn follow_signals(context: &Context, signals: &mut Signals, drain_timeout: Duration) {
+    loop {
+        match signals.receive_signal().await {
+            Signal::Reload => reload_credentials(context),
+            Signal::Drain if !drain_timeout.is_zero() => break,
+            Signal::Drain | Signal::Stop => return,
+        }
     }
-    let task = async {
-        if let Err(error) = connection.await {
-            tracing::debug!(%error, "handshake failed");
+    context.phase.send_replace(Phase::Draining(drain_timeout));
+    tracing::info!(?drain_timeout, "draining");
+    let wait_until_drained = async {
+        while context.sessions.count_sessions() > 0 {
+            sleep(DRAIN_POLL_INTERVAL).await;
         }
     };
-    connections.spawn(task.instrument(span));
+    tokio::select! {
+        _ = timeout(drain_timeout, wait_until_drained) => {}
+        () = signals.wait_for_stop() => {}
+    }
+}
+
+/// A bad certificate does not delay a revocation.
+fn reload_credentials(context: &Context) {
+    let result =
+        AccessPolicy::load(&context.config.access).map(|policy| drop(context.policy.send_replace(policy)));
+    match result.and(context.certificate.reload_key()) {
+        Ok(()) => tracing::info!("configuration reloaded"),
+        Err(error) => {
+            tracing::error!(error = format_error(error), "reload failed; keeping the last good configuration")
+        }
+    }
+}
+
+async fn follow_certificate(certificate: Arc<Certificate>) {
+    let mut has_failed = false;
+    loop {
+        sleep(CERTIFICATE_POLL_INTERVAL).await;
+        let result = certificate.reload_key();
+        // One failure may be a read between the replacements of the two files.
+        if std::mem::replace(&mut has_failed, result.is_err())
+            && let Err(error) = result
+        {
+            log_limited!(error, 1, error = format_error(error), "keeping the last good certificate");
+        }
+    }
+}
+
+/// Returns `error` and its causes.
+fn format_error(error: AuthError) -> String {
+    format!("{:#}", anyhow::Error::new(error))
 }

@@ -5,58 +5,73 @@
 
 use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
-use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue, SEC_WEBSOCKET_PROTOCOL};
+use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION, HeaderValue, SEC_WEBSOCKET_PROTOCOL};
 use hyper::{Request, Response, StatusCode};
 use hyper_tungstenite::HyperWebsocket;
+use hyper_tungstenite::tungstenite::protocol::WebSocketConfig;
 use hyper_util::rt::TokioIo;
 use moq_tokio::quic::DEFAULT_MAX_STREAMS;
-use moq_tokio::tls::{Certificates, ReloadingServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use crate::server::HandshakeError;
-use crate::session::{Admission, SessionContext, SessionRequest};
+use crate::context::Context;
+use crate::refusal::Refusal;
+use crate::session::{ClientSession, HandshakeError, Link, Transport, accept_session};
 
-/// Bounds each of the TLS, HTTP and MoQ handshakes.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The library clears its whole read buffer, 128 KiB by default, before each read.
+const READ_BUFFER_BYTES: usize = 4 << 10;
+/// A QMux message is one record of 16 KiB. The library's default is 64 MiB for each connection.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 pub(crate) struct WebServer {
-    pub context: Arc<SessionContext>,
-    pub tls: Option<ReloadingServerConfig>,
-    pub certificates: Certificates,
+    context: Arc<Context>,
+    tls: Option<TlsAcceptor>,
 }
 
 /// A WebSocket upgrade that has been accepted.
 struct Upgrade {
     websocket: HyperWebsocket,
     protocol: String,
-    admission: Admission,
+    target: String,
 }
 
 type HttpResponse = Response<Full<Bytes>>;
 
 impl WebServer {
-    pub(crate) async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<(), HandshakeError> {
+    pub(crate) fn new(context: Arc<Context>) -> Self {
+        let certificate = &context.certificate;
+        Self {
+            tls: certificate.files.is_some().then(|| certificate.build_server_config(["http/1.1"]).into()),
+            context,
+        }
+    }
+
+    /// Returns `None` if the client is refused, or requests no session.
+    pub(crate) async fn accept_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+    ) -> Result<Option<ClientSession>, HandshakeError> {
         trackmesh_transport::configure_socket(&stream)?;
+        let address = stream.peer_addr()?;
         let upgrade = match &self.tls {
-            Some(tls) => {
-                let stream =
-                    timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls.config()).accept(stream)).await??;
-                self.serve_http(stream).await?
-            }
+            Some(tls) => self.serve_http(tls.accept(stream).await?).await?,
             None => self.serve_http(stream).await?,
         };
-        match upgrade {
-            Some(upgrade) => serve_websocket_session(upgrade).await,
-            None => Ok(()),
-        }
+        let Some(Upgrade { websocket, protocol, target }) = upgrade else { return Ok(None) };
+        let mut config = qmux::Config::default();
+        (config.max_streams_bidi, config.max_streams_uni) = (DEFAULT_MAX_STREAMS, DEFAULT_MAX_STREAMS);
+        let session = qmux::ws::Upgraded::new(websocket.await?)
+            .with_keep_alive(qmux::ws::KeepAlive::default())
+            .with_session_config(config)
+            .with_alpn(&protocol)
+            .accept();
+        let link = Link { address, transport: Transport::WebSocket, target, connection: None };
+        accept_session(self.context.clone(), crate::websocket::Session(session), link).await
     }
 
     /// Answers requests until the connection closes or is upgraded.
@@ -75,7 +90,7 @@ impl WebServer {
         });
         let connection =
             hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service);
-        timeout(HANDSHAKE_TIMEOUT, connection.with_upgrades()).await??;
+        connection.with_upgrades().await?;
         Ok(upgrade_receiver.try_recv().ok())
     }
 
@@ -85,22 +100,36 @@ impl WebServer {
         upgrade_sender: &mpsc::SyncSender<Upgrade>,
     ) -> Result<HttpResponse, StatusCode> {
         if hyper_tungstenite::is_upgrade_request(&request) {
+            let target = request.uri().path_and_query().map(ToString::to_string).unwrap_or_default();
+            let access = self
+                .context
+                .check_page_origin(request.headers())
+                .and_then(|()| self.context.authorize_client(&target, None));
+            access.inspect_err(|refusal| self.context.sessions.record_refusal(refusal)).map_err(
+                |refusal| match refusal {
+                    Refusal::ForbiddenOrigin(_) => StatusCode::FORBIDDEN,
+                    Refusal::InvalidSourcePriority(_) => StatusCode::BAD_REQUEST,
+                    _ => StatusCode::UNAUTHORIZED,
+                },
+            )?;
             let protocol = select_protocol(&request).ok_or(StatusCode::BAD_REQUEST)?;
+            let config = WebSocketConfig::default()
+                .read_buffer_size(READ_BUFFER_BYTES)
+                .max_message_size(Some(MAX_MESSAGE_BYTES))
+                .max_frame_size(Some(MAX_MESSAGE_BYTES));
             let (mut response, websocket) =
-                hyper_tungstenite::upgrade(&mut request, None).or(Err(StatusCode::BAD_REQUEST))?;
+                hyper_tungstenite::upgrade(&mut request, Some(config)).or(Err(StatusCode::BAD_REQUEST))?;
             response
                 .headers_mut()
                 .insert(SEC_WEBSOCKET_PROTOCOL, protocol.parse().or(Err(StatusCode::BAD_REQUEST))?);
-            let uri = request.uri();
-            let presented = SessionRequest { path: uri.path(), query: uri.query(), setup_token: None };
-            let admission = self.context.admit_session(&presented).ok_or(StatusCode::UNAUTHORIZED)?;
             upgrade_sender
-                .try_send(Upgrade { websocket, protocol, admission })
+                .try_send(Upgrade { websocket, protocol, target })
                 .or(Err(StatusCode::BAD_REQUEST))?;
             Ok(response)
         } else if request.uri().path() == "/certificate.sha256" {
-            let mut response = HttpResponse::new(self.certificates.fingerprints().concat().into());
+            let mut response = HttpResponse::new(self.context.certificate.get_fingerprint().into());
             response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             Ok(response)
         } else {
             Err(StatusCode::NOT_FOUND)
@@ -123,29 +152,4 @@ fn select_protocol(request: &Request<Incoming>) -> Option<String> {
         .flat_map(|alpn| qmux_versions.clone().map(move |version| format!("{}{alpn}", version.prefix())));
     let mut supported = combined.chain(qmux::ALPNS.iter().map(ToString::to_string));
     supported.find(|protocol| offered.contains(&protocol.as_str()))
-}
-
-async fn serve_websocket_session(
-    Upgrade { websocket, protocol, admission }: Upgrade,
-) -> Result<(), HandshakeError> {
-    let mut config = qmux::Config::default();
-    (config.max_streams_bidi, config.max_streams_uni) = (DEFAULT_MAX_STREAMS, DEFAULT_MAX_STREAMS);
-    let transport = qmux::ws::Upgraded::new(websocket.await?)
-        .with_keep_alive(qmux::ws::KeepAlive::default())
-        .with_session_config(config)
-        .with_alpn(&protocol)
-        .accept();
-    let mut server = moq_net::Server::new();
-    if let Some(origin) = admission.publishable.clone() {
-        server = server.with_subscriber(origin);
-    }
-    if let Some(origin) = &admission.viewable {
-        server = server.with_publisher(origin);
-    }
-    let transport = moq_tokio::transport::Session::new(crate::websocket::Session(transport));
-    let handshake = server.accept(std::time::Instant::now(), transport);
-    let (session, driver) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    tokio::spawn(moq_net::time::run(driver));
-    admission.run_session(session).await;
-    Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod absences;
 mod admission;
+mod balancer;
 mod client_demand;
 mod demand;
 mod drain;
@@ -23,6 +24,7 @@ mod scans;
 mod snapshot;
 mod stall_detector;
 mod supply;
+mod track_snapshot;
 mod upstream;
 
 use std::sync::Arc;
@@ -30,6 +32,7 @@ use std::time::Duration;
 
 pub use self::admission::{Authorizer, Grant, TokenIdentity};
 use self::role::Relay;
+pub use self::track_snapshot::{TrackScan, TrackView};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::node::Node;

@@ -9,6 +9,7 @@ use crate::harness::{Process, Relay, TIMEOUT};
 
 pub struct Gateway {
     pub address: String,
+    admin_address: String,
     pub process: Process,
 }
 
@@ -16,7 +17,7 @@ pub struct Gateway {
 pub struct MoqClient {
     pub connection: Connection,
     pub viewed: origin::Consumer,
-    published: origin::Producer,
+    pub published: origin::Producer,
 }
 
 /// A broadcast whose catalog names its one media track.
@@ -38,13 +39,31 @@ pub async fn await_with_timeout<T>(description: &str, future: impl Future<Output
 
 impl Gateway {
     pub fn start(relay: &Relay, flags: &[&str]) -> Self {
-        let arguments = ["gateway", "--log-format=json", "--listen=127.0.0.1:0", "--relay", &relay.address];
+        let arguments = [
+            "gateway",
+            "--log-format=json",
+            "--listen=127.0.0.1:0",
+            "--admin=127.0.0.1:0",
+            "--relay",
+            &relay.address,
+        ];
         let process = Process::spawn(&[&arguments, flags].concat());
         process.wait_for_stderr("gateway is listening");
         let log = process.get_stderr();
         let line = log.lines().find(|line| line.contains("gateway is listening")).unwrap();
         let record: serde_json::Value = serde_json::from_str(line).unwrap();
-        Self { address: record["address"].as_str().unwrap().into(), process }
+        let [address, admin_address] = ["address", "admin"].map(|key| record[key].as_str().unwrap().into());
+        Self { address, admin_address, process }
+    }
+
+    pub fn request_admin(&self, path: &str) -> Result<String, ureq::Error> {
+        ureq::get(format!("http://{}{path}", self.admin_address))
+            .config()
+            .proxy(None)
+            .build()
+            .call()?
+            .body_mut()
+            .read_to_string()
     }
 
     /// Connects by WebTransport, and pins the certificate whose fingerprint the gateway serves.

@@ -1,0 +1,101 @@
+//! Decides what a client may do, from its URL and from the web page that opened it.
+
+use hyper::HeaderMap;
+use hyper::header::ORIGIN;
+use moq_net::{Pattern, Patterns, setup};
+use percent_encoding::percent_decode_str;
+use trackmesh::{CloseCode, DEFAULT_PRIORITY, Prefix, PrefixSet};
+use trackmesh_admin::http::is_loopback_authority;
+use trackmesh_proto::{Authorizer, Grant};
+
+use crate::context::Context;
+use crate::names::parse_broadcast_prefix;
+use crate::refusal::Refusal;
+
+/// Bounds a refused value in the log.
+const MAX_LOGGED_CHARS: usize = 256;
+
+/// What an accepted client has requested and been granted.
+pub(crate) struct Access {
+    pub grant: Grant,
+    /// The token with which it publishes, so that the relay checks the grant as well.
+    pub token: Option<String>,
+    pub is_authenticated: bool,
+    /// The client's broadcast names, and the two sets of patterns, are relative to it.
+    pub root: Prefix,
+    pub publishable: Patterns,
+    pub viewable: Patterns,
+    pub source_priority: u8,
+}
+
+impl Context {
+    /// Refuses a web page that would act with the gateway's credentials. Other programs send no `Origin`.
+    pub(crate) fn check_page_origin(&self, headers: &HeaderMap) -> Result<(), Refusal> {
+        let Some(origin) = headers.get(ORIGIN) else { return Ok(()) };
+        let (origin, config) = (String::from_utf8_lossy(origin.as_bytes()), &self.config);
+        let is_allowed = if config.allowed_origins.is_empty() {
+            let is_local =
+                origin.split_once("://").is_some_and(|(_, authority)| is_loopback_authority(authority));
+            !config.access.token_keys.is_empty() || is_local && config.client_options.token.is_none()
+        } else {
+            config.allowed_origins.iter().any(|allowed| allowed.eq_ignore_ascii_case(&origin))
+        };
+        if is_allowed {
+            Ok(())
+        } else {
+            Err(Refusal::ForbiddenOrigin(origin.chars().take(MAX_LOGGED_CHARS).collect()))
+        }
+    }
+
+    /// `target` is the percent-encoded path and query of the client's URL. Its `jwt` overrides `setup_token`.
+    pub(crate) fn authorize_client(
+        &self,
+        target: &str,
+        setup_token: Option<&setup::Token>,
+    ) -> Result<Access, Refusal> {
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let get_parameter = |name| {
+            form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name).map(|(_, value)| value)
+        };
+        let verifier = self.policy.borrow().token_verifier.clone();
+        let (grant, token) = match &verifier {
+            Some(verifier) => {
+                let token = get_parameter("jwt")
+                    .or(setup_token.map(|token| String::from_utf8_lossy(&token.value)))
+                    .unwrap_or_default();
+                (verifier.authorize(&token)?, Some(token.into()))
+            }
+            None => (Grant::unrestricted(), self.token.lock().clone()),
+        };
+        let root = parse_broadcast_prefix(percent_decode_str(path).decode_utf8_lossy().trim_matches('/'))?;
+        let [publishable, viewable] =
+            [&grant.publish, &grant.subscribe].map(|granted| build_patterns(granted, &root));
+        if publishable.is_empty() && viewable.is_empty() {
+            let detail = format!("the token grants nothing below path {root}");
+            return Err(Refusal::from_close_code(CloseCode::Unauthorized, detail));
+        }
+        let source_priority = get_parameter("source_priority").map_or(Ok(DEFAULT_PRIORITY), |text| {
+            text.parse()
+                .map_err(|_| Refusal::InvalidSourcePriority(text.chars().take(MAX_LOGGED_CHARS).collect()))
+        })?;
+        Ok(Access {
+            grant,
+            token,
+            is_authenticated: verifier.is_some(),
+            root,
+            publishable,
+            viewable,
+            source_priority,
+        })
+    }
+}
+
+/// Returns patterns, relative to `root`, for the part of `granted` below `root`. A prefix that a
+/// MoQ pattern cannot express literally, such as one that contains `*`, grants nothing.
+fn build_patterns(granted: &PrefixSet, root: &Prefix) -> Patterns {
+    let prefixes = granted.intersect(&PrefixSet::from_iter([root.clone()]));
+    prefixes
+        .iter()
+        .filter_map(|prefix| Pattern::subtree(&prefix.as_str()[root.as_str().len()..]).ok())
+        .collect()
+}

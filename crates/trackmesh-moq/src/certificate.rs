@@ -1,0 +1,92 @@
+//! The certificate that the gateway serves, on QUIC and on TCP.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use rustls::ServerConfig;
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use trackmesh_auth::{AuthError, Pem, find_chain_expiry, parse_certified_key};
+
+/// A browser pins only a certificate that is valid for at most 14 days.
+const GENERATED_LIFETIME: Duration = Duration::from_hours(12 * 24);
+/// A generated certificate is valid from this long ago, and is replaced this long before it expires.
+const CLOCK_MARGIN: Duration = Duration::from_hours(24);
+
+/// The PEM files that the gateway serves. It reloads them when they change.
+#[derive(Clone, Debug)]
+pub struct CertificateFiles {
+    pub certificate_chain: PathBuf,
+    pub private_key: PathBuf,
+}
+
+#[derive(Debug)]
+pub(crate) struct Certificate {
+    /// `None` for a generated certificate.
+    pub files: Option<CertificateFiles>,
+    key: Mutex<Arc<CertifiedKey>>,
+}
+
+impl Certificate {
+    pub(crate) fn load(files: Option<CertificateFiles>) -> Result<Self, AuthError> {
+        Ok(Self { key: Mutex::new(load_key(files.as_ref())?.into()), files })
+    }
+
+    /// Reads the files again, or renews a generated certificate if that is due. An error changes nothing.
+    pub(crate) fn reload_key(&self) -> Result<(), AuthError> {
+        if self.files.is_some() || self.get_expiry() < SystemTime::now() + CLOCK_MARGIN {
+            *self.key.lock() = load_key(self.files.as_ref())?.into();
+        }
+        Ok(())
+    }
+
+    /// Returns the earliest expiry in the chain.
+    pub(crate) fn get_expiry(&self) -> SystemTime {
+        find_chain_expiry(&self.key.lock().cert, &[]).unwrap_or(SystemTime::UNIX_EPOCH)
+    }
+
+    /// Returns the SHA-256 digest that clients pin, in hexadecimal.
+    pub(crate) fn get_fingerprint(&self) -> String {
+        hex::encode(ring::digest::digest(&ring::digest::SHA256, &self.key.lock().cert[0]))
+    }
+
+    /// Returns a configuration that offers the ALPN `protocols`, and always serves the current certificate.
+    pub(crate) fn build_server_config<'a>(
+        self: &Arc<Self>,
+        protocols: impl IntoIterator<Item = &'a str>,
+    ) -> Arc<ServerConfig> {
+        // The mesh's own provider lacks P-384, and a QUIC client that offers it first fails to connect.
+        let mut config = ServerConfig::builder_with_provider(moq_tokio::crypto::provider())
+            .with_safe_default_protocol_versions()
+            .expect("ring supports the default TLS versions")
+            .with_no_client_auth()
+            .with_cert_resolver(self.clone());
+        config.alpn_protocols = protocols.into_iter().map(Vec::from).collect();
+        config.into()
+    }
+}
+
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.key.lock().clone())
+    }
+}
+
+fn load_key(files: Option<&CertificateFiles>) -> Result<CertifiedKey, AuthError> {
+    let [chain, key] = match files {
+        Some(files) => [Pem::read_file(&files.certificate_chain)?, Pem::read_file(&files.private_key)?],
+        None => generate_certificate().expect("the parameters are valid"),
+    };
+    parse_certified_key(&chain, &key)
+}
+
+fn generate_certificate() -> Result<[Pem; 2], rcgen::Error> {
+    let (key, now) = (rcgen::KeyPair::generate()?, SystemTime::now());
+    let mut parameters = rcgen::CertificateParams::new(["localhost".into()])?;
+    (parameters.not_before, parameters.not_after) =
+        ((now - CLOCK_MARGIN).into(), (now + GENERATED_LIFETIME).into());
+    Ok([parameters.self_signed(&key)?.pem(), key.serialize_pem()]
+        .map(|text| Pem::new("the generated certificate", &text)))
+}

@@ -1,0 +1,59 @@
+//! The gateway's settings, and why it may not start with them.
+
+use std::io;
+use std::net::SocketAddr;
+
+use trackmesh::{ClientOptions, PrefixSet};
+use trackmesh_auth::{AccessSettings, AuthError};
+
+use crate::certificate::CertificateFiles;
+
+/// Settings of a [`crate::Gateway`].
+pub struct GatewayConfig {
+    /// The UDP address for QUIC and WebTransport, and the TCP address for WebSocket.
+    pub listen: SocketAddr,
+    /// The address of the admin API, if there is one.
+    pub admin: Option<SocketAddr>,
+    /// Without files, QUIC uses a generated certificate that clients pin, and TCP is plaintext.
+    pub certificate: Option<CertificateFiles>,
+    /// Checks the tokens of MoQ clients. Without a token key, they act with the gateway's own credentials.
+    pub access: AccessSettings,
+    /// The values of `Origin` with which web pages may connect. Empty selects the default rule.
+    pub allowed_origins: Vec<String>,
+    /// Relay addresses; later ones are fallbacks.
+    pub relays: Vec<String>,
+    /// The gateway's own credentials, which must allow subscribing to `prefixes`.
+    pub client_options: ClientOptions,
+    /// The part of the mesh that is announced to viewers.
+    pub prefixes: PrefixSet,
+    /// Tracks to request from every published broadcast, besides those that its catalog names.
+    pub extra_track_names: Vec<String>,
+    pub max_sessions: usize,
+    /// Bounds the groups that are kept for viewers. Their send buffers share half as much again.
+    pub cache_bytes: u64,
+}
+
+/// Why a gateway could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("listen address {0} is not loopback, so it needs a TLS certificate and a token key")]
+    MissingCredentials(SocketAddr),
+    #[error(transparent)]
+    Credentials(#[from] AuthError),
+    #[error("cannot listen on TCP address {0}")]
+    TcpListener(SocketAddr, #[source] io::Error),
+    #[error("cannot listen on UDP address {0}")]
+    QuicListener(SocketAddr, #[source] io::Error),
+    #[error(transparent)]
+    Relay(#[from] trackmesh::Error),
+}
+
+impl GatewayConfig {
+    pub(crate) fn check_addresses(&self) -> Result<(), GatewayError> {
+        let has_credentials = self.certificate.is_some() && !self.access.token_keys.is_empty();
+        match self.admin.into_iter().chain([self.listen]).find(|address| !address.ip().is_loopback()) {
+            Some(address) if !has_credentials => Err(GatewayError::MissingCredentials(address)),
+            _ => Ok(()),
+        }
+    }
+}
