@@ -1,11 +1,11 @@
-// The camera example, as a user runs it.
+// The camera example as a user runs it, and the pages that a gateway admits.
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { TRACKMESH, spawnProcess } from "../harness.js";
-import { findFreePort, installProgram } from "./mesh.js";
+import { TRACKMESH, openPage, spawnProcess, startRelay } from "../harness.js";
+import { findFreePort, installProgram, startGateway } from "./mesh.js";
 import { EXAMPLE_DIRECTORY, openPlayer, selectCamera } from "./player.js";
 
 const FRAME_INTERVAL_US = 1e6 / 30;
@@ -39,3 +39,30 @@ for (const transport of ["WebTransport", "WebSocket"]) {
     await selectCamera(page, 2);
   });
 }
+
+test("a page connects only from an allowed origin", async (test) => {
+  const relay = await startRelay(test, "relay");
+  const site = (await startGateway(test, relay)).url;
+  const { page } = await openPage(test, "about:blank");
+  /** Runs in the page. Returns whether WebSocket and WebTransport connect. */
+  const connect = async ([address, fingerprint]) => {
+    const socket = new WebSocket(`ws://${address}/`, "webtransport");
+    const isOpen = new Promise((resolve) => (socket.onopen = socket.onerror = (event) => resolve(event.type === "open")));
+    const serverCertificateHashes = [{ algorithm: "sha-256", value: new Uint8Array(fingerprint) }];
+    const transport = new WebTransport(`https://${address}/`, { serverCertificateHashes });
+    return Promise.all([isOpen, transport.ready.then(() => true, () => false)]);
+  };
+  const [localPage, opaquePage] = [`${site}certificate.sha256`, `file://${EXAMPLE_DIRECTORY}/`];
+  for (const [pageUrl, flags, isAllowed] of [
+    [opaquePage, [], false],
+    [localPage, [], true],
+    [localPage, ["--token=secret"], false],
+    [localPage, ["--token=secret", `--allow-origin=${new URL(site).origin}`], true],
+    [localPage, ["--allow-origin=https://watch.example.net"], false],
+  ]) {
+    const { address, url } = await startGateway(test, relay, ["--listen=127.0.0.1:0", ...flags]);
+    const fingerprint = Buffer.from(await (await fetch(`${url}certificate.sha256`)).text(), "hex");
+    await page.goto(pageUrl);
+    assert.deepEqual(await page.evaluate(connect, [address, [...fingerprint]]), [isAllowed, isAllowed], `${pageUrl} ${flags}`);
+  }
+});

@@ -1,7 +1,7 @@
 //! The admin API, with the server and the token check of a relay's.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -16,12 +16,20 @@ use trackmesh_admin::{Credentials, serve_routes};
 use trackmesh_auth::TokenVerifier;
 
 use crate::context::{Context, Phase};
+use crate::refusal::Refusal;
 use crate::session_table::SessionStatus;
 
 pub(crate) async fn serve_api(listener: TcpListener, context: Arc<Context>) {
-    let protected = Router::new().route("/metrics", get(get_metrics)).route("/v1/sessions", get(list_sessions));
+    let protected =
+        Router::new().route("/metrics", get(get_metrics)).route("/v1/sessions", get(list_sessions));
     let public = Router::new().route("/readyz", get(get_readiness));
-    serve_routes(listener, protected.with_state(context.clone()), public.with_state(context.clone()), context).await;
+    serve_routes(
+        listener,
+        protected.with_state(context.clone()),
+        public.with_state(context.clone()),
+        context,
+    )
+    .await;
 }
 
 impl Credentials for Context {
@@ -59,14 +67,23 @@ async fn list_sessions(State(context): State<Arc<Context>>) -> Json<Vec<SessionS
 }
 
 async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
-    let totals = context.sessions.get_totals();
+    let mut totals = context.sessions.get_totals();
+    // `rate` misses the first increase of a series that does not start at 0.
+    for refusal in [Refusal::Overloaded, Refusal::TooManySessions { max_sessions: 0 }] {
+        totals.refusal_counts.entry(refusal.get_name()).or_default();
+    }
     let expiry = context.certificate.get_expiry().duration_since(UNIX_EPOCH).unwrap_or_default();
+    // A generated certificate renews itself.
+    let expiry = context.certificate.files.is_some().then_some(expiry.as_secs());
+    let uptime = Duration::from_micros(trackmesh_transport::read_clock().as_micros());
     let gauges = [
-        ("ready", "1 while the gateway serves clients.", check_readiness(&context).is_ok().into()),
         ("sessions", "Established sessions.", context.sessions.count_sessions() as f64),
         ("viewers", "Established sessions that are not encoders.", context.sessions.count_viewers() as f64),
-        ("utilization_ratio", "The share of time in which the threads are busy.", context.load.get_utilization()),
-        ("certificate_expiry_timestamp_seconds", "When the served certificate expires.", expiry.as_secs_f64()),
+        (
+            "utilization_ratio",
+            "The share of time in which the threads are busy.",
+            context.load.get_utilization(),
+        ),
     ];
     let counters = [
         ("accepted_sessions", "Sessions established.", totals.accepted_count),
@@ -74,13 +91,22 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
         ("received_bytes", "Bytes received from clients over QUIC.", totals.bytes_received),
     ];
     encode_response(move |writer| {
-        writer.write_process_metrics()?;
+        writer.write_process_metrics(check_readiness(&context).is_ok(), uptime, expiry)?;
         for (name, help, value) in gauges {
             writer.write_value(&format!("trackmesh_gateway_{name}"), help, ConstGauge::new(value))?;
         }
         for (name, help, value) in counters {
             writer.write_value(&format!("trackmesh_gateway_{name}"), help, ConstCounter::new(value))?;
         }
-        writer.write_reasons("trackmesh_gateway_refusals", "Sessions that the gateway refused or closed.", &totals.refusal_counts)
+        writer.write_value(
+            "trackmesh_log_lines_dropped",
+            "Lines that stderr did not accept.",
+            ConstCounter::new(trackmesh_service::get_dropped_log_line_count()),
+        )?;
+        writer.write_reasons(
+            "trackmesh_gateway_refusals",
+            "Sessions that the gateway refused or closed.",
+            &totals.refusal_counts,
+        )
     })
 }

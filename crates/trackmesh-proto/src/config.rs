@@ -129,6 +129,8 @@ pub struct ClientConfig {
     pub token: String,
     /// The lag at which the relay skips to the newest group (D11). `None` is just under retention.
     pub max_lag: Option<Duration>,
+    /// How long before its coverage a subscriber's track starts (D10).
+    pub rewind: Duration,
     /// The priority of a publisher's default [`crate::Source`].
     pub source_priority: u8,
     /// The time since the Unix epoch at [`crate::Timestamp::ZERO`]. It orders sources of equal priority.
@@ -139,8 +141,17 @@ pub struct ClientConfig {
 
 impl Default for ClientConfig {
     fn default() -> Self {
-        let (name, token, max_lag, clock_offset, timers, limits) = Default::default();
-        Self { name, token, max_lag, source_priority: crate::DEFAULT_PRIORITY, clock_offset, timers, limits }
+        let (name, token, max_lag, rewind, clock_offset, timers, limits) = Default::default();
+        Self {
+            name,
+            token,
+            max_lag,
+            rewind,
+            source_priority: crate::DEFAULT_PRIORITY,
+            clock_offset,
+            timers,
+            limits,
+        }
     }
 }
 

@@ -26,6 +26,8 @@ pub struct ClientOptions {
     pub tls: Option<TlsConfig>,
     /// The lag at which the relay skips to the newest group. `None` is just under retention.
     pub max_lag: Option<Duration>,
+    /// A subscriber's tracks start at the newest group that is at least this old, or at the oldest retained one.
+    pub rewind: Duration,
     /// Of two live publishers of a path, subscribers get the higher; of equal ones, the later. `None` is 128.
     pub source_priority: Option<u8>,
     /// Heartbeat, timeout and retention durations.
@@ -40,7 +42,7 @@ impl Default for ClientOptions {
         static CACHE_BYTES: LazyLock<usize> = LazyLock::new(trackmesh_transport::compute_default_cache_bytes);
         let (name, token, tls, max_lag, source_priority, timers) = Default::default();
         let limits = Limits::default().with_cache_bytes(*CACHE_BYTES);
-        Self { name, token, tls, max_lag, source_priority, timers, limits }
+        Self { name, token, tls, max_lag, rewind: Duration::ZERO, source_priority, timers, limits }
     }
 }
 
@@ -69,6 +71,12 @@ impl ClientOptions {
         Self { max_lag: Some(max_lag), ..self }
     }
 
+    /// Sets [`Self::rewind`].
+    #[must_use]
+    pub fn with_rewind(self, rewind: Duration) -> Self {
+        Self { rewind, ..self }
+    }
+
     /// Sets [`Self::source_priority`].
     #[must_use]
     pub fn with_source_priority(self, source_priority: u8) -> Self {
@@ -89,7 +97,7 @@ impl ClientOptions {
 
     /// Validates the options and returns the part that a state machine uses.
     pub(crate) fn build_config(&self) -> Result<ClientConfig, Error> {
-        let Self { name, token, max_lag, source_priority, timers, limits, tls: _ } = self.clone();
+        let Self { name, token, max_lag, rewind, source_priority, timers, limits, tls: _ } = self.clone();
         let token = token.unwrap_or_default();
         for (field, value, max_bytes) in [("name", &name, MAX_NAME_BYTES), ("token", &token, MAX_TOKEN_BYTES)]
         {
@@ -103,7 +111,7 @@ impl ClientOptions {
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let clock_offset =
             unix_time.saturating_sub(Duration::from_micros(trackmesh_transport::read_clock().as_micros()));
-        Ok(ClientConfig { name, token, max_lag, source_priority, clock_offset, timers, limits })
+        Ok(ClientConfig { name, token, max_lag, rewind, source_priority, clock_offset, timers, limits })
     }
 }
 

@@ -14,6 +14,7 @@ mod library;
 mod listing;
 mod operations;
 mod replay;
+mod rewind;
 mod runtime;
 mod sources;
 mod standby;

@@ -7,6 +7,7 @@ mod event;
 mod feed;
 mod group_fetches;
 mod interest;
+mod rewind;
 mod role;
 mod source_selector;
 mod source_states;
@@ -33,7 +34,10 @@ implement_endpoint!(SubscriberCore);
 
 impl SubscriberCore {
     pub fn new(now: Timestamp, config: ClientConfig) -> Self {
-        Self(Receiver::build_engine(now, config))
+        let (rewind, mut engine) =
+            (rewind::Rewind::new(config.rewind), Receiver::<Subscriber>::build_engine(now, config));
+        engine.role.get_consumer_mut().rewind = rewind;
+        Self(engine)
     }
 
     /// Replaces the interest set. Returns the `edit_id` of the matching `EditApplied`.

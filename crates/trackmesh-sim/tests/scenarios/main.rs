@@ -30,6 +30,7 @@ mod partitions;
 mod publisher_exit;
 mod reception;
 mod refusals;
+mod rewind;
 mod rolling_restart;
 mod slices;
 mod soaks;

@@ -20,13 +20,17 @@ pub struct Args {
     #[command(flatten)]
     client: ClientArgs,
 
-    /// Print every event as JSON Lines, and read `interest` and `raw_edit` records from stdin
+    /// Print every event as JSON Lines, and read `interest`, `raw_edit` and `fetch` records from stdin
     #[arg(long)]
     json: bool,
 
     /// Lag at which the relay skips to the newest group, such as 500ms [default: just under retention]
     #[arg(long, env = "TRACKMESH_MAX_LAG", value_name = "DURATION", value_parser = humantime::parse_duration)]
     max_lag: Option<Duration>,
+
+    /// Start tracks at the newest group that is at least this old, such as 30s, or at the oldest retained one
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
+    rewind: Duration,
 
     /// The initial interest set; `/` selects every track
     #[arg(value_name = "PREFIX", required_unless_present = "json")]
@@ -36,6 +40,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<(), CliError> {
     let mut options = args.client.build_options("sub")?;
     options.max_lag = args.max_lag;
+    options.rewind = args.rewind;
     run_client(async {
         let mut subscriber =
             Subscriber::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;

@@ -162,7 +162,7 @@ fn fails_if_a_fixed_port_is_in_use_for_udp() {
 async fn applies_a_new_token_key_and_certificate_at_sighup() {
     let secured = SecuredGateway::start();
     let old_token = issue_token(&secured.issuer, &[], &["/"], TOKEN_LIFETIME);
-    let old_viewer = secured.connect_client("wss", "/", &old_token);
+    let old_viewer = secured.connect_client("https", "/", &old_token);
     secured.gateway.process.wait_for_stderr("session established");
     let new_issuer = Issuer::generate();
     secured.directory.install_credentials("r0", &new_issuer);

@@ -55,7 +55,7 @@ async fn wait_for_encoder(viewer: &MoqClient, label: &str) {
     loop {
         let broadcast =
             await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("cam")).await.unwrap();
-        if await_with_timeout("the tracks", async { dbg!(label, read_label(&broadcast).await).1 })
+        if await_with_timeout("the tracks", read_label(&broadcast))
             .await
             .is_some_and(|actual| actual == label)
         {
@@ -71,7 +71,9 @@ async fn switches_whole_broadcasts_by_source_priority() {
     let gateways = relays.each_ref().map(|relay| Gateway::start(relay, &[]));
     for backup_gateway in &gateways {
         let main = start_encoder(&gateways[0], "main", 200);
-        JsonSubscriber::spawn(&[&relays[1]], &["/cam/main"]).wait_for_frames(&["/cam/main"]);
+        // Only a source with a known frame interval can stall.
+        JsonSubscriber::spawn(&[&relays[1]], &["/cam/main"])
+            .receive_until("1 s of frames", |_, history| history.count_frames("/cam/main") > 100);
         let _backup = start_encoder(backup_gateway, "backup", 100);
         JsonSubscriber::spawn(&[&relays[1]], &["/cam/backup"]).wait_for_frames(&["/cam/backup"]);
         let viewer = gateways[1].connect_client();

@@ -43,7 +43,7 @@ impl Subscriber {
             let body = QueryBody::Seek {
                 path: path.clone(),
                 epoch: *epoch,
-                target: SeekTarget::Age(now.duration_since(covered_since)),
+                target: SeekTarget::Age(now.duration_since(covered_since) + self.rewind.0),
             };
             // An answer for an earlier coverage of the path must not count.
             let query = Query::new(covered_since.as_micros(), Scope::ANY, body);
@@ -65,6 +65,13 @@ impl Subscriber {
                             Progress::Joinable { was_due: false }
                         }
                         true => Progress::Due(start),
+                        false
+                            if self
+                                .rewind
+                                .accepts_oldest_group(context, Timestamp::from_micros(answer.query_id)) =>
+                        {
+                            Progress::Due(start)
+                        }
                         // The first group that was due is unknown, so the gap names all that have expired.
                         false => Progress::Due(JoinPoint::default()),
                     };

@@ -17,6 +17,7 @@ use super::event::{EndReason, Event};
 use super::feed::Feed;
 use super::group_fetches::GroupFetches;
 use super::interest::Request;
+use super::rewind::Rewind;
 use super::role::Consumer;
 use super::source_selector::SourceSelector;
 use super::tombstones::Tombstones;
@@ -47,6 +48,7 @@ pub(super) struct Subscriber {
     /// Changed tracks whose paths have several epochs. One choice for each path follows the run of changes.
     changed_epochs: BTreeSet<TrackId>,
     selector: SourceSelector,
+    pub rewind: Rewind,
     pub fetches: GroupFetches,
     pub queue: EventQueue,
 }
@@ -192,6 +194,7 @@ impl Subscriber {
                 None if now.duration_since(covered_since) >= track.get_age(now) => {
                     Progress::Due(JoinPoint::default())
                 }
+                None if self.rewind.applies_to(track, availability) => Progress::Seeking { retry_at: now },
                 None if is_late && track.join.group > 0 && track.join_time > covered_since => {
                     Progress::Seeking { retry_at: now }
                 }

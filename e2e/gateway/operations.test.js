@@ -1,0 +1,40 @@
+// A restart under the stock clients, and the deployment files.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { REPOSITORY, TRACKMESH, startRelay, waitUntil } from "../harness.js";
+import { MAIN, startEncoder } from "./encoders.js";
+import { FILE_ORIGIN_FLAG, startGateway } from "./mesh.js";
+import { openPlayer } from "./player.js";
+
+test("the encoder and the player return after a restart", async (test) => {
+  const gateway = await startGateway(test, await startRelay(test, "relay"));
+  startEncoder(test, gateway, MAIN);
+  const page = await openPlayer(test, gateway.url, "WebTransport");
+  await page.waitForFunction(() => decoded.VideoDecoder.length >= 90);
+
+  const startTime = performance.now();
+  gateway.child.kill("SIGTERM");
+  assert.deepEqual(await gateway.exit, [0, null]);
+  const successor = await startGateway(test, gateway.relay, [`--listen=${gateway.address}`, FILE_ORIGIN_FLAG]);
+  await page.evaluate(() => decoded.VideoDecoder.splice(0));
+
+  await waitUntil("both clients are back", () => successor.getOutput().match(/session established/g)?.length >= 2);
+  test.diagnostic(`both clients are back after ${(performance.now() - startTime).toFixed(0)} ms`);
+  await page.waitForFunction(() => decoded.VideoDecoder.length >= 10);
+});
+
+test("the gateway has each metric and variable that the deployment files name", async (test) => {
+  const gateway = await startGateway(test, await startRelay(test, "relay"), ["--listen=127.0.0.1:0", "--admin=127.0.0.1:0"]);
+  const metrics = await (await fetch(`http://${await gateway.waitForOutput(/admin=(\S+)\s/)}/metrics`)).text();
+  const help = execFileSync(TRACKMESH, ["gateway", "--help"], { encoding: "utf8" });
+  const [alerts, settings] = ["gateway-alerts.yml", "gateway.env"].map((name) => join(REPOSITORY, "deploy", name));
+
+  execFileSync("promtool", ["check", "rules", "--lint-fatal", alerts]);
+  for (const name of readFileSync(alerts, "utf8").match(/trackmesh_\w+/g)) assert(metrics.includes(`\n${name}`), name);
+  for (const name of readFileSync(settings, "utf8").match(/^\w+=/gm)) assert(help.includes(`env: ${name}`), name);
+});
