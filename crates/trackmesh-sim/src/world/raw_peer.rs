@@ -37,6 +37,7 @@ impl Endpoint for RawPeer {
             reason,
             is_remote: false,
             is_standby: false,
+            token_identity: Default::default(),
             final_output,
         });
     }
