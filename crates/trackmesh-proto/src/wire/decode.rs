@@ -2,6 +2,7 @@
 
 use super::RouteState;
 use crate::PrefixGapReason;
+use crate::Rate;
 use crate::wire::Chunk;
 use crate::wire::FIRST_OPTIONAL_TYPE;
 use crate::wire::Parameters;
@@ -15,7 +16,7 @@ use super::{
     Announce, Edit, Fetch, FetchRange, GapRange, Hello, Message, Reader, SessionMessage, Token, TrackMessage,
     UnparkRun, WireError,
 };
-use crate::limits::{MAX_SEQ, MAX_TOKEN_BYTES};
+use crate::limits::{MAX_MESSAGE_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, Seq};
 
 impl<'a> Message<'a> {
@@ -74,6 +75,10 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Confirm => Message::Session(SessionMessage::Confirm {
             flush_id: reader.read_varint()?,
             is_complete: reader.read_bool("is_complete")?,
+        }),
+        MessageType::Rate => Message::Session(SessionMessage::Rate {
+            alias: Alias(reader.read_varint()?),
+            rate: Rate(reader.read_varint()?.min(Rate::MAX.0.into()) as u16),
         }),
         MessageType::Clock => Message::Session(SessionMessage::Clock {
             time_ms: reader.read_varint()?,
@@ -151,6 +156,18 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         }
     };
     body.finish()?;
+    // Normalisation can lengthen a path, and these lists cannot be split when they are encoded again.
+    if let Message::Session(
+        list @ (SessionMessage::Grant(_) | SessionMessage::Query(_) | SessionMessage::PrefixGap { .. }),
+    ) = &message
+        && let byte_count = list.count_body_bytes()
+        && byte_count > MAX_MESSAGE_BYTES
+    {
+        return Err(WireError::MessageTooLarge {
+            byte_count: byte_count as u64,
+            max_bytes: MAX_MESSAGE_BYTES,
+        });
+    }
     Ok(message)
 }
 
