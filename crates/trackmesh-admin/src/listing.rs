@@ -82,6 +82,7 @@ async fn collect_listing(
             ListingEvent::Added { track, .. } => (track, true),
             ListingEvent::Removed { track, .. } => (track, false),
             ListingEvent::Synced { .. } => break,
+            ListingEvent::SourceChanged { .. } => continue,
             event => unreachable!("`event` is {event:?}, which has no match arm"),
         };
         if !track.as_str().contains(search) {

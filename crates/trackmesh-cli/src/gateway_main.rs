@@ -9,11 +9,11 @@ mod gateway_args;
 mod logging;
 
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use clap::Parser;
-use trackmesh_auth::TokenVerifier;
 use trackmesh_moq::{CertificateFiles, Gateway, GatewayConfig, GatewayError};
+use trackmesh_service::{Signals, raise_descriptor_limit};
+use trackmesh_transport::{read_memory_limit, warn_if_bbr_unavailable};
 
 use crate::client_args::convert_error;
 use crate::error::CliError;
@@ -39,29 +39,34 @@ async fn main() -> ExitCode {
 }
 
 async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
+    let signals = Signals::register()?;
+    raise_descriptor_limit()?;
+    warn_if_bbr_unavailable();
+    let default_cache_bytes = (read_memory_limit().unwrap_or(u64::MAX) / 4).min(1 << 30);
     let client_options = args.client.build_options("gateway")?;
     let token = client_options.token.clone();
     let config = GatewayConfig {
         listen: args.listen,
         certificate: Option::zip(args.listen_cert, args.listen_key)
             .map(|(certificate_chain, private_key)| CertificateFiles { certificate_chain, private_key }),
-        authorizer: match args.token_key.as_slice() {
-            [] => None,
-            paths => Some(Arc::new(TokenVerifier::load_files(paths).map_err(CliError::usage)?)),
-        },
+        admin: args.admin,
+        access: args.access,
+        allowed_origins: args.allow_origin,
+        max_sessions: args.max_sessions,
+        cache_bytes: args.cache_mib.map_or(default_cache_bytes, |mib| u64::from(mib) << 20),
         relays: args.client.relays,
         client_options,
         prefixes: args.prefix.into_iter().collect(),
         extra_track_names: args.track,
     };
     let gateway = Gateway::start(config).await.map_err(|error| match error {
-        GatewayError::MissingCredentials(_) | GatewayError::Certificate(..) => CliError::usage(error),
+        GatewayError::MissingCredentials(_) | GatewayError::Credentials(_) => CliError::usage(error),
         GatewayError::TcpListener(..) | GatewayError::QuicListener(..) => error.into(),
         GatewayError::Relay(error) => convert_error(error),
     })?;
     let renewal = args.client.credentials.follow_token_file(token, gateway.get_token_renewer());
     tokio::select! {
-        Err(error) = gateway.serve_clients() => Err(error.into()),
+        result = gateway.serve_clients(signals, args.drain_timeout) => Ok(result?),
         never = renewal => match never {},
     }
 }

@@ -1,18 +1,29 @@
 //! A gateway that attaches Media over QUIC (MoQ) clients to a trackmesh relay.
 //!
-//! `server` and `web` accept QUIC and WebSocket sessions, and `session` authorises each. `ingest`
+//! `quic` and `web` accept connections, `access` and `load` admit each, and `session` runs it. `ingest`
 //! copies a client's broadcasts into the mesh, and `egress` serves the mesh's tracks to all viewers.
 //! `message` defines how a MoQ track is carried in between.
 
+mod access;
+mod admin;
+mod certificate;
+mod config;
+mod context;
 mod egress;
 mod ingest;
 mod listeners;
+mod load;
 mod message;
 mod names;
+mod origin;
+mod quic;
 mod refusal;
 mod server;
 mod session;
+mod session_table;
 mod web;
 mod websocket;
 
-pub use server::{CertificateFiles, Gateway, GatewayConfig, GatewayError};
+pub use certificate::CertificateFiles;
+pub use config::{GatewayConfig, GatewayError};
+pub use server::Gateway;

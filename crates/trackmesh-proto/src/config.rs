@@ -13,8 +13,10 @@ const CONVERGENCE_ALLOWANCE: Duration = Duration::from_millis(500);
 #[getset(set_with = "pub")]
 #[non_exhaustive]
 pub struct Timers {
-    /// How long a cache keeps records (D1).
+    /// The longest break that loses no record. Recovery timeouts derive from it (D1).
     pub retention: Duration,
+    /// How long a cache keeps records for rewinds, if that is longer than `retention` (D10).
+    pub cache_duration: Duration,
     /// How long records of running tracks may wait, so that they share a write. It grows up to
     /// tenfold while the process is short of CPU. A publisher waits half as long.
     pub flush_interval: Duration,
@@ -36,6 +38,7 @@ impl Default for Timers {
     fn default() -> Self {
         Self {
             retention: Duration::from_secs(10),
+            cache_duration: Duration::ZERO,
             flush_interval: Duration::from_millis(4),
             heartbeat_interval: Duration::from_millis(250),
             unusable_timeout: Duration::from_millis(750),
@@ -126,6 +129,8 @@ pub struct ClientConfig {
     pub token: String,
     /// The lag at which the relay skips to the newest group (D11). `None` is just under retention.
     pub max_lag: Option<Duration>,
+    /// How long before its coverage a subscriber's track starts (D10).
+    pub rewind: Duration,
     /// The priority of a publisher's default [`crate::Source`].
     pub source_priority: u8,
     /// The time since the Unix epoch at [`crate::Timestamp::ZERO`]. It orders sources of equal priority.
@@ -136,8 +141,17 @@ pub struct ClientConfig {
 
 impl Default for ClientConfig {
     fn default() -> Self {
-        let (name, token, max_lag, clock_offset, timers, limits) = Default::default();
-        Self { name, token, max_lag, source_priority: crate::DEFAULT_PRIORITY, clock_offset, timers, limits }
+        let (name, token, max_lag, rewind, clock_offset, timers, limits) = Default::default();
+        Self {
+            name,
+            token,
+            max_lag,
+            rewind,
+            source_priority: crate::DEFAULT_PRIORITY,
+            clock_offset,
+            timers,
+            limits,
+        }
     }
 }
 

@@ -55,6 +55,7 @@ pub use scope::{InterestClass, Scope};
 pub use source::{DEFAULT_PRIORITY, Source};
 pub use store::CacheShortfall;
 pub use subscriber::{
-    EndReason, Event, Frame, Gap, ListingEvent, PrefixGapReason, SubscriberCore, WatcherCore,
+    EndReason, Event, FetchError, Frame, Gap, ListingEvent, PrefixGapReason, SourceState, SubscriberCore,
+    WatcherCore,
 };
 pub use time::Timestamp;

@@ -15,6 +15,7 @@ mod listing;
 mod operations;
 mod overload;
 mod replay;
+mod rewind;
 mod runtime;
 mod sources;
 mod standby;

@@ -1,13 +1,14 @@
 //! Copies one MoQ track into one mesh track.
 
+use std::task::Poll;
 use std::time::Duration;
 
-use moq_net::{Error, SessionError, frame, group, track};
+use moq_net::{Datagram, Error, SessionError, frame, group, kio, track};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use trackmesh::{Path, Publisher, Source, TrackHandle, TrackOptions};
 
-use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, JSON_CATALOG_NAMES};
+use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
 use crate::message::Message;
 use crate::refusal::Refusal;
@@ -22,28 +23,31 @@ const MAX_FETCHED_GROUPS: u64 = 32;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Copies `input` until it ends. If it is a catalog, the names of new tracks go to `name_sender`.
+/// Returns false if the client does not serve the track.
 pub(super) async fn copy_track(
     input: track::Consumer,
     path: Path,
     publisher: Publisher,
     source: Source,
     name_sender: mpsc::Sender<Vec<String>>,
-) -> Result<(), Refusal> {
-    let mut catalog = JSON_CATALOG_NAMES.contains(&input.name()).then(Catalog::default);
+) -> Result<bool, Refusal> {
+    let is_catalog = is_catalog_name(input.name());
+    let mut catalog = (is_catalog && input.name() != COMPRESSED_CATALOG_NAME).then(Catalog::default);
     // Only the newest group of a catalog is valid.
-    let (max_age, first_group_duration) = if catalog.is_some() || input.name() == COMPRESSED_CATALOG_NAME {
-        (Duration::ZERO, Duration::ZERO)
-    } else {
-        (MAX_AGE, FIRST_GROUP_DURATION)
-    };
-    // A broadcast need not have every kind of catalog, nor every track that a catalog names.
+    let (max_age, first_group_duration) =
+        if is_catalog { (Duration::ZERO, Duration::ZERO) } else { (MAX_AGE, FIRST_GROUP_DURATION) };
     let Ok(mut subscription) = input.subscribe(track::Subscription::default().with_max_age(max_age)).await
     else {
-        return Ok(());
+        return Ok(false);
     };
-    let output =
-        MeshTrack::create(publisher, source, path, subscription.info().clone(), first_group_duration)?;
     let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
+    // An encoder that has no input yet must not displace a live one.
+    if is_catalog {
+        let Ok(Some(group)) = subscription.recv_group().await else { return Ok(false) };
+        queue.push_group(remove_age_limit(&input, group).await);
+    }
+    let mut output =
+        MeshTrack::create(publisher, source, path, subscription.info().clone(), first_group_duration)?;
     let mut needs_first_groups = !max_age.is_zero();
     loop {
         if open_group.is_none() {
@@ -52,19 +56,21 @@ pub(super) async fn copy_track(
                 (Some(group), _) => output.start_group(group.sequence)?,
                 // An IETF encoder closes its session with NO_ERROR before the ends of its tracks are sent.
                 (None, Some(Ok(_) | Err(Error::Session(SessionError::Cancel)))) => {
-                    return Ok(output.write_message(&Message::TrackEnd)?);
+                    output.write_message(&Message::TrackEnd)?;
+                    return Ok(true);
                 }
                 (None, Some(Err(error))) => {
                     tracing::debug!(track = input.name(), ?error, "the client aborted the track");
-                    return Ok(());
+                    return Ok(output.has_content);
                 }
                 (None, None) => {}
             }
         }
         output.publisher.wait_for_capacity().await?;
         tokio::select! {
-            result = subscription.recv_group(), if track_result.is_none() => match result {
-                Ok(Some(group)) => {
+            result = receive_item(&mut subscription), if track_result.is_none() => match result {
+                Ok(Some(Item::Datagram(datagram))) => output.write_datagram(datagram, open_group.is_some())?,
+                Ok(Some(Item::Group(group))) => {
                     if std::mem::take(&mut needs_first_groups) {
                         fetch_first_groups(&input, group.sequence, &mut queue).await;
                     }
@@ -87,6 +93,20 @@ pub(super) async fn copy_track(
             },
         }
     }
+}
+
+enum Item {
+    Group(group::Consumer),
+    Datagram(Datagram),
+}
+
+/// Returns `None` at the end of the track.
+async fn receive_item(subscription: &mut track::Subscriber) -> moq_net::Result<Option<Item>> {
+    kio::wait(|waiter| match subscription.poll_recv_datagram(waiter) {
+        Poll::Ready(Ok(Some(datagram))) => Poll::Ready(Ok(Some(Item::Datagram(datagram)))),
+        _ => subscription.poll_recv_group(waiter).map_ok(|group| group.map(Item::Group)),
+    })
+    .await
 }
 
 /// Queues the groups before `first_sequence`. A client that began them before the subscription arrived
@@ -134,6 +154,8 @@ struct MeshTrack {
     handle: TrackHandle,
     info: Message,
     first_group_end: Instant,
+    /// Whether it has had a group or a datagram.
+    has_content: bool,
 }
 
 impl MeshTrack {
@@ -149,17 +171,33 @@ impl MeshTrack {
             publisher,
             info: Message::TrackInfo(info),
             first_group_end: Instant::now() + first_group_duration,
+            has_content: false,
         };
         // Viewers can subscribe once they have this, even if the first group is far off.
         track.write_message(&track.info)?;
         Ok(track)
     }
 
-    fn start_group(&self, sequence: u64) -> Result<(), trackmesh::Error> {
+    fn start_group(&mut self, sequence: u64) -> Result<(), trackmesh::Error> {
+        self.write_join_point(&Message::GroupStart { sequence })
+    }
+
+    fn write_datagram(
+        &mut self,
+        Datagram { sequence, timestamp, payload, .. }: Datagram,
+        is_group_open: bool,
+    ) -> Result<(), trackmesh::Error> {
+        let message = Message::Datagram { sequence, timestamp: timestamp.value(), payload };
+        if is_group_open { self.write_message(&message) } else { self.write_join_point(&message) }
+    }
+
+    /// Writes `message` in a new mesh group, or in group 0 while that lasts.
+    fn write_join_point(&mut self, message: &Message) -> Result<(), trackmesh::Error> {
+        self.has_content = true;
         if Instant::now() >= self.first_group_end {
             self.write_message(&self.info)?;
         }
-        self.write_message(&Message::GroupStart { sequence })
+        self.write_message(message)
     }
 
     fn write_message(&self, message: &Message) -> Result<(), trackmesh::Error> {
@@ -176,7 +214,7 @@ impl Drop for MeshTrack {
 
 #[cfg(test)]
 mod tests {
-    use moq_net::{Timestamp, kio, origin};
+    use moq_net::{Timestamp, origin};
 
     use super::*;
 

@@ -101,6 +101,7 @@ impl Delivery {
                 epoch: track.epoch,
                 group,
                 frame,
+                source: track.metadata.source,
             });
         }
     }

@@ -4,10 +4,13 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use moq_tokio::moq_net::Timestamp;
+use nix::sys::signal::Signal;
 use trackmesh_auth::Permissions;
 
-use super::clients::{Gateway, MoqClient, VIDEO_TRACK, expect_group};
-use crate::harness::{ConfigDirectory, Issuer, Relay, ReservedAddress, run_command, wait_for_value};
+use super::clients::{Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group};
+use crate::harness::{
+    ConfigDirectory, Issuer, Relay, ReservedAddress, run_command, wait_for_value, wait_until,
+};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -27,9 +30,26 @@ impl SecuredGateway {
         let [ca, token] = directory.get_client_flags();
         let [certificate, key, token_key] = ["relay.pem", "relay.key", "token.pub"]
             .map(|name| directory.get_path(&format!("current/{name}")));
-        let flags =
-            [&ca, &token, "--listen-cert", &certificate, "--listen-key", &key, "--token-key", &token_key];
+        let deny_list = directory.get_path("gateway-deny.toml");
+        std::fs::write(&deny_list, "").unwrap();
+        let flags = [
+            &ca,
+            &token,
+            "--deny-list",
+            &deny_list,
+            "--listen-cert",
+            &certificate,
+            "--listen-key",
+            &key,
+            "--token-key",
+            &token_key,
+        ];
         Self { gateway: Gateway::start(&relay, &flags), issuer, directory, relay }
+    }
+
+    fn load_deny_list(&self, content: &str) {
+        std::fs::write(self.directory.get_path("gateway-deny.toml"), content).unwrap();
+        self.gateway.process.send_signal(Signal::SIGHUP);
     }
 
     fn connect_client(&self, scheme: &str, path: &str, token: &str) -> MoqClient {
@@ -138,14 +158,60 @@ fn fails_if_a_fixed_port_is_in_use_for_udp() {
     output.assert_failure(1, &[&format!("cannot listen on UDP address {}", listen.address), "in use"]);
 }
 
-#[test]
-fn names_the_files_of_a_certificate_with_a_byte_order_mark() {
-    let relay = Relay::start("r0", &[]);
-    let directory = ConfigDirectory::create_with_tls("r0", &Issuer::generate(), "");
-    let [certificate, key] = ["current/relay.pem", "current/relay.key"].map(|name| directory.get_path(name));
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn applies_a_new_token_key_and_certificate_at_sighup() {
+    let secured = SecuredGateway::start();
+    let old_token = issue_token(&secured.issuer, &[], &["/"], TOKEN_LIFETIME);
+    let old_viewer = secured.connect_client("https", "/", &old_token);
+    secured.gateway.process.wait_for_stderr("session established");
+    let new_issuer = Issuer::generate();
+    secured.directory.install_credentials("r0", &new_issuer);
+    let certificate = secured.directory.get_path("current/relay.pem");
     std::fs::write(&certificate, format!("\u{feff}{}", std::fs::read_to_string(&certificate).unwrap()))
         .unwrap();
-    let arguments = ["gateway", "--listen=127.0.0.1:0", "--relay", &relay.address];
-    let output = run_command(&[arguments, ["--listen-cert", &certificate, "--listen-key", &key]].concat());
-    output.assert_failure(2, &[&certificate, &key, "byte order mark"]);
+
+    secured.gateway.process.send_signal(Signal::SIGHUP);
+
+    old_viewer.assert_closed("Unauthorized").await;
+    secured.gateway.process.wait_for_stderr("configuration reloaded");
+    secured.connect_client("https", "/", &old_token).assert_closed("Unauthorized").await;
+    let _viewer =
+        secured.connect_client("https", "/new", &issue_token(&new_issuer, &[], &["/"], TOKEN_LIFETIME));
+    wait_for_value("the new session", || secured.gateway.request_admin("/v1/sessions").unwrap().find("/new"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn ends_denied_tracks_and_closes_revoked_clients() {
+    let secured = SecuredGateway::start();
+    let encoder =
+        secured.connect_client("https", "/", &issue_token(&secured.issuer, &["/"], &[], TOKEN_LIFETIME));
+    let viewer =
+        secured.connect_client("https", "/", &issue_token(&secured.issuer, &[], &["/"], TOKEN_LIFETIME));
+    let [denied_camera, camera] = ["cup/cam", "league/cam"].map(|name| encoder.publish_camera(name));
+    let mut denied_track = viewer.subscribe_track("cup/cam", VIDEO_TRACK).await.unwrap();
+    let denied_broadcast = viewer.viewed.request_broadcast("cup/cam").await.unwrap();
+    let mut track = viewer.subscribe_track("league/cam", VIDEO_TRACK).await.unwrap();
+
+    secured.load_deny_list(r#"prefixes = ["/cup"]"#);
+    assert!(await_with_timeout("the abort", denied_track.recv_group()).await.is_err());
+    await_with_timeout("the retraction", denied_broadcast.closed()).await;
+    secured.load_deny_list("prefixes = 7");
+    secured.gateway.process.wait_for_stderr("reload failed");
+    let [ca, token] = secured.directory.get_client_flags();
+    let list_tracks =
+        || run_command(&["ls", "--relay", &secured.relay.address, &ca, &token]).assert_success();
+    wait_until("the end of the denied tracks", || !list_tracks().contains("/cup"));
+    camera.start_group(0, "allowed").finish().unwrap();
+    expect_group(&mut track, 0, "allowed").await;
+
+    secured.load_deny_list("");
+    let _group = denied_camera.start_group(0, "restored");
+    expect_group(&mut viewer.subscribe_track("cup/cam", VIDEO_TRACK).await.unwrap(), 0, "restored").await;
+
+    let sessions: Vec<serde_json::Value> =
+        serde_json::from_str(&secured.gateway.request_admin("/v1/sessions").unwrap()).unwrap();
+    secured
+        .load_deny_list(&format!("token_ids = [{}, {}]", sessions[0]["token_id"], sessions[1]["token_id"]));
+    encoder.assert_closed("Unauthorized").await;
+    viewer.assert_closed("Unauthorized").await;
 }
