@@ -35,7 +35,8 @@ start_server 3 relay --id transit-2 --transit-cost 10
 start_server 4 relay --id venue --peer "$(format_address 2),$(format_address 3)"
 start_server 5 relay --id edge --peer "$(format_address 2),$(format_address 3)"
 start_server 1 gateway --relay "$(format_address 4)"
-start_server 0 gateway --relay "$(format_address 5)"
+# These are the origins of a page that is opened from a file. Any site can send `null`, so allow it only for test pictures.
+start_server 0 gateway --relay "$(format_address 5)" --allow-origin null,file://
 for index in "${!colours[@]}"; do
     "$repository/examples/cameras/camera.sh" "${colours[index]}" |
         "$moq" --connect "http://$(format_address 1)/" --connect-bind 127.0.0.1:0 --log-level error \

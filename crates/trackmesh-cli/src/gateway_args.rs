@@ -2,8 +2,10 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use trackmesh::Prefix;
+use trackmesh_auth::AccessSettings;
 
 use crate::client_args::ClientArgs;
 
@@ -25,9 +27,26 @@ pub struct GatewayArgs {
     #[arg(long, env = "TRACKMESH_GATEWAY_KEY", value_name = "FILE", requires = "listen_cert")]
     pub listen_key: Option<PathBuf>,
 
-    /// Public key that verifies the tokens of MoQ clients; may be repeated
-    #[arg(long, env = "TRACKMESH_TOKEN_KEY", value_name = "FILE", value_delimiter = ',')]
-    pub token_key: Vec<PathBuf>,
+    /// Address of /readyz, /metrics and /v1/sessions; any but loopback is HTTPS and needs an admin token
+    #[arg(long, env = "TRACKMESH_GATEWAY_ADMIN", value_name = "IP:PORT")]
+    pub admin: Option<SocketAddr>,
+
+    /// Accept web pages only from this origin, such as https://watch.example.net; may be repeated
+    #[arg(long, env = "TRACKMESH_GATEWAY_ALLOW_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
+    pub allow_origin: Vec<String>,
+
+    /// How long clients have, after SIGTERM, to move to another gateway
+    #[arg(long, env = "TRACKMESH_GATEWAY_DRAIN_TIMEOUT", value_name = "DURATION", default_value = "0s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub drain_timeout: Duration,
+
+    /// The most sessions; viewers are refused earlier if the CPU is busy
+    #[arg(long, env = "TRACKMESH_GATEWAY_MAX_SESSIONS", value_name = "N", default_value_t = 16_384)]
+    pub max_sessions: usize,
+
+    /// MiB of groups kept for viewers, whose send buffers share half as much again [default: 1024, or a quarter of the memory limit]
+    #[arg(long, env = "TRACKMESH_GATEWAY_CACHE_MIB", value_name = "N", value_parser = clap::value_parser!(u32).range(16..))]
+    pub cache_mib: Option<u32>,
 
     /// Announce only the broadcasts below this prefix; may be repeated
     #[arg(long, env = "TRACKMESH_GATEWAY_PREFIX", default_value = "/")]
@@ -36,4 +55,7 @@ pub struct GatewayArgs {
     /// Also request this track from each published broadcast, though no catalog names it; may be repeated
     #[arg(long, env = "TRACKMESH_GATEWAY_TRACK", value_name = "NAME")]
     pub track: Vec<String>,
+
+    #[command(flatten)]
+    pub access: AccessSettings,
 }

@@ -6,6 +6,9 @@ use trackmesh::{Path, PathError, Prefix};
 /// The characters that a MoQ track name may contain and a path segment may not, and the escape character.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
 
+/// The prefix of a broadcast, and the MoQ name of a track in it.
+pub(crate) type TrackName = (Prefix, String);
+
 pub(crate) fn parse_broadcast_prefix(broadcast_name: &str) -> Result<Prefix, PathError> {
     format!("/{broadcast_name}").parse()
 }

@@ -6,7 +6,8 @@ use trackmesh::{CloseCode, CloseReason, PathError, Prefix};
 use crate::ingest::{MAX_BROADCASTS, MAX_CATALOG_BYTES, MAX_TRACKS};
 
 /// `Display` begins with the reason's name. The client receives the code of [`Self::to_wire_error`].
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, strum::IntoStaticStr, thiserror::Error)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Refusal {
     #[error(transparent)]
     Unauthorized(#[from] CloseReason),
@@ -22,6 +23,16 @@ pub(crate) enum Refusal {
     TooManyBroadcasts,
     #[error("publish_failed: {0}")]
     PublishFailed(#[from] trackmesh::Error),
+    #[error("overloaded: the gateway has no CPU for another viewer")]
+    Overloaded,
+    #[error("too_many_sessions: `--max-sessions` is {max_sessions}")]
+    TooManySessions { max_sessions: usize },
+    #[error("draining: the gateway is shutting down")]
+    Draining,
+    #[error("invalid_source_priority: `source_priority` is {0:?}, and must be from 0 to 255")]
+    InvalidSourcePriority(String),
+    #[error("forbidden_origin: `--allow-origin` does not list the page's origin {0:?}")]
+    ForbiddenOrigin(String),
 }
 
 impl Refusal {
@@ -29,15 +40,26 @@ impl Refusal {
         Self::Unauthorized(CloseReason::new(code, detail))
     }
 
+    pub(crate) fn get_name(&self) -> &'static str {
+        match self {
+            Self::Unauthorized(reason) => reason.code.into(),
+            refusal => refusal.into(),
+        }
+    }
+
     pub(crate) fn to_wire_error(&self) -> Error {
         match self {
-            Self::Unauthorized(_) => Error::Unauthorized,
+            Self::Unauthorized(_) | Self::ForbiddenOrigin(_) => Error::Unauthorized,
             Self::MalformedCatalog(_) => Error::App(1),
             Self::CatalogTooLarge { .. } => Error::App(2),
             Self::MalformedPath(_) => Error::App(3),
             Self::TooManyTracks { .. } => Error::App(4),
             Self::TooManyBroadcasts => Error::App(5),
             Self::PublishFailed(_) => Error::App(6),
+            Self::Overloaded => Error::App(7),
+            Self::TooManySessions { .. } => Error::App(8),
+            Self::Draining => Error::App(9),
+            Self::InvalidSourcePriority(_) => Error::App(10),
         }
     }
 }

@@ -1,7 +1,10 @@
-//! A QMux session whose writes run as tasks.
+//! A QMux session whose blocked writes run as tasks.
 //!
 //! A pending QMux write holds a slot in its session's send queue, or the wake-up for one. moq-net does
 //! not poll a track's groups while it writes the end of the track, so the two would wait for each other.
+
+use std::future::poll_fn;
+use std::task::Poll;
 
 use bytes::Bytes;
 use moq_net::web_transport_trait::{self as transport, Stats};
@@ -44,8 +47,9 @@ impl transport::SendStream for SendStream {
         let Self::Idle(mut stream) = std::mem::replace(self, Self::Writing(Some(reset_sender))) else {
             return Err(Error::StreamClosed);
         };
-        let task = tokio::spawn(async move {
+        let mut write = Box::pin(async move {
             tokio::select! {
+                biased;
                 result = stream.write_chunk(chunk) => result.map(|()| stream),
                 code = reset_receiver => {
                     stream.reset(code.unwrap_or_default());
@@ -53,7 +57,11 @@ impl transport::SendStream for SendStream {
                 }
             }
         });
-        *self = Self::Idle(task.await.or(Err(Error::Closed))??);
+        let result = match poll_fn(|context| Poll::Ready(write.as_mut().poll(context))).await {
+            Poll::Ready(result) => result,
+            Poll::Pending => tokio::spawn(write).await.or(Err(Error::Closed))?,
+        };
+        *self = Self::Idle(result?);
         Ok(())
     }
 

@@ -6,12 +6,16 @@ use serde_json::Value;
 
 use crate::refusal::Refusal;
 
-/// The JSON catalogs of hang and of the MoQ Streaming Format (MSF).
-pub(super) const JSON_CATALOG_NAMES: [&str; 2] = ["catalog.json", "catalog"];
-/// A compressed copy of `catalog.json`, which is forwarded without being parsed.
+/// The catalogs of hang, of the MoQ Streaming Format (MSF) and of Cloudflare's `moq-pub`.
+pub(super) const CATALOG_NAMES: [&str; 4] = ["catalog.json", COMPRESSED_CATALOG_NAME, "catalog", ".catalog"];
+/// A compressed copy of `catalog.json`, which is forwarded without being parsed. The others are JSON.
 pub(super) const COMPRESSED_CATALOG_NAME: &str = "catalog.json.z";
 /// Bounds parsing time and memory. A catalog of 64 renditions takes about 100 KiB.
 pub(crate) const MAX_CATALOG_BYTES: usize = 1 << 20;
+
+pub(crate) fn is_catalog_name(name: &str) -> bool {
+    CATALOG_NAMES.contains(&name)
+}
 
 /// The track names in the current group of one JSON catalog.
 #[derive(Default)]
@@ -56,7 +60,7 @@ fn collect_track_names(value: &Value, names: &mut Vec<String>) {
             ("tracks", Value::Array(tracks)) => {
                 names.extend(tracks.iter().filter_map(|track| track["name"].as_str()).map(String::from));
             }
-            ("track", Value::String(name)) => names.push(name.clone()),
+            ("track" | "initTrack", Value::String(name)) => names.push(name.clone()),
             _ => {}
         }
         collect_track_names(member, names);

@@ -1,0 +1,59 @@
+//! Fetches of past groups that no viewer has received.
+
+use moq_tokio::moq_net::{self, Error, StreamError};
+
+use super::clients::{Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
+use crate::harness::{JsonPublisher, JsonSubscriber, Relay, start_chain};
+
+/// Returns the one frame of group `sequence`.
+async fn fetch_payload(viewer: &MoqClient, track: &str, sequence: u64) -> moq_net::Result<bytes::Bytes> {
+    let broadcast = await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("cam")).await?;
+    let track = broadcast.track(track)?;
+    let mut group = await_with_timeout("the group", track.fetch_group(sequence, None)).await?;
+    let frame = read_frame(&mut group).await?.unwrap();
+    assert!(read_frame(&mut group).await?.is_none());
+    Ok(frame.payload)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn finds_groups_of_an_encoder_that_skips_numbers() {
+    let relays = start_chain::<2>();
+    let [ingest, egress] = relays.each_ref().map(|relay| Gateway::start(relay, &[]));
+    let [encoder, local_viewer, viewer] = [&ingest, &ingest, &egress].map(Gateway::connect_client);
+    let camera = encoder.publish_camera("cam");
+    let mut track = local_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let sequences = [100, 101, 102, 110, 111, 500, 501, 502, 503];
+    for sequence in sequences {
+        if sequence == 102 {
+            // The earlier groups share mesh group 0.
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        }
+        camera.start_group(sequence, &sequence.to_string()).finish().unwrap();
+        expect_group(&mut track, sequence, &sequence.to_string()).await;
+    }
+    let mut remote_track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    expect_group(&mut remote_track, 503, "503").await;
+
+    for sequence in sequences.into_iter().rev() {
+        assert_eq!(fetch_payload(&viewer, VIDEO_TRACK, sequence).await.unwrap(), sequence.to_string());
+    }
+    for sequence in [0, 105, 504] {
+        assert!(matches!(
+            fetch_payload(&viewer, VIDEO_TRACK, sequence).await,
+            Err(Error::Stream(StreamError::NotFound))
+        ));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn fetches_from_a_native_track_that_has_no_viewer() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    ["0-0", "1-0", "2-0"]
+        .iter()
+        .for_each(|score| publisher.write_frame("/cam/score", true, score.as_bytes()));
+    JsonSubscriber::spawn(&[&relay], &["/"]).receive_until("the last group", |event, _| event["group"] == 2);
+
+    assert_eq!(fetch_payload(&gateway.connect_client(), "score", 1).await.unwrap(), "1-0");
+}
