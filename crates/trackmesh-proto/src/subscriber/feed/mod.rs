@@ -218,7 +218,9 @@ impl Feed {
             return Some(gap);
         }
         let routes = self.iter_routes(id).map(|(link, route)| {
-            (link.slot, link.requester.find_cache_miss(id, self.scope, seqs.start), route)
+            // A live route leads to the publisher, so its cache miss dates from a change of origin.
+            let cache_miss = link.requester.find_cache_miss(id, self.scope, seqs.start);
+            (link.slot, cache_miss.filter(|_| route.0 != RouteState::Live), route)
         });
         let (slot, cache_miss, _) =
             routes.max_by_key(|(_, cache_miss, route)| (cache_miss.is_none(), *route))?;
