@@ -237,6 +237,7 @@ impl Track<'_> {
                 ensure!(is_justified, "needless loss", "{self} {delivery:?}");
             }
             EndReason::Uncovered => {}
+            EndReason::Denied => ensure!(false, "track is denied", "{self}"),
             _ => unreachable!("`reason` is {reason:?}, which has no match arm"),
         }
         Ok(())
