@@ -124,6 +124,14 @@ impl Log {
         (segments.map(|segment| segment.count_bytes_since(start) as u64).sum(), now.duration_since(start))
     }
 
+    /// Returns how many records of the size of the newest ones take `byte_count`.
+    pub fn estimate_record_count(&self, byte_count: usize) -> u64 {
+        self.segments.back().map_or(u64::MAX, |segment| {
+            (segment.seqs().end - segment.seqs().start).saturating_mul(byte_count as u64)
+                / segment.count_bytes_since(Timestamp::ZERO) as u64
+        })
+    }
+
     pub fn count_allocated_bytes(&self) -> usize {
         self.segments.iter().map(Segment::count_allocated_bytes).sum()
     }

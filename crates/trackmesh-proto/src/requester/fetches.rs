@@ -14,8 +14,6 @@ use crate::{CloseReason, FetchId, Scope, Seq, Timestamp};
 
 /// Further holes of a track wait for one of these to end. Far below `limits::MAX_FETCHES_PER_TRACK`.
 const MAX_OUTSTANDING_FETCHES: usize = 32;
-/// Bounds a fetch while the cache is over budget, because the answer may be evicted before use.
-const MAX_FETCH_RECORDS_UNDER_PRESSURE: u64 = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Fetches {
@@ -102,18 +100,9 @@ impl Fetches {
 
     /// Requests the start of `seqs`, up to the first record that is already requested. Returns whether
     /// that needs a new fetch.
-    pub fn request(
-        &mut self,
-        id: TrackId,
-        scope: Scope,
-        mut seqs: Range<Seq>,
-        is_under_pressure: bool,
-    ) -> bool {
+    pub fn request(&mut self, id: TrackId, scope: Scope, mut seqs: Range<Seq>) -> bool {
         if seqs.is_empty() {
             return false;
-        }
-        if is_under_pressure {
-            seqs.end = seqs.end.min(seqs.start + MAX_FETCH_RECORDS_UNDER_PRESSURE);
         }
         let fetches = &mut self.by_track.get_or_insert_default(id).fetches;
         for fetch in fetches

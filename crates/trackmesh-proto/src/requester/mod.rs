@@ -27,6 +27,9 @@ use crate::store::{EntryId, Gaps, Readers, TrackId, TrackMap, TrackStore};
 use crate::wire::{Edit, TrackMessage};
 use crate::{Alias, CloseReason, Limits, Path, Prefix, PrefixSet, Scope, Seq};
 
+/// Bounds a fetch while the cache is over budget.
+const MAX_FETCH_RECORDS_UNDER_PRESSURE: u64 = 256;
+
 #[derive(Debug)]
 pub(crate) struct Requester {
     slot: Slot,
@@ -176,7 +179,15 @@ impl Requester {
         let next_seq = self.get_track(id).expect("the caller found a route").next_seq;
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
         let is_under_pressure = store.has_evicted_unread_records();
-        if self.fetches.request(id, scope, seqs.start..end, is_under_pressure) {
+        // The answer may be evicted before use, so it must fit in a small part of the cache.
+        let count_records = || {
+            store[id]
+                .log
+                .estimate_record_count(context.limits.cache_bytes / 8)
+                .clamp(1, MAX_FETCH_RECORDS_UNDER_PRESSURE)
+        };
+        let fetch_end = if is_under_pressure { end.min(seqs.start + count_records()) } else { end };
+        if self.fetches.request(id, scope, seqs.start..fetch_end) {
             context.urgent.push(self.slot);
             // With one hole for each round trip, the later ones would expire.
             let later_holes = store[id].log.iter_holes().skip_while(|hole| hole.start < end);
@@ -186,7 +197,7 @@ impl Requester {
                 if self.get_gaps(id).and_then(|gaps| gaps.find(hole.start, false, Duration::ZERO)).is_none()
                     && self.find_cache_miss(id, scope, hole.start).is_none()
                 {
-                    self.fetches.request(id, scope, hole, false);
+                    self.fetches.request(id, scope, hole);
                 }
             }
         }
