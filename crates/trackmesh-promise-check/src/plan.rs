@@ -48,6 +48,8 @@ pub struct Link {
     pub round_trip: Seconds,
     /// Bits per second in each direction.
     pub bit_rate: Option<f64>,
+    /// Whether a rate-limited link queues as much as the kernel lets it, which is many seconds.
+    pub has_large_buffer: bool,
     pub cost: u32,
 }
 
@@ -65,6 +67,10 @@ pub struct Publication {
     /// No frame is written in this part of `period`.
     pub idle_period: Range<Seconds>,
     pub format: Format,
+    pub priority: Option<u8>,
+    /// From this time its frames must be on time, because its priority, its size or an idle path gives it room.
+    /// Other tracks then never excuse a loss of its frames.
+    pub on_time_from: Option<Seconds>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -150,7 +156,14 @@ pub enum Direction {
 impl Plan {
     /// Adds a link with no delay and no rate limit, and returns its index.
     pub fn add_link(&mut self, dialler: Node, relay: usize) -> usize {
-        self.links.push(Link { dialler, relay, round_trip: 0.0, bit_rate: None, cost: 10 });
+        self.links.push(Link {
+            dialler,
+            relay,
+            round_trip: 0.0,
+            bit_rate: None,
+            has_large_buffer: false,
+            cost: 10,
+        });
         self.links.len() - 1
     }
 
@@ -169,6 +182,8 @@ impl Plan {
             path: path.into(),
             period,
             idle_period: 0.0..0.0,
+            priority: None,
+            on_time_from: None,
             format,
         });
     }
@@ -260,8 +275,12 @@ impl fmt::Display for Node {
 }
 
 /// Returns an input line of `pub --json`. `payload` is base64.
-pub fn format_frame_line(track: &str, is_group_start: bool, payload: &str) -> String {
-    let frame = json!({"type": "frame", "track": track, "group_start": is_group_start, "payload": payload});
+pub fn format_frame_line(track: &str, is_group_start: bool, payload: &str, priority: Option<u8>) -> String {
+    let mut frame =
+        json!({"type": "frame", "track": track, "group_start": is_group_start, "payload": payload});
+    if let Some(priority) = priority {
+        frame["priority"] = priority.into();
+    }
     format!("{frame}\n")
 }
 

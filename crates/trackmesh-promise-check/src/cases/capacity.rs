@@ -5,14 +5,18 @@ use std::ops::Range;
 use super::common::*;
 use crate::plan::{Plan, Seconds};
 
-/// A 3 Mbit/s track crosses a diamond whose cheaper path has half of that on its last link. That link
+/// With room on some path, lag is low again this long after an overload begins.
+const SETTLING_TIME: Seconds = 3.0;
+
+/// A 3 Mbit/s track crosses a diamond whose cheaper path has half of that on link `slow_link`. That link
 /// is cut during `cut_period`.
-pub fn build_slow_cheapest_path(cut_period: Option<Range<Seconds>>) -> Plan {
+pub fn build_slow_cheapest_path(slow_link: usize, cut_period: Option<Range<Seconds>>) -> Plan {
     let mut plan = create_diamond();
-    plan.links[1].bit_rate = Some(1.5e6);
+    plan.links[slow_link].bit_rate = Some(1.5e6);
     add_camera(&mut plan, &[0], 0.0..30.0, create_format(3e6));
+    plan.publications[0].on_time_from = Some(SETTLING_TIME);
     if let Some(period) = cut_period {
-        plan.add_outage(period, create_cut(1));
+        plan.add_outage(period, create_cut(slow_link));
     }
     plan.add_subscriber(&[3], &["/league"]);
     plan
@@ -41,10 +45,26 @@ pub fn build_overloaded_link(max_lag_ms: Option<u32>) -> Plan {
     plan.links[0].bit_rate = Some(5e6);
     let publisher = add_camera(&mut plan, &[0], 0.0..18.0, create_format(5e6));
     plan.add_publication(publisher, "/league/audio", 0.0..18.0, create_format(192e3));
+    plan.publications[1].on_time_from = Some(SETTLING_TIME);
     for index in 0..30 {
         plan.add_publication(publisher, &format!("/league/thumbnail-{index}"), 0.0..18.0, create_format(3e5));
     }
     let subscriber = plan.add_subscriber(&[1], &["/league"]);
     plan.subscribers[subscriber].max_lag_ms = max_lag_ms;
+    plan
+}
+
+/// The same, but the large track has 3 Mbit/s, and its priority is between those of audio and thumbnails.
+pub fn build_priorities() -> Plan {
+    let mut plan = build_overloaded_link(None);
+    plan.publications[1].priority = Some(200);
+    let camera = &mut plan.publications[0];
+    (camera.format, camera.priority, camera.on_time_from) =
+        (create_format(3e6), Some(150), Some(2.0 * SETTLING_TIME));
+    plan
+}
+
+pub fn enlarge_buffers(mut plan: Plan) -> Plan {
+    plan.links.iter_mut().for_each(|link| link.has_large_buffer = true);
     plan
 }

@@ -53,7 +53,7 @@ pub fn build_link_prefix_limit() -> Plan {
 pub fn build_watchers_at_large_origin() -> Plan {
     let mut plan = create_bystander_chain(30.0);
     let format_track =
-        |index| format_frame_line(&format!("{LOAD_PREFIX}/match-{}/{index}", index / 1000), true, "");
+        |index| format_frame_line(&format!("{LOAD_PREFIX}/match-{}/{index}", index / 1000), true, "", None);
     let batches = list_ticks(0.0..10.0, 30.0).zip(0..);
     let input =
         batches.map(|(time, batch)| (time, (batch * 1000..(batch + 1) * 1000).map(format_track).collect()));
@@ -71,7 +71,13 @@ pub fn build_idle_epochs() -> Plan {
     plan.add_edit(0, 0.0, Edit::from_prefixes(&["/league", LOAD_PREFIX]));
     let path = format!("{LOAD_PREFIX}/match/camera");
     for time in list_ticks(1.0..5.0, 50.0) {
-        add_load_client(&mut plan, 0, time, "pub --json", vec![(time, format_frame_line(&path, true, ""))]);
+        add_load_client(
+            &mut plan,
+            0,
+            time,
+            "pub --json",
+            vec![(time, format_frame_line(&path, true, "", None))],
+        );
     }
     add_load_client(&mut plan, 0, 6.0, &format!("pub --fps 1000 --frame-bytes 20 {path}"), Vec::new());
     plan
@@ -86,8 +92,9 @@ pub fn build_many_parked_epochs() -> Plan {
     for time in list_ticks(0.0..4.0, 20.0) {
         add_load_client(&mut plan, 0, time, &arguments, Vec::new());
     }
-    let frames: String =
-        (0..128).map(|index| format_frame_line(&format!("{LOAD_PREFIX}/match/{index}"), true, "")).collect();
+    let frames: String = (0..128)
+        .map(|index| format_frame_line(&format!("{LOAD_PREFIX}/match/{index}"), true, "", None))
+        .collect();
     for time in list_ticks(7.5..16.0, 0.5).flat_map(|time| list_ticks(time..time + 0.04, 250.0)) {
         add_load_client(&mut plan, 0, 4.0, "pub --json", vec![(time, frames.clone())]);
     }

@@ -7,6 +7,7 @@ mod forwarding;
 mod interest;
 mod interruption;
 mod intervals;
+mod lag;
 mod loss;
 mod network;
 mod order;
@@ -47,6 +48,7 @@ pub enum Rule {
     Duplicate,
     OutOfOrder,
     AvoidableLoss,
+    AvoidableLag,
     DifferentSources,
     Disagreement,
     LateSend,
@@ -78,6 +80,7 @@ pub fn judge_history(plan: &Plan, history: &History) -> Vec<Violation> {
         exits::check_exits,
         order::check_order,
         loss::check_losses,
+        lag::check_lags,
         sources::check_sources,
         interruption::check_interruptions,
         edits::check_edits,
@@ -102,7 +105,8 @@ impl Violation {
     fn new(rule: Rule, detail: String) -> Self {
         use Rule::*;
         let promise = match rule {
-            UnexpectedExit | AlteredFrame | Duplicate | OutOfOrder | AvoidableLoss | DifferentSources => "P1",
+            UnexpectedExit | AlteredFrame | Duplicate | OutOfOrder | AvoidableLoss | AvoidableLag
+            | DifferentSources => "P1",
             Disagreement | LateSend | StaleInterest => "P3",
             SilentLoss | UnnamedTrack | SilentInterruption => "P4",
             InvalidEditAccepted => "P5",

@@ -37,6 +37,8 @@ impl<'a> Physics<'a> {
         let queue_delay =
             queue_delays.or_insert_with(|| compute_queue_delays(evidence, publisher, subscriber))[&frame];
 
+        let has_room = evidence.plan.publications[frame.publication].on_time_from.is_some();
+        let queue_delay = if has_room { 0.0 } else { queue_delay };
         let has_requested_skips = evidence.plan.subscribers[subscriber].max_lag_ms.is_some();
         !has_requested_skips
             && queue_delay <= MAX_QUEUE_DELAY

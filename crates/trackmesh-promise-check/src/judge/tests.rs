@@ -487,3 +487,20 @@ fn rejects_duplicate_traffic_that_relay_does_not_count() {
     fixture.add_samples(|_, time, sample| sample.counters.payload_bytes_received = time as u64 * 4000);
     fixture.assert_violations(&[("P6", Rule::DuplicateTraffic)]);
 }
+
+#[test]
+fn lag_is_judged_only_for_a_track_with_room_or_a_subscriber_with_max_lag() {
+    for (on_time_from, max_lag_ms, is_late) in
+        [(None, None, false), (Some(3.0), None, true), (None, Some(500), true), (None, Some(1500), false)]
+    {
+        let mut fixture = Fixture::new(|plan| {
+            (plan.publications[0].on_time_from, plan.subscribers[0].max_lag_ms) = (on_time_from, max_lag_ms);
+        });
+        let frames = fixture.history.subscribers[0]
+            .events
+            .iter_mut()
+            .filter(|(_, event)| event.get_frame_id().is_some());
+        frames.for_each(|(time, _)| *time += 2.0 * *time / END_TIME);
+        fixture.assert_violations(if is_late { &[("P1", Rule::AvoidableLag)] } else { &[] });
+    }
+}

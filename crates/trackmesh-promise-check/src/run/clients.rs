@@ -36,7 +36,12 @@ pub async fn write_frames(
         let line = match frame_index {
             Some(index) => {
                 let payload = encode_payload(FrameId { publication, index }, format.frame_bytes);
-                format_frame_line(track, index % format.group_frames == 0, &payload)
+                format_frame_line(
+                    track,
+                    index % format.group_frames == 0,
+                    &payload,
+                    plan.publications[publication].priority,
+                )
             }
             None => format_end_line(track),
         };

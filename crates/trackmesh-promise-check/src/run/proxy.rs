@@ -17,6 +17,8 @@ use crate::plan::{Direction, Link};
 
 /// The queue in front of a rate-limited link. The kernel's default would hold many seconds of data.
 const LIMITED_BUFFER_BYTES: u32 = 32 * 1024;
+/// The kernel reduces it to `net.core.rmem_max`.
+const LARGE_BUFFER_BYTES: u32 = 4 << 20;
 /// How much unused time a rate-limited link may make up for, which compensates for late timers.
 const MAX_BURST: Duration = Duration::from_millis(20);
 
@@ -43,7 +45,7 @@ struct State {
 
 impl ReservedPort {
     pub fn new() -> io::Result<Self> {
-        let socket = create_socket(false)?;
+        let socket = create_socket(None)?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         Ok(Self { address: socket.local_addr()?, _socket: socket })
     }
@@ -62,7 +64,7 @@ impl Proxy {
     }
 
     pub fn open_port(&mut self) -> io::Result<()> {
-        let socket = create_socket(self.state.link.bit_rate.is_some())?;
+        let socket = create_socket(self.state.get_buffer_bytes())?;
         socket.bind(self.port.address)?;
         self.accept_task = Some(tokio::spawn(accept_connections(socket.listen(1024)?, self.state.clone())));
         Ok(())
@@ -90,12 +92,12 @@ impl Proxy {
     }
 }
 
-fn create_socket(is_rate_limited: bool) -> io::Result<TcpSocket> {
+fn create_socket(buffer_bytes: Option<u32>) -> io::Result<TcpSocket> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
-    if is_rate_limited {
-        socket.set_recv_buffer_size(LIMITED_BUFFER_BYTES)?;
+    if let Some(buffer_bytes) = buffer_bytes {
+        socket.set_recv_buffer_size(buffer_bytes)?;
     }
     Ok(socket)
 }
@@ -109,11 +111,17 @@ async fn accept_connections(listener: TcpListener, state: Arc<State>) {
 }
 
 impl State {
+    fn get_buffer_bytes(&self) -> Option<u32> {
+        self.link
+            .bit_rate
+            .map(|_| if self.link.has_large_buffer { LARGE_BUFFER_BYTES } else { LIMITED_BUFFER_BYTES })
+    }
+
     async fn forward_connection(self: Arc<Self>, mut dialler: TcpStream) -> io::Result<()> {
         // The TCP handshake needs both directions, and takes one round trip.
         _ = self.cut.subscribe().wait_for(Option::is_none).await;
         sleep(Duration::from_secs_f64(self.link.round_trip)).await;
-        let mut relay = create_socket(self.link.bit_rate.is_some())?.connect(self.target).await?;
+        let mut relay = create_socket(self.get_buffer_bytes())?.connect(self.target).await?;
         let (dialler_reader, dialler_writer) = dialler.split();
         let (relay_reader, relay_writer) = relay.split();
         let forwarding = async {
