@@ -214,13 +214,6 @@ pub fn check_recovery(
         [time - lag + MAX_SETTLED_LAG, time]
     });
     let (first, last) = times.minmax().into_option().unwrap_or_default();
-    if std::env::var_os("TIMES").is_some() {
-        println!(
-            "TIME {} {}",
-            (last - first).as_millis(),
-            (Timestamp::ZERO + last).duration_since(start).as_millis()
-        );
-    }
     check_at_most("time above the settled lag", last - first, max_duration)?;
     check_settled(simulation, workload, start.max(Timestamp::ZERO + last + millis(1)))?;
     Ok(last - first)

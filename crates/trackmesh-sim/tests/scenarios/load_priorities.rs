@@ -95,7 +95,6 @@ fn audio_is_on_time_and_whole_by_its_priority_or_its_size() {
             check_at_most("unused part of the link", 1.0 - utilisation, 0.03)?;
             let lags = [chain.start, chain.start + DRAIN_TIME]
                 .map(|start| measure_lag(simulation, &chain.workload, AUDIO, start..Timestamp::MAX));
-            println!("{link:?} {priority} {lags:?} {utilisation}");
             Ok((lags[0], check_at_most("audio lag", lags[1], MAX_SETTLED_LAG)?))
         },
     );
@@ -177,10 +176,6 @@ fn subscriber_stays_within_max_lag_and_one_group_behind_any_link() {
                 chain.check_audio_is_whole(simulation)?;
             }
             let lag = measure_lag(simulation, &chain.workload, "/", chain.start + DRAIN_TIME..Timestamp::MAX);
-            println!(
-                "{link:?} {max_lag_ms} {lag:?} {:?}",
-                measure_lag(simulation, &chain.workload, "/", chain.start..Timestamp::MAX)
-            );
             check_at_most("lag beyond `max_lag`", lag.saturating_sub(millis(max_lag_ms)), seconds(1))
         },
     );

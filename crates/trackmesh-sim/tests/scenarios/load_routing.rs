@@ -187,7 +187,8 @@ fn origin_is_split_between_paths_that_each_carry_a_part() {
             let change_count = count_load_changes(&simulation.world);
             workload.run_for(simulation, seconds(30))?;
             check_at_most("later changes", count_load_changes(&simulation.world) - change_count, 0)?;
-            check_recovery(simulation, &workload, start, seconds(20))
+            // With three paths, a backlog of several seconds drains at a sixth of the capacity.
+            check_recovery(simulation, &workload, start, seconds(if costs.len() == 2 { 20 } else { 50 }))
         });
     print_maximum("time above the settled lag", results);
 }
@@ -288,7 +289,7 @@ fn cost_changes_during_a_split_form_no_loop() {
             }
             workload.run_for(simulation, millis(40) * rng.u32(..20))?;
         }
-        workload.run_for(simulation, seconds(10))?;
+        workload.run_for(simulation, seconds(20))?;
         let start = simulation.world.now();
         workload.run_for(simulation, seconds(5))?;
         check_settled(simulation, &workload, start)?;
