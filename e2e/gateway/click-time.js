@@ -4,23 +4,10 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { spawnProcess, waitUntil } from "../harness.js";
-import { findFreePort, installProgram, spawnMoq, startDiamond } from "./mesh.js";
+import { spawnMoq, startDiamond, startMoqRelay } from "./mesh.js";
 import { CAMERA_COLOURS, EXAMPLE_DIRECTORY, openPlayer, selectCamera } from "./player.js";
 
 const CLICK_COUNT = 60;
-
-/** Starts a moq-relay that dials `upstreamUrls`, and returns its URL. */
-async function startMoqRelay(test, ...upstreamUrls) {
-  const address = `127.0.0.1:${await findFreePort()}`;
-  spawnProcess(test, installProgram("moq-relay"), [
-    ...[`--listen=${address}`, `--web-http-listen=${address}`, "--listen-tls-generate=localhost"],
-    ...["--auth-public=**", "--connect-bind=127.0.0.1:0", "--log-level=error"],
-    ...upstreamUrls.map((url) => `--cluster-connect=${url}`),
-  ]);
-  await waitUntil("moq-relay listens", () => fetch(`http://${address}/certificate.sha256`).catch(() => false));
-  return `http://${address}/`;
-}
 
 test("click-to-picture time", async (test) => {
   const { ingest, egress } = await startDiamond(test);

@@ -2,39 +2,24 @@
 
 use std::collections::HashMap;
 
-use moq_net::{broadcast, kio, origin, track};
+use moq_net::{kio, origin};
 use tokio::sync::mpsc;
-use trackmesh::{Epoch, Path, Prefix};
+use trackmesh::{Path, Prefix, PrefixSet};
 
-use crate::names::{build_track_path, get_broadcast_name, get_broadcast_prefix};
-
-/// A viewer's request for the mesh track at `path`.
-pub(super) struct TrackRequest {
-    pub path: Path,
-    pub request: track::Request,
-    /// The announcement through which the request came.
-    pub broadcast: broadcast::Consumer,
-}
+use super::announcement::{Announcement, TrackRequest};
+use super::broadcast::Broadcast;
+use crate::names::{TrackName, get_broadcast_name, get_broadcast_prefix};
 
 pub(super) struct Directory {
     pub origin: origin::Producer,
     request_sender: mpsc::Sender<TrackRequest>,
-    broadcasts: HashMap<Prefix, Broadcast>,
+    /// A broadcast has no announcement while it is new or denied, or if MoQ cannot express its name.
+    broadcasts: HashMap<Prefix, (Broadcast, Option<Announcement>)>,
+    denied_prefixes: PrefixSet,
     unannounced_prefixes: Vec<Prefix>,
     /// What the MoQ library still serves to viewers for each broadcast that was just retracted.
     retracted_broadcasts: Vec<kio::Pending<origin::Requesting>>,
 }
-
-#[derive(Default)]
-struct Broadcast {
-    /// `None` before [`Directory::announce_broadcasts`], or if MoQ cannot express the broadcast's name.
-    announcement: Option<Announcement>,
-    /// The listed tracks, each with the epoch that this announcement has served.
-    tracks: HashMap<Path, Option<Epoch>>,
-}
-
-/// Dropping it retracts the broadcast. Tracks that viewers already have continue.
-struct Announcement(broadcast::Producer);
 
 impl Directory {
     pub(super) fn new(origin: origin::Producer, request_sender: mpsc::Sender<TrackRequest>) -> Self {
@@ -42,39 +27,72 @@ impl Directory {
             origin,
             request_sender,
             broadcasts: HashMap::new(),
+            denied_prefixes: PrefixSet::default(),
             unannounced_prefixes: Vec::new(),
             retracted_broadcasts: Vec::new(),
         }
     }
 
+    pub(super) fn is_denied(&self, path: &Path) -> bool {
+        self.denied_prefixes.covers(path)
+    }
+
+    /// Replaces the announcements that the change affects.
+    pub(super) fn set_denied_prefixes(&mut self, prefixes: PrefixSet) {
+        let old_prefixes = std::mem::replace(&mut self.denied_prefixes, prefixes);
+        let changed =
+            self.broadcasts.keys().filter(|prefix| old_prefixes.covers(prefix) != self.is_denied(prefix));
+        for prefix in Vec::from_iter(changed.cloned()) {
+            self.replace_announcement(&prefix);
+        }
+    }
+
     pub(super) fn contains_track(&self, track: &Path) -> bool {
-        self.broadcasts
-            .get(&get_broadcast_prefix(track))
-            .is_some_and(|entry| entry.tracks.contains_key(track))
+        self.get_broadcast(track).is_some_and(|entry| entry.tracks.contains_key(track))
     }
 
-    pub(super) fn add_track(&mut self, track: Path) {
-        let prefix = get_broadcast_prefix(&track);
-        let broadcast = self.broadcasts.entry(prefix.clone()).or_default();
-        if broadcast.tracks.is_empty() {
-            self.unannounced_prefixes.push(prefix);
+    pub(super) fn get_broadcast(&self, track: &Path) -> Option<&Broadcast> {
+        self.broadcasts.get(&get_broadcast_prefix(track)).map(|(broadcast, _)| broadcast)
+    }
+
+    /// Returns the encoders of the broadcast of `track` or, for an unlisted track, of the nearest one above it.
+    pub(super) fn find_local_encoders(&self, track: &Path) -> &[mpsc::Sender<TrackName>] {
+        let ancestors = (0..track.segments().count())
+            .rev()
+            .filter_map(|depth| self.broadcasts.get(&track.truncate(depth)));
+        ancestors
+            .map(|(entry, _)| &entry.local_encoders[..])
+            .find(|encoders| !encoders.is_empty() || self.contains_track(track))
+            .unwrap_or_default()
+    }
+
+    /// Calls `update`. The broadcast is announced for as long as it has a track or a local encoder.
+    pub(super) fn update_broadcast<T>(
+        &mut self,
+        prefix: &Prefix,
+        update: impl FnOnce(&mut Broadcast) -> T,
+    ) -> T {
+        let (broadcast, announcement) = self.broadcasts.entry(prefix.clone()).or_insert_with(|| {
+            self.unannounced_prefixes.push(prefix.clone());
+            Default::default()
+        });
+        let result = update(broadcast);
+        if let Some(announcement) = announcement {
+            announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
         }
-        broadcast.tracks.entry(track).or_default();
-    }
-
-    pub(super) fn remove_track(&mut self, track: &Path) {
-        let prefix = get_broadcast_prefix(track);
-        let Some(broadcast) = self.broadcasts.get_mut(&prefix) else { return };
-        broadcast.tracks.remove(track);
-        if broadcast.tracks.is_empty() {
-            self.retract_broadcast(&prefix);
+        if broadcast.is_empty() {
+            self.retract_announcement(prefix);
+            self.broadcasts.remove(prefix);
         }
+        result
     }
 
-    /// Returns the broadcast's tracks.
-    fn retract_broadcast(&mut self, prefix: &Prefix) -> Vec<Path> {
-        self.retracted_broadcasts.push(self.origin.consume().request_broadcast(get_broadcast_name(prefix)));
-        self.broadcasts.remove(prefix).unwrap_or_default().tracks.into_keys().collect()
+    fn retract_announcement(&mut self, prefix: &Prefix) {
+        if let Some((_, announcement @ Some(_))) = self.broadcasts.get_mut(prefix) {
+            self.retracted_broadcasts
+                .push(self.origin.consume().request_broadcast(get_broadcast_name(prefix)));
+            *announcement = None;
+        }
     }
 
     /// Announces new broadcasts once the MoQ library has closed the retracted ones. Until its task has
@@ -86,68 +104,22 @@ impl Directory {
             }
         }
         for prefix in self.unannounced_prefixes.drain(..) {
-            if let Some(Broadcast { announcement: announcement @ None, .. }) =
-                self.broadcasts.get_mut(&prefix)
+            if let Some((broadcast, announcement @ None)) = self.broadcasts.get_mut(&prefix)
+                && !self.denied_prefixes.covers(&prefix)
             {
                 *announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());
+                if let Some(announcement) = announcement {
+                    announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
+                }
             }
         }
     }
 
-    /// Binds `track` to `epoch` for the life of its announcement. Returns false if it has another.
-    ///
-    /// MoQ has no epochs. Its clients retry an aborted track, and would continue a group of the old
-    /// publisher with frames of the new one.
-    pub(super) fn bind_epoch(&mut self, track: &Path, epoch: Epoch) -> bool {
-        let broadcast = self.broadcasts.get_mut(&get_broadcast_prefix(track));
-        let bound_epoch = broadcast.and_then(|broadcast| broadcast.tracks.get_mut(track));
-        bound_epoch.is_none_or(|bound_epoch| *bound_epoch.get_or_insert(epoch) == epoch)
-    }
-
-    /// Retracts the broadcast of `track` and announces it anew, which makes players start again.
-    /// Returns the broadcast's tracks.
-    pub(super) fn replace_announcement(&mut self, track: &Path) -> Vec<Path> {
-        let tracks = self.retract_broadcast(&get_broadcast_prefix(track));
-        tracks.iter().for_each(|path| self.add_track(path.clone()));
-        tracks
-    }
-}
-
-impl Announcement {
-    fn create(
-        origin: &origin::Producer,
-        prefix: Prefix,
-        request_sender: mpsc::Sender<TrackRequest>,
-    ) -> Option<Self> {
-        let producer = origin.create_broadcast(get_broadcast_name(&prefix)).ok()?;
-        let requests = producer.dynamic();
-        // Clients resume tracks across announcements that have the same first hop.
-        let hops = vec![moq_net::Hop::random()].try_into().ok()?;
-        producer.announce(origin::Route::default().with_hops(hops)).ok()?;
-        tokio::spawn(forward_requests(requests, prefix, request_sender));
-        Some(Self(producer))
-    }
-}
-
-impl Drop for Announcement {
-    fn drop(&mut self) {
-        self.0.close();
-    }
-}
-
-async fn forward_requests(
-    mut requests: broadcast::Dynamic,
-    prefix: Prefix,
-    request_sender: mpsc::Sender<TrackRequest>,
-) {
-    while let Ok(request) = requests.requested_track().await {
-        match build_track_path(&prefix, request.name()) {
-            // Sending fails only at shutdown, and dropping the request rejects it.
-            Ok(path) => {
-                drop(request_sender.send(TrackRequest { path, request, broadcast: requests.consume() }).await)
-            }
-            Err(_) => request.reject(moq_net::Error::NotFound),
-        }
+    /// Retracts a broadcast and announces it anew, which makes players start again. Returns its tracks.
+    pub(super) fn replace_announcement(&mut self, prefix: &Prefix) -> Vec<Path> {
+        self.retract_announcement(prefix);
+        self.unannounced_prefixes.push(prefix.clone());
+        self.update_broadcast(prefix, Broadcast::clear_bindings)
     }
 }
 
@@ -161,11 +133,12 @@ mod tests {
         let (request_sender, mut request_receiver) = mpsc::channel(1);
         let mut directory = Directory::new(moq_tokio::origin::spawn(), request_sender);
         let (viewer, path) = (directory.origin.consume(), "/cam/hd".parse::<Path>().unwrap());
-        directory.add_track(path.clone());
+        let prefix = get_broadcast_prefix(&path);
+        directory.update_broadcast(&prefix, |broadcast| broadcast.tracks.insert(path.clone(), None));
         directory.announce_broadcasts().await;
         let _old_broadcast = viewer.request_broadcast("cam").await.unwrap();
 
-        directory.replace_announcement(&path);
+        directory.replace_announcement(&prefix);
         directory.announce_broadcasts().await;
 
         let track = viewer.request_broadcast("cam").await.unwrap().track("hd").unwrap();

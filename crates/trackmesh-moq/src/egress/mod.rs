@@ -1,7 +1,12 @@
 //! Serves mesh tracks to all MoQ viewers from one subscriber, whose interest is the union of theirs.
 
+mod announcement;
+mod broadcast;
 mod directory;
+mod fetch;
+mod handle;
 mod open_group;
+mod sources;
 mod track;
 mod writer;
 
@@ -9,16 +14,23 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use moq_net::origin;
-use tokio::sync::mpsc;
-use trackmesh::{Event, ListingEvent, Path, Subscriber, Watcher};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use trackmesh::{Event, FetchError, Frame, ListingEvent, Path, Prefix, Subscriber, Watcher};
+use trackmesh_auth::AccessPolicy;
 
-use self::directory::{Directory, TrackRequest};
+use self::announcement::TrackRequest;
+use self::broadcast::Binding;
+use self::directory::Directory;
+use self::fetch::MeshFetch;
+pub(crate) use self::handle::EgressHandle;
+use self::handle::LocalEncoder;
 use self::track::EgressTrack;
-use crate::session::spawn_origin;
+use crate::config::GatewayConfig;
+use crate::ingest::is_catalog_name;
+use crate::names::get_broadcast_prefix;
+use crate::origin::spawn_origin;
 
-/// Bounds the groups that the MoQ library keeps for slow and new viewers.
-const CACHE_BYTES: u64 = 1 << 30;
 /// The time between two checks for tracks that have lost their last viewer.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 /// The most requests that wait, and that share one edit.
@@ -28,10 +40,19 @@ const MAX_QUEUED_REQUESTS: usize = 1024;
 const MAX_EDITS_PER_INTERVAL: usize = 50;
 
 pub(crate) struct Egress {
-    pub subscriber: Subscriber,
-    pub watcher: Watcher,
+    subscriber: Subscriber,
+    watcher: Watcher,
+    policy: watch::Receiver<AccessPolicy>,
+    unlisted_prefix_count: watch::Sender<usize>,
     directory: Directory,
     request_receiver: mpsc::Receiver<TrackRequest>,
+    /// Each viewed track has at most one fetch in flight.
+    fetch_sender: mpsc::UnboundedSender<MeshFetch>,
+    fetch_receiver: mpsc::UnboundedReceiver<MeshFetch>,
+    fetch_replies: HashMap<u64, oneshot::Sender<Result<Vec<Frame>, FetchError>>>,
+    encoder_receiver: mpsc::UnboundedReceiver<LocalEncoder>,
+    /// Each task returns the prefix of a local encoder's broadcast when that ends.
+    encoder_ends: JoinSet<Prefix>,
     tracks: HashMap<Path, EgressTrack>,
     /// The listed tracks that have viewers.
     interest: BTreeSet<Path>,
@@ -41,24 +62,52 @@ pub(crate) struct Egress {
     ending_tracks: HashSet<Path>,
 }
 
+fn is_catalog(path: &Path) -> bool {
+    path.segments().last().is_some_and(is_catalog_name)
+}
+
 impl Egress {
-    pub(crate) fn new(subscriber: Subscriber, watcher: Watcher) -> Self {
+    /// Connects to the relays, and starts listing `config.prefixes`.
+    pub(crate) async fn connect(
+        config: &GatewayConfig,
+        mut policy: watch::Receiver<AccessPolicy>,
+    ) -> Result<(Self, EgressHandle), trackmesh::Error> {
+        let subscriber = Subscriber::connect(&config.relays, config.client_options.clone()).await?;
+        let watcher = Watcher::connect(&config.relays, config.client_options.clone()).await?;
+        watcher.enable_source_events();
+        watcher.set_interest(config.prefixes.clone());
         let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        Self {
+        let (fetch_sender, fetch_receiver) = mpsc::unbounded_channel();
+        let (encoder_sender, encoder_receiver) = mpsc::unbounded_channel();
+        let mut directory = Directory::new(spawn_origin(config.cache_bytes), request_sender);
+        directory.set_denied_prefixes(policy.borrow_and_update().deny_list.prefixes.clone());
+        let unlisted_prefix_count = watch::Sender::new(config.prefixes.len());
+        let handle = EgressHandle {
+            origin: directory.origin.consume(),
+            subscriber: subscriber.handle(),
+            watcher: watcher.handle(),
+            encoder_sender,
+            unlisted_prefix_count: unlisted_prefix_count.subscribe(),
+        };
+        let egress = Self {
             subscriber,
             watcher,
-            directory: Directory::new(spawn_origin(CACHE_BYTES), request_sender),
+            policy,
+            unlisted_prefix_count,
+            directory,
             request_receiver,
+            fetch_sender,
+            fetch_receiver,
+            fetch_replies: HashMap::new(),
+            encoder_receiver,
+            encoder_ends: JoinSet::new(),
             tracks: HashMap::new(),
             interest: BTreeSet::new(),
             has_interest_changed: false,
             edit_count: 0,
             ending_tracks: HashSet::new(),
-        }
-    }
-
-    pub(crate) fn get_origin(&self) -> origin::Consumer {
-        self.directory.origin.consume()
+        };
+        Ok((egress, handle))
     }
 
     /// Runs until the relay refuses the subscriber or the watcher.
@@ -72,6 +121,10 @@ impl Egress {
                 _ = self.request_receiver.recv_many(&mut requests, MAX_QUEUED_REQUESTS) => {
                     requests.drain(..).for_each(|request| self.handle_request(request));
                 }
+                Some(fetch) = self.fetch_receiver.recv() => self.start_fetch(fetch),
+                Some(encoder) = self.encoder_receiver.recv() => self.add_local_encoder(encoder),
+                Some(Ok(prefix)) = self.encoder_ends.join_next() => self.remove_ended_encoders(&prefix),
+                Ok(()) = self.policy.changed() => self.apply_deny_list(),
                 _ = release_timer.tick() => self.release_unused_tracks(),
             }
             self.directory.announce_broadcasts().await;
@@ -87,22 +140,61 @@ impl Egress {
     }
 
     fn handle_request(&mut self, TrackRequest { path, request, broadcast }: TrackRequest) {
-        if !broadcast.is_closed() {
+        if self.directory.is_denied(&path) {
+            request.reject(moq_net::Error::Unauthorized);
+        } else if !broadcast.is_closed() {
+            for encoder in self.directory.find_local_encoders(&path) {
+                // A request that does not fit in the channel times out as not found.
+                let _ = encoder.try_send((get_broadcast_prefix(&path), request.name().into()));
+            }
             self.get_track(&path).handle_request(request);
             self.serve_waiting_request(&path);
             self.update_interest(&path);
         }
     }
 
-    fn serve_waiting_request(&mut self, path: &Path) {
-        let Some(epoch) = self.get_track(path).get_acceptable_epoch() else { return };
-        if self.directory.bind_epoch(path, epoch) {
-            self.get_track(path).accept_request();
-        } else {
-            for path in self.directory.replace_announcement(path) {
-                self.get_track(&path).abort_viewers();
-            }
+    /// Returns whether a request still waits because the track is from a source that is not selected.
+    fn serve_waiting_request(&mut self, path: &Path) -> bool {
+        let Some((epoch, source)) = self.get_track(path).get_acceptable_epoch() else { return false };
+        let (prefix, fetch_sender) = (get_broadcast_prefix(path), self.fetch_sender.clone());
+        let binding = self.directory.update_broadcast(&prefix, |entry| entry.bind_track(path, epoch, source));
+        match binding {
+            Binding::Serve => self.get_track(path).accept_request(fetch_sender),
+            Binding::Replace => self.replace_announcement(&prefix),
+            Binding::Wait => {}
         }
+        binding == Binding::Wait
+    }
+
+    fn replace_announcement(&mut self, prefix: &Prefix) {
+        for path in self.directory.replace_announcement(prefix) {
+            self.get_track(&path).abort_viewers(moq_net::Error::Dropped);
+        }
+    }
+
+    fn apply_deny_list(&mut self) {
+        self.directory.set_denied_prefixes(self.policy.borrow().deny_list.prefixes.clone());
+        for (_, track) in self.tracks.iter_mut().filter(|(path, _)| self.directory.is_denied(path)) {
+            track.abort_viewers(moq_net::Error::Unauthorized);
+        }
+    }
+
+    fn start_fetch(&mut self, MeshFetch { path, epoch, groups, reply }: MeshFetch) {
+        self.get_track(&path).writer.iter_mut().for_each(|writer| writer.record_fetch());
+        self.fetch_replies.insert(self.subscriber.request_groups(path, epoch, groups), reply);
+    }
+
+    fn add_local_encoder(&mut self, (prefix, encoder): LocalEncoder) {
+        self.directory.update_broadcast(&prefix, |entry| entry.local_encoders.push(encoder.clone()));
+        self.encoder_ends.spawn(async move {
+            encoder.closed().await;
+            prefix
+        });
+    }
+
+    fn remove_ended_encoders(&mut self, prefix: &Prefix) {
+        self.directory
+            .update_broadcast(prefix, |entry| entry.local_encoders.retain(|encoder| !encoder.is_closed()));
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
@@ -115,7 +207,8 @@ impl Egress {
             }
             Event::Gap(gap) => self.get_track(&gap.track).handle_gap(gap.first_group),
             Event::TrackEnded { track, reason, .. } => self.get_track(&track).handle_end(reason),
-            Event::TrackStarted { track, epoch, group, frame, .. } => {
+            Event::TrackStarted { track, epoch, group, frame, source, .. } => {
+                self.get_track(&track).source = source;
                 self.get_track(&track).open_group.start_epoch(epoch, group, frame);
                 self.serve_waiting_request(&track);
             }
@@ -124,6 +217,10 @@ impl Egress {
                 for (path, track) in &mut self.tracks {
                     track.open_group.retain_suspended(|_| prefixes.covers(path));
                 }
+            }
+            // Sending fails only if the track has ended.
+            Event::Fetched { fetch_id, result, .. } => {
+                drop(self.fetch_replies.remove(&fetch_id).map(|reply| reply.send(result)))
             }
             Event::Synced { .. }
             | Event::TrackSkipped { .. }
@@ -138,14 +235,31 @@ impl Egress {
         match event {
             ListingEvent::Added { track, .. } => {
                 self.ending_tracks.remove(&track);
-                self.directory.add_track(track.clone());
+                self.directory.update_broadcast(&get_broadcast_prefix(&track), |entry| {
+                    _ = entry.tracks.entry(track.clone()).or_default()
+                });
                 self.update_interest(&track);
             }
             ListingEvent::Removed { track, .. } => {
                 self.ending_tracks.insert(track.clone());
                 self.update_interest(&track);
             }
-            ListingEvent::Synced { .. } => {}
+            ListingEvent::SourceChanged { track, source, previous_state, state, .. }
+                if is_catalog(&track) =>
+            {
+                let prefix = get_broadcast_prefix(&track);
+                let is_outdated = self.directory.update_broadcast(&prefix, |entry| {
+                    entry.sources.update_track(source, previous_state, state);
+                    entry.is_outdated(|path| self.tracks.get(path).is_some_and(EgressTrack::is_writing))
+                });
+                if is_outdated {
+                    self.replace_announcement(&prefix);
+                }
+            }
+            ListingEvent::SourceChanged { .. } => {}
+            ListingEvent::Synced { .. } => {
+                self.unlisted_prefix_count.send_modify(|count| *count = count.saturating_sub(1))
+            }
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }
     }
@@ -154,7 +268,7 @@ impl Egress {
     fn update_interest(&mut self, path: &Path) {
         let track = self.tracks.get(path);
         if !track.is_some_and(EgressTrack::is_writing) && self.ending_tracks.remove(path) {
-            self.directory.remove_track(path);
+            self.directory.update_broadcast(&get_broadcast_prefix(path), |entry| entry.tracks.remove(path));
         }
         self.has_interest_changed |=
             if track.is_some_and(EgressTrack::has_viewers) && self.directory.contains_track(path) {
@@ -167,7 +281,13 @@ impl Egress {
     fn release_unused_tracks(&mut self) {
         for path in self.tracks.keys().cloned().collect::<Vec<_>>() {
             let is_listed = self.directory.contains_track(&path);
-            self.get_track(&path).release_unused(is_listed);
+            // A local encoder is announced before it has input.
+            let is_starting =
+                self.directory.get_broadcast(&path).is_some_and(|entry| entry.tracks.is_empty());
+            let is_unselected = self.serve_waiting_request(&path);
+            let is_expected =
+                if is_catalog(&path) { is_listed || is_starting } else { is_listed && !is_unselected };
+            self.get_track(&path).release_unused(is_listed, is_expected);
             self.update_interest(&path);
         }
         self.tracks.retain(|_, track| !track.is_idle());

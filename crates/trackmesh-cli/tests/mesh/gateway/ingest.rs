@@ -1,8 +1,10 @@
-//! What the mesh receives when a client updates its announcement.
+//! What the mesh receives of the broadcasts that a client announces.
 
-use moq_tokio::moq_net::{Hop, origin};
+use std::time::Duration;
 
-use super::clients::Gateway;
+use moq_tokio::moq_net::{Hop, Timestamp, origin};
+
+use super::clients::{Gateway, await_with_timeout};
 use crate::harness::{JsonSubscriber, Relay};
 
 const VIDEO_PATH: &str = "/cam/video%2Fhd";
@@ -56,4 +58,43 @@ async fn ranks_a_broadcast_by_its_own_start_and_not_by_its_session() {
 
     assert_eq!(subscriber.wait_for_event("track_ended")["reason"], "superseded");
     assert_ne!(subscriber.wait_for_event("track_started")["epoch"], first_epoch);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_tracks_that_are_created_after_the_announcement() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/"]);
+    let encoder = gateway.connect_client();
+    let broadcast = encoder.published.create_broadcast("cam").unwrap();
+    broadcast.announce(origin::Route::default()).unwrap();
+    let mut tracks = Vec::new();
+    for (name, payload) in [(".catalog", r#"{"tracks":[{"initTrack":"0.mp4"}]}"#), ("0.mp4", "init")] {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let track = tracks.push_mut(broadcast.create_track(name, None).unwrap());
+        track.write_frame(Timestamp::now(), payload).unwrap();
+        subscriber.receive_until(name, |event, _| event["track"] == format!("/cam/{name}"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_the_datagrams_of_a_track_that_only_a_viewer_names() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (encoder, viewer) = (gateway.connect_client(), gateway.connect_client());
+    let broadcast = encoder.published.create_broadcast("clock").unwrap();
+    let mut producer = broadcast.create_track("now", None).unwrap();
+    broadcast.announce(origin::Route::default()).unwrap();
+    tokio::spawn(async move {
+        while producer.append_datagram(Timestamp::now(), "tick").is_ok() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+
+    let mut track = viewer.subscribe_track("clock", "now").await.unwrap();
+
+    assert_eq!(
+        await_with_timeout("a datagram", track.recv_datagram()).await.unwrap().unwrap().payload,
+        "tick"
+    );
 }

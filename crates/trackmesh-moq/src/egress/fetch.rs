@@ -1,0 +1,152 @@
+//! Answers viewers' fetches of past groups from the mesh's caches.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use moq_net::{Error, Timescale, Timestamp, group, track};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout_at};
+use trackmesh::{Epoch, FetchError, Frame, Path};
+
+use crate::message::{Message, parse_timestamp};
+
+/// How long after a track is accepted its first groups may still be unwritten.
+const START_TIMEOUT: Duration = Duration::from_millis(300);
+/// Bounds the search for a group of a track that skips numbers. Otherwise the first probe finds it.
+const MAX_PROBES: usize = 16;
+/// Small groups, such as single audio frames, are fetched about this many bytes at a time.
+const READ_AHEAD_BYTES: usize = 32 << 10;
+
+/// A request that the task of the mesh subscriber passes on.
+pub(super) struct MeshFetch {
+    pub path: Path,
+    pub epoch: Epoch,
+    pub groups: Range<u64>,
+    pub reply: oneshot::Sender<Result<Vec<Frame>, FetchError>>,
+}
+
+/// The number of a MoQ group, and of the mesh group that holds it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct GroupNumbers {
+    pub sequence: u64,
+    pub mesh_group: u64,
+}
+
+/// Serves the fetches of one epoch of a track.
+pub(super) struct Fetcher {
+    path: Path,
+    epoch: Epoch,
+    /// `None` for a native track.
+    timescale: Option<Timescale>,
+    fetch_sender: mpsc::UnboundedSender<MeshFetch>,
+    /// The complete groups in the last answer of the mesh.
+    groups: BTreeMap<u64, Vec<(Timestamp, Bytes)>>,
+    read_ahead_count: u64,
+}
+
+impl Fetcher {
+    /// `frame` is any frame of the epoch.
+    pub(super) fn new(
+        frame: &Frame,
+        timescale: Option<Timescale>,
+        fetch_sender: mpsc::UnboundedSender<MeshFetch>,
+    ) -> Self {
+        let (path, epoch) = (frame.track.clone(), frame.epoch);
+        Self { path, epoch, timescale, fetch_sender, groups: BTreeMap::new(), read_ahead_count: 1 }
+    }
+
+    /// Answers one request at a time, until the sender of `newest_group` is dropped.
+    pub(super) async fn serve_fetches(
+        mut self,
+        requests: track::Dynamic,
+        mut newest_group: watch::Receiver<GroupNumbers>,
+    ) {
+        let start_deadline = Instant::now() + START_TIMEOUT;
+        loop {
+            let request = tokio::select! {
+                Ok(request) = requests.requested_group() => request,
+                _ = newest_group.wait_for(|_| false) => return,
+            };
+            let sequence = request.sequence();
+            drop(
+                timeout_at(start_deadline, newest_group.wait_for(|newest| newest.sequence > sequence)).await,
+            );
+            let newest = *newest_group.borrow();
+            let result = self.load_group(sequence, newest).await;
+            match result.and_then(|()| self.groups.remove(&sequence).ok_or(Error::NotFound)) {
+                // Writing fails only if the track has closed or has the group already.
+                Ok(frames) => drop(write_group(request, frames)),
+                Err(error) => request.reject(error),
+            }
+        }
+    }
+
+    /// Puts the MoQ group `sequence` in `self.groups`, if the mesh has it.
+    async fn load_group(&mut self, sequence: u64, newest: GroupNumbers) -> moq_net::Result<()> {
+        let distance = newest.sequence.checked_sub(sequence).ok_or(Error::NotFound)?;
+        let (mut candidates, mut probe) = (0..newest.mesh_group, newest.mesh_group.saturating_sub(distance));
+        for _ in 0..MAX_PROBES {
+            if self.groups.contains_key(&sequence) || !candidates.contains(&probe) {
+                break;
+            }
+            let ((reply, result), groups) = (oneshot::channel(), probe..probe + self.read_ahead_count);
+            let fetch =
+                MeshFetch { path: self.path.clone(), epoch: self.epoch, groups: groups.clone(), reply };
+            self.fetch_sender.send(fetch).or(Err(Error::Cancel))?;
+            match result.await.or(Err(Error::Cancel))? {
+                Ok(frames) => {
+                    let byte_count: usize =
+                        frames.iter().map(|frame| size_of_val(frame) + frame.payload.len()).sum();
+                    let group_count = frames.iter().filter(|frame| frame.index == 0).count();
+                    self.read_ahead_count =
+                        (group_count * READ_AHEAD_BYTES / byte_count.max(1)).max(1) as u64;
+                    match self.decode_groups(frames)? {
+                        Some(first_sequence) if first_sequence > sequence => candidates.end = groups.start,
+                        _ => candidates.start = groups.end,
+                    }
+                    probe = candidates.start.midpoint(candidates.end);
+                }
+                Err(FetchError::Expired { oldest_group }) => {
+                    probe = oldest_group.max(probe + 1);
+                    candidates.start = probe;
+                }
+                Err(FetchError::Unavailable) => return Err(Error::Timeout),
+                Err(_) => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces `self.groups`, and returns the first MoQ group in `frames`, complete or not.
+    fn decode_groups(&mut self, frames: Vec<Frame>) -> moq_net::Result<Option<u64>> {
+        self.groups.clear();
+        let (mut first_sequence, mut open_group) = (None, None);
+        for frame in frames {
+            let Some(timescale) = self.timescale else {
+                self.groups.entry(frame.group).or_default().push((Timestamp::now(), frame.payload));
+                continue;
+            };
+            match (Message::decode(frame.payload).ok_or(Error::MalformedTrack)?, &mut open_group) {
+                (Message::GroupStart { sequence }, _) => {
+                    first_sequence.get_or_insert(sequence);
+                    open_group = Some((sequence, Vec::new()));
+                }
+                (Message::Frame { timestamp, payload }, Some((_, frames))) => {
+                    frames.push((parse_timestamp(timestamp, timescale)?, payload));
+                }
+                (Message::GroupEnd, _) => self.groups.extend(open_group.take()),
+                _ => {}
+            }
+        }
+        Ok(first_sequence)
+    }
+}
+
+fn write_group(request: group::Request, frames: Vec<(Timestamp, Bytes)>) -> moq_net::Result<()> {
+    let mut frames = frames.into_iter().skip(request.frame_start() as usize);
+    let mut group = request.accept(None)?;
+    frames.try_for_each(|(timestamp, payload)| group.write_frame(timestamp, payload))?;
+    group.finish()
+}

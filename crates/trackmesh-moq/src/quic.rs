@@ -1,0 +1,93 @@
+//! The UDP side of the listen address: WebTransport and raw QUIC sessions.
+//!
+//! The listener of `moq_tokio` hides the `Origin` header and the connection's buffers, so it cannot be used.
+
+use std::io;
+use std::net::UdpSocket;
+use std::sync::Arc;
+
+use hyper::StatusCode;
+use moq_tokio::quic::DEFAULT_MAX_STREAMS;
+use web_transport_moq::noq::crypto::rustls::{HandshakeData, QuicServerConfig};
+use web_transport_moq::noq::{self, VarInt};
+use web_transport_moq::proto::ConnectResponse;
+use web_transport_moq::{Request, Session};
+
+use crate::certificate::Certificate;
+use crate::context::Context;
+use crate::session::{ClientSession, HandshakeError, Link, Transport, accept_session};
+
+/// What a client may have in flight before it publishes.
+const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
+/// It carries 640 Mbit/s at a round trip of 200 ms.
+const ENCODER_RECEIVE_WINDOW: u32 = 16 << 20;
+/// The bounds of a session's unacknowledged data, which is a copy: 10 and 80 Mbit/s at a round trip of 200 ms.
+const MIN_SEND_WINDOW: u64 = 256 << 10;
+const MAX_SEND_WINDOW: u64 = 2 << 20;
+
+pub(crate) fn create_endpoint(
+    socket: UdpSocket,
+    certificate: &Arc<Certificate>,
+) -> io::Result<noq::Endpoint> {
+    let tls =
+        certificate.build_server_config(moq_net::ALPNS.iter().copied().chain([web_transport_moq::ALPN]));
+    let (defaults, max_streams) =
+        (moq_tokio::quic::Config::default(), VarInt::from_u32(DEFAULT_MAX_STREAMS as u32));
+    let mut transport = noq::TransportConfig::default();
+    transport
+        .max_idle_timeout(defaults.idle_timeout.try_into().ok())
+        .keep_alive_interval(Some(defaults.keep_alive))
+        .max_concurrent_bidi_streams(max_streams)
+        .max_concurrent_uni_streams(max_streams)
+        .receive_window(INITIAL_RECEIVE_WINDOW.into())
+        .send_window(MIN_SEND_WINDOW)
+        .congestion_controller_factory(Arc::new(noq::congestion::Bbr3Config::default()));
+    let mut config =
+        noq::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).map_err(io::Error::other)?));
+    config.transport_config(transport.into());
+    noq::Endpoint::new(noq::EndpointConfig::default(), Some(config), socket, Arc::new(noq::TokioRuntime))
+}
+
+/// Fits the buffers of `connection` to its role, and to `send_bytes`, its share of the memory for sending.
+pub(crate) fn resize_windows(connection: &noq::Connection, is_encoder: bool, send_bytes: u64) {
+    connection.set_send_window(send_bytes.clamp(MIN_SEND_WINDOW, MAX_SEND_WINDOW));
+    if is_encoder {
+        connection.set_receive_window(ENCODER_RECEIVE_WINDOW.into());
+    }
+}
+
+/// Returns `None` if the client is refused.
+pub(crate) async fn accept_connection(
+    context: Arc<Context>,
+    incoming: noq::Incoming,
+) -> Result<Option<ClientSession>, HandshakeError> {
+    let address = incoming.remote_address();
+    let connection = incoming.await?;
+    let handshake = connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+    let mut link = Link {
+        address,
+        transport: Transport::Quic,
+        target: String::new(),
+        connection: Some(connection.clone()),
+    };
+    let session = if handshake
+        .and_then(|data| data.protocol)
+        .is_some_and(|alpn| alpn == web_transport_moq::ALPN.as_bytes())
+    {
+        let request = Request::accept(connection).await?;
+        if let Err(refusal) = context.check_page_origin(&request.headers) {
+            context.sessions.record_refusal(&refusal);
+            request.reject(StatusCode::FORBIDDEN).await?;
+            return Ok(None);
+        }
+        link.transport = Transport::WebTransport;
+        link.target = format!("{}?{}", request.url.path(), request.url.query().unwrap_or_default());
+        let protocol = request.protocols.iter().find(|protocol| moq_net::ALPNS.contains(&protocol.as_str()));
+        let response =
+            protocol.map_or(ConnectResponse::OK, |protocol| ConnectResponse::OK.with_protocol(protocol));
+        request.respond(response).await?
+    } else {
+        Session::raw(connection)
+    };
+    accept_session(context, session, link).await
+}
