@@ -166,6 +166,11 @@ pub struct ConfigError {
 }
 
 impl Timers {
+    /// A lagging session skips whole groups before their records expire (D11).
+    pub(crate) fn get_default_max_lag(&self) -> Duration {
+        self.retention / 10 * 9
+    }
+
     /// Checks the relations that lossless failover depends on (L4).
     pub fn validate(&self) -> Result<(), ConfigError> {
         let failover = self.close_timeout.saturating_add(MAX_REDIAL_DELAY + CONVERGENCE_ALLOWANCE);

@@ -117,8 +117,7 @@ impl ResponderPolicy {
             max_fetches: context.limits.max_relay_entries,
             max_routes: usize::MAX,
             max_resume_bytes: MAX_RELAY_RESUME_BYTES,
-            // A lagging session skips whole groups before their records expire.
-            max_lag: requested_max_lag.unwrap_or(Duration::MAX).min(context.timers.retention / 10 * 9),
+            max_lag: requested_max_lag.unwrap_or(Duration::MAX).min(context.timers.get_default_max_lag()),
             max_group_bytes: context.limits.max_group_bytes,
             ..Self::default()
         }

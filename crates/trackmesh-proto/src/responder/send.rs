@@ -40,7 +40,7 @@ impl Responder {
             let gap = if let Some(gap) = self.skip_oversized_group(track, cursor) {
                 gap
             } else if let Some(record) = track.log.get(cursor.next_seq) {
-                let Some(gap) = self.skip_late_groups(context.now, track, cursor, record) else {
+                let Some(gap) = self.skip_late_groups(context, track, cursor, record) else {
                     self.write_live_run::<P>(context, track, entry, record, batch);
                     continue;
                 };
@@ -143,11 +143,11 @@ impl Responder {
         })
     }
 
-    /// Returns the gap up to the newest group, if `record` is late by `max_lag` (D11).
+    /// Returns the gap up to a recent group, if `record` is late by `max_lag` (D11).
     #[inline]
     fn skip_late_groups(
         &self,
-        now: Timestamp,
+        context: &Context,
         track: &Track,
         cursor: &Cursor,
         record: CachedRecord<'_>,
@@ -155,7 +155,7 @@ impl Responder {
         if cursor.next_seq >= track.join.seq || cursor.announced_extent == AnnouncedExtent::Hole {
             return None;
         }
-        let get_wait = |arrival: Timestamp| now.duration_since(arrival.max(cursor.changed_at));
+        let get_wait = |arrival: Timestamp| context.now.duration_since(arrival.max(cursor.changed_at));
         let exceeds_class_lag = |wait| {
             // Both are rounded down, and the record has yet to be transmitted.
             let other_delays =
@@ -171,10 +171,23 @@ impl Responder {
                     .iter_boundaries(cursor.next_seq)
                     .next()
                     .is_some_and(|(_, arrival)| exceeds_class_lag(get_wait(arrival))));
-        is_late.then(|| GapRange {
-            seqs: cursor.next_seq..track.join.seq,
+        if !is_late {
+            return None;
+        }
+        // A reader that has not asked to skip keeps the groups that it can still get if capacity returns.
+        let is_requested =
+            self.policy.max_lag.min(cursor.routes.get_max_lag()) < context.timers.get_default_max_lag();
+        let mut boundaries = track
+            .log
+            .iter_boundaries(cursor.next_seq)
+            .take_while(|(start, _)| !is_requested && start.seq < track.join.seq);
+        let end = boundaries
+            .find(|(_, arrival)| get_wait(*arrival) < self.policy.max_lag / 2)
+            .map_or(track.join, |entry| entry.0);
+        Some(GapRange {
+            seqs: cursor.next_seq..end.seq,
             first_group: if let RecordKind::GroupStart { group } = record.decode().kind { group } else { 0 },
-            last_group: track.join.group.saturating_sub(1),
+            last_group: end.group.saturating_sub(1),
             reason: GapReason::Overload,
         })
     }
