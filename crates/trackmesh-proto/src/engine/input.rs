@@ -10,7 +10,6 @@ use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
 const MIN_EXTENSION_BYTES: usize = 512;
-const MISSING_HELLO: &str = "the first message must be HELLO";
 
 /// Why input processing stopped.
 enum Close {
@@ -107,11 +106,8 @@ impl<R: Role> Engine<R> {
     /// Decodes in place, and copies only a message that spans two inputs.
     fn decode_messages<'a>(&mut self, id: SessionId, mut input: &'a [u8]) -> Result<&'a [u8], Close> {
         let slot = Slot::from(id);
-        // A request of a text protocol looks like an optional message, whose end may never arrive.
-        if self.node.sessions[slot].bytes_read == 0
-            && input.first().copied().is_some_and(Message::is_optional)
-        {
-            return Err(CloseReason::violation(MISSING_HELLO).into());
+        if let (0, Some(first_byte)) = (self.node.sessions[slot].bytes_read, input.first()) {
+            Message::check_first_byte(*first_byte)?;
         }
         let mut partial = std::mem::take(&mut self.node.sessions[slot].partial_input);
         while !partial.is_empty() && !input.is_empty() {
@@ -197,7 +193,7 @@ impl<R: Role> Engine<R> {
             (Message::Track(message), true) => {
                 self.role.handle_track_message(&mut self.node.context, slot, message)?
             }
-            _ => return Err(CloseReason::violation(MISSING_HELLO).into()),
+            _ => return Err(CloseReason::violation("the first message must be HELLO").into()),
         }
         Ok(())
     }

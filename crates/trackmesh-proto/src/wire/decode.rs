@@ -20,9 +20,13 @@ use crate::limits::{MAX_MESSAGE_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, Seq};
 
 impl<'a> Message<'a> {
-    /// Returns whether a message that starts with `first_byte` may be of an unknown type.
-    pub(crate) fn is_optional(first_byte: u8) -> bool {
-        (FIRST_OPTIONAL_TYPE..CHUNK_FLAG).contains(&first_byte)
+    /// Refuses a session that begins with an optional message, as one of a text protocol does.
+    pub(crate) fn check_first_byte(first_byte: u8) -> Result<(), WireError> {
+        if (FIRST_OPTIONAL_TYPE..CHUNK_FLAG).contains(&first_byte) {
+            Err(WireError::InvalidValue { field: "message type", value: first_byte.into() })
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns the first message of `input` and its length, or `None` if `input` ends inside it.
