@@ -234,6 +234,7 @@ impl Track<'_> {
                 ensure!(is_justified, "needless loss", "{self} {delivery:?}");
             }
             EndReason::Uncovered => {}
+            EndReason::Denied => unreachable!("the oracle checks no relay with `denied_prefixes`"),
             _ => unreachable!("`reason` is {reason:?}, which has no match arm"),
         }
         Ok(())
