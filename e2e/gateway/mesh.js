@@ -5,7 +5,10 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { join } from "node:path";
 
-import { REPOSITORY, TRACKMESH, spawnProcess, startRelay } from "../harness.js";
+import { REPOSITORY, TRACKMESH, spawnProcess, startRelay, waitUntil } from "../harness.js";
+
+/** Admits the example's page, which is opened from a file. */
+export const FILE_ORIGIN_FLAG = "--allow-origin=null,file://";
 
 /** Returns the path of `moq` or `moq-relay`, after installing it if necessary. */
 export function installProgram(name) {
@@ -21,16 +24,31 @@ export async function findFreePort() {
   return port;
 }
 
+export async function startGateway(test, relay, flags = ["--listen=127.0.0.1:0", FILE_ORIGIN_FLAG]) {
+  const gateway = spawnProcess(test, TRACKMESH, ["gateway", `--relay=${relay.address}`, ...flags]);
+  const address = await gateway.waitForOutput(/listening address=(\S+)\s/);
+  return { ...gateway, relay, address, url: `http://${address}/` };
+}
+
 /** Starts two gateways that are three relays apart. `transit` carries the traffic, and has a backup. */
 export async function startDiamond(test) {
   const transit = await startRelay(test, "transit-1");
   const backup = await startRelay(test, "transit-2", ["--transit-cost=10"]);
-  const startGateway = async (relayId) => {
-    const relay = await startRelay(test, relayId, [`--peer=${transit.address},${backup.address}`]);
-    const gateway = spawnProcess(test, TRACKMESH, ["gateway", "--listen=127.0.0.1:0", `--relay=${relay.address}`]);
-    return { ...gateway, url: `http://${await gateway.waitForOutput(/listening address=(\S+)\s/)}/` };
-  };
-  return { transit, ingest: await startGateway("venue"), egress: await startGateway("edge") };
+  const startSite = async (relayId) =>
+    startGateway(test, await startRelay(test, relayId, [`--peer=${transit.address},${backup.address}`]));
+  return { transit, ingest: await startSite("venue"), egress: await startSite("edge") };
+}
+
+/** Starts a moq-relay that dials `upstreamUrls`, and returns its URL. */
+export async function startMoqRelay(test, ...upstreamUrls) {
+  const address = `127.0.0.1:${await findFreePort()}`;
+  spawnProcess(test, installProgram("moq-relay"), [
+    ...[`--listen=${address}`, `--web-http-listen=${address}`, "--listen-tls-generate=localhost"],
+    ...["--auth-public=**", "--connect-bind=127.0.0.1:0", "--log-level=error"],
+    ...upstreamUrls.map((url) => `--cluster-connect=${url}`),
+  ]);
+  await waitUntil("moq-relay listens", () => fetch(`http://${address}/certificate.sha256`).catch(() => false));
+  return `http://${address}/`;
 }
 
 /** Starts `moq VERB...` on `broadcast`. `redirection` is Bash syntax, and may name the variables in `env`. */
