@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
@@ -55,17 +55,38 @@ pub(crate) fn create_bound_command(executable: &Path) -> Command {
 
 /// Runs `future` on this thread. SIGINT or SIGTERM drops it, so that its destructors run.
 pub(crate) fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    raise_descriptor_limit()?;
-    // The workers parse the admin API's answers, which must not delay a fault on this thread.
-    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    build_runtime()?.block_on(async {
+        let mut signals = StopSignals::register()?;
         tokio::select! {
             result = future => result,
-            _ = interrupt.recv() => bail!("stopped by SIGINT"),
-            _ = terminate.recv() => bail!("stopped by SIGTERM"),
+            error = signals.wait_for_signal() => Err(error),
         }
     })
+}
+
+/// Returns the runtime of a replay's main thread.
+pub(crate) fn build_runtime() -> Result<tokio::runtime::Runtime> {
+    raise_descriptor_limit()?;
+    // The workers parse the admin API's answers, which must not delay a fault on this thread.
+    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?)
+}
+
+/// SIGINT and SIGTERM.
+pub(crate) struct StopSignals([tokio::signal::unix::Signal; 2]);
+
+impl StopSignals {
+    pub fn register() -> Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    /// Returns an error that names the next signal.
+    pub async fn wait_for_signal(&mut self) -> anyhow::Error {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => anyhow!("stopped by SIGINT"),
+            _ = terminate.recv() => anyhow!("stopped by SIGTERM"),
+        }
+    }
 }
 
 /// Raises the soft limit on descriptors to the hard limit, which it returns. Children inherit it.

@@ -1,5 +1,7 @@
 //! The phases of one shard: start the relays, connect the clients, play, check agreement, drain.
 
+mod injection;
+
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -15,6 +17,7 @@ use tokio::time::sleep;
 use trackmesh_checker::{Checker, Endpoint, PartialReport};
 use trackmesh_trace::{Action, Event, MILLISECOND, Micros, SECOND, Trace};
 
+pub(crate) use self::injection::Injection;
 use crate::admin::{Sampler, list_unready_relays};
 use crate::client::{ConnectedClients, RunningClients};
 use crate::clock::TraceClock;
@@ -72,6 +75,7 @@ struct Playback<'a> {
     child_exits: Signal,
     clients: RunningClients,
     sampler: Sampler,
+    sampling: JoinSet<Result<()>>,
     report: PartialReport,
 }
 
@@ -102,31 +106,34 @@ impl Shard {
         self.locations[relay].shard == self.index
     }
 
-    /// Runs the shard. It awaits `start_time` once its clients are connected, and issues
-    /// `injected_actions` as they arrive.
+    /// Runs the shard. It awaits `start_time` once its clients are connected, and applies
+    /// `injections` as they arrive.
     pub async fn run(
         &self,
         start_time: impl Future<Output = Result<SystemTime>>,
-        injected_actions: Option<mpsc::Receiver<Action>>,
+        injections: Option<mpsc::Receiver<Injection>>,
     ) -> Result<PartialReport> {
         let child_exits = signal(SignalKind::child())?;
         let mut proxy_pool = RuntimePool::new("proxy", self.thread_count);
         let mut fleet = Fleet::start(self, start_proxies(self, &mut proxy_pool)?).await?;
         self.wait_until_ready(&mut fleet).await?;
         let clients = ConnectedClients::connect(self).await?;
-        let mut samples = self.checker.list_samples();
-        samples.retain(|sample| self.has_relay(sample.relay));
 
         let clock = TraceClock::new(start_time.await?);
         self.progress.lock_state().clock = Some(clock);
         let (clients, sampler) = (clients.start(self, clock)?, Sampler::new(self, clock));
-        let mut sampling = JoinSet::from_iter([sampler.clone().take_scheduled_samples(samples)]);
-        let report = PartialReport::default();
-        let mut playback = Playback { shard: self, clock, fleet, child_exits, clients, sampler, report };
-        playback.play_events(injected_actions.unwrap_or_else(|| mpsc::channel(1).1)).await?;
+        let (sampling, report) = Default::default();
+        let mut playback =
+            Playback { shard: self, clock, fleet, child_exits, clients, sampler, sampling, report };
+        playback.schedule_samples(0)?;
+        playback.play_events(injections.unwrap_or_else(|| mpsc::channel(1).1)).await?;
         playback.check_agreement().await?;
-        playback.drain_subscribers().await?;
-        sampling.try_join_next().transpose()?.transpose()?;
+        // After an early end, the tracks are still live.
+        if clock.now() + self.checker.get_drain_timeout() >= self.trace.end {
+            playback.supervise_until(self.trace.end).await?;
+            playback.drain_subscribers().await?;
+        }
+        playback.sampling.try_join_next().transpose()?.transpose()?;
         playback.finish().await
     }
 
@@ -161,7 +168,7 @@ impl Shard {
 
 impl Playback<'_> {
     /// Issues the events that concern relays and links, until the end of the trace.
-    async fn play_events(&mut self, mut injected_actions: mpsc::Receiver<Action>) -> Result<()> {
+    async fn play_events(&mut self, mut injections: mpsc::Receiver<Injection>) -> Result<()> {
         let (shard, clock) = (self.shard, self.clock);
         let is_mesh_event = |event: &&Event| {
             matches!(
@@ -173,26 +180,32 @@ impl Playback<'_> {
             Vec::from_iter(shard.trace.events.iter().filter(is_mesh_event)).into_iter().peekable();
         let mut status_time = 0;
         loop {
+            let end_time = shard.checker.get_end_time();
             tokio::select! {
                 biased;
-                () = clock.sleep_until(events.peek().map_or(shard.trace.end, |event| event.at)) => {
-                    let Some(event) = events.next() else { return Ok(()) };
-                    self.issue_event(event)?;
+                () = clock.sleep_until(events.peek().map_or(end_time, |event| event.at.min(end_time))) => {
+                    let Some(event) = events.next_if(|event| event.at <= end_time) else { return Ok(()) };
+                    if !shard.progress.is_cancelled(event) {
+                        self.issue_event(event)?;
+                    }
                 }
                 _ = self.child_exits.recv() => self.fleet.reap_exited_relays()?,
-                Some(action) = injected_actions.recv() => {
-                    let event = Event { at: clock.now(), action };
-                    if let Action::Fault(fault) = &event.action {
-                        shard.checker.add_fault(event.at, fault.clone());
-                    }
-                    self.issue_event(&event)?;
-                }
+                Some(injection) = injections.recv() => self.apply_injection(injection)?,
                 () = clock.sleep_until(status_time) => {
                     shard.progress.log_status(&shard.trace, clock.now());
                     status_time += STATUS_INTERVAL;
                 }
             }
         }
+    }
+
+    /// Replaces the scheduled samples by those that the checker needs from `start_time`.
+    fn schedule_samples(&mut self, start_time: Micros) -> Result<()> {
+        self.sampling.try_join_next().transpose()?.transpose()?;
+        let mut samples = self.shard.checker.list_samples();
+        samples.retain(|sample| sample.at >= start_time && self.shard.has_relay(sample.relay));
+        self.sampling = JoinSet::from_iter([self.sampler.clone().take_scheduled_samples(samples)]);
+        Ok(())
     }
 
     fn issue_event(&mut self, event: &Event) -> Result<()> {

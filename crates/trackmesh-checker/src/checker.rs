@@ -1,5 +1,8 @@
 //! The state that all checks of one replay share.
 
+mod early_end;
+
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
 use trackmesh_trace::{Action, Fault, InvalidEdit, Micros, Prefixes, SECOND, Trace, to_milliseconds};
@@ -35,9 +38,10 @@ impl Checker {
             min_uptime,
             round_trips: vec![OnceLock::new(); trace.relays.len()],
             last_edits: (0..trace.subscribers.len())
-                .map(|index| Mutex::new(edits.get_last_edit(index)))
+                .map(|index| Mutex::new(edits.find_last_edit(index, trace.end)))
                 .collect(),
             delay_allowance: RECOVERY_ROUND_TRIPS * longest_rtt,
+            end_time: trace.end.into(),
             trace,
             topology,
             catalog,
@@ -48,8 +52,12 @@ impl Checker {
     /// Adds a fault that is not in the trace: before it is imposed, or before
     /// [`Self::build_report`]. It can excuse an outage, but not an overload.
     pub fn add_fault(&self, at: Micros, fault: Fault) {
+        self.update_faults(|faults| faults.push((at, fault)));
+    }
+
+    fn update_faults(&self, update: impl FnOnce(&mut Vec<(Micros, Fault)>)) {
         let mut outages = self.0.outages.write().unwrap_or_else(PoisonError::into_inner);
-        outages.faults.push((at, fault));
+        update(&mut outages.faults);
         *outages = Outages::new(
             &self.0.trace,
             &self.0.topology,
@@ -67,11 +75,13 @@ impl Checker {
     /// Returns how long to repeat sampling at rest while sessions disagree. Two ends are never
     /// sampled at one instant, and the routes of ended tracks keep expiring for one retention.
     pub fn get_agreement_timeout(&self) -> Micros {
+        let rest_time = self.get_rest_time();
         let last_unpublish = self.0.trace.events.iter().rfind(|event| {
             matches!(event.action, Action::Unpublish { .. } | Action::Fault(Fault::Publisher { .. }))
+                && event.at <= rest_time
         });
         let last_expiry = last_unpublish.map_or(0, |event| event.at + RETENTION + self.0.delay_allowance);
-        last_expiry.saturating_sub(self.get_rest_time()) + DELIVERY_TIMEOUT
+        last_expiry.saturating_sub(rest_time) + DELIVERY_TIMEOUT
     }
 
     /// Returns how long to wait for subscribers after all tracks have ended.
@@ -113,6 +123,7 @@ pub(crate) struct Oracle {
     pub backlogs: Backlogs,
     pub path_faults: PathFaultCache,
     outages: RwLock<Outages>,
+    end_time: AtomicU64,
     /// How long limited links need after the end of the trace to send what is queued.
     final_backlog: Micros,
     /// The time for a handshake on one link and a fetch along a whole path.
@@ -139,7 +150,7 @@ impl Oracle {
     /// Returns the time, not before the end of the trace, by which every removed prefix must have stopped.
     pub fn get_stop_time(&self) -> Micros {
         let edit_times = (0..self.last_edits.len()).map(|subscriber| self.lock_last_edit(subscriber).0);
-        (edit_times.max().unwrap_or(0) + self.get_delivery_timeout()).max(self.trace.end)
+        (edit_times.max().unwrap_or(0) + self.get_delivery_timeout()).max(self.get_end_time())
     }
 
     /// Returns the time by which the mesh must have recovered from its last fault.

@@ -28,5 +28,5 @@ pub use report::{
     BackupTimes, BlackScreen, FaultSummary, PartialReport, RelayUsage, Report, SecondSummary,
     ViolationSummary,
 };
-pub use subscriber::SubscriberChecker;
+pub use subscriber::{OpenWaits, SubscriberChecker};
 pub use violation::{Promise, ViolationKind};

@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinError, JoinSet};
 use tracing::Instrument;
 use trackmesh::{ClientOptions, Publisher, Subscriber};
-use trackmesh_checker::{PartialReport, SubscriberChecker};
+use trackmesh_checker::{Checker, PartialReport, SubscriberChecker};
 use trackmesh_trace::{Action, Client, Event, Fault, InvalidEdit, Micros, Trace};
 
 use crate::clock::TraceClock;
@@ -54,17 +54,18 @@ pub(crate) struct RunningClients {
     dispatcher: Arc<Dispatcher>,
     tasks: JoinSet<Result<PartialReport>>,
     /// Dropping it stops the scheduler thread.
-    _scheduler_guard: blocking::Sender<()>,
+    scheduler_guard: blocking::Sender<()>,
     _pools: [RuntimePool; 2],
 }
 
 /// The command queues of the local clients. The trace's events bound them.
 #[derive(Default)]
 struct Dispatcher {
+    /// Dropped first, so that no subscriber sees the publishers close.
+    subscribers: FxHashMap<usize, UnboundedSender<SubscriberCommand>>,
     publishers: FxHashMap<ProcessId, UnboundedSender<PublisherCommand>>,
     /// The publishers that have a fault in the trace.
     processes: FxHashMap<ProcessId, EmulatedProcess>,
-    subscribers: FxHashMap<usize, UnboundedSender<SubscriberCommand>>,
 }
 
 impl ConnectedClients {
@@ -123,15 +124,15 @@ impl ConnectedClients {
         for (Connection { id: (index, _), client, runtime }, checker) in self.subscribers {
             let (sender, commands) = unbounded_channel();
             dispatcher.subscribers.insert(index, sender);
-            let task = SubscriberTask::new(client, checker, clock, shard.progress.clone());
+            let task = SubscriberTask::new(index, client, checker, clock, shard.progress.clone());
             let span = tracing::debug_span!("subscriber", id = shard.trace.subscribers[index].id);
             tasks.spawn_on(task.run(commands).instrument(span), &runtime);
         }
-        let (dispatcher, trace) = (Arc::new(dispatcher), shard.trace.clone());
+        let (dispatcher, trace, checker) = (Arc::new(dispatcher), shard.trace.clone(), shard.checker.clone());
         let (scheduler, (guard, stop_signal)) = (dispatcher.clone(), blocking::channel());
         let thread = std::thread::Builder::new().name("scheduler".into());
-        thread.spawn(move || scheduler.dispatch_on_schedule(&trace, clock, &stop_signal))?;
-        Ok(RunningClients { dispatcher, tasks, _scheduler_guard: guard, _pools: self.pools })
+        thread.spawn(move || scheduler.dispatch_on_schedule(&trace, &checker, clock, &stop_signal))?;
+        Ok(RunningClients { dispatcher, tasks, scheduler_guard: guard, _pools: self.pools })
     }
 }
 
@@ -204,7 +205,7 @@ impl RunningClients {
 
     /// Closes the clients, and returns what they observed.
     pub async fn finish(mut self) -> Result<PartialReport> {
-        drop(self.dispatcher);
+        drop((self.dispatcher, self.scheduler_guard));
         let mut report = PartialReport::default();
         while let Some(result) = self.tasks.join_next().await {
             // Killing an `EmulatedProcess` cancels its task.
@@ -218,14 +219,22 @@ impl RunningClients {
 
 impl Dispatcher {
     /// Runs on its own thread, whose timer is more precise than the 1 ms of Tokio's.
-    fn dispatch_on_schedule(&self, trace: &Trace, clock: TraceClock, stop_signal: &blocking::Receiver<()>) {
+    fn dispatch_on_schedule(
+        &self,
+        trace: &Trace,
+        checker: &Checker,
+        clock: TraceClock,
+        stop_signal: &blocking::Receiver<()>,
+    ) {
         for event in trace.events.iter().filter(|event| self.has_client(trace, &event.action)) {
             let delay = clock.to_instant(event.at).saturating_duration_since(Instant::now());
             if !delay.is_zero() && stop_signal.recv_timeout(delay) != Err(blocking::RecvTimeoutError::Timeout)
             {
                 return;
             }
-            self.dispatch_event(trace, event);
+            if event.at <= checker.get_end_time() || !matches!(event.action, Action::Interest { .. }) {
+                self.dispatch_event(trace, event);
+            }
         }
     }
 

@@ -30,6 +30,8 @@ pub(super) enum SubscriberCommand {
 }
 
 pub(super) struct SubscriberTask {
+    /// The index in the trace.
+    index: usize,
     subscriber: Subscriber,
     checker: SubscriberChecker,
     clock: TraceClock,
@@ -41,12 +43,14 @@ pub(super) struct SubscriberTask {
 
 impl SubscriberTask {
     pub fn new(
+        index: usize,
         subscriber: Subscriber,
         checker: SubscriberChecker,
         clock: TraceClock,
         progress: Arc<Progress>,
     ) -> Self {
         Self {
+            index,
             subscriber,
             checker,
             clock,
@@ -80,6 +84,10 @@ impl SubscriberTask {
                     }
                     result => result?,
                 },
+                // A subscriber that is cut off has no events.
+                () = self.clock.sleep_until(self.next_progress_time), if self.progress.page_url.is_some() => {
+                    self.update_progress(self.clock.now());
+                }
             }
         }
         report.merge(self.checker.finish(self.clock.now()));
@@ -95,14 +103,21 @@ impl SubscriberTask {
             self.record_event(now, &event);
         }
         if now >= self.next_progress_time {
-            self.next_progress_time = now + PROGRESS_INTERVAL;
-            let frame_count = std::mem::take(&mut self.unreported_frame_count);
-            self.progress.frames_delivered.fetch_add(frame_count, Ordering::Relaxed);
-            if self.progress.has_live_report {
-                self.progress.lock_state().report.merge(self.checker.take_report());
-            }
+            self.update_progress(now);
         }
         Ok(())
+    }
+
+    fn update_progress(&mut self, now: Micros) {
+        self.next_progress_time = now + PROGRESS_INTERVAL;
+        let frame_count = std::mem::take(&mut self.unreported_frame_count);
+        self.progress.frames_delivered.fetch_add(frame_count, Ordering::Relaxed);
+        if self.progress.page_url.is_some() {
+            let open_waits = self.checker.measure_open_waits(now);
+            let mut state = self.progress.lock_state();
+            state.report.merge(self.checker.take_report());
+            state.open_waits.insert(self.index, open_waits);
+        }
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]

@@ -1,6 +1,7 @@
 //! The demo's web page: a live map of the mesh, with controls that inject events into the replay.
 
 mod model;
+mod outcome;
 mod tree;
 
 use std::sync::Arc;
@@ -10,7 +11,9 @@ use axum::http::{StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Json, Router};
-pub use model::{Action, BlackScreenSecond, Demo, Layout, Progress, RelayNode, Viewer};
+pub use model::{Action, BlackScreenSecond, Demo, Layout, Phase, Progress, RelayNode, Viewer};
+use outcome::Outcome;
+pub use outcome::OutcomeChannel;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use trackmesh::Prefix;
@@ -25,6 +28,7 @@ const ASSETS: &[Asset] = &[
     ("/demo.js", include_str!("web/demo.js")),
     ("/map-layout.js", include_str!("web/map-layout.js")),
     ("/mesh-map.js", include_str!("web/mesh-map.js")),
+    ("/status.js", include_str!("web/status.js")),
 ];
 
 type Refusal = (StatusCode, String);
@@ -32,21 +36,22 @@ type Refusal = (StatusCode, String);
 struct Dashboard {
     layout: Layout,
     demo: Arc<dyn Demo>,
+    outcome: OutcomeChannel,
     client: AdminClient,
 }
 
 /// Serves the page on `listener`, which must be on loopback, until the future is dropped.
-pub async fn serve(listener: TcpListener, layout: Layout, demo: Arc<dyn Demo>) {
+pub async fn serve(listener: TcpListener, layout: Layout, demo: Arc<dyn Demo>, outcome: OutcomeChannel) {
     let router = Router::new()
         .route("/api/layout", get(get_layout))
         .route("/api/progress", get(get_progress))
+        .route("/api/outcome", get(wait_for_outcome))
         .route("/v1/listing", get(forward_request))
-        .route("/v1/tracks", get(forward_request))
         .route("/api/tree", get(get_tree))
         .route("/api/relays/{index}", put(update_relay))
         .route("/api/viewers/{index}", get(get_viewer).put(update_viewer))
         .merge(build_page_router(ASSETS))
-        .with_state(Arc::new(Dashboard { layout, demo, client: AdminClient::default() }));
+        .with_state(Arc::new(Dashboard { layout, demo, outcome, client: AdminClient::default() }));
     serve_router(listener, router, Transport::Loopback).await;
 }
 
@@ -56,7 +61,7 @@ impl Dashboard {
     }
 
     fn find_running_relay(&self) -> Result<AdminAddress, Refusal> {
-        let stopped_relays = self.demo.get_progress().stopped_relays;
+        let stopped_relays = self.demo.list_stopped_relays();
         let relay = (0..self.layout.relays.len()).find(|relay| !stopped_relays.contains(relay));
         Ok(self.get_admin_address(relay.ok_or_else(|| to_bad_gateway("no relay is running"))?))
     }
@@ -73,6 +78,10 @@ async fn get_layout(State(dashboard): State<Arc<Dashboard>>) -> Json<Layout> {
 
 async fn get_progress(State(dashboard): State<Arc<Dashboard>>) -> Json<Progress> {
     Json(dashboard.demo.get_progress())
+}
+
+async fn wait_for_outcome(State(dashboard): State<Arc<Dashboard>>) -> Json<Option<Outcome>> {
+    Json(dashboard.outcome.wait_for_outcome().await)
 }
 
 /// Forwards the request to a relay, because the page may not read another origin.

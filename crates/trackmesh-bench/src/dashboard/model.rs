@@ -7,6 +7,7 @@ use trackmesh::PrefixSet;
 
 /// A running replay. A relay or viewer is named by its index in [`Layout`].
 pub trait Demo: Send + Sync + 'static {
+    fn list_stopped_relays(&self) -> Vec<usize>;
     fn get_progress(&self) -> Progress;
     /// Issues `action` now, as if the trace contained it. Its indexes are within the layout.
     fn apply_action(&self, action: Action) -> Result<(), String>;
@@ -19,6 +20,12 @@ pub struct Layout {
     /// `(dialler, listener)`.
     pub links: Vec<(usize, usize)>,
     pub viewers: Vec<Viewer>,
+    /// The subscribers that the trace edits.
+    pub scripted_viewer_count: usize,
+    /// The track that `viewers` watch at the start.
+    pub featured_track: String,
+    /// Whether the demo runs until a signal.
+    pub is_repeating: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -37,17 +44,36 @@ pub struct Viewer {
     pub relays: Vec<usize>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Starting,
+    Playing,
+    Checking,
+}
+
 /// The replay so far.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Progress {
+    pub phase: Phase,
     pub elapsed_ms: u64,
     pub duration_ms: u64,
     pub stopped_relays: Vec<usize>,
     /// `(at_ms, relay)` for each kill, whether the trace or the page issued it.
     pub kills: Vec<(u64, usize)>,
+    /// The trace's kill, until it is issued or cancelled.
+    pub planned_kill: Option<(u64, usize)>,
     pub frames_delivered: u64,
     pub gap_count: u64,
-    /// One entry for each second that has samples, in order.
+    /// The deliveries that are interrupted or lost now.
+    pub interrupted_track_count: u64,
+    /// The deliveries that have ended as `lost` since the start.
+    pub lost_track_count: u64,
+    pub waiting_join_count: u64,
+    pub longest_open_join_ms: f64,
+    /// Over the joins of the last minute and those that still wait, which enter with their wait so far.
+    pub black_screen_p99_ms: Option<f64>,
+    /// One entry for each second of the last minute that has samples, in order.
     pub black_screen: Vec<BlackScreenSecond>,
 }
 

@@ -53,7 +53,6 @@ struct RelayState {
 pub struct MeshChecker {
     oracle: Arc<Oracle>,
     relay_indices: FxHashMap<String, usize>,
-    sampled_restarts: Vec<(Micros, usize)>,
     round_length: Option<Micros>,
     /// Fixed once the trace has ended.
     final_demand: Option<FinalDemand>,
@@ -72,7 +71,6 @@ impl MeshChecker {
         Self {
             oracle: checker.0.clone(),
             relay_indices: trace.relays.iter().map(|relay| relay.id.clone()).zip(0..).collect(),
-            sampled_restarts: list_sampled_restarts(&checker.0),
             round_length: find_round_length(trace),
             final_demand: None,
             relays: BTreeMap::new(),
@@ -86,13 +84,14 @@ impl MeshChecker {
     pub fn record_sessions(&mut self, relay: usize, at: Micros, json: &[u8]) -> Result<(), AdminError> {
         let sessions: Vec<Session> = serde_json::from_slice(json)?;
         let (mut fingerprints, mut findings) = (BTreeMap::new(), BTreeSet::new());
+        let sampled_restarts = list_sampled_restarts(&self.oracle);
         for session in sessions.iter().filter(|session| session.kind == SessionKind::Relay) {
             match self.relay_indices.get(&session.peer) {
                 Some(&peer) if !fingerprints.contains_key(&peer) => {
                     let fingerprint = compute_fingerprint(session, relay < peer);
                     fingerprints.insert(peer, fingerprint);
                     self.record_outbound_traffic(relay, peer, at, session);
-                    self.record_restart_state(relay, peer, at, session, fingerprint);
+                    self.record_restart_state(&sampled_restarts, relay, peer, at, session, fingerprint);
                 }
                 _ => {
                     _ = findings.insert((
@@ -102,7 +101,7 @@ impl MeshChecker {
                 }
             }
         }
-        if at < self.oracle.trace.end {
+        if at < self.oracle.get_end_time() {
             return Ok(());
         }
         let demand = self.final_demand.get_or_insert_with(|| FinalDemand::new(&self.oracle));
@@ -204,6 +203,7 @@ impl MeshChecker {
 
     fn record_restart_state(
         &mut self,
+        sampled_restarts: &[(Micros, usize)],
         relay: usize,
         peer: usize,
         at: Micros,
@@ -217,7 +217,7 @@ impl MeshChecker {
                 && restarted_at + session.uptime_ms * MILLISECOND <= at
                 && (*restarted_at..restarted_at + RESTART_WINDOW).contains(&at)
         };
-        let Some((restarted_at, _)) = self.sampled_restarts.iter().rfind(is_recent) else { return };
+        let Some((restarted_at, _)) = sampled_restarts.iter().rfind(is_recent) else { return };
         let at_ms = at / MILLISECOND;
         let ends = self.report.link_states.after_restart.entry(restarted_at / MILLISECOND).or_default();
         let (connected_ms, states) = ends.entry(relay).or_default().entry(peer).or_default();

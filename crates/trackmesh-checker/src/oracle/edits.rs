@@ -60,10 +60,11 @@ impl EditIndex {
         candidates.find(|edit| edit.prefixes == *prefixes).map(|edit| edit.event_index)
     }
 
-    /// Returns the time and the set of the subscriber's last edit.
-    pub fn get_last_edit(&self, subscriber: usize) -> (Micros, Prefixes) {
+    /// Returns the time and the set of the subscriber's last edit up to `until`.
+    pub fn find_last_edit(&self, subscriber: usize, until: Micros) -> (Micros, Prefixes) {
         self.edits[subscriber]
-            .last()
+            .iter()
+            .rfind(|edit| edit.interval.start <= until)
             .map(|edit| (edit.interval.start, edit.prefixes.clone()))
             .unwrap_or_default()
     }

@@ -32,6 +32,14 @@ pub struct Report {
     pub gap_count: u64,
     pub gap_reasons: BTreeMap<String, u64>,
     pub prefix_gap_count: u64,
+    /// Counts each subscriber's interruptions, those that ended as `lost` included.
+    pub interrupted_track_count: u64,
+    pub lost_track_count: u64,
+    /// Joins of live tracks that had no frame when the replay ended.
+    pub waiting_join_count: u64,
+    pub interruption_ms: Distribution,
+    /// The longest wait for a frame, whether it arrived or not.
+    pub longest_stall_ms: f64,
     pub invalid_edit_count: u64,
     pub black_screen_ms: BlackScreen,
     pub marker_ms: Distribution,
@@ -135,22 +143,30 @@ impl Checker {
         let seconds = partial.list_seconds();
         let faults = summarize_faults(oracle, &seconds);
         let (counters, usages) = (partial.counters, &partial.relay_usages);
+        let black_screen_ms = summarize_black_screen(&partial, &seconds);
+        let (interruption_ms, delivery_ms) =
+            (partial.interruption_times.summarize(), partial.delivery_times.summarize());
         Report {
             violations,
             violation_kinds,
             relay_count: trace.relays.len(),
             track_count: trace.publications.len(),
             subscriber_count: trace.subscribers.len(),
-            duration_ms: to_milliseconds(trace.end),
+            duration_ms: to_milliseconds(oracle.get_end_time()),
             frames_published: partial.frames_published,
             frames_delivered: partial.frames_delivered,
             gap_count: partial.gap_counts.values().sum(),
             prefix_gap_count: partial.prefix_gap_count,
+            interrupted_track_count: interruption_ms.count,
+            lost_track_count: partial.lost_track_count,
+            waiting_join_count: partial.waiting_join_count,
+            interruption_ms,
+            longest_stall_ms: interruption_ms.max.max(black_screen_ms.all.max).max(delivery_ms.max),
             invalid_edit_count: partial.invalid_edit_count,
-            black_screen_ms: summarize_black_screen(&partial, &seconds),
+            black_screen_ms,
             marker_ms: partial.marker_times.summarize(),
             stop_ms: partial.stop_times.summarize(),
-            delivery_ms: partial.delivery_times.summarize(),
+            delivery_ms,
             schedule_lag_ms: partial.schedule_lags.summarize(),
             failover_stall_ms: faults.iter().map(|fault| fault.stall_ms).fold(0.0, f64::max),
             backup_ms: BackupTimes {

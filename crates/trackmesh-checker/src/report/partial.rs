@@ -8,7 +8,7 @@ use trackmesh_trace::{Micros, SECOND, to_milliseconds};
 use crate::histogram::Histogram;
 use crate::mesh::{Counters, Duplicates, LinkStates, MoveSeries};
 use crate::violation::Violations;
-use crate::{Distribution, MonitoredLink, RelayUsage};
+use crate::{Distribution, MonitoredLink, OpenWaits, RelayUsage};
 
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub(crate) struct SecondTotals {
@@ -34,6 +34,8 @@ pub struct SecondSummary {
 pub struct PartialReport {
     pub frames_published: u64,
     pub frames_delivered: u64,
+    pub lost_track_count: u64,
+    pub(crate) waiting_join_count: u64,
     pub(crate) invalid_edit_count: u64,
     pub(crate) censored_join_count: u64,
     pub(crate) incomplete_join_count: u64,
@@ -46,6 +48,7 @@ pub struct PartialReport {
     pub(crate) marker_times: Histogram,
     pub(crate) stop_times: Histogram,
     pub(crate) delivery_times: Histogram,
+    pub(crate) interruption_times: Histogram,
     pub(crate) crash_backup_times: Histogram,
     pub(crate) freeze_backup_times: Histogram,
     pub(crate) schedule_lags: Histogram,
@@ -65,6 +68,8 @@ impl PartialReport {
     pub fn merge(&mut self, other: Self) {
         self.frames_published += other.frames_published;
         self.frames_delivered += other.frames_delivered;
+        self.lost_track_count += other.lost_track_count;
+        self.waiting_join_count += other.waiting_join_count;
         self.invalid_edit_count += other.invalid_edit_count;
         self.censored_join_count += other.censored_join_count;
         self.incomplete_join_count += other.incomplete_join_count;
@@ -79,6 +84,7 @@ impl PartialReport {
         self.marker_times.merge(other.marker_times);
         self.stop_times.merge(other.stop_times);
         self.delivery_times.merge(other.delivery_times);
+        self.interruption_times.merge(other.interruption_times);
         self.crash_backup_times.merge(other.crash_backup_times);
         self.freeze_backup_times.merge(other.freeze_backup_times);
         self.schedule_lags.merge(other.schedule_lags);
@@ -121,6 +127,23 @@ impl PartialReport {
             delivery_max_ms: to_milliseconds(totals.max_delay),
         };
         self.seconds.iter().map(summarize).collect()
+    }
+
+    /// Returns the black-screen times of the edits since `first_second` and of `waits`: together, and for
+    /// each second since `first_second` that has a join.
+    pub fn summarize_recent_joins(
+        &self,
+        first_second: u64,
+        waits: &OpenWaits,
+    ) -> (Distribution, Vec<(u64, Distribution)>) {
+        let (mut all_times, mut times_by_second) = (Histogram::default(), BTreeMap::<u64, Histogram>::new());
+        for (second, totals) in self.seconds.range(first_second..).chain(&waits.joins.seconds) {
+            all_times.merge(totals.join_times.clone());
+            times_by_second.entry(*second).or_default().merge(totals.join_times.clone());
+        }
+        let seconds =
+            times_by_second.range(first_second..).map(|(second, times)| (*second, times.summarize()));
+        (all_times.summarize(), seconds.filter(|(_, times)| times.count > 0).collect())
     }
 
     pub(crate) fn get_second(&mut self, time: Micros) -> &mut SecondTotals {

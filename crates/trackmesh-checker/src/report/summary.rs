@@ -15,6 +15,20 @@ impl fmt::Display for Report {
         let Self { frames_published, frames_delivered, gap_count, busiest_relay, .. } = self;
         write_row!("mesh", "{relay_count} relays, {track_count} tracks, {subscriber_count} subscribers");
         write_row!("frames", "{frames_published} published, {frames_delivered} delivered, {gap_count} gaps");
+        write_row!(
+            "stalls",
+            "{} tracks interrupted, {} lost, {} joins still waiting, longest stall {:.1} ms",
+            self.interrupted_track_count,
+            self.lost_track_count,
+            self.waiting_join_count,
+            self.longest_stall_ms
+        );
+        if self.interrupted_track_count > 0 {
+            write_row!("  interruption", "{}", self.interruption_ms);
+        }
+        if self.prefix_gap_count > 0 {
+            write_row!("  prefix gaps", "{}", self.prefix_gap_count);
+        }
         write_row!("black screen", "{}", joins.all);
         write_row!("  cached", "{}", joins.cached);
         write_row!("  cold", "{}", joins.cold);
@@ -44,7 +58,7 @@ impl fmt::Display for Report {
         if !self.faults.is_empty() {
             write_row!(
                 "faults",
-                "{} events, longest stall {:.1} ms",
+                "{} events, slowest frame that arrived {:.1} ms",
                 self.faults.len(),
                 self.failover_stall_ms
             );

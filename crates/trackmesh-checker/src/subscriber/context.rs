@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use trackmesh_trace::{Micros, Prefixes, to_milliseconds};
 
+use super::coverage::CoveringEdit;
 use crate::checker::Oracle;
 use crate::oracle::{Interval, TrackRanges};
 use crate::violation::Shortfall;
@@ -34,6 +35,20 @@ pub(super) struct Context {
 impl Context {
     pub fn get_relay(&self) -> usize {
         self.oracle.trace.subscribers[self.subscriber].relays[0]
+    }
+
+    /// Returns the position of `edit` in time and among the trace's events.
+    pub fn locate_edit(&self, edit: &PendingEdit, applied_at: Micros) -> CoveringEdit {
+        let (oracle, requested_at) = (&self.oracle, edit.requested_at);
+        let event_index = (oracle.edits.find_event_index(self.subscriber, requested_at, &edit.prefixes))
+            .unwrap_or_else(|| oracle.trace.events.partition_point(|event| event.at <= requested_at));
+        CoveringEdit { requested_at, applied_at, event_index }
+    }
+
+    /// Returns the time of the first pending edit that does not cover `track`.
+    pub fn find_uncovering_time(&self, track: usize) -> Option<Micros> {
+        let mut issued_edits = self.pending_edits.iter().take_while(|edit| edit.requested_at < self.now);
+        issued_edits.find(|edit| !edit.ranges.contains(track)).map(|edit| edit.requested_at)
     }
 
     pub fn record_violation(&mut self, kind: ViolationKind, detail: Arguments<'_>) {

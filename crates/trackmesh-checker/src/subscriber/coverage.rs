@@ -18,7 +18,7 @@ pub(super) struct CoveringEdit {
 pub(super) type Segment = (Range<usize>, CoveringEdit);
 
 /// Ascending, disjoint ranges of tracks. Its size follows the prefixes, not the tracks.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Coverage(Vec<Segment>);
 
 impl Coverage {

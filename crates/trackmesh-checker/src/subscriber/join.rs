@@ -46,10 +46,7 @@ impl<'a> Join<'a> {
         let is_current = (publication.index == self.publication.index || publication.end > self.requested_at)
             && frame_number >= publication.get_first_frame(publication.get_newest_group(latest_publish_time));
         if is_current {
-            let mut issued_edits =
-                context.pending_edits.iter().take_while(|edit| edit.requested_at < context.now);
-            let uncovered_at =
-                issued_edits.find(|edit| !edit.ranges.contains(self.track)).map(|edit| edit.requested_at);
+            let uncovered_at = context.find_uncovering_time(self.track);
             context.report.censored_join_count += u64::from(uncovered_at.is_some());
             self.record_sample(context, uncovered_at.unwrap_or(context.now));
         }
@@ -72,6 +69,8 @@ impl<'a> Join<'a> {
             context.report.incomplete_join_count += 1;
         }
         let has_ended_early = track_end < self.oracle.trace.end;
+        let is_waiting = !is_uncovered && (!has_ended_early || until < track_end);
+        context.report.waiting_join_count += u64::from(is_waiting);
         self.record_sample(context, if has_ended_early { until.min(track_end) } else { until });
     }
 

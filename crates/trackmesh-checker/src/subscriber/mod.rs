@@ -7,10 +7,12 @@ mod end;
 mod failover;
 mod gap;
 mod history;
+mod interruption;
 mod join;
 mod missing;
 mod selection;
 mod track;
+mod waits;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,8 +22,9 @@ use trackmesh_trace::path::compare_paths;
 use trackmesh_trace::{Micros, Prefixes, identify_payload, to_milliseconds};
 
 use self::context::{Context, PendingEdit};
-use self::coverage::{Coverage, CoveringEdit};
+use self::coverage::Coverage;
 use self::track::TrackState;
+pub use self::waits::OpenWaits;
 use crate::ViolationKind::*;
 use crate::checker::Oracle;
 use crate::{Checker, EndReason, Event, PartialReport};
@@ -152,17 +155,14 @@ impl SubscriberChecker {
     /// Applies `edit`, whose marker was outstanding until `applied_at`.
     fn apply_edit(&mut self, edit: PendingEdit, applied_at: Micros) {
         let (oracle, context) = (&*self.oracle, &mut self.context);
-        let PendingEdit { requested_at, prefixes, ranges } = edit;
+        let requested_at = edit.requested_at;
         context.applied_edit_count += 1;
         context.report.marker_times.record(context.now.saturating_sub(requested_at));
         let edit_name = format_args!("the edit at {} ms", to_milliseconds(requested_at));
         let detail = format_args!("{edit_name} had no marker until now");
         context.check_wait(EditNotApplied, requested_at..applied_at, detail);
 
-        let event_index = (oracle.edits.find_event_index(context.subscriber, requested_at, &prefixes))
-            .unwrap_or_else(|| oracle.trace.events.partition_point(|event| event.at <= requested_at));
-        let removed =
-            self.coverage.apply_edit(&ranges, CoveringEdit { requested_at, applied_at, event_index });
+        let removed = self.coverage.apply_edit(&edit.ranges, context.locate_edit(&edit, applied_at));
         let mut last_frame_at = None;
         for (track, covering_edit) in removed.list_tracks() {
             let state = self.tracks.remove(&track).unwrap_or_else(|| TrackState::new(track, covering_edit));

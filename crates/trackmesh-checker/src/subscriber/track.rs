@@ -13,6 +13,7 @@ use super::end::check_end_reason;
 use super::failover::try_record_failover;
 use super::gap::assess_gap;
 use super::history::{Cursor, Entry, History, Start};
+use super::interruption::{find_interruption_end, record_interruption};
 use super::join::Join;
 use super::missing::Obligation;
 use crate::EndReason;
@@ -34,6 +35,8 @@ pub(super) struct TrackState {
     pub last_frame_at: Option<Micros>,
     /// The time of the delivery's last event, or `Micros::MAX` from an interruption notice to the next frame.
     silent_since: Micros,
+    /// The time of the last frame or start, from a notice of interruption or loss to the path's next frame.
+    interrupted_since: Option<Micros>,
     /// The subscriber's number of applied edits at the last frame or start.
     edit_count: u64,
     is_join_pending: bool,
@@ -49,6 +52,7 @@ impl TrackState {
             delivery: Delivery::Idle,
             last_frame_at: None,
             silent_since: Micros::MAX,
+            interrupted_since: None,
             edit_count: 0,
             is_join_pending: true,
             has_frame: false,
@@ -67,6 +71,17 @@ impl TrackState {
     /// Returns whether nothing would be missing at `until`.
     pub fn is_drained(&self, oracle: &Oracle, context: &Context, until: Micros) -> bool {
         self.get_epoch().is_none() && list_violations(oracle, context, &self.history, until).is_empty()
+    }
+
+    /// Returns whether the join that `edit` caused is recorded.
+    pub fn has_joined(&self, edit: CoveringEdit) -> bool {
+        self.history.edit == edit && !self.is_join_pending
+    }
+
+    pub fn is_interrupted(&self, oracle: &Oracle, context: &Context) -> bool {
+        // The subscriber waits for the last frames beyond the end of the trace.
+        let now = context.now.min(oracle.trace.end);
+        self.interrupted_since.is_some() && find_interruption_end(oracle, context, &self.history, now) == now
     }
 
     pub fn start_delivery(
@@ -125,6 +140,7 @@ impl TrackState {
     pub fn interrupt_delivery(&mut self, oracle: &Oracle, context: &mut Context) {
         self.check_silence(oracle, context, context.now);
         self.silent_since = Micros::MAX;
+        self.begin_interruption();
     }
 
     /// Checks the order of a frame of the current epoch, whose payload is already verified.
@@ -159,6 +175,7 @@ impl TrackState {
             Ordering::Equal => {}
         }
         (self.last_frame_at, self.edit_count) = (Some(now), context.applied_edit_count);
+        self.end_interruption(oracle, context, now);
         let published_at = publication.get_frame_time(frame_number);
         if published_at >= started_at {
             context.report.record_delivery(published_at, now);
@@ -201,6 +218,12 @@ impl TrackState {
             context.record_violation(DiscontinuityAtEdit, detail);
         }
         self.check_silence(oracle, context, context.now);
+        if reason == EndReason::Lost {
+            context.report.lost_track_count += 1;
+            self.begin_interruption();
+        } else if reason == EndReason::Finished {
+            self.end_interruption(oracle, context, context.now);
+        }
         let Some(cursor) = self.close_delivery(oracle, context, Some(reason)) else { return };
         let obligation = self.get_obligation(oracle, context, &oracle.trace.publications[cursor.publication]);
         check_end_reason(obligation, context, cursor.next_frame, reason);
@@ -210,6 +233,7 @@ impl TrackState {
     pub fn finish(mut self, oracle: &Oracle, context: &mut Context, until: Micros, is_uncovered: bool) {
         self.check_silence(oracle, context, until);
         self.close_delivery(oracle, context, None);
+        self.end_interruption(oracle, context, until.min(context.now));
         let History { track, edit, .. } = self.history;
         // Nothing can be overdue sooner, and an edit storm uncovers thousands of tracks at a time.
         if until > edit.requested_at + DELIVERY_TIMEOUT {
@@ -219,6 +243,21 @@ impl TrackState {
             && let Some(join) = Join::find(oracle, track, edit)
         {
             join.record_incomplete(context, until.min(context.now), is_uncovered);
+        }
+    }
+
+    fn begin_interruption(&mut self) {
+        if let Delivery::Starting(Start { started_at: since, .. })
+        | Delivery::Running(Cursor { advanced_at: since, .. }) = self.delivery
+        {
+            self.interrupted_since.get_or_insert(since);
+        }
+    }
+
+    #[inline]
+    fn end_interruption(&mut self, oracle: &Oracle, context: &mut Context, until: Micros) {
+        if let Some(since) = self.interrupted_since.take() {
+            record_interruption(oracle, context, &self.history, since, until);
         }
     }
 

@@ -9,4 +9,5 @@ mod measurements;
 mod notices;
 mod sessions;
 mod sources;
+mod stalls;
 mod support;
