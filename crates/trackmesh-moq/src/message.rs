@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use moq_net::{Timescale, track};
+use moq_net::{Timescale, Timestamp, track};
 
 /// Begins the first frame of every mesh group. Its first byte is the tag of `TrackInfo`.
 const MAGIC: &[u8; 8] = b"\0tm-moq1";
@@ -15,6 +15,7 @@ const FRAME_TAG: u8 = 2;
 const GROUP_END_TAG: u8 = 3;
 const GROUP_ABORT_TAG: u8 = 4;
 const TRACK_END_TAG: u8 = 5;
+const DATAGRAM_TAG: u8 = 6;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Message {
@@ -30,6 +31,19 @@ pub(crate) enum Message {
     GroupEnd,
     GroupAbort,
     TrackEnd,
+    Datagram {
+        sequence: u64,
+        timestamp: u64,
+        payload: Bytes,
+    },
+}
+
+pub(crate) fn parse_timestamp(timestamp: u64, timescale: Timescale) -> moq_net::Result<Timestamp> {
+    Timestamp::new(timestamp, timescale).or(Err(moq_net::Error::MalformedTrack))
+}
+
+fn decode_sequence(input: &mut Bytes) -> Option<u64> {
+    moq_net::VarInt::try_from(input.try_get_u64().ok()?).ok().map(u64::from)
 }
 
 impl Message {
@@ -54,6 +68,12 @@ impl Message {
             Self::GroupEnd => output.put_u8(GROUP_END_TAG),
             Self::GroupAbort => output.put_u8(GROUP_ABORT_TAG),
             Self::TrackEnd => output.put_u8(TRACK_END_TAG),
+            Self::Datagram { sequence, timestamp, payload } => {
+                output.put_u8(DATAGRAM_TAG);
+                output.put_u64(*sequence);
+                output.put_u64(*timestamp);
+                output.put_slice(payload);
+            }
         }
         output
     }
@@ -70,16 +90,18 @@ impl Message {
             )
         } else {
             match input.try_get_u8().ok()? {
-                GROUP_START_TAG => {
-                    let sequence = moq_net::VarInt::try_from(input.try_get_u64().ok()?).ok()?;
-                    Self::GroupStart { sequence: sequence.into() }
-                }
+                GROUP_START_TAG => Self::GroupStart { sequence: decode_sequence(&mut input)? },
                 FRAME_TAG => {
                     Self::Frame { timestamp: input.try_get_u64().ok()?, payload: input.split_off(0) }
                 }
                 GROUP_END_TAG => Self::GroupEnd,
                 GROUP_ABORT_TAG => Self::GroupAbort,
                 TRACK_END_TAG => Self::TrackEnd,
+                DATAGRAM_TAG => Self::Datagram {
+                    sequence: decode_sequence(&mut input)?,
+                    timestamp: input.try_get_u64().ok()?,
+                    payload: input.split_off(0),
+                },
                 _ => return None,
             }
         };
@@ -94,13 +116,17 @@ mod tests {
     #[test]
     fn matches_documented_bytes() {
         let info = track::Info::default().with_max_age(Duration::from_millis(258)).with_priority(7);
-        let cases: [(Message, &[u8]); 6] = [
+        let cases: [(Message, &[u8]); 7] = [
             (Message::TrackInfo(info), b"\0tm-moq1\0\0\0\0\0\0\x03\xe8\0\0\x01\x02\x07"),
             (Message::GroupStart { sequence: 9 }, b"\x01\0\0\0\0\0\0\0\x09"),
             (Message::Frame { timestamp: 5, payload: "abc".into() }, b"\x02\0\0\0\0\0\0\0\x05abc"),
             (Message::GroupEnd, b"\x03"),
             (Message::GroupAbort, b"\x04"),
             (Message::TrackEnd, b"\x05"),
+            (
+                Message::Datagram { sequence: 9, timestamp: 5, payload: "abc".into() },
+                b"\x06\0\0\0\0\0\0\0\x09\0\0\0\0\0\0\0\x05abc",
+            ),
         ];
         for (message, expected) in cases {
             assert_eq!(message.encode(), expected);

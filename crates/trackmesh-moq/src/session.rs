@@ -1,147 +1,212 @@
-//! Authorises one MoQ session, whatever its transport, and runs it to its end.
+//! Admits one MoQ session, whatever its transport, and runs it to its end.
 
+use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use moq_net::{Pattern, Patterns, origin, setup};
-use percent_encoding::percent_decode_str;
-use trackmesh::{ClientOptions, CloseCode, Prefix, PrefixSet};
-use trackmesh_proto::{Authorizer, Grant};
+use moq_net::goaway::Goaway;
+use moq_net::{Role, web_transport_trait};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
+use tracing::Instrument;
+use trackmesh::CloseCode;
+use trackmesh_proto::Authorizer;
+use trackmesh_service::log_limited;
+use web_transport_moq::noq;
 
+use crate::access::Access;
+use crate::context::{Context, Phase};
 use crate::ingest::Ingest;
-use crate::names::{get_broadcast_name, parse_broadcast_prefix};
+use crate::names::get_broadcast_name;
+use crate::quic::resize_windows;
 use crate::refusal::Refusal;
-use crate::server::HandshakeError;
+use crate::session_table::{Activity, SessionKind, SessionStatus};
 
-/// Bounds the groups that one publisher has sent and the MoQ library still holds.
-const INGEST_CACHE_BYTES: u64 = 256 << 20;
+/// The time between two updates of a session's counters and buffer sizes.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What all sessions share.
-pub(crate) struct SessionContext {
-    pub authorizer: Option<Arc<dyn Authorizer>>,
-    pub relays: Vec<String>,
-    pub client_options: ClientOptions,
-    pub extra_track_names: Vec<String>,
-    pub egress_origin: origin::Consumer,
+/// The failure of one client's handshake.
+pub(crate) type HandshakeError = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Clone, Copy, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Transport {
+    Quic,
+    #[expect(clippy::enum_variant_names, reason = "it is the protocol's name")]
+    WebTransport,
+    WebSocket,
 }
 
-/// What a client presented in its URL or in `SETUP`.
-pub(crate) struct SessionRequest<'a> {
-    /// Percent-encoded. The client's broadcast names are relative to it.
-    pub path: &'a str,
-    pub query: Option<&'a str>,
-    pub setup_token: Option<&'a setup::Token>,
+/// What the transport knows of a client.
+pub(crate) struct Link {
+    pub address: SocketAddr,
+    pub transport: Transport,
+    /// The path and query of its URL. Raw QUIC has them in `SETUP` instead.
+    pub target: String,
+    pub connection: Option<noq::Connection>,
 }
 
-/// An authorised session. Its two origins reach only what the client's grant allows.
-pub(crate) struct Admission {
-    pub viewable: Option<origin::Consumer>,
-    pub publishable: Option<origin::Producer>,
+/// An established session.
+pub(crate) struct ClientSession {
+    client: Client,
     ingest: Ingest,
-    lifetime: Duration,
+    overload_signal: oneshot::Receiver<()>,
 }
 
-/// Returns an origin that caches at most about `cache_bytes` of groups.
-pub(crate) fn spawn_origin(cache_bytes: u64) -> origin::Producer {
-    let config = origin::Config::default();
-    config.pool.resize(cache_bytes);
-    moq_tokio::origin::spawn_config(config)
+struct Client {
+    context: Arc<Context>,
+    id: u64,
+    session: moq_net::Session,
+    link: Link,
+    access: Access,
 }
 
-pub(crate) async fn serve_quic_session(
-    context: Arc<SessionContext>,
-    mut request: moq_tokio::server::Request,
-) -> Result<(), HandshakeError> {
-    let presented =
-        SessionRequest { path: request.path(), query: request.query(), setup_token: request.token() };
-    let Some(admission) = context.admit_session(&presented) else {
-        return Ok(request.reject(moq_tokio::server::Reject::Unauthorized).await?);
+/// Performs the MoQ handshake. Returns `None` if the client is refused.
+pub(crate) async fn accept_session<S>(
+    context: Arc<Context>,
+    transport: S,
+    link: Link,
+) -> Result<Option<ClientSession>, HandshakeError>
+where
+    S: web_transport_trait::Session<SendStream: 'static, RecvStream: 'static>,
+{
+    let transport = moq_tokio::transport::Session::new(transport);
+    let mut handshake = moq_net::Server::new().accept_request(Instant::now(), transport).await?;
+    let target = if handshake.path().is_empty() { &link.target } else { handshake.path() };
+    let (access, role) = (context.authorize_client(target, handshake.token()), handshake.role());
+    let refuse_client = |refusal: Refusal| {
+        context.sessions.record_refusal(&refusal);
+        refusal.to_wire_error()
     };
-    if let Some(origin) = admission.publishable.clone() {
-        request = request.with_subscriber(origin);
-    }
-    if let Some(origin) = &admission.viewable {
-        request = request.with_publisher(origin);
-    }
-    admission.run_session(request.ok().await?).await;
-    Ok(())
-}
-
-impl SessionContext {
-    /// Logs the reason and returns `None` if the session is refused.
-    pub(crate) fn admit_session(&self, request: &SessionRequest<'_>) -> Option<Admission> {
-        self.authorize_session(request).inspect_err(|reason| tracing::warn!(%reason, "session refused")).ok()
-    }
-
-    fn authorize_session(&self, request: &SessionRequest<'_>) -> Result<Admission, Refusal> {
-        let mut client_options = self.client_options.clone();
-        let grant = match &self.authorizer {
-            // The client publishes with its own token, so the relay checks the grant as well.
-            Some(authorizer) => authorizer.authorize(client_options.token.insert(request.get_token()))?,
-            None => Grant::unrestricted(),
-        };
-        let root =
-            parse_broadcast_prefix(percent_decode_str(request.path).decode_utf8_lossy().trim_matches('/'))?;
-        let root_name = get_broadcast_name(&root);
-
-        let ingest_origin = spawn_origin(INGEST_CACHE_BYTES);
-        let publishable = ingest_origin.scope(root_name, &build_patterns(&grant.publish, &root)).ok();
-        let viewable = self.egress_origin.scope(root_name, &build_patterns(&grant.subscribe, &root)).ok();
-        if publishable.is_none() && viewable.is_none() {
-            let detail = format!("the token grants nothing below path {root}");
-            return Err(Refusal::from_close_code(CloseCode::Unauthorized, detail));
+    let (access, kind) = match async { admit_client(&context, access?, role).await }.await {
+        Ok(admission) => admission,
+        Err(refusal) => {
+            handshake.close(refuse_client(refusal));
+            return Ok(None);
         }
-        Ok(Admission {
-            viewable,
-            publishable,
-            ingest: Ingest::new(
-                ingest_origin,
-                self.relays.clone(),
-                client_options,
-                self.extra_track_names.clone(),
-            ),
-            lifetime: grant.lifetime.unwrap_or(Duration::MAX),
-        })
+    };
+
+    let (ingest, root_name) = (Ingest::new(context.clone(), &access), get_broadcast_name(&access.root));
+    if let Ok(origin) = ingest.origin.scope(root_name, &access.publishable) {
+        handshake = handshake.with_subscriber(origin);
     }
-}
-
-impl SessionRequest<'_> {
-    /// Returns the `jwt` query parameter, or else the token in `SETUP`, or else an empty string.
-    fn get_token(&self) -> String {
-        let mut parameters = form_urlencoded::parse(self.query.unwrap_or_default().as_bytes());
-        let query_token = parameters.find(|(name, _)| name == "jwt").map(|(_, token)| token);
-        let setup_token = self.setup_token.map(|token| String::from_utf8_lossy(&token.value));
-        query_token.or(setup_token).unwrap_or_default().into()
+    if let Ok(origin) = context.egress.origin.scope(root_name, &access.viewable)
+        && role != Some(Role::Publisher)
+    {
+        handshake = handshake.with_publisher(origin);
     }
+    let (session, driver) = handshake.ok().await?;
+    tokio::spawn(moq_net::time::run(driver).in_current_span());
+    let status = SessionStatus {
+        id: 0,
+        address: link.address,
+        kind,
+        transport: link.transport,
+        version: session.version().to_string(),
+        path: access.root.to_string(),
+        token_id: access.grant.identity.id.clone(),
+        subject: access.grant.identity.subject.clone(),
+        source_priority: access.source_priority,
+        activity: Activity::default(),
+    };
+    let entry = context.sessions.insert_session(status, context.config.max_sessions);
+    let entry = entry.map_err(|refusal| session.abort(refuse_client(refusal))).ok();
+    Ok(entry.map(|(id, overload_signal)| ClientSession {
+        client: Client { context, id, session, link, access },
+        ingest,
+        overload_signal,
+    }))
 }
 
-/// Returns patterns, relative to `root`, for the part of `granted` below `root`. A prefix that a
-/// MoQ pattern cannot express literally, such as one that contains `*`, grants nothing.
-fn build_patterns(granted: &PrefixSet, root: &Prefix) -> Patterns {
-    let prefixes = granted.intersect(&PrefixSet::from_iter([root.clone()]));
-    prefixes
-        .iter()
-        .filter_map(|prefix| Pattern::subtree(&prefix.as_str()[root.as_str().len()..]).ok())
-        .collect()
+/// An encoder is admitted at any load, because all of its viewers depend on it.
+async fn admit_client(
+    context: &Context,
+    access: Access,
+    role: Option<Role>,
+) -> Result<(Access, SessionKind), Refusal> {
+    if *context.phase.borrow() != Phase::Serving {
+        return Err(Refusal::Draining);
+    }
+    if !access.publishable.is_empty() && role.map_or(access.is_authenticated, |role| role == Role::Publisher)
+    {
+        return Ok((access, SessionKind::Publisher));
+    }
+    context.load.admit_viewer(context.sessions.count_viewers()).await?;
+    Ok((access, SessionKind::Subscriber))
 }
 
-impl Admission {
-    pub(crate) async fn run_session(mut self, session: moq_net::Session) {
-        tracing::info!(version = %session.version(), "session established");
+impl ClientSession {
+    pub(crate) async fn run_session(self) {
+        let Self { client, mut ingest, overload_signal } = self;
+        let Client { context, session, access: Access { grant, .. }, .. } = &client;
+        let (token_id, subject) = (grant.identity.id.as_deref(), grant.identity.subject.as_deref());
+        tracing::Span::current().record("token_id", token_id).record("subject", subject);
+        log_limited!(info, 100, version = %session.version(), "session established");
+        let broadcasts = ingest.watch_broadcasts();
         let result = tokio::select! {
             error = session.closed() => Ok(error),
-            Err(refusal) = self.ingest.copy_broadcasts() => Err(refusal),
-            () = tokio::time::sleep(self.lifetime) => {
+            Err(refusal) = ingest.copy_broadcasts() => Err(refusal),
+            Err(refusal) = client.follow_policy() => Err(refusal),
+            Ok(()) = overload_signal => Err(Refusal::Overloaded),
+            () = client.follow_drain() => Err(Refusal::Draining),
+            never = client.follow_activity(broadcasts) => match never {},
+            () = sleep(grant.lifetime.unwrap_or(Duration::MAX)) => {
                 Err(Refusal::from_close_code(CloseCode::TokenExpired, "the client's token has expired"))
             }
         };
         match result {
-            Ok(error) => tracing::info!(reason = error.to_string(), "session closed"),
-            Err(reason) => {
-                tracing::warn!(%reason, "session refused");
-                session.abort(reason.to_wire_error());
+            Ok(error) => log_limited!(info, 100, reason = error.to_string(), "session closed"),
+            Err(refusal) => {
+                context.sessions.record_refusal(&refusal);
+                session.abort(refusal.to_wire_error());
             }
         }
-        self.ingest.finish_broadcasts().await;
+        context.sessions.update_session(client.id, session, Vec::new());
+        context.sessions.remove_session(client.id);
+        // The connection would keep the UDP port bound.
+        drop(client);
+        ingest.finish_broadcasts().await;
+    }
+}
+
+/// No wait for a change of the context fails, because the context owns each sender.
+impl Client {
+    /// Fails once a reload has revoked the client's token.
+    async fn follow_policy(&self) -> Result<(), Refusal> {
+        let mut policy = self.context.policy.subscribe();
+        policy.mark_changed();
+        while self.access.is_authenticated && policy.changed().await.is_ok() {
+            policy.borrow().check_identity(&self.access.grant.identity)?;
+        }
+        Ok(())
+    }
+
+    /// Sends `GOAWAY` when the gateway drains, and returns when it stops.
+    async fn follow_drain(&self) {
+        let mut phase = self.context.phase.subscribe();
+        if let Ok(&Phase::Draining(timeout)) =
+            phase.wait_for(|phase| *phase != Phase::Serving).await.as_deref()
+        {
+            // Sending fails only on a version without `GOAWAY`.
+            let _ = self.session.drain().send(Goaway::new().with_timeout(timeout));
+        }
+        drop(phase.wait_for(|phase| *phase == Phase::Stopping).await);
+    }
+
+    async fn follow_activity(&self, mut broadcasts: watch::Receiver<Vec<String>>) -> Infallible {
+        let Context { sessions, config, .. } = &*self.context;
+        loop {
+            let names = broadcasts.borrow_and_update().clone();
+            if let Some(connection) = &self.link.connection {
+                resize_windows(
+                    connection,
+                    !names.is_empty(),
+                    config.cache_bytes / 2 / sessions.count_sessions() as u64,
+                );
+            }
+            sessions.update_session(self.id, &self.session, names);
+            let _ = timeout(UPDATE_INTERVAL, broadcasts.changed()).await;
+        }
     }
 }

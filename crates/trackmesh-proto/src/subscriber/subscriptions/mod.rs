@@ -14,7 +14,9 @@ use super::delivery::EventQueue;
 use super::epochs::{Progress, Subscription};
 use super::event::{EndReason, Event};
 use super::feed::Feed;
+use super::group_fetches::GroupFetches;
 use super::interest::Request;
+use super::rewind::Rewind;
 use super::role::Consumer;
 use super::source_selector::SourceSelector;
 use super::tombstones::Tombstones;
@@ -45,6 +47,8 @@ pub(super) struct Subscriber {
     /// Changed tracks whose paths have several epochs. One choice for each path follows the run of changes.
     changed_epochs: BTreeSet<TrackId>,
     selector: SourceSelector,
+    pub rewind: Rewind,
+    pub fetches: GroupFetches,
     pub queue: EventQueue,
 }
 
@@ -111,6 +115,7 @@ impl Consumer for Subscriber {
 
     #[inline]
     fn handle_track_readable(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        self.fetches.handle_track_readable(context, feed, id, &mut self.queue.events);
         self.start_new_tracks(context, feed);
         if self.advance_delivery(context, feed, id) {
             self.reconcile_epochs(context, feed, id);
@@ -125,7 +130,10 @@ impl Consumer for Subscriber {
         interest: &PrefixSet,
     ) {
         match message {
-            SessionMessage::Query(answer) => self.handle_query_answer(context, feed, *answer),
+            SessionMessage::Query(answer) => {
+                self.fetches.handle_answer(context, feed, &answer, &mut self.queue.events);
+                self.handle_query_answer(context, feed, *answer)
+            }
             SessionMessage::PrefixGap { prefixes, age, reason } => {
                 self.report_prefix_gap(context.now, interest, &prefixes, age, reason)
             }
@@ -145,6 +153,9 @@ impl Consumer for Subscriber {
     }
 
     fn handle_timer(&mut self, context: &mut Context, feed: &mut Feed, timer: Timer) {
+        if timer == Timer::GroupFetches {
+            return self.fetches.handle_timeout(context, feed, &mut self.queue.events);
+        }
         let Timer::Track(id) = timer else { return self.start_new_tracks(context, feed) };
         if feed[id].path_id.is_some() {
             context.budget.spend(Work::Change, 1);
@@ -182,6 +193,7 @@ impl Subscriber {
                 None if now.duration_since(covered_since) >= track.get_age(now) => {
                     Progress::Due(JoinPoint::default())
                 }
+                None if self.rewind.applies_to(track, availability) => Progress::Seeking { retry_at: now },
                 None if is_late && track.join.group > 0 && track.join_time > covered_since => {
                     Progress::Seeking { retry_at: now }
                 }

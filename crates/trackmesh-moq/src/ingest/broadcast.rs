@@ -1,0 +1,145 @@
+//! Finds the tracks of one broadcast, and keeps a copy of each running.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use moq_net::{broadcast, origin};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use trackmesh::{Path, Prefix, Publisher, Source};
+use trackmesh_auth::AccessPolicy;
+
+use super::catalog::{CATALOG_NAMES, is_catalog_name};
+use super::track::copy_track;
+use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
+use crate::refusal::Refusal;
+
+/// Live tracks of one broadcast. A hang catalog has at most 64 renditions.
+pub(crate) const MAX_TRACKS: usize = 256;
+/// The delay before an expected track is requested again. It doubles up to [`MAX_RETRY_DELAY`].
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// No encoder has a track with this name.
+const PROBE_NAME: &str = "trackmesh-probe";
+
+pub(super) struct BroadcastCopy {
+    /// Has all that the client announces.
+    pub origin: origin::Consumer,
+    pub broadcast: broadcast::Consumer,
+    pub prefix: Prefix,
+    pub publisher: Publisher,
+    /// Only this broadcast's tracks belong to it, so it is ranked, and stalls, apart from the session's others.
+    pub source: Source,
+    pub policy: watch::Receiver<AccessPolicy>,
+    /// Whether the client has served a catalog, so that it need not have the other kinds.
+    pub has_catalog: AtomicBool,
+}
+
+impl BroadcastCopy {
+    /// Copies the catalogs, the tracks in `names`, those that a catalog names and those that viewers
+    /// request, until the broadcast and all its tracks have ended.
+    pub(super) async fn copy_tracks(
+        self: Arc<Self>,
+        mut names: Vec<String>,
+        mut requested_names: mpsc::Receiver<TrackName>,
+    ) -> Result<(), Refusal> {
+        names.extend(CATALOG_NAMES.map(String::from));
+        let (name_sender, mut name_receiver) = mpsc::channel(1);
+        // Viewers' requests have their own limit, so that they cannot cause a refusal of the encoder.
+        let (mut live_paths, mut tracks, mut requested_tracks) =
+            (HashSet::new(), JoinSet::new(), JoinSet::new());
+        let (mut expected_names, mut is_closed) = (HashSet::new(), false);
+        loop {
+            for name in names.drain(..) {
+                let path = build_track_path(&self.prefix, &name)?;
+                if !live_paths.insert(path.clone()) {
+                    expected_names.insert(name);
+                } else if tracks.len() >= MAX_TRACKS {
+                    return Err(Refusal::TooManyTracks { broadcast: self.prefix.clone() });
+                } else {
+                    tracks.spawn(self.clone().follow_track(name, path, true, name_sender.clone()));
+                }
+            }
+            if is_closed && live_paths.is_empty() {
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                Some(new_names) = name_receiver.recv() => {
+                    self.has_catalog.store(true, Relaxed);
+                    names = new_names;
+                }
+                Some(result) = tracks.join_next() => {
+                    let (name, path) = result.expect("ingest does not panic")?;
+                    live_paths.remove(&path);
+                    expected_names.remove(&name);
+                }
+                Some(result) = requested_tracks.join_next() => {
+                    let (name, path) = result.expect("ingest does not panic")?;
+                    live_paths.remove(&path);
+                    names.extend(expected_names.take(&name));
+                }
+                _ = self.broadcast.closed(), if !is_closed => {
+                    requested_names.close();
+                    is_closed = true;
+                }
+                Some((prefix, name)) = requested_names.recv() => {
+                    if let Ok(path) = build_track_path(&prefix, &name)
+                        && requested_tracks.len() < MAX_TRACKS
+                        && live_paths.insert(path.clone())
+                    {
+                        requested_tracks.spawn(self.clone().follow_track(name, path, false, name_sender.clone()));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Copies one track while it is not denied, and returns `name` and `path` at its end. One that
+    /// `is_expected` is requested until the client has it, because an encoder may create it late.
+    async fn follow_track(
+        self: Arc<Self>,
+        name: String,
+        path: Path,
+        is_expected: bool,
+        name_sender: mpsc::Sender<Vec<String>>,
+    ) -> Result<(String, Path), Refusal> {
+        let (mut policy, mut retry_delay) = (self.policy.clone(), MIN_RETRY_DELAY);
+        let is_denied = |policy: &AccessPolicy| policy.deny_list.prefixes.covers(&path);
+        let prefix = get_broadcast_prefix(&path);
+        let broadcast = match prefix == self.prefix {
+            true => Some(self.broadcast.clone()),
+            false => self.origin.request_broadcast(get_broadcast_name(&prefix)).await.ok(),
+        };
+        while let Some(Ok(track)) = broadcast.as_ref().map(|broadcast| broadcast.track(&name)) {
+            let copy =
+                copy_track(track, path.clone(), self.publisher.clone(), self.source, name_sender.clone());
+            let result = tokio::select! {
+                biased;
+                _ = policy.wait_for(is_denied) => None,
+                result = copy => Some(result),
+            };
+            let has_ended = match result {
+                None => false,
+                Some(Err(Refusal::MalformedCatalog(_))) if self.serves_any_name().await => true,
+                Some(was_served) => was_served? || is_catalog_name(&name) && self.has_catalog.load(Relaxed),
+            };
+            if has_ended || !is_expected || timeout(retry_delay, self.broadcast.closed()).await.is_ok() {
+                break;
+            }
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+        }
+        Ok((name, path))
+    }
+
+    /// Returns whether the client ignores track names, so that what it sends as a catalog is not one.
+    async fn serves_any_name(&self) -> bool {
+        let Ok(track) = self.broadcast.track(PROBE_NAME) else { return false };
+        let receive_group = async { track.subscribe(None).await?.recv_group().await };
+        matches!(timeout(MAX_RETRY_DELAY, receive_group).await, Ok(Ok(Some(_))))
+    }
+}
