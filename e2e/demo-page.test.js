@@ -74,6 +74,9 @@ it("runs on a terminal until Ctrl-C, explains itself, and ends on the result in 
   await waitForText("#suggestions", "Kill a hub");
   await waitForPath();
   await waitForText("#interest", await page.textContent("#track"));
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  assert((await page.locator("#tree-summary").boundingBox()).height < 30, "#tree-summary has several lines");
   await demo.waitForOutput(/ [4-9] of 1800 s: .*; see (http:)/);
   // A hidden tab gets no animation frames, so it does not poll.
   await page.evaluate(() => void (window.requestAnimationFrame = () => {}));
@@ -117,10 +120,20 @@ it("repeats the match night, and ends on the violation after a failed check", as
   const { demo, waitForText, assertEnding } = await startDemo(test, [...SMALL_MESH_FLAGS, "--duration", "5s", "--repeat"]);
   await demo.waitForOutput(/starting the next one[^]*(0 of 5 s)/);
   // The checker does not know of this pause, so nothing excuses its effects.
-  process.kill(findRelayPid(demo), "SIGSTOP");
-  await waitForText("#relay-count", "10 / 10");
+  const relayPid = findRelayPid(demo);
+  process.kill(relayPid, "SIGSTOP");
+  await waitForText("#status", "Running the final checks");
+  await demo.waitForOutput(/starting the next one[^]*(ending every track)/);
+  process.kill(relayPid, "SIGCONT");
   await assertEnding(1, "A promise was violated", /VIOLATION\s+relay_not_checked/);
   assert.match(demo.getOutput(), /VIOLATION\s+relay_not_checked/);
+});
+
+it("ends without a report if a demo of fixed length is interrupted", async (test) => {
+  const { demo, waitForPath, assertEnding } = await startDemo(test, [...SMALL_MESH_FLAGS, "--duration", "1m"], { hasTerminal: true });
+  await waitForPath();
+  demo.child.stdin.write("\x03");
+  await assertEnding(1, "stopped before its final checks", "stopped by SIGINT");
 });
 
 it("ends on the error if a relay exits unexpectedly", async (test) => {
