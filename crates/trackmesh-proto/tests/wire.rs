@@ -216,7 +216,7 @@ fn encodes_track_messages() {
         (TrackMessage::Synced { scope, prefix: path.clone() }, b"\x22\x0b\x09\0\0\0\0\0\0\x02\x02/a"),
         (
             TrackMessage::Synced { scope: Scope::ANY.with_class(InterestClass::MAX), prefix: path.clone() },
-            b"\x22\x0b\0\0\0\0\0\0\0\x1f\x02/a",
+            b"\x22\x0b\0\0\0\0\0\0\0\xff\x02/a",
         ),
         (TrackMessage::Resume { path, epoch, seq: Seq(61) }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
         (

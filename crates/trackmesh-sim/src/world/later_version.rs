@@ -12,7 +12,8 @@ use super::{NodeConfig, NodeId, SocketId, World, take_message};
 /// This version knows no optional message, parameter or routing entry of this type.
 const UNKNOWN_TYPE: u8 = 0x7e;
 const UNKNOWN_VALUE: &[u8] = b"v4";
-const UNKNOWN_CLASS: InterestClass = InterestClass(5 << 2);
+/// A mode that this version does not define.
+const UNKNOWN_CLASS: InterestClass = InterestClass(1);
 
 /// The state of one direction of a connection.
 #[derive(Default)]
