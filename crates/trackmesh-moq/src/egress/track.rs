@@ -3,10 +3,13 @@
 use std::time::{Duration, Instant};
 
 use moq_net::{Error, kio, track};
-use trackmesh::{EndReason, Epoch, Frame};
+use tokio::sync::mpsc;
+use trackmesh::{EndReason, Epoch, Frame, Source};
 
+use super::fetch::MeshFetch;
 use super::open_group::OpenGroup;
 use super::writer::TrackWriter;
+use crate::message::Message;
 
 /// How long a request waits for its track to be listed. A catalog may arrive before the listing does.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -15,9 +18,11 @@ const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(super) struct EgressTrack {
-    /// A request that waits for the track's first frame, and its arrival time.
+    /// A request that waits for the track's first frame, and when the track was last expected.
     request: Option<(track::Request, Instant)>,
-    writer: Option<TrackWriter>,
+    pub writer: Option<TrackWriter>,
+    /// That of the epoch which the relay is delivering.
+    pub source: Source,
     pub open_group: OpenGroup,
 }
 
@@ -39,16 +44,18 @@ impl EgressTrack {
         self.request = Some((request, Instant::now()));
     }
 
-    /// Returns the epoch that can serve the waiting request, if there are both.
-    pub(super) fn get_acceptable_epoch(&self) -> Option<Epoch> {
-        self.open_group.get_frames().first().filter(|_| self.request.is_some()).map(|frame| frame.epoch)
+    /// Returns the epoch that can serve the waiting request, if there are both, and its source unless it is native.
+    pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
+        let frame = self.open_group.get_frames().first().filter(|_| self.request.is_some())?;
+        let is_native = !matches!(Message::decode(frame.payload.clone()), Some(Message::TrackInfo(_)));
+        Some((frame.epoch, (!is_native).then_some(self.source)))
     }
 
     /// Serves the waiting request from the start of the open group.
-    pub(super) fn accept_request(&mut self) {
+    pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<MeshFetch>) {
         let Some(first_frame) = self.open_group.get_frames().first() else { return };
         let Some((request, _)) = self.request.take() else { return };
-        let writer = self.writer.insert(TrackWriter::accept_request(request, first_frame));
+        let writer = self.writer.insert(TrackWriter::accept_request(request, first_frame, fetch_sender));
         self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
     }
 
@@ -78,9 +85,11 @@ impl EgressTrack {
         }
     }
 
-    /// Aborts the MoQ track, or rejects the request for it.
-    pub(super) fn abort_viewers(&mut self) {
-        self.request = None;
+    /// Aborts the MoQ track, or rejects the request for it with `error`.
+    pub(super) fn abort_viewers(&mut self, error: Error) {
+        if let Some((request, _)) = self.request.take() {
+            request.reject(error);
+        }
         self.end_writer(false);
     }
 
@@ -91,13 +100,15 @@ impl EgressTrack {
     }
 
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
-    pub(super) fn release_unused(&mut self, is_listed: bool) {
+    pub(super) fn release_unused(&mut self, is_listed: bool, is_expected: bool) {
         self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
         self.open_group
             .retain_suspended(|suspended_at| is_listed || suspended_at.elapsed() < SUSPENSION_TIMEOUT);
-        let has_expired = |(request, arrival_time): &mut (track::Request, Instant)| {
-            request.poll_unused(&kio::Waiter::noop()).is_ready()
-                || !is_listed && arrival_time.elapsed() > LISTING_TIMEOUT
+        if let Some((_, expected_at)) = self.request.as_mut().filter(|_| is_expected) {
+            *expected_at = Instant::now();
+        }
+        let has_expired = |(request, expected_at): &mut (track::Request, Instant)| {
+            request.poll_unused(&kio::Waiter::noop()).is_ready() || expected_at.elapsed() > LISTING_TIMEOUT
         };
         if let Some((request, _)) = self.request.take_if(has_expired) {
             request.reject(Error::NotFound);

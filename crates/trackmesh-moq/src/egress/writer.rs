@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use moq_net::{Error, Timescale, Timestamp, group, track};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use trackmesh::Frame;
 
-use crate::message::Message;
+use super::fetch::{Fetcher, GroupNumbers, MeshFetch};
+use crate::message::{Message, parse_timestamp};
 
 /// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
 const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
@@ -16,6 +18,8 @@ const HOLD_DURATION: Duration = Duration::from_millis(100);
 /// A new track is kept this long without a viewer. A moq-lite viewer requests the track's properties
 /// and subscribes one round trip later, and the MoQ library reports the track as unused in between.
 const SUBSCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A track is kept this long after a fetch from the mesh, so that an HLS server finds the next groups cached.
+const FETCH_LINGER: Duration = Duration::from_secs(10);
 /// The time for the viewers' sessions to begin sending the last groups of a track.
 const MIN_FINISH_DELAY: Duration = Duration::from_millis(100);
 /// A complete group that a viewer has not received delays the end of its track by at most this long.
@@ -32,7 +36,9 @@ pub(super) struct TrackWriter {
     is_interrupted: bool,
     hold_deadline: Option<Instant>,
     held_frames: Vec<Frame>,
+    /// Until when the track is kept without a viewer.
     subscribe_deadline: Instant,
+    newest_group: watch::Sender<GroupNumbers>,
     /// Complete groups that sessions may still be sending, each with its delivery deadline.
     recent_groups: Vec<(group::Producer, Instant)>,
     /// Whether [`Message::TrackEnd`] has arrived.
@@ -41,13 +47,22 @@ pub(super) struct TrackWriter {
 
 impl TrackWriter {
     /// Accepts `request` with the properties in `first_frame`, which starts a mesh group.
-    pub(super) fn accept_request(request: track::Request, first_frame: &Frame) -> Self {
+    pub(super) fn accept_request(
+        request: track::Request,
+        first_frame: &Frame,
+        fetch_sender: mpsc::UnboundedSender<MeshFetch>,
+    ) -> Self {
         let info = match Message::decode(first_frame.payload.clone()) {
             Some(Message::TrackInfo(info)) => Some(info),
             _ => None,
         };
         let timescale = info.as_ref().map(|info| info.timescale);
+        let (newest_group, receiver) = watch::channel(GroupNumbers::default());
+        tokio::spawn(
+            Fetcher::new(first_frame, timescale, fetch_sender).serve_fetches(request.dynamic(), receiver),
+        );
         Self {
+            newest_group,
             producer: request.accept(info),
             timescale,
             open_group: None,
@@ -100,12 +115,13 @@ impl TrackWriter {
     fn write_message(&mut self, frame: &Frame, timescale: Timescale) -> moq_net::Result<()> {
         match Message::decode(frame.payload.clone()).ok_or(Error::MalformedTrack)? {
             Message::TrackInfo(_) => {}
-            Message::GroupStart { sequence } => self.start_group(sequence)?,
+            Message::GroupStart { sequence } => self.start_group(sequence, frame.group)?,
             Message::Frame { timestamp, payload } => {
-                self.append_payload(
-                    Timestamp::new(timestamp, timescale).or(Err(Error::MalformedTrack))?,
-                    payload,
-                );
+                self.append_payload(parse_timestamp(timestamp, timescale)?, payload);
+            }
+            // A datagram that is too large is lost, as on any other hop.
+            Message::Datagram { sequence, timestamp, payload } => {
+                drop(self.producer.insert_datagram(sequence, parse_timestamp(timestamp, timescale)?, payload))
             }
             Message::GroupEnd => self.close_group(Ok(())),
             Message::GroupAbort => self.close_group(Err(INCOMPLETE_GROUP_ERROR)),
@@ -116,13 +132,14 @@ impl TrackWriter {
 
     fn write_native_frame(&mut self, frame: &Frame) -> moq_net::Result<()> {
         if frame.index == 0 {
-            self.start_group(frame.group)?;
+            self.start_group(frame.group, frame.group)?;
         }
         self.append_payload(Timestamp::now(), frame.payload.clone());
         Ok(())
     }
 
-    fn start_group(&mut self, sequence: u64) -> moq_net::Result<()> {
+    fn start_group(&mut self, sequence: u64, mesh_group: u64) -> moq_net::Result<()> {
+        self.newest_group.send_replace(GroupNumbers { sequence, mesh_group });
         self.close_group(Err(INCOMPLETE_GROUP_ERROR));
         self.open_group = Some(self.producer.create_group(group::Info { sequence })?);
         Ok(())
@@ -151,6 +168,10 @@ impl TrackWriter {
     fn end_mesh_group(&mut self) {
         let is_complete = self.timescale.is_none() && !self.is_interrupted;
         self.close_group(if is_complete { Ok(()) } else { Err(INCOMPLETE_GROUP_ERROR) });
+    }
+
+    pub(super) fn record_fetch(&mut self) {
+        self.subscribe_deadline = Instant::now() + FETCH_LINGER;
     }
 
     /// Records that delivery has stopped. The open group survives if delivery resumes within it.
@@ -223,7 +244,11 @@ mod tests {
     async fn open_group(payloads: Vec<Vec<u8>>) -> (TrackWriter, group::Consumer) {
         let broadcast = broadcast::Info::new().produce();
         let request = broadcast.reserve_track("hd").unwrap();
-        let mut writer = TrackWriter::accept_request(request, &build_frame(0, 0, payloads[0].clone()));
+        let mut writer = TrackWriter::accept_request(
+            request,
+            &build_frame(0, 0, payloads[0].clone()),
+            mpsc::unbounded_channel().0,
+        );
         for (index, payload) in (0..).zip(payloads) {
             writer.write_frame(&build_frame(0, index, payload));
         }

@@ -1,59 +1,69 @@
 //! Copies the broadcasts of one MoQ session into the mesh, on a relay session of its own.
 
+mod broadcast;
 mod catalog;
 mod group_queue;
 mod track;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::{broadcast, origin};
-use tokio::sync::mpsc;
+use moq_net::origin;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use trackmesh::{ClientOptions, DEFAULT_PRIORITY, Prefix, Publisher, Source};
+use trackmesh::{ClientOptions, Publisher};
+use trackmesh_service::log_limited;
 
-pub(crate) use self::catalog::MAX_CATALOG_BYTES;
-use self::catalog::{COMPRESSED_CATALOG_NAME, JSON_CATALOG_NAMES};
-use crate::names::{build_track_path, parse_broadcast_prefix};
+use self::broadcast::BroadcastCopy;
+pub(crate) use self::broadcast::MAX_TRACKS;
+pub(crate) use self::catalog::{MAX_CATALOG_BYTES, is_catalog_name};
+use crate::access::Access;
+use crate::context::Context;
+use crate::names::parse_broadcast_prefix;
+use crate::origin::spawn_origin;
 use crate::refusal::Refusal;
 
 /// Live broadcasts of one session. An encoder has one for each camera.
 pub(crate) const MAX_BROADCASTS: usize = 1024;
-/// Live tracks of one broadcast. A hang catalog has at most 64 renditions.
-pub(crate) const MAX_TRACKS: usize = 256;
+/// Bounds the groups that one encoder has sent and the MoQ library still holds, and separately their copy for the mesh.
+const CACHE_BYTES: usize = 256 << 20;
+/// How long past groups can be fetched: the age that hang encoders declare, on which HLS playlists rely.
+const CACHE_DURATION: Duration = Duration::from_secs(30);
 /// After the MoQ session has closed, bounds the copying of its last groups, and then their delivery.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Ingest {
-    origin: origin::Producer,
-    relays: Vec<String>,
+    /// Receives the client's announcements.
+    pub origin: origin::Producer,
+    context: Arc<Context>,
     client_options: ClientOptions,
-    extra_track_names: Vec<String>,
+    source_priority: u8,
     /// Connected at the first announcement, so a viewer costs the relay no session.
     publisher: Option<Publisher>,
     /// The broadcast that each announced name last resolved to. An update with another first hop replaces it.
-    announced: HashMap<String, broadcast::Consumer>,
+    announced: BTreeMap<String, moq_net::broadcast::Consumer>,
+    /// The keys of `announced`.
+    names: watch::Sender<Vec<String>>,
     broadcasts: JoinSet<Result<(), Refusal>>,
 }
 
 impl Ingest {
-    pub(crate) fn new(
-        origin: origin::Producer,
-        relays: Vec<String>,
-        client_options: ClientOptions,
-        extra_track_names: Vec<String>,
-    ) -> Self {
-        Self {
-            origin,
-            relays,
-            client_options,
-            extra_track_names,
-            publisher: None,
-            announced: HashMap::new(),
-            broadcasts: JoinSet::new(),
-        }
+    pub(crate) fn new(context: Arc<Context>, access: &Access) -> Self {
+        let mut client_options = context.config.client_options.clone();
+        client_options.token = access.token.clone();
+        (client_options.limits.cache_bytes, client_options.timers.cache_duration) =
+            (CACHE_BYTES, CACHE_DURATION);
+        let (origin, source_priority) = (spawn_origin(CACHE_BYTES as u64), access.source_priority);
+        let (publisher, announced, names, broadcasts) = Default::default();
+        Self { origin, context, client_options, source_priority, publisher, announced, names, broadcasts }
+    }
+
+    /// Returns the names that the client announces.
+    pub(crate) fn watch_broadcasts(&self) -> watch::Receiver<Vec<String>> {
+        self.names.subscribe()
     }
 
     /// Starts a copy of each broadcast that the client announces. Cancelling it leaves them running.
@@ -67,6 +77,7 @@ impl Ingest {
                     } else {
                         self.announced.remove(update.prefix.as_str());
                     }
+                    self.names.send_replace(self.announced.keys().cloned().collect());
                 }
                 Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
             }
@@ -78,11 +89,12 @@ impl Ingest {
         if self.broadcasts.len() >= MAX_BROADCASTS {
             return Err(Refusal::TooManyBroadcasts);
         }
+        let requested_names = self.context.egress.register_encoder(prefix.clone());
         let publisher = match &self.publisher {
             Some(publisher) => publisher,
-            None => {
-                self.publisher.insert(Publisher::connect(&self.relays, self.client_options.clone()).await?)
-            }
+            None => self
+                .publisher
+                .insert(Publisher::connect(&self.context.config.relays, self.client_options.clone()).await?),
         };
         // The request fails only if the client has already retracted the announcement.
         if let Ok(broadcast) = self.origin.consume().request_broadcast(name).await
@@ -91,13 +103,17 @@ impl Ingest {
                 .insert(name.into(), broadcast.clone())
                 .is_none_or(|old_broadcast| !old_broadcast.is_clone(&broadcast))
         {
-            self.broadcasts.spawn(copy_broadcast(
+            let copy = Arc::new(BroadcastCopy {
+                origin: self.origin.consume(),
                 broadcast,
                 prefix,
-                publisher.clone(),
-                publisher.create_source(self.client_options.source_priority.unwrap_or(DEFAULT_PRIORITY)),
-                self.extra_track_names.clone(),
-            ));
+                publisher: publisher.clone(),
+                source: publisher.create_source(self.source_priority),
+                policy: self.context.policy.subscribe(),
+                has_catalog: false.into(),
+            });
+            self.broadcasts
+                .spawn(copy.copy_tracks(self.context.config.extra_track_names.clone(), requested_names));
         }
         Ok(())
     }
@@ -111,40 +127,7 @@ impl Ingest {
         if timeout(DRAIN_TIMEOUT + self.client_options.timers.retention, publisher.finish()).await
             != Ok(Ok(()))
         {
-            tracing::warn!("the relay did not confirm the client's last frames");
-        }
-    }
-}
-
-/// Copies the catalogs, the tracks in `names` and every track that a catalog names, until all have ended.
-/// They alone belong to `source`, so the broadcast is ranked, and stalls, apart from the session's others.
-async fn copy_broadcast(
-    broadcast: broadcast::Consumer,
-    prefix: Prefix,
-    publisher: Publisher,
-    source: Source,
-    mut names: Vec<String>,
-) -> Result<(), Refusal> {
-    names.extend(JSON_CATALOG_NAMES.into_iter().chain([COMPRESSED_CATALOG_NAME]).map(String::from));
-    let (name_sender, mut name_receiver) = mpsc::channel(1);
-    let (mut live_names, mut tracks) = (HashSet::new(), JoinSet::new());
-    loop {
-        for name in names.drain(..).filter(|name| live_names.insert(name.clone())) {
-            if tracks.len() >= MAX_TRACKS {
-                return Err(Refusal::TooManyTracks { broadcast: prefix });
-            }
-            let path = build_track_path(&prefix, &name)?;
-            let Ok(track) = broadcast.track(&name) else { continue };
-            let copy = track::copy_track(track, path, publisher.clone(), source, name_sender.clone());
-            tracks.spawn(async { copy.await.map(|()| name) });
-        }
-        tokio::select! {
-            biased;
-            Some(new_names) = name_receiver.recv() => names = new_names,
-            result = tracks.join_next() => {
-                let Some(result) = result else { return Ok(()) };
-                live_names.remove(&result.expect("ingest does not panic")?);
-            }
+            log_limited!(warn, 10, "the relay did not confirm the client's last frames");
         }
     }
 }

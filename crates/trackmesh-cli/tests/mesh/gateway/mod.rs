@@ -2,5 +2,8 @@
 
 mod access;
 mod clients;
+mod fetches;
 mod ingest;
 mod media;
+mod operations;
+mod sources;

@@ -1,0 +1,88 @@
+//! The admin API, limits and shutdown.
+
+use nix::sys::signal::Signal;
+
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout};
+use crate::harness::{Process, Relay, wait_until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn lists_sessions_and_counts_refusals() {
+    let mut relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--max-sessions=2"]);
+    wait_until("readiness", || gateway.request_admin("/readyz").is_ok());
+    let (encoder, viewer) =
+        (gateway.connect_url("http", "/?source_priority=7"), gateway.connect_url("ws", "/"));
+    let _camera = encoder.publish_camera("cam");
+    viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+
+    gateway.connect_url("http", "/?source_priority=256").assert_closed("App(10)").await;
+    gateway.connect_client().assert_closed("App(8)").await;
+
+    let sessions: Vec<serde_json::Value> =
+        serde_json::from_str(&gateway.request_admin("/v1/sessions").unwrap()).unwrap();
+    let fields = ["kind", "transport", "source_priority", "broadcasts"];
+    let mut rows =
+        Vec::from_iter(sessions.iter().map(|session| fields.map(|name| session[name].to_string()).join(" ")));
+    rows.sort();
+    assert_eq!(rows, [r#""publisher" "webtransport" 7 ["cam"]"#, r#""subscriber" "websocket" 128 []"#]);
+    let metrics = gateway.request_admin("/metrics").unwrap();
+    for series in ["viewers 1", r#"refusals_total{reason="too_many_sessions"} 1"#] {
+        assert!(metrics.contains(&format!("\ntrackmesh_gateway_{series}")), "{metrics}");
+    }
+    relay.process.kill();
+    wait_until("status 503", || {
+        matches!(gateway.request_admin("/readyz"), Err(ureq::Error::StatusCode(503)))
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn closes_sessions_and_hands_over_its_port_at_sigterm() {
+    let relay = Relay::start("r0", &[]);
+    let mut gateway = Gateway::start(&relay, &[]);
+    let (encoder, viewer) = (gateway.connect_client(), gateway.connect_url("ws", "/"));
+    let _camera = encoder.publish_camera("cam");
+    viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+
+    gateway.process.send_signal(Signal::SIGTERM);
+    let successor = Process::spawn(&["gateway", "--listen", &gateway.address, "--relay", &relay.address]);
+
+    encoder.assert_closed("App(9)").await;
+    // The WebSocket client may report a close without its code.
+    await_with_timeout("the close", viewer.connection.closed()).await.unwrap_err();
+    gateway.process.wait_for_exit().assert_success();
+    successor.wait_for_stderr("gateway is listening");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn drains_until_its_clients_have_left() {
+    let relay = Relay::start("r0", &[]);
+    let mut gateway = Gateway::start(&relay, &["--drain-timeout=10m"]);
+    let viewer = gateway.connect_client();
+    gateway.process.wait_for_stderr("session established");
+
+    gateway.process.send_signal(Signal::SIGTERM);
+
+    // A client that does not reconnect ends without an error at `GOAWAY`.
+    await_with_timeout("GOAWAY", viewer.connection.closed()).await.unwrap();
+    gateway.process.wait_for_exit().assert_success();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn raises_its_descriptor_limit() {
+    let relay = Relay::start("r0", &[]);
+    let script = r#"ulimit -Sn 64; exec "$0" gateway --listen=127.0.0.1:0 --relay "$1""#;
+    let arguments = ["-c", script, env!("CARGO_BIN_EXE_trackmesh"), &relay.address];
+    let gateway = Process::spawn_command(Process::create_command("sh").args(arguments));
+    gateway.wait_for_stderr("gateway is listening");
+
+    let (mut soft_limit, mut hard_limit) = (0, 0);
+    rlimit::prlimit(
+        gateway.get_pid().as_raw(),
+        rlimit::Resource::NOFILE,
+        None,
+        Some((&mut soft_limit, &mut hard_limit)),
+    )
+    .unwrap();
+    assert_eq!(soft_limit, hard_limit);
+}
