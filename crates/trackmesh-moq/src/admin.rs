@@ -98,11 +98,6 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
         for (name, help, value) in counters {
             writer.write_value(&format!("trackmesh_gateway_{name}"), help, ConstCounter::new(value))?;
         }
-        writer.write_value(
-            "trackmesh_log_lines_dropped",
-            "Lines that stderr did not accept.",
-            ConstCounter::new(trackmesh_service::get_dropped_log_line_count()),
-        )?;
         writer.write_reasons(
             "trackmesh_gateway_refusals",
             "Sessions that the gateway refused or closed.",

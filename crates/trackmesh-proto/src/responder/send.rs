@@ -13,7 +13,8 @@ use crate::wire::{GapRange, RecordKind, SessionMessage, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
 
 impl Responder {
-    /// Writes a cursor's repairs, then its live records. Returns false once it must wait for input.
+    /// Writes a cursor's live records, then its repairs, so that a rewind delays no other reader.
+    /// Returns false once it must wait for input.
     #[inline]
     pub(super) fn write_cursor<P: TrackProvider>(
         &mut self,
@@ -22,12 +23,26 @@ impl Responder {
         entry: EntryId,
         batch: &mut Batch<'_>,
     ) -> bool {
-        if self.cursors[entry].has_fetches {
-            self.write_repairs(context, provider, entry, batch);
-            if !batch.has_capacity() {
-                return true;
-            }
+        if !self.cursors[entry].has_fetches {
+            return self.write_live_records(context, provider, entry, batch);
         }
+        if !std::mem::take(&mut self.cursors[entry].is_repair_due) {
+            self.write_live_records(context, provider, entry, batch);
+            self.cursors[entry].is_repair_due = !batch.has_capacity();
+        }
+        self.write_repairs(context, provider, entry, batch);
+        !batch.has_capacity() || self.write_live_records(context, provider, entry, batch)
+    }
+
+    /// Returns whether more are ready than fit in `batch`.
+    #[inline]
+    fn write_live_records<P: TrackProvider>(
+        &mut self,
+        context: &mut Context,
+        provider: &P,
+        entry: EntryId,
+        batch: &mut Batch<'_>,
+    ) -> bool {
         if !self.cursors[entry].routes.has_live_stream() {
             return false;
         }

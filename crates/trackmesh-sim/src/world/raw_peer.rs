@@ -38,7 +38,6 @@ impl Endpoint for RawPeer {
             reason,
             is_remote: false,
             is_standby: false,
-            token_identity: Default::default(),
             final_output,
         });
     }

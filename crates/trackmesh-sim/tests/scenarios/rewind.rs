@@ -90,7 +90,7 @@ fn rewind_starts_at_the_requested_or_oldest_group_and_delays_no_live_viewer() {
         [(0, 3, 68..=68), (0, 45, 58..=61), (60, 45, 26..=26), (60, 600, 8..=11)]
     {
         let mut chain = Chain::start(seconds(cache_seconds));
-        let live_viewers = [1].map(|index| chain.add_viewer(index, Duration::ZERO));
+        let live_viewers = [0, 1].map(|index| chain.add_viewer(index, Duration::ZERO));
         chain.write_frames(10);
         let viewer = chain.add_viewer(0, seconds(rewind_seconds));
 
