@@ -89,3 +89,30 @@ read in all 20. My guess that losing a final burst needs packet loss was wrong t
 
 For the new encoder I considered announcing through a dynamic route, which the library distinguishes by first
 hop. By the source, it would then keep the groups of a released track for 30 s, so I did not build it.
+
+## Web pages of other sites
+
+A loopback gateway lent its token to any page. `moq_tokio`'s listener answers WebTransport's CONNECT before the caller
+sees it, and drops the headers, so a check on WebSocket alone would have left WebTransport open. The gateway now owns
+its QUIC endpoint. That also gave it the relay's PEM reader, and per-connection buffer sizes.
+
+I hoped to allow `file://` and refuse `null`. Chromium sends `null` for a WebSocket from a file, as any site's sandboxed
+frame does, so the camera example opts in by flag. A gateway with a token trusts no page, not even one on localhost.
+
+## Other stacks
+
+With late tracks retried, local broadcasts announced at once and viewers' names passed to the encoder, two aiomoqt cases
+that pass on moq-relay still failed:
+
+| Case | Cause | Change |
+|---|---|---|
+| `announce-subscribe` | Its publisher answers every name with an object, so the gateway closed it for a malformed catalog. | Before that refusal, request a name that no encoder has. If it is served too, the client has no catalog. |
+| `data-subgroup-basic` | It subscribes below the announced namespace. | A local encoder without a catalog also serves the names below its own. |
+
+Names on demand work only on the encoder's gateway. Across the mesh they would need a new message.
+
+## Shutdown
+
+By the source of `moq_tokio`, a client redials at once after `GOAWAY` and backs off if that fails, while after a close it
+waits 0.5 to 1 s. A single gateway holds its UDP port until it exits, so any drain only adds to the outage. The default
+is therefore to close at once. The encoder and the web player were both back 914 ms after SIGTERM.
