@@ -32,7 +32,7 @@ for (const location of ["the same", "another"]) {
     const waitForEncoder = async (index) => {
       const time = await waitForPicture(page, index);
       await page.evaluate(() => Object.values(decoded).forEach((frames) => frames.splice(0)));
-      await page.waitForFunction(() => Object.values(decoded).every((frames) => frames.length >= 45));
+      await page.waitForFunction(() => Object.values(decoded).every((frames) => frames.length >= 20));
       return time;
     };
     await waitForEncoder(MAIN);

@@ -23,7 +23,7 @@ async function countFrames(cwd) {
   return streams?.length === 2 ? Math.min(...streams.map((stream) => Number(stream.nb_read_frames ?? 0))) : 0;
 }
 
-describe("recipes", { concurrency: 2 }, () => {
+describe("recipes", { concurrency: true }, () => {
   const recipes = [...MANUAL.matchAll(/^## (.+)\n\n```sh\n([^]+?)```/gm)];
   assert.equal(recipes.length, 5);
   for (let [, heading, script] of recipes) {

@@ -120,10 +120,12 @@ impl SessionTable {
             .for_each(|(_, sender)| _ = sender.send(()));
     }
 
-    /// Counts and logs `refusal`.
+    /// Counts `refusal`, and logs it unless a shutdown is the cause.
     pub(crate) fn record_refusal(&self, refusal: &Refusal) {
         *self.0.lock().totals.refusal_counts.entry(refusal.get_name()).or_default() += 1;
-        log_limited!(warn, 20, reason = refusal.to_string(), "session refused");
+        if !matches!(refusal, Refusal::Draining) {
+            log_limited!(warn, 20, reason = refusal.to_string(), "session refused");
+        }
     }
 
     pub(crate) fn count_sessions(&self) -> usize {

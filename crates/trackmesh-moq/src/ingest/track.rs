@@ -95,6 +95,7 @@ pub(super) async fn copy_track(
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is only returned, never stored")]
 enum Item {
     Group(group::Consumer),
     Datagram(Datagram),

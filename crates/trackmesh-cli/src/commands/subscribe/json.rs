@@ -72,13 +72,13 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
             prefixes.sort();
             Record::EditApplied { prefixes, edit_id: *edit_id }
         }
-        Event::Fetched { fetch_id, result: Ok(frames), .. } => Record::Fetched {
-            fetch_id: *fetch_id,
-            payloads: frames.iter().map(|frame| base64.encode(&frame.payload)).collect(),
+        &Event::Fetched { fetch_id, ref result, .. } => match result {
+            Ok(frames) => Record::Fetched {
+                fetch_id,
+                payloads: frames.iter().map(|frame| base64.encode(&frame.payload)).collect(),
+            },
+            Err(error) => Record::FetchFailed { fetch_id, reason: error.into(), detail: error.to_string() },
         },
-        Event::Fetched { fetch_id, result: Err(error), .. } => {
-            Record::FetchFailed { fetch_id: *fetch_id, reason: error.into(), detail: error.to_string() }
-        }
         Event::Synced { prefix, .. } => Record::Synced { prefix: prefix.as_str() },
         Event::TrackStarted { track, epoch, group, frame, .. } => Record::TrackStarted {
             track: track.as_str(),
