@@ -115,4 +115,4 @@ Names on demand work only on the encoder's gateway. Across the mesh they would n
 
 By the source of `moq_tokio`, a client redials at once after `GOAWAY` and backs off if that fails, while after a close it
 waits 0.5 to 1 s. A single gateway holds its UDP port until it exits, so any drain only adds to the outage. The default
-is therefore to close at once. The encoder and the web player were both back 914 ms after SIGTERM.
+is therefore to close at once. The encoder and the web player were both back 914 ms after SIGTERM, and 1,067 ms on two busy cores.

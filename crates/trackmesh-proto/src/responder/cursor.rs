@@ -21,8 +21,6 @@ pub(crate) struct Cursor {
     pub(super) state: CursorState,
     pub(super) queue_state: QueueState,
     pub has_fetches: bool,
-    /// Whether live records have filled its last turn. Its repairs then go first once, so that they cannot starve.
-    pub(super) is_repair_due: bool,
     pub(super) announced_extent: AnnouncedExtent,
 }
 

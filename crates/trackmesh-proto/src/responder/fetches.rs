@@ -1,5 +1,7 @@
 //! Answering `FETCH` with `REPAIR`, `GAP` or `CANCELLED` (D5).
 
+use std::collections::BTreeSet;
+
 use smallvec::smallvec;
 
 use super::scheduler::Class;
@@ -18,6 +20,8 @@ use crate::{CloseCode, CloseReason, FetchId};
 pub(super) struct FetchJobs {
     /// The unanswered part of each fetch.
     by_track: ShardedMap<TrackId, Vec<FetchRange>>,
+    /// The tracks whose live records have filled their last turn. Their repairs go first once, so that they cannot starve.
+    pub overdue_tracks: BTreeSet<TrackId>,
     cancelled_ids: Vec<FetchId>,
     /// Jobs and unsent cancellations.
     count: usize,
@@ -101,6 +105,8 @@ impl Responder {
         self.cursors[entry].has_fetches = !jobs.is_empty();
         if !jobs.is_empty() {
             self.fetches.by_track.insert(id, jobs);
+        } else {
+            self.fetches.overdue_tracks.remove(&id);
         }
     }
 

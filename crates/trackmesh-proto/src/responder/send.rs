@@ -26,9 +26,12 @@ impl Responder {
         if !self.cursors[entry].has_fetches {
             return self.write_live_records(context, provider, entry, batch);
         }
-        if !std::mem::take(&mut self.cursors[entry].is_repair_due) {
+        let id = self.cursors[entry].track;
+        if !self.fetches.overdue_tracks.remove(&id) {
             self.write_live_records(context, provider, entry, batch);
-            self.cursors[entry].is_repair_due = !batch.has_capacity();
+            if !batch.has_capacity() {
+                self.fetches.overdue_tracks.insert(id);
+            }
         }
         self.write_repairs(context, provider, entry, batch);
         !batch.has_capacity() || self.write_live_records(context, provider, entry, batch)
