@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { describe, test } from "node:test";
 
 import { spawnProcess, startRelay } from "../harness.js";
@@ -16,8 +17,8 @@ for (const [client, flags] of Object.entries(CLIENT_FLAGS)) {
       test(name, async (test) => {
         const runCase = async (url) => {
           const clientArguments = [`--relay=${url.replace("http", "https")}`, `--test=${name}`, "--tls-disable-verify"];
-          const { exit, getOutput } = spawnProcess(test, client, [...clientArguments, ...flags], { timeout: 60_000 });
-          const [exitCode] = await exit;
+          const { child, getOutput } = spawnProcess(test, client, [...clientArguments, ...flags], { timeout: 60_000 });
+          const [exitCode] = await once(child, "close");
           return { result: exitCode !== 0 ? "fail" : /# SKIP/i.test(getOutput()) ? "skip" : "pass", output: getOutput() };
         };
         const urls = [(await startGateway(test, await startRelay(test, "r0"))).url, await startMoqRelay(test)];
