@@ -23,6 +23,8 @@ tracks of 50 KB/s on a link of 400 KB/s, the worst delay of a live viewer was:
 Live records now go first, and both columns are at most 0.2 s, counted in frames of 100 ms. That rest is what the socket has
 already accepted; removing it needs pacing or a second connection. Always sending live records first could starve a failover's
 repair, without which they cannot be delivered. So a turn that live records fill is followed by one for repairs.
+That still wasted capacity when every path was full: 37–38% of the frames arrived, where one path carries 40%. A stream that lags by
+750 ms therefore sends its repairs first, and that test passes.
 
 ## MoQ group numbers
 

@@ -27,7 +27,11 @@ impl Responder {
             return self.write_live_records(context, provider, entry, batch);
         }
         let id = self.cursors[entry].track;
-        if !self.fetches.overdue_tracks.remove(&id) {
+        // A stream that lags this much is short of capacity, and its records are useless without the repairs.
+        let recent_seq = provider.get_store()[id]
+            .log
+            .find_first_written(context.now.saturating_sub(context.timers.unusable_timeout));
+        if !self.fetches.overdue_tracks.remove(&id) && recent_seq <= Some(self.cursors[entry].next_seq) {
             self.write_live_records(context, provider, entry, batch);
             if !batch.has_capacity() {
                 self.fetches.overdue_tracks.insert(id);
