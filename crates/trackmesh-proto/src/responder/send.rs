@@ -13,7 +13,8 @@ use crate::wire::{GapRange, RecordKind, SessionMessage, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
 
 impl Responder {
-    /// Writes a cursor's repairs, then its live records. Returns false once it must wait for input.
+    /// Writes a cursor's live records, then its repairs, so that a rewind delays no other reader.
+    /// Returns false once it must wait for input.
     #[inline]
     pub(super) fn write_cursor<P: TrackProvider>(
         &mut self,
@@ -22,12 +23,33 @@ impl Responder {
         entry: EntryId,
         batch: &mut Batch<'_>,
     ) -> bool {
-        if self.cursors[entry].has_fetches {
-            self.write_repairs(context, provider, entry, batch);
+        if !self.cursors[entry].has_fetches {
+            return self.write_live_records(context, provider, entry, batch);
+        }
+        let id = self.cursors[entry].track;
+        // A stream that lags this much is short of capacity, and its records are useless without the repairs.
+        let recent_seq = provider.get_store()[id]
+            .log
+            .find_first_written(context.now.saturating_sub(context.timers.unusable_timeout));
+        if !self.fetches.overdue_tracks.remove(&id) && recent_seq <= Some(self.cursors[entry].next_seq) {
+            self.write_live_records(context, provider, entry, batch);
             if !batch.has_capacity() {
-                return true;
+                self.fetches.overdue_tracks.insert(id);
             }
         }
+        self.write_repairs(context, provider, entry, batch);
+        !batch.has_capacity() || self.write_live_records(context, provider, entry, batch)
+    }
+
+    /// Returns whether more are ready than fit in `batch`.
+    #[inline]
+    fn write_live_records<P: TrackProvider>(
+        &mut self,
+        context: &mut Context,
+        provider: &P,
+        entry: EntryId,
+        batch: &mut Batch<'_>,
+    ) -> bool {
         if !self.cursors[entry].routes.has_live_stream() {
             return false;
         }
