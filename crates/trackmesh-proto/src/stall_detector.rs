@@ -186,7 +186,7 @@ impl StallDetector {
                     .map(|id| &store[id]);
                 let continues_group = |track: &Track| {
                     track.metadata.source.id == source_id
-                        && track.join_time < since
+                        && track.get_join_time(context.now) < since
                         && track.log.get_last_write() >= Some(since)
                 };
                 let is_recovered = source.is_steady(arrival_count)

@@ -157,7 +157,7 @@ impl Responder {
                 && track.is_ended
                 && !self.is_denied(scope, &track.path)
                 && scope.has_records()
-                && context.now >= track.join_time + context.timers.retention / 2
+                && context.now >= track.get_join_time(context.now) + context.timers.retention / 2
                 && self.state.get_synced().get(scope).covers(&track.path);
             let availability = if has_expired { Availability::Detached } else { availability };
             let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));

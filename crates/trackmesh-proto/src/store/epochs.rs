@@ -1,20 +1,34 @@
 //! The epochs of each path that has several. Other paths have no entry.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU64;
+use std::num::NonZeroU32;
 
 use super::{TrackId, TrackStore};
 use crate::collections::HashMap;
 use crate::{Epoch, Path};
 
-/// Names a path for as long as it has several epochs. It is never reused.
+/// Names a path for as long as it has several epochs. It is reused only after four billion others.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub(crate) struct PathId(NonZeroU64);
+pub(crate) struct PathId(NonZeroU32);
 
 #[derive(Debug, Default)]
 pub(super) struct EpochIndex {
     paths: HashMap<PathId, PathEntry>,
     by_epoch: BTreeMap<(PathId, Epoch), TrackId>,
+    last_path_id: u32,
+}
+
+impl EpochIndex {
+    fn take_path_id(&mut self) -> PathId {
+        loop {
+            self.last_path_id = self.last_path_id.wrapping_add(1);
+            if let Some(id) =
+                NonZeroU32::new(self.last_path_id).map(PathId).filter(|id| !self.paths.contains_key(id))
+            {
+                return id;
+            }
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -54,7 +68,7 @@ impl TrackStore {
     /// Indexes the new track `id`, which has the path of track `other`.
     pub(super) fn insert_epoch(&mut self, id: TrackId, other: TrackId) {
         let path_id = self[other].path_id.unwrap_or_else(|| {
-            let path_id = PathId(NonZeroU64::MIN.saturating_add(self[id].alias.0));
+            let path_id = self.epochs.take_path_id();
             self.link_epoch(path_id, other);
             path_id
         });

@@ -9,7 +9,7 @@ use super::{Readers, TrackId, TrackStore};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::{Scope, Timestamp};
+use crate::Scope;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds one step of the sweep to about half a millisecond.
@@ -85,9 +85,10 @@ impl TrackStore {
             self.cancel_expiry(id);
             return false;
         }
-        let expires_at = &mut self.tracks[id.index()].expires_at;
-        *expires_at = (context.now + context.timers.retention).min(*expires_at);
-        let is_expired = context.now >= *expires_at && usage == Usage::Unused;
+        let sweep_count = &mut self.tracks[id.index()].idle_sweep_count;
+        let idle_count = std::mem::replace(sweep_count, sweep_count.saturating_add(1));
+        let is_expired = usage == Usage::Unused
+            && (idle_count == u16::MAX || SWEEP_PERIOD * idle_count.into() >= context.timers.retention);
         if is_expired {
             self.remove_track(id);
         }
@@ -95,7 +96,7 @@ impl TrackStore {
     }
 
     pub fn cancel_expiry(&mut self, id: TrackId) {
-        self.tracks[id.index()].expires_at = Timestamp::MAX;
+        self.tracks[id.index()].idle_sweep_count = 0;
     }
 
     /// Frees a track to which nothing refers.

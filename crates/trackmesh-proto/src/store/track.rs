@@ -58,8 +58,8 @@ pub(crate) struct Track {
     /// When the publication began, in microseconds on the local clock; negative if before its zero.
     pub start_micros: i64,
     pub join: JoinPoint,
-    /// When the record at `join` was published, or a later time.
-    pub join_time: Timestamp,
+    /// See [`Self::get_join_time`]. It wraps after 49 days.
+    join_time_ms: u32,
     pub is_ended: bool,
     /// One more than the highest `seq` ever cached.
     pub head_seq: Seq,
@@ -90,8 +90,8 @@ pub(crate) struct Track {
     open_group_bytes: u32,
     /// The list of eviction candidates that has the track.
     pub(super) tier: Option<Tier>,
-    /// When the track is freed, unless something supplies it first.
-    pub(super) expires_at: Timestamp,
+    /// The sweeps since something last supplied the track.
+    pub(super) idle_sweep_count: u16,
 }
 
 impl Track {
@@ -121,7 +121,7 @@ impl Track {
             start_offset: announce.start_offset,
             start_micros: compute_start_micros(now, announce.age),
             join,
-            join_time: Timestamp::ZERO,
+            join_time_ms: to_wrapping_millis(now.saturating_sub(announce.age)),
             is_ended,
             head_seq,
             known_end,
@@ -135,7 +135,7 @@ impl Track {
             origins,
             open_group_bytes,
             tier: None,
-            expires_at: Timestamp::MAX,
+            idle_sweep_count: 0,
         }
     }
 
@@ -143,7 +143,7 @@ impl Track {
     pub fn to_announce(&self, now: Timestamp, scope: Scope, state: RouteState, next_seq: Seq) -> Announce {
         let Self { alias, epoch, is_ended, start_offset, join, known_end: end_seq, .. } = *self;
         let (path, metadata) = (self.path.clone(), TrackMetadata::clone(&self.metadata));
-        let (age, join_age) = (self.get_age(now), now.duration_since(self.join_time));
+        let (age, join_age) = (self.get_age(now), now.duration_since(self.get_join_time(now)));
         Announce {
             scope,
             alias,
@@ -168,6 +168,12 @@ impl Track {
     /// Returns when the epoch began, in microseconds on its publisher's clock (S1).
     pub fn get_start_time(&self) -> u64 {
         self.metadata.source.start_time.saturating_add(self.start_offset)
+    }
+
+    /// Returns when the record at `join` was published, or a later time.
+    pub fn get_join_time(&self, now: Timestamp) -> Timestamp {
+        let age_ms = to_wrapping_millis(now).wrapping_sub(self.join_time_ms);
+        now.min(Timestamp::from_micros(now.as_micros().div_ceil(1000).saturating_sub(age_ms.into()) * 1000))
     }
 
     pub fn get_rank(&self) -> Rank {
@@ -217,7 +223,7 @@ impl Track {
     #[inline]
     pub(super) fn observe_join_point(&mut self, join: JoinPoint, time: Timestamp) {
         if join.seq > self.join.seq {
-            (self.join, self.join_time) = (join, time);
+            (self.join, self.join_time_ms) = (join, to_wrapping_millis(time));
             self.open_group_bytes = 0;
         }
     }
@@ -253,4 +259,8 @@ impl Track {
 
 pub(super) fn compute_start_micros(now: Timestamp, age: Duration) -> i64 {
     now.as_micros() as i64 - age.as_micros() as i64
+}
+
+fn to_wrapping_millis(time: Timestamp) -> u32 {
+    time.as_micros().div_ceil(1000) as u32
 }

@@ -54,7 +54,11 @@ impl Tombstones {
             self.last_dropped_at = Some(self.remove_oldest(context, router));
         }
         let group_count = track.join.group + u64::from(!track.is_ended);
-        let ended_at = track.log.get_last_write().filter(|_| !track.is_ended).unwrap_or(track.join_time);
+        let ended_at = track
+            .log
+            .get_last_write()
+            .filter(|_| !track.is_ended)
+            .unwrap_or(track.get_join_time(context.now));
         self.entries.push_back(Entry {
             path: track.path.clone(),
             epoch: track.epoch,

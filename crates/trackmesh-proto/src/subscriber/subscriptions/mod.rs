@@ -187,19 +187,20 @@ impl Subscriber {
         // An origin may have taken a publisher that was away for one that had stopped.
         let has_publisher = !track.is_ended && availability >= Availability::Stalled;
         let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
-        let progress =
-            match progress.filter(|progress| !(has_publisher && matches!(progress, Progress::Skipped))) {
-                Some(progress) => progress,
-                None if now.duration_since(covered_since) >= track.get_age(now) => {
-                    Progress::Due(JoinPoint::default())
-                }
-                None if self.rewind.applies_to(track, availability) => Progress::Seeking { retry_at: now },
-                None if is_late && track.join.group > 0 && track.join_time > covered_since => {
-                    Progress::Seeking { retry_at: now }
-                }
-                None if !track.is_ended && availability == Availability::Detached => return false,
-                None => Progress::Joinable { was_due: false },
-            };
+        let progress = match progress
+            .filter(|progress| !(has_publisher && matches!(progress, Progress::Skipped)))
+        {
+            Some(progress) => progress,
+            None if now.duration_since(covered_since) >= track.get_age(now) => {
+                Progress::Due(JoinPoint::default())
+            }
+            None if self.rewind.applies_to(track, availability) => Progress::Seeking { retry_at: now },
+            None if is_late && track.join.group > 0 && track.get_join_time(context.now) > covered_since => {
+                Progress::Seeking { retry_at: now }
+            }
+            None if !track.is_ended && availability == Availability::Detached => return false,
+            None => Progress::Joinable { was_due: false },
+        };
         self.uncovered_paths.clear();
         self.subscriptions.insert(id, Subscription::new(now, progress, availability, feed.max_input_delay));
         true
