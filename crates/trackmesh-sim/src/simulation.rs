@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
-use trackmesh_proto::{Timestamp, TrackHandle};
+use trackmesh_proto::{DEFAULT_PRIORITY, Timestamp, TrackHandle, TrackOptions};
 
 use crate::oracle::{Oracle, mesh};
 use crate::{
@@ -24,6 +24,7 @@ pub struct TrackPattern {
     pub keyframe_bytes: usize,
     /// The track stays live but idle after this many frames.
     pub max_frame_count: usize,
+    pub priority: u8,
 }
 
 impl TrackPattern {
@@ -34,6 +35,7 @@ impl TrackPattern {
         frame_bytes: 200,
         keyframe_bytes: 200,
         max_frame_count: usize::MAX,
+        priority: DEFAULT_PRIORITY,
     };
 
     /// Returns [`Self::VIDEO`] with frames of `frame_bytes`.
@@ -85,8 +87,10 @@ impl Simulation {
 
     /// Starts a new epoch of `path`, and writes the first frame of `pattern`.
     pub fn publish_track(&mut self, publisher: NodeId, path: &str, pattern: TrackPattern) -> TrackId {
-        let result =
-            self.world.update_publisher(publisher, |core, now| core.create_track(now, parse_path(path)));
+        let options = TrackOptions::default().with_priority(pattern.priority);
+        let result = self
+            .world
+            .update_publisher(publisher, |core, now| core.create_track_with(now, parse_path(path), options));
         let (handle, now) = (result.expect("`path` is a track path"), self.world.now());
         let (name, epoch) = (self.world.get_name(publisher), handle.epoch());
         self.world.log_line(format_args!("{name} publishes {path} {epoch:?} {pattern:?}"));

@@ -123,7 +123,7 @@ impl History {
         Some(self.get_publication(*self.by_epoch.get(&epoch)?)).filter(|publication| publication.path == path)
     }
 
-    pub(super) fn iter_publications(&self) -> impl Iterator<Item = &Publication> {
+    pub fn iter_publications(&self) -> impl Iterator<Item = &Publication> {
         self.publications.iter()
     }
 

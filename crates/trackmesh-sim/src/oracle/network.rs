@@ -15,6 +15,8 @@ const REDIAL_TIME: Duration = seconds(3);
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 /// A packet that was started on the slowest link occupies it for this long, even if the link is repaired.
 const SLOW_PACKET_TIME: Duration = millis(500);
+/// A record takes this long on the slowest link, and its lag shows only when it arrives.
+const REROUTING_TIME: Duration = millis(5_500);
 /// The longest stall while traffic moves from a failed path to a live one.
 pub(super) const FAILOVER_TIME: Duration = millis(2_500);
 
@@ -195,7 +197,11 @@ impl Paths<'_> {
             if self.has_failover(start..end) {
                 end = end + FAILOVER_TIME;
             }
-            end <= span.end && !self.has_slow_link(start..end) && self.is_connected(start..end)
+            if self.has_slow_link(start..end) {
+                end = end + REROUTING_TIME;
+                return end <= span.end && self.can_avoid_slow_links(start..end);
+            }
+            end <= span.end && self.is_connected(start..end)
         })
     }
 
@@ -211,7 +217,7 @@ impl Paths<'_> {
             && self.is_connected(span)
     }
 
-    /// Returns whether any link was slow in `span`. Traffic may have been on that link.
+    /// Returns whether any link was slow in `span`. Traffic may have been on that link until it lagged.
     pub fn has_slow_link(&self, span: Period) -> bool {
         let span = subtract_duration(span.start, SLOW_PACKET_TIME)..span.end;
         self.iter_links().any(|link| link.slow.overlaps(span.clone()))
@@ -238,6 +244,21 @@ impl Paths<'_> {
     /// Like [`Self::is_connected`], for a chain without a slow link.
     pub fn has_spare_capacity(&self, span: Period) -> bool {
         self.has_chain(|link| self.network.is_usable(link, &span) && !link.slow.overlaps(span.clone()))
+    }
+
+    /// Returns whether a chain without a slow link was usable throughout `span`, whichever relays the clients used.
+    pub fn can_avoid_slow_links(&self, span: Period) -> bool {
+        let [sources, targets] = self.ends.map(|end| {
+            let links = self.iter_links().filter(|link| !link.is_between_relays && link.nodes[0] == end);
+            let relays = Vec::from_iter(
+                links.filter(|link| link.working.overlaps(span.clone())).map(|link| link.nodes[1]),
+            );
+            if relays.is_empty() { vec![end] } else { relays }
+        });
+        let has_capacity = |ends| self.network.get_paths(ends).has_spare_capacity(span.clone());
+        has_capacity(self.ends)
+            && self.iter_links().all(|link| link.is_between_relays || !link.slow.overlaps(span.clone()))
+            && sources.iter().all(|source| targets.iter().all(|target| has_capacity([*source, *target])))
     }
 
     fn has_chain(&self, is_selected: impl Fn(&LinkHistory) -> bool) -> bool {

@@ -22,7 +22,7 @@ impl Scenario {
         simulation.oracle.conditions.allows_loss = self.profile.allows_loss();
         simulation.oracle.conditions.propagation_bound = self.topology.get_propagation_bound();
         simulation.oracle.conditions.path_delay = self.topology.get_path_delay();
-        simulation.oracle.conditions.sufficient_bytes_per_second = LINK_BYTES_PER_SECOND;
+        simulation.oracle.conditions.sufficient_bytes_per_second = self.compute_sufficient_rate();
         if self.profile == Profile::NoFaults {
             simulation.world.enable_duplicate_detection(simulation.oracle.conditions.retention);
         }
@@ -49,6 +49,18 @@ impl Scenario {
         simulation.oracle.set_traffic_checks(false);
         self.check_duplicate_bytes(simulation)?;
         self.check_state_is_released(simulation, &relay_gauges)
+    }
+
+    /// Returns the bytes per second that carry the largest frame and the announcement of every track in 30 ms.
+    fn compute_sufficient_rate(&self) -> u64 {
+        const CONTROL_BYTES: usize = 400;
+        let byte_counts = self.actions.iter().map(|action| match action.kind {
+            ActionKind::Publish { pattern, .. } => {
+                pattern.frame_bytes.max(pattern.keyframe_bytes) + CONTROL_BYTES
+            }
+            _ => 0,
+        });
+        LINK_BYTES_PER_SECOND.min(33 * (byte_counts.sum::<usize>() + CONTROL_BYTES) as u64)
     }
 
     /// Starts the relays, and returns their gauges when they are connected and idle.

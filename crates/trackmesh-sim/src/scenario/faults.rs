@@ -12,6 +12,8 @@ use crate::{LinkConfig, NodeConfig, NodeId, World, millis};
 const BURST_DURATION: Duration = millis(3_000);
 /// The time between the starts of two bursts, in which delivery must catch up.
 const BURST_PERIOD: Duration = millis(9_000);
+/// In bytes per second.
+const SLOW_RATES: [u64; 4] = [3_000, 10_000, 50_000, 150_000];
 
 #[derive(Clone, Debug, PartialEq, strum::IntoStaticStr, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
@@ -42,6 +44,8 @@ pub enum Fault {
     Throttle([NodeId; 2], u64),
     /// Limits a subscriber's reading to this many bytes per second.
     SlowReader(NodeId, u64),
+    /// Limits a relay's reading of each session to this many bytes per second.
+    SlowRelay(NodeId, u64),
 }
 
 impl Fault {
@@ -76,6 +80,7 @@ impl Fault {
             Self::Throttle([first, second], rate) => {
                 world.update_link(first, second, |link| link.bytes_per_second = Some(rate));
             }
+            Self::SlowRelay(relay, rate) => world.set_read_rate(relay, Some(rate)),
             Self::SlowReader(subscriber, rate) => {
                 // A small window makes the backlog build up in the relay instead of the socket.
                 set_client_window(world, subscriber, 2_000);
@@ -105,6 +110,7 @@ impl Fault {
             Self::Throttle([first, second], _) => {
                 world.update_link(first, second, |link| link.bytes_per_second = None)
             }
+            Self::SlowRelay(relay, _) => world.set_read_rate(relay, None),
             Self::SlowReader(subscriber, _) => {
                 set_client_window(world, subscriber, LinkConfig::default().window_bytes);
                 world.set_read_rate(subscriber, None);
@@ -146,6 +152,20 @@ pub(super) fn generate_faults(
         } else if rng.u8(..if profile == Profile::Overload { 2 } else { 6 }) == 0 {
             fault_duration += millis(9_000);
         }
+        // The capacity of a throttled link may change before its repair.
+        if let Fault::Throttle(ends, _) = fault {
+            for _ in 0..choose_item(rng, &[0, 0, 1, 3]) {
+                let (delay, step) = (
+                    draw_duration(rng, fault_duration),
+                    Fault::Throttle(ends, choose_item(rng, &SLOW_RATES)),
+                );
+                actions.push(Action {
+                    start: start + delay,
+                    duration: Some(fault_duration - delay),
+                    kind: ActionKind::Fault(step),
+                });
+            }
+        }
         actions.push(Action { start, duration: Some(fault_duration), kind: ActionKind::Fault(fault) });
     }
     actions.sort_by_key(|action| action.start);
@@ -166,7 +186,7 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
         |node: NodeId| may_disconnect || (topology.backbone_count..topology.relay_count).contains(&node.0);
     let is_link_allowed = may_disconnect || !link.is_backbone;
     let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 17 } else { 0 };
-    match rng.u8(first_kind..19) {
+    match rng.u8(first_kind..20) {
         0 | 1 => is_node_allowed(node).then_some(Fault::Crash(node)),
         2 => is_node_allowed(node).then_some(Fault::PowerLoss(node)),
         3 => is_node_allowed(relay).then_some(Fault::Drain(relay)),
@@ -197,9 +217,8 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
             });
             relays.into_iter().all(is_node_allowed).then(|| Fault::Isolation(links.collect()))
         }
-        17 => {
-            profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &[3_000, 10_000, 50_000])))
-        }
+        17 => profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &SLOW_RATES))),
+        18 => profile.allows_loss().then(|| Fault::SlowRelay(relay, choose_item(rng, &SLOW_RATES))),
         _ => may_disconnect.then(|| Fault::SlowReader(subscriber, choose_item(rng, &[0, 3_000, 20_000]))),
     }
 }

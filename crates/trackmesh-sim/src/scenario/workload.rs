@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use trackmesh_proto::DEFAULT_PRIORITY;
 
 use super::{Action, ActionKind, Fault, Profile, Topology, choose_item, draw_duration, draw_scaled_duration};
 use crate::oracle::remove_nested;
@@ -43,7 +44,10 @@ pub(super) fn generate_tracks(
             let kind = ActionKind::Publish {
                 publisher,
                 path: path.clone(),
-                pattern: draw_pattern(rng, has_high_bitrates),
+                pattern: TrackPattern {
+                    priority: choose_item(rng, &[DEFAULT_PRIORITY, DEFAULT_PRIORITY, 0, 200]),
+                    ..draw_pattern(rng, has_high_bitrates)
+                },
             };
             actions.push(Action { start, duration: lifetime, kind });
             // An encoder publishes its path again after a restart, and sometimes after an end.
@@ -145,6 +149,7 @@ fn draw_pattern(rng: &mut Rng, has_high_bitrates: bool) -> TrackPattern {
         frame_bytes,
         keyframe_bytes: frame_bytes,
         max_frame_count: if rng.u8(..5) == 0 { rng.usize(..12) } else { usize::MAX },
+        priority: DEFAULT_PRIORITY,
     };
     if rng.u8(..6) > 0 {
         return pattern;

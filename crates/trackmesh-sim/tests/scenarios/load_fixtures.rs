@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use trackmesh_proto::{DEFAULT_PRIORITY, Event, Timestamp, TrackHandle, TrackOptions};
+use trackmesh_proto::{Event, Timestamp};
 use trackmesh_sim::oracle::Position;
 
 use crate::common::*;
@@ -17,7 +17,6 @@ pub const MAX_SETTLED_LAG: Duration = millis(500);
 pub const RETURN_TIME: Duration = seconds(185);
 /// A socket with `TCP_NOTSENT_LOWAT`, and a proxy that buffers many seconds.
 pub const BUFFER_SIZES: [usize; 2] = [32 << 10, 4 << 20];
-const FRAME_INTERVAL: Duration = TrackPattern::VIDEO.frame_interval;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Encoding {
@@ -88,85 +87,19 @@ pub fn limit_link(simulation: &mut Simulation, [first, second]: [NodeId; 2], kil
     });
 }
 
-/// Tracks with priorities, which all write a frame every [`FRAME_INTERVAL`].
-#[derive(Default)]
-pub struct Workload(Vec<(TrackId, TrackHandle, TrackPattern)>);
-
-impl Workload {
-    pub fn publish_track(
-        &mut self,
-        simulation: &mut Simulation,
-        publisher: NodeId,
-        path: &str,
-        pattern: TrackPattern,
-    ) -> TrackId {
-        self.publish_with_priority(simulation, publisher, path, pattern, DEFAULT_PRIORITY)
-    }
-
-    pub fn publish_with_priority(
-        &mut self,
-        simulation: &mut Simulation,
-        publisher: NodeId,
-        path: &str,
-        pattern: TrackPattern,
-        priority: u8,
-    ) -> TrackId {
-        let (world, options) = (&mut simulation.world, TrackOptions::default().with_priority(priority));
-        let handle = world
-            .update_publisher(publisher, |core, now| core.create_track_with(now, parse_path(path), options))
-            .unwrap();
-        let NodeConfig::Publisher(config) = world.get_config(publisher) else { unreachable!() };
-        let track =
-            simulation.oracle.history.create_track(world.now(), publisher, config, path, handle.epoch());
-        self.0.push((track, handle, pattern));
-        track
-    }
-
-    pub fn run_for(&self, simulation: &mut Simulation, duration: Duration) -> CheckResult {
-        for _ in 0..duration.div_duration_f64(FRAME_INTERVAL).round() as u64 {
-            for &(track, handle, pattern) in &self.0 {
-                let publication = simulation.oracle.history.get_publication(track);
-                let (publisher, is_group_start) =
-                    (publication.publisher, publication.frames.len().is_multiple_of(pattern.group_frames));
-                let byte_count = if is_group_start { pattern.keyframe_bytes } else { pattern.frame_bytes };
-                let payload = simulation.oracle.history.append_frame(
-                    simulation.world.now(),
-                    track,
-                    is_group_start,
-                    byte_count,
-                );
-                simulation
-                    .world
-                    .update_publisher(publisher, |core, now| {
-                        core.write_frame(now, handle, is_group_start, payload)
-                    })
-                    .unwrap();
-            }
-            simulation.run_until(simulation.world.now() + FRAME_INTERVAL)?;
-        }
-        simulation.run_for(Duration::ZERO)
-    }
-}
-
 /// Returns the longest time from writing to delivery, for the frames below `prefix` that arrive in `period`.
-pub fn measure_lag(
-    simulation: &Simulation,
-    workload: &Workload,
-    prefix: &str,
-    period: Range<Timestamp>,
-) -> Duration {
-    let arrivals = list_arrivals(simulation, workload, prefix)
-        .into_iter()
-        .filter(|(arrival, _)| period.contains(arrival));
+pub fn measure_lag(simulation: &Simulation, prefix: &str, period: Range<Timestamp>) -> Duration {
+    let arrivals =
+        list_arrivals(simulation, prefix).into_iter().filter(|(arrival, _)| period.contains(arrival));
     arrivals.map(|(_, lag)| lag).max().unwrap_or(Duration::MAX)
 }
 
 /// Lists the arrival time and the lag of each delivered frame below `prefix`.
-fn list_arrivals(simulation: &Simulation, workload: &Workload, prefix: &str) -> Vec<(Timestamp, Duration)> {
-    let publications = workload
-        .0
-        .iter()
-        .map(|entry| simulation.oracle.history.get_publication(entry.0))
+fn list_arrivals(simulation: &Simulation, prefix: &str) -> Vec<(Timestamp, Duration)> {
+    let publications = simulation
+        .oracle
+        .history
+        .iter_publications()
         .filter(|publication| publication.path.starts_with(prefix));
     let publications = BTreeMap::from_iter(publications.map(|publication| (publication.epoch, publication)));
     let lags = simulation.observations.iter().filter_map(|(time, _, observation)| match observation {
@@ -182,10 +115,10 @@ fn list_arrivals(simulation: &Simulation, workload: &Workload, prefix: &str) -> 
 }
 
 /// Checks that no frame since `start` has arrived later than [`MAX_SETTLED_LAG`], and that none is missing.
-pub fn check_settled(simulation: &mut Simulation, workload: &Workload, start: Timestamp) -> Result<Duration> {
+pub fn check_settled(simulation: &mut Simulation, start: Timestamp) -> Result<Duration> {
     simulation.oracle.conditions.stable_since = Some(start);
     simulation.run_for(Duration::ZERO)?;
-    check_at_most("lag", measure_lag(simulation, workload, "/", start..Timestamp::MAX), MAX_SETTLED_LAG)
+    check_at_most("lag", measure_lag(simulation, "/", start..Timestamp::MAX), MAX_SETTLED_LAG)
 }
 
 /// Counts the moves and penalties that lag has caused at all relays.
@@ -202,11 +135,10 @@ pub fn get_duplicate_ratio(world: &World) -> f64 {
 /// of the time at which the first of them did so. Returns that duration.
 pub fn check_recovery(
     simulation: &mut Simulation,
-    workload: &Workload,
     start: Timestamp,
     max_duration: Duration,
 ) -> Result<Duration> {
-    let late_frames = list_arrivals(simulation, workload, "/")
+    let late_frames = list_arrivals(simulation, "/")
         .into_iter()
         .filter(|(arrival, lag)| *arrival >= start && *lag > MAX_SETTLED_LAG);
     let times = late_frames.flat_map(|(arrival, lag)| {
@@ -215,6 +147,6 @@ pub fn check_recovery(
     });
     let (first, last) = times.minmax().into_option().unwrap_or_default();
     check_at_most("time above the settled lag", last - first, max_duration)?;
-    check_settled(simulation, workload, start.max(Timestamp::ZERO + last + millis(1)))?;
+    check_settled(simulation, start.max(Timestamp::ZERO + last + millis(1)))?;
     Ok(last - first)
 }

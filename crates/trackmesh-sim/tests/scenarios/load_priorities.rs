@@ -17,7 +17,6 @@ const DRAIN_TIME: Duration = seconds(4);
 /// A publisher, three relays and a subscriber in a row, with 14 Mbit/s of audio, video and thumbnails.
 struct OverloadedChain {
     nodes: [NodeId; 5],
-    workload: Workload,
     audio: TrackId,
     start: Timestamp,
 }
@@ -43,22 +42,19 @@ impl OverloadedChain {
         ];
         simulation.set_interest(nodes[4], &["/league"]);
         simulation.run_for(seconds(3))?;
-        let (mut workload, build_pattern) =
-            (Workload::default(), |rate| Encoding::Constant.build_pattern(rate));
-        let audio =
-            workload.publish_with_priority(simulation, publisher, AUDIO, build_pattern(192), audio_priority);
-        workload.publish_track(simulation, publisher, VIDEO, build_pattern(5_000));
+        let build_pattern = |rate| Encoding::Constant.build_pattern(rate);
+        let audio = simulation.publish_track(
+            publisher,
+            AUDIO,
+            TrackPattern { priority: audio_priority, ..build_pattern(192) },
+        );
+        simulation.publish_track(publisher, VIDEO, build_pattern(5_000));
         for index in 0..30 {
-            workload.publish_track(
-                simulation,
-                publisher,
-                &format!("/league/thumbnail-{index}"),
-                build_pattern(300),
-            );
+            simulation.publish_track(publisher, &format!("/league/thumbnail-{index}"), build_pattern(300));
         }
         simulation.oracle.conditions.allows_loss = true;
         limit_link(simulation, [nodes[slow_index], nodes[slow_index + 1]], Some(LINK_RATE));
-        Ok(Self { nodes, workload, audio, start: simulation.world.now() })
+        Ok(Self { nodes, audio, start: simulation.world.now() })
     }
 
     fn check_audio_is_whole(&self, simulation: &Simulation) -> Result<()> {
@@ -88,13 +84,13 @@ fn audio_is_on_time_and_whole_by_its_priority_or_its_size() {
         iproduct!(iproduct!(0..4, BUFFER_SIZES), [200, DEFAULT_PRIORITY]),
         |simulation, &(link, priority)| {
             let chain = OverloadedChain::start(simulation, link, priority, None)?;
-            chain.workload.run_for(simulation, seconds(40))?;
+            simulation.run_for(seconds(40))?;
             chain.check_audio_is_whole(simulation)?;
             let utilisation =
                 count_payload_bytes(simulation, chain.nodes[4]) as f64 / (40 * 125 * LINK_RATE) as f64;
             check_at_most("unused part of the link", 1.0 - utilisation, 0.03)?;
             let lags = [chain.start, chain.start + DRAIN_TIME]
-                .map(|start| measure_lag(simulation, &chain.workload, AUDIO, start..Timestamp::MAX));
+                .map(|start| measure_lag(simulation, AUDIO, start..Timestamp::MAX));
             Ok((lags[0], check_at_most("audio lag", lags[1], MAX_SETTLED_LAG)?))
         },
     );
@@ -105,18 +101,13 @@ fn audio_is_on_time_and_whole_by_its_priority_or_its_size() {
 #[test]
 fn every_starved_track_gets_a_frame_or_a_notice_within_retention() {
     let results = run_cases(iproduct!(0..4, BUFFER_SIZES), |simulation, &link| {
-        let mut chain = OverloadedChain::start(simulation, link, 200, None)?;
+        let chain = OverloadedChain::start(simulation, link, 200, None)?;
         let pattern = Encoding::Constant.build_pattern(4_000);
-        chain.workload.publish_with_priority(simulation, chain.nodes[0], "/league/main", pattern, 150);
-        chain.workload.run_for(simulation, seconds(40))?;
+        simulation.publish_track(chain.nodes[0], "/league/main", TrackPattern { priority: 150, ..pattern });
+        simulation.run_for(seconds(40))?;
         check_at_most(
             "lag",
-            measure_lag(
-                simulation,
-                &chain.workload,
-                "/league/main",
-                chain.start + seconds(20)..Timestamp::MAX,
-            ),
+            measure_lag(simulation, "/league/main", chain.start + seconds(20)..Timestamp::MAX),
             MAX_SETTLED_LAG,
         )?;
         let events = simulation.observations.iter().filter_map(|(time, _, observation)| match observation {
@@ -141,17 +132,15 @@ fn every_starved_track_gets_a_frame_or_a_notice_within_retention() {
 #[test]
 fn markers_and_route_changes_overtake_the_backlog() {
     run_cases(iproduct!(0..4, BUFFER_SIZES), |simulation, &link| {
-        let mut chain = OverloadedChain::start(simulation, link, 200, None)?;
-        chain.workload.run_for(simulation, seconds(15))?;
-        let score = chain.workload.publish_with_priority(
-            simulation,
+        let chain = OverloadedChain::start(simulation, link, 200, None)?;
+        simulation.run_for(seconds(15))?;
+        let score = simulation.publish_track(
             chain.nodes[0],
             "/cup/score",
-            TrackPattern::VIDEO,
-            0,
+            TrackPattern { priority: 0, ..TrackPattern::VIDEO },
         );
         simulation.set_interest(chain.nodes[4], &["/league", "/cup"]);
-        chain.workload.run_for(simulation, millis(480))?;
+        simulation.run_for(millis(480))?;
         let marker_count = iter_events(simulation, chain.nodes[4])
             .filter(|event| matches!(event, Event::EditApplied { .. }))
             .count();
@@ -170,12 +159,12 @@ fn subscriber_stays_within_max_lag_and_one_group_behind_any_link() {
         iproduct!(iproduct!(1..4, BUFFER_SIZES), [250, 500, 2_000]),
         |simulation, &(link, max_lag_ms)| {
             let chain = OverloadedChain::start(simulation, link, DEFAULT_PRIORITY, Some(millis(max_lag_ms)))?;
-            chain.workload.run_for(simulation, seconds(30))?;
+            simulation.run_for(seconds(30))?;
             // Large buffers delay every track until the send window applies.
             if link.1 == BUFFER_SIZES[0] {
                 chain.check_audio_is_whole(simulation)?;
             }
-            let lag = measure_lag(simulation, &chain.workload, "/", chain.start + DRAIN_TIME..Timestamp::MAX);
+            let lag = measure_lag(simulation, "/", chain.start + DRAIN_TIME..Timestamp::MAX);
             check_at_most("lag beyond `max_lag`", lag.saturating_sub(millis(max_lag_ms)), seconds(1))
         },
     );
@@ -189,16 +178,16 @@ fn max_lag_of_one_subscriber_takes_no_group_from_another() {
         iproduct!(iproduct!(1..3, BUFFER_SIZES), [2, 3], [0, 2_000]),
         |simulation, &(link, relay_index, join_ms)| {
             let chain = OverloadedChain::start(simulation, link, DEFAULT_PRIORITY, Some(millis(500)))?;
-            chain.workload.run_for(simulation, millis(join_ms))?;
+            simulation.run_for(millis(join_ms))?;
             let recorder = crate::fixtures::add_viewer(simulation, chain.nodes[relay_index], "/league");
-            chain.workload.run_for(simulation, seconds(6))?;
+            simulation.run_for(seconds(6))?;
             limit_link(simulation, [chain.nodes[link.0], chain.nodes[link.0 + 1]], None);
-            chain.workload.run_for(simulation, seconds(3))?;
+            simulation.run_for(seconds(3))?;
             let start = simulation.world.now();
-            chain.workload.run_for(simulation, seconds(3))?;
+            simulation.run_for(seconds(3))?;
             let gaps = list_gaps(simulation, recorder);
             ensure!(gaps.is_empty(), "the recorder has {} gaps, from {:?}", gaps.len(), gaps[0]);
-            check_settled(simulation, &chain.workload, start)
+            check_settled(simulation, start)
         },
     );
 }

@@ -44,18 +44,12 @@ fn track_leaves_a_slow_path_for_an_idle_one() {
         |simulation, &(bottleneck, cost, percentage, buffer_bytes, encoding, delay_ms, warmup)| {
             let mesh =
                 ParallelPaths::start(simulation, &[10, cost], build_link(delay_ms, buffer_bytes), "/league")?;
-            let mut workload = Workload::default();
-            workload.publish_track(
-                simulation,
-                mesh.publisher,
-                "/league/camera",
-                encoding.build_pattern(CAMERA_RATE),
-            );
-            workload.run_for(simulation, seconds(warmup))?;
+            simulation.publish_track(mesh.publisher, "/league/camera", encoding.build_pattern(CAMERA_RATE));
+            simulation.run_for(seconds(warmup))?;
             bottleneck.inject(simulation, &mesh, mesh.hubs[0], CAMERA_RATE * percentage / 100);
             let start = simulation.world.now();
-            workload.run_for(simulation, seconds(12))?;
-            check_recovery(simulation, &workload, start, SETTLING_TIME)
+            simulation.run_for(seconds(12))?;
+            check_recovery(simulation, start, SETTLING_TIME)
         },
     );
     print_maximum("time above the settled lag", results);
@@ -66,19 +60,17 @@ fn lagging_hub_is_cut_off_without_a_loss() {
     let cases = iproduct!(BOTTLENECKS, [15, 40], BUFFER_SIZES, [400, 1_000, 1_200, 1_400, 2_000, 8_000]);
     run_cases(cases, |simulation, &(bottleneck, cost, buffer_bytes, delay_ms)| {
         let mesh = ParallelPaths::start(simulation, &[10, cost], build_link(10, buffer_bytes), "/league")?;
-        let mut workload = Workload::default();
-        workload.publish_track(
-            simulation,
+        simulation.publish_track(
             mesh.publisher,
             "/league/camera",
             Encoding::Constant.build_pattern(CAMERA_RATE),
         );
         bottleneck.inject(simulation, &mesh, mesh.hubs[0], CAMERA_RATE / 2);
-        workload.run_for(simulation, millis(delay_ms))?;
+        simulation.run_for(millis(delay_ms))?;
         [mesh.origin, mesh.edge].into_iter().for_each(|peer| simulation.world.cut_link(mesh.hubs[0], peer));
         let start = simulation.world.now();
-        workload.run_for(simulation, seconds(12))?;
-        check_settled(simulation, &workload, start + SETTLING_TIME)
+        simulation.run_for(seconds(12))?;
+        check_settled(simulation, start + SETTLING_TIME)
     });
 }
 
@@ -98,18 +90,12 @@ fn track_takes_an_idle_path_that_branches_off_further_away() {
         let (publisher, subscriber) =
             (world.add_publisher("encoder", &relays[..1]), world.add_subscriber("viewer", &relays[4..]));
         simulation.set_interest(subscriber, &["/league"]);
-        let mut workload = Workload::default();
-        workload.publish_track(
-            simulation,
-            publisher,
-            "/league/camera",
-            Encoding::Constant.build_pattern(CAMERA_RATE),
-        );
-        workload.run_for(simulation, seconds(6))?;
+        simulation.publish_track(publisher, "/league/camera", Encoding::Constant.build_pattern(CAMERA_RATE));
+        simulation.run_for(seconds(6))?;
         limit_link(simulation, [relays[slow_index], relays[slow_index + 1]], Some(CAMERA_RATE / 2));
         let start = simulation.world.now();
-        workload.run_for(simulation, seconds(12))?;
-        check_recovery(simulation, &workload, start, SETTLING_TIME)
+        simulation.run_for(seconds(12))?;
+        check_recovery(simulation, start, SETTLING_TIME)
     });
     print_maximum("time above the settled lag", results);
 }
@@ -126,8 +112,7 @@ enum Venue {
 const VENUE_RATE: usize = 4_000;
 
 impl Venue {
-    fn publish_tracks(self, simulation: &mut Simulation, publisher: NodeId) -> Result<Workload> {
-        let mut workload = Workload::default();
+    fn publish_tracks(self, simulation: &mut Simulation, publisher: NodeId) {
         for index in 0..20 {
             let path = match self {
                 Self::CamerasOfOneMatch => format!("/league/match-0/cam-{index}/720p"),
@@ -135,15 +120,12 @@ impl Venue {
             };
             let encoding = if self == Self::Keyframes { Encoding::Keyframes } else { Encoding::Constant };
             let priority = if self == Self::MixedPriorities { index % 4 * 60 } else { DEFAULT_PRIORITY };
-            workload.publish_with_priority(
-                simulation,
+            simulation.publish_track(
                 publisher,
                 &path,
-                encoding.build_pattern(VENUE_RATE / 20),
-                priority,
+                TrackPattern { priority, ..encoding.build_pattern(VENUE_RATE / 20) },
             );
         }
-        Ok(workload)
     }
 }
 
@@ -162,12 +144,12 @@ fn excess_of_an_origin_moves_to_an_idle_path() {
     let cases = iproduct!(VENUES, BOTTLENECKS, [15, 40], [30, 60, 90], BUFFER_SIZES);
     let results = run_cases(cases, |simulation, &(venue, bottleneck, cost, percentage, buffer_bytes)| {
         let mesh = ParallelPaths::start(simulation, &[10, cost], build_link(10, buffer_bytes), "/league")?;
-        let workload = venue.publish_tracks(simulation, mesh.publisher)?;
-        workload.run_for(simulation, seconds(5))?;
+        venue.publish_tracks(simulation, mesh.publisher);
+        simulation.run_for(seconds(5))?;
         bottleneck.inject(simulation, &mesh, mesh.hubs[0], VENUE_RATE * percentage / 100);
         let start = simulation.world.now();
-        workload.run_for(simulation, seconds(20))?;
-        check_recovery(simulation, &workload, start, SETTLING_TIME)
+        simulation.run_for(seconds(20))?;
+        check_recovery(simulation, start, SETTLING_TIME)
     });
     print_maximum("time above the settled lag", results);
 }
@@ -179,16 +161,16 @@ fn origin_is_split_between_paths_that_each_carry_a_part() {
     let results =
         run_cases(cases, |simulation, &(venue, costs, bottleneck, buffer_bytes, (prefix, warmup))| {
             let mesh = ParallelPaths::start(simulation, costs, build_link(10, buffer_bytes), prefix)?;
-            let workload = venue.publish_tracks(simulation, mesh.publisher)?;
-            workload.run_for(simulation, seconds(warmup))?;
+            venue.publish_tracks(simulation, mesh.publisher);
+            simulation.run_for(seconds(warmup))?;
             limit_all_paths(simulation, &mesh, bottleneck);
             let start = simulation.world.now();
-            workload.run_for(simulation, seconds(30))?;
+            simulation.run_for(seconds(30))?;
             let change_count = count_load_changes(&simulation.world);
-            workload.run_for(simulation, seconds(30))?;
+            simulation.run_for(seconds(30))?;
             check_at_most("later changes", count_load_changes(&simulation.world) - change_count, 0)?;
             // With three paths, a backlog of several seconds drains at a sixth of the capacity.
-            check_recovery(simulation, &workload, start, seconds(if costs.len() == 2 { 20 } else { 50 }))
+            check_recovery(simulation, start, seconds(if costs.len() == 2 { 20 } else { 50 }))
         });
     print_maximum("time above the settled lag", results);
 }
@@ -200,16 +182,16 @@ fn interest_returns_to_the_cheapest_path_once_it_has_room() {
         |simulation, &(cost, is_first_link, percentage)| {
             let mesh =
                 ParallelPaths::start(simulation, &[10, cost], build_link(10, BUFFER_SIZES[0]), "/league")?;
-            let workload = Venue::Matches.publish_tracks(simulation, mesh.publisher)?;
+            Venue::Matches.publish_tracks(simulation, mesh.publisher);
             let ends = [mesh.hubs[0], if is_first_link { mesh.origin } else { mesh.edge }];
             limit_link(simulation, ends, Some(VENUE_RATE * percentage / 100));
-            workload.run_for(simulation, seconds(10))?;
+            simulation.run_for(seconds(10))?;
             ensure!(count_load_changes(&simulation.world) > 0, "no interest has moved");
             limit_link(simulation, ends, None);
             let start = simulation.world.now();
-            workload.run_for(simulation, RETURN_TIME)?;
+            simulation.run_for(RETURN_TIME)?;
             let costly_bytes = mesh.list_path_bytes(&simulation.world)[1];
-            workload.run_for(simulation, seconds(5))?;
+            simulation.run_for(seconds(5))?;
             check_at_most(
                 "bytes on the costlier path",
                 mesh.list_path_bytes(&simulation.world)[1] - costly_bytes,
@@ -220,7 +202,7 @@ fn interest_returns_to_the_cheapest_path_once_it_has_room() {
                 get_session(&simulation.world, mesh.edge, mesh.hubs[0]).inbound.interest.len(),
                 1,
             )?;
-            check_settled(simulation, &workload, start)
+            check_settled(simulation, start)
         },
     );
 }
@@ -235,12 +217,12 @@ fn steady_overload_moves_each_track_at_most_once_a_minute() {
     );
     let results = run_cases(cases, |simulation, &(venue, cost, bottleneck)| {
         let mesh = ParallelPaths::start(simulation, &[10, cost], build_link(10, BUFFER_SIZES[0]), "/league")?;
-        let workload = venue.publish_tracks(simulation, mesh.publisher)?;
+        venue.publish_tracks(simulation, mesh.publisher);
         limit_all_paths(simulation, &mesh, bottleneck);
-        workload.run_for(simulation, seconds(20))?;
+        simulation.run_for(seconds(20))?;
         let mut samples = Vec::new();
         for _ in 0..1_500 {
-            workload.run_for(simulation, millis(400))?;
+            simulation.run_for(millis(400))?;
             let tracks = simulation
                 .world
                 .update_relay(mesh.hubs[0], |core, now| core.list_tracks(now, &parse_path("/"), usize::MAX));
@@ -250,8 +232,7 @@ fn steady_overload_moves_each_track_at_most_once_a_minute() {
             .windows(2)
             .map(|pair| BTreeSet::from_iter(pair[1].difference(&pair[0]).map(|entry| &entry.0)));
         let moves = received_paths.tuple_windows().flat_map(|(old, new)| &old ^ &new).counts();
-        let lag =
-            measure_lag(simulation, &workload, "/", Timestamp::ZERO + seconds(25)..simulation.world.now());
+        let lag = measure_lag(simulation, "/", Timestamp::ZERO + seconds(25)..simulation.world.now());
         Ok((
             check_at_most("moves of one track in 10 min", moves.into_values().max().unwrap_or(0), 10)?,
             check_at_most("lag", lag, seconds(1))?,
@@ -276,7 +257,7 @@ fn cost_changes_during_a_split_form_no_loop() {
             [3, 4].map(|index| world.add_subscriber(&format!("viewer-{index}"), &[relays[index]]));
         subscribers.iter().for_each(|subscriber| simulation.set_interest(*subscriber, &["/league"]));
         simulation.run_for(seconds(5))?;
-        let workload = Venue::Matches.publish_tracks(simulation, publisher)?;
+        Venue::Matches.publish_tracks(simulation, publisher);
         relays[2..]
             .iter()
             .for_each(|relay| limit_link(simulation, [relays[0], *relay], Some(VENUE_RATE * 3 / 5)));
@@ -287,15 +268,15 @@ fn cost_changes_during_a_split_form_no_loop() {
                     .world
                     .update_relay(relay, |core, now| core.set_link_cost(now, session, Some(rng.u32(1..40))));
             }
-            workload.run_for(simulation, millis(40) * rng.u32(..20))?;
+            simulation.run_for(millis(40) * rng.u32(..20))?;
         }
-        workload.run_for(simulation, seconds(20))?;
+        simulation.run_for(seconds(20))?;
         let start = simulation.world.now();
-        workload.run_for(simulation, seconds(5))?;
-        check_settled(simulation, &workload, start)?;
+        simulation.run_for(seconds(5))?;
+        check_settled(simulation, start)?;
         ensure!(simulation.world.sum_relay_counter("load_moves") > 0, "no share has moved");
         subscribers.iter().for_each(|subscriber| simulation.set_interest(*subscriber, &[]));
-        workload.run_for(simulation, oracle::STOP_BOUND)?;
+        simulation.run_for(oracle::STOP_BOUND)?;
         Ok(mesh::check_interest_is_minimal(&simulation.world)?)
     });
 }

@@ -35,19 +35,11 @@ fn nothing_moves_on_paths_that_are_80_percent_full() {
         for ends in iproduct!([mesh.origin, mesh.edge], mesh.hubs.clone()) {
             limit_link(simulation, ends.into(), Some(7_500));
         }
-        let (mut workload, paths) = (
-            Workload::default(),
-            Vec::from_iter((0..track_count).map(|index| format!("/league/match-{index}/camera"))),
-        );
+        let paths = Vec::from_iter((0..track_count).map(|index| format!("/league/match-{index}/camera")));
         for path in &paths {
-            workload.publish_track(
-                simulation,
-                mesh.publisher,
-                path,
-                encoding.build_pattern(6_000 / track_count),
-            );
+            simulation.publish_track(mesh.publisher, path, encoding.build_pattern(6_000 / track_count));
         }
-        workload.run_for(simulation, millis(14_000 + phase_ms))?;
+        simulation.run_for(millis(14_000 + phase_ms))?;
         match disturbance {
             AlignedKeyframes => {}
             Joins => {
@@ -55,15 +47,15 @@ fn nothing_moves_on_paths_that_are_80_percent_full() {
                     let others =
                         paths.iter().map(String::as_str).filter(|path| *path != paths[index % track_count]);
                     simulation.set_interest(mesh.subscriber, &others.collect_vec());
-                    workload.run_for(simulation, millis(2_520))?;
+                    simulation.run_for(millis(2_520))?;
                     simulation.set_interest(mesh.subscriber, &["/league"]);
-                    workload.run_for(simulation, millis(3_200))?;
+                    simulation.run_for(millis(3_200))?;
                 }
             }
             Failover => simulation.world.power_off_node(mesh.hubs[0]),
             ShortCut => {
                 simulation.world.cut_link(mesh.origin, mesh.hubs[0]);
-                workload.run_for(simulation, millis(440))?;
+                simulation.run_for(millis(440))?;
                 simulation.world.heal_link(mesh.origin, mesh.hubs[0]);
             }
             LongerRoute => {
@@ -71,7 +63,7 @@ fn nothing_moves_on_paths_that_are_80_percent_full() {
             }
             SlowPublisher => limit_link(simulation, [mesh.publisher, mesh.origin], Some(5_400)),
         }
-        workload.run_for(simulation, seconds(10))?;
+        simulation.run_for(seconds(10))?;
         check_at_most("moves and penalties", count_load_changes(&simulation.world), 0)
     });
 }
@@ -83,23 +75,17 @@ fn moves_become_rare_when_every_path_is_full() {
         |simulation, &(track_count, cost, is_first_link)| {
             let mesh =
                 ParallelPaths::start(simulation, &[10, cost], build_link(10, BUFFER_SIZES[0]), "/league")?;
-            let mut workload = Workload::default();
             for index in 0..track_count {
                 let pattern = Encoding::Constant.build_pattern(3_000 / track_count);
-                workload.publish_track(
-                    simulation,
-                    mesh.publisher,
-                    &format!("/league/match-{index}/camera"),
-                    pattern,
-                );
+                simulation.publish_track(mesh.publisher, &format!("/league/match-{index}/camera"), pattern);
             }
             simulation.oracle.conditions.allows_loss = true;
             let peer = if is_first_link { mesh.origin } else { mesh.edge };
             mesh.hubs.iter().for_each(|hub| limit_link(simulation, [*hub, peer], Some(1_200)));
-            workload.run_for(simulation, seconds(120))?;
+            simulation.run_for(seconds(120))?;
             let (change_count, frame_count) =
                 (count_load_changes(&simulation.world), count_frames(simulation, mesh.subscriber));
-            workload.run_for(simulation, seconds(180))?;
+            simulation.run_for(seconds(180))?;
             let delivered_part = (count_frames(simulation, mesh.subscriber) - frame_count) as f64
                 / (180 * 25 * track_count) as f64;
             ensure!(delivered_part > 0.35, "{delivered_part} of the frames arrive, and one path carries 0.4");
@@ -132,30 +118,28 @@ fn edges_leave_a_hub_that_slows_to_a_tenth_during_a_surge() {
             (crate::fixtures::add_viewer(simulation, *edge, &prefix), prefix)
         }));
         simulation.run_for(seconds(4))?;
-        let mut workload = Workload::default();
         for (index, origin) in edges[..8].iter().enumerate() {
             let publisher = simulation.world.add_publisher(&format!("encoder-{index}"), &[*origin]);
             for (name, rate) in [("video", 200), ("audio", 20)] {
-                workload.publish_track(
-                    simulation,
+                simulation.publish_track(
                     publisher,
                     &format!("/league/match-{index}/{name}"),
                     Encoding::Keyframes.build_pattern(rate),
                 );
             }
         }
-        workload.run_for(simulation, seconds(3))?;
+        simulation.run_for(seconds(3))?;
         let start = simulation.world.now();
         edges.iter().for_each(|edge| limit_link(simulation, [hubs[0], *edge], Some(EDGE_RATE / 10)));
         for group in viewers.chunks(16) {
             group
                 .iter()
                 .for_each(|(viewer, prefix)| simulation.set_interest(*viewer, &[prefix, "/league/match-0"]));
-            workload.run_for(simulation, millis(40))?;
+            simulation.run_for(millis(40))?;
         }
         let mut change_counts = Vec::new();
         for _ in 0..10 {
-            workload.run_for(simulation, seconds(2))?;
+            simulation.run_for(seconds(2))?;
             change_counts.push(count_load_changes(&simulation.world));
         }
         println!(
@@ -163,7 +147,7 @@ fn edges_leave_a_hub_that_slows_to_a_tenth_during_a_surge() {
             get_duplicate_ratio(&simulation.world)
         );
         check_at_most("changes in the last 10 s", change_counts[9] - change_counts[4], 0)?;
-        check_recovery(simulation, &workload, start, seconds(10))
+        check_recovery(simulation, start, seconds(10))
     });
     print_maximum("time above the settled lag", results);
 }
@@ -196,19 +180,13 @@ fn match_night_loses_nothing_while_the_backup_hubs_have_room() {
                 crate::fixtures::add_viewer(simulation, *edge, &prefix);
             }
             simulation.run_for(seconds(5))?;
-            let mut workload = Workload::default();
             for (index, origin) in edges[..6].iter().enumerate() {
                 let publisher = simulation.world.add_publisher(&format!("encoder-{index}"), &[*origin]);
                 for (camera, (name, rate)) in iproduct!(0..3, [("720p", 600), ("240p", 150), ("audio", 32)]) {
                     let path = format!("/league/match-{index}/cam-{camera}/{name}");
-                    workload.publish_track(
-                        simulation,
-                        publisher,
-                        &path,
-                        Encoding::Keyframes.build_pattern(rate),
-                    );
+                    simulation.publish_track(publisher, &path, Encoding::Keyframes.build_pattern(rate));
                 }
-                workload.run_for(simulation, millis(320))?;
+                simulation.run_for(millis(320))?;
             }
             let count_bytes = |world: &World, [first, second]: [NodeId; 2]| {
                 world.get_written_bytes(first, second).max(world.get_written_bytes(second, first))
@@ -216,24 +194,20 @@ fn match_night_loses_nothing_while_the_backup_hubs_have_room() {
             preferred_links.retain(|_| rng.f64() < limited_part);
             let byte_counts =
                 preferred_links.iter().map(|ends| count_bytes(&simulation.world, *ends)).collect_vec();
-            workload.run_for(simulation, seconds(8))?;
+            simulation.run_for(seconds(8))?;
             check_at_most("changes without an overload", count_load_changes(&simulation.world), 0)?;
             for (ends, old_count) in preferred_links.into_iter().zip(byte_counts) {
                 let kilobit_rate = (count_bytes(&simulation.world, ends) - old_count) as usize / 1_000;
                 limit_link(simulation, ends, Some(kilobit_rate * rng.usize(30..=80) / 100));
             }
             let start = simulation.world.now();
-            workload.run_for(simulation, seconds(40))?;
+            simulation.run_for(seconds(40))?;
             check_at_most("duplicate ratio", get_duplicate_ratio(&simulation.world), 0.01)?;
             let end = simulation.world.now();
             simulation.oracle.conditions.stable_since = Some(start);
             simulation.run_for(seconds(0))?;
             // One keyframe takes 400 ms on a link that its track nearly fills.
-            check_at_most(
-                "final lag",
-                measure_lag(simulation, &workload, "/", start + seconds(20)..end),
-                seconds(1),
-            )
+            check_at_most("final lag", measure_lag(simulation, "/", start + seconds(20)..end), seconds(1))
         },
     );
     print_maximum("final lag", results);
