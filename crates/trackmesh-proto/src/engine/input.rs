@@ -1,5 +1,7 @@
 //! Splitting input into messages, and passing each to its handler.
 
+use std::time::Duration;
+
 use super::{Engine, Role};
 use crate::budget::{Work, WorkBudget};
 use crate::slot::Slot;
@@ -10,6 +12,8 @@ use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
 /// A partial message is extended in steps that start at this size and double.
 const MIN_EXTENSION_BYTES: usize = 512;
+/// A silent peer whose heartbeat is this late has stalled.
+const MIN_STALL_DELAY: Duration = Duration::from_millis(100);
 
 /// Why input processing stopped.
 enum Close {
@@ -39,12 +43,15 @@ impl<R: Role> Engine<R> {
     pub(super) fn process_input(&mut self, slot: Slot, input: &[u8]) {
         let Some(session) = self.node.sessions.get_mut(slot) else { return };
         // A driver may read no more until the backlog is decoded, which is not silence of the peer.
-        if !(input.is_empty() && session.backlog.is_empty()) {
-            session.detector.handle_input(self.node.context.now);
-        }
-        let (id, ack_delay) =
-            (session.id, session.get_ack_delay(self.node.context.now, &self.node.context.timers));
+        let (now, has_input) = (self.node.context.now, !(input.is_empty() && session.backlog.is_empty()));
+        let silent_since = if has_input { session.detector.handle_input(now) } else { now };
+        let (id, ack_delay) = (session.id, session.get_ack_delay(now, &self.node.context.timers));
         if ack_delay > 0 {
+            if now
+                >= silent_since + session.get_heartbeat_interval(&self.node.context.timers) + MIN_STALL_DELAY
+            {
+                self.role.handle_stall(&mut self.node, id, silent_since);
+            }
             self.report_link_delays(slot, ack_delay);
         }
         match self.decode_with_backlog(id, input) {

@@ -1,5 +1,6 @@
 //! What distinguishes one kind of endpoint from another.
 
+use crate::Timestamp;
 use crate::wire::Chunk;
 use std::time::Duration;
 
@@ -80,6 +81,9 @@ pub(crate) trait Role {
     ) -> Result<(), CloseReason>;
 
     fn handle_ack(&mut self, _context: &mut Context, _slot: Slot, _bytes_read: u64) {}
+
+    /// Reports input from a peer that has been silent since `start`, and has missed a heartbeat (R9).
+    fn handle_stall(&mut self, _node: &mut Node, _session: SessionId, _start: Timestamp) {}
 
     /// Reports how long bytes wait between the two ends, in [`Chunk::DELAY_UNIT`] (L6).
     fn handle_link_delays(&mut self, _slot: Slot, _inbound_delay: u8, _outbound_delay: u8) {}

@@ -323,6 +323,12 @@ impl Role for Relay {
         self.wake_route_changes(context, slot);
     }
 
+    fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {
+        if self.is_neighbour(&node.sessions[Slot::from(session)]) {
+            self.record_stall(&mut node.context, session, start);
+        }
+    }
+
     fn handle_link_delays(&mut self, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
         self.forwarder.get_requester_mut(slot).set_link_delay(inbound_delay);
         self.forwarder.get_responder_mut(slot).set_link_delay(outbound_delay);

@@ -48,8 +48,9 @@ impl FailureDetector {
         self.last_round_trip_at
     }
 
-    pub fn handle_input(&mut self, now: Timestamp) {
-        self.last_input_at = now;
+    /// Returns the time of the previous input.
+    pub fn handle_input(&mut self, now: Timestamp) -> Timestamp {
+        std::mem::replace(&mut self.last_input_at, now)
     }
 
     pub fn handle_output(&mut self, now: Timestamp, byte_count: usize) {

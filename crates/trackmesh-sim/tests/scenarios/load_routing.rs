@@ -55,6 +55,30 @@ fn track_leaves_a_slow_path_for_an_idle_one() {
     print_maximum("time above the settled lag", results);
 }
 
+/// The hub catches up whenever it runs, so its throughput equals the demand.
+#[test]
+fn track_leaves_a_hub_that_keeps_stalling() {
+    let results = run_cases(
+        iproduct!([15, 20, 40], [560, 600, 680], ENCODINGS),
+        |simulation, &(cost, stall_ms, encoding)| {
+            let mesh =
+                ParallelPaths::start(simulation, &[10, cost], build_link(10, BUFFER_SIZES[0]), "/league")?;
+            simulation.publish_track(mesh.publisher, "/league/camera", encoding.build_pattern(CAMERA_RATE));
+            simulation.run_for(seconds(8))?;
+            simulation.begin_faults();
+            let start = simulation.world.now();
+            for _ in 0..15 {
+                simulation.world.pause_node(mesh.hubs[0]);
+                simulation.run_for(millis(stall_ms))?;
+                simulation.world.resume_node(mesh.hubs[0]);
+                simulation.run_for(millis(40))?;
+            }
+            check_recovery(simulation, start, SETTLING_TIME)
+        },
+    );
+    print_maximum("time above the settled lag", results);
+}
+
 #[test]
 fn lagging_hub_is_cut_off_without_a_loss() {
     let cases = iproduct!(BOTTLENECKS, [15, 40], BUFFER_SIZES, [400, 1_000, 1_200, 1_400, 2_000, 8_000]);

@@ -12,6 +12,7 @@ use self::capacities::Capacities;
 use self::load::Load;
 pub(super) use self::sample::Samples;
 use crate::budget::Work;
+use crate::context::Context;
 use crate::node::Node;
 use crate::relay::role::Relay;
 use crate::routing::Upstream;
@@ -37,6 +38,8 @@ const REVIEW_PERIOD: Range<Duration> = Duration::from_millis(900)..Duration::fro
 /// From this lag in that period, or at any time from the second, a path that is not full is left for an idle one.
 const MAX_REVIEWED_LAG: Duration = Duration::from_millis(400);
 const MAX_DRAINING_LAG: Duration = Duration::from_millis(2500);
+/// A neighbour keeps stalling if its stalls are less than this apart, for longer than this.
+const STALL_INTERVAL: Duration = Duration::from_millis(1100);
 /// A penalty moves all the interest of the relays downstream, so they first get this long to move a part.
 const PENALTY_DELAY: Duration = Duration::from_secs(1);
 const MIN_PENALTY_LAG: Duration = Duration::from_millis(600);
@@ -51,6 +54,8 @@ pub(super) struct Balancer {
     capacities: Capacities,
     /// When interest last left each session.
     move_times: BTreeMap<SessionId, Timestamp>,
+    /// The first and the last of each session's latest series of stalls.
+    stall_periods: BTreeMap<SessionId, Range<Timestamp>>,
     rng: fastrand::Rng,
 }
 
@@ -75,8 +80,15 @@ enum Targets {
 
 impl Balancer {
     pub fn new(seed: u64) -> Self {
-        let (return_times, overloads, capacities, move_times) = Default::default();
-        Self { return_times, overloads, capacities, move_times, rng: fastrand::Rng::with_seed(seed) }
+        let (return_times, overloads, capacities, move_times, stall_periods) = Default::default();
+        Self {
+            return_times,
+            overloads,
+            capacities,
+            move_times,
+            stall_periods,
+            rng: fastrand::Rng::with_seed(seed),
+        }
     }
 
     pub fn count_detours(&self) -> usize {
@@ -98,6 +110,20 @@ impl Relay {
         self.balancer.overloads.remove(&session);
         self.balancer.capacities.remove(session);
         self.balancer.move_times.remove(&session);
+        self.balancer.stall_periods.remove(&session);
+    }
+
+    /// Records that a neighbour was silent from `start` until now.
+    pub fn record_stall(&mut self, context: &mut Context, session: SessionId, start: Timestamp) {
+        let period = self.balancer.stall_periods.entry(session).or_default();
+        if start > period.end + STALL_INTERVAL {
+            *period = start..context.now;
+            return;
+        }
+        period.end = context.now;
+        if context.now > period.start + STALL_INTERVAL {
+            self.forwarder.get_samples_mut().mark_stalling(context, session.into());
+        }
     }
 
     /// Handles [`Timer::Balance`].
@@ -136,10 +162,14 @@ impl Relay {
             // A bottleneck upstream still spends capacity on the tracks that have left.
             measurement.capacity = measurement.capacity.max(self.balancer.capacities.get_capacity(session));
         }
-        let load = Load::measure(&mut node.context, self.forwarder.get_supply(), slot, &measurement);
+        let mut load = Load::measure(&mut node.context, self.forwarder.get_supply(), slot, &measurement);
+        let is_stalling = measurement.is_stalling;
         self.balancer.capacities.record_measurement(now, session, measurement);
+        if is_stalling || !load.is_full() {
+            self.shorten_queue(node, session, &mut load, is_stalling);
+        }
         if !load.is_full() {
-            return self.shorten_queue(node, session, load);
+            return;
         }
         // A burst or a stall can make one sample look full, and so can two while an upstream catches up.
         let is_confirmed = load.lag >= MIN_OVERLOAD_LAG
@@ -152,16 +182,18 @@ impl Relay {
         self.balancer.overloads.insert(session, Overload { load, sample_count, confirmed_at });
     }
 
-    /// Moves interest from a session whose queue drains slowly to neighbours that have not lagged.
-    fn shorten_queue(&mut self, node: &mut Node, source: SessionId, mut load: Load) {
+    /// Moves interest from a session whose queue drains slowly, or keeps returning, to neighbours that have not lagged.
+    fn shorten_queue(&mut self, node: &mut Node, source: SessionId, load: &mut Load, is_stalling: bool) {
         let (now, balancer) = (node.now(), &self.balancer);
         let is_settled = balancer.overloads.is_empty()
             && balancer.move_times.values().all(|time| now >= *time + REVIEW_PERIOD.start);
-        if is_settled
-            && load.lag >= if balancer.is_reviewed(now, source) { MAX_REVIEWED_LAG } else { MAX_DRAINING_LAG }
-        {
-            let utilisation = (1.0 - load.lag.as_secs_f64()).max(0.0);
-            self.move_load(node, source, &mut load, Targets::Idle { utilisation });
+        let max_lag = if balancer.is_reviewed(now, source) { MAX_REVIEWED_LAG } else { MAX_DRAINING_LAG };
+        if is_settled && (is_stalling || load.lag >= max_lag) {
+            let utilisation = if is_stalling { 0.0 } else { (1.0 - load.lag.as_secs_f64()).max(0.0) };
+            self.move_load(node, source, load, Targets::Idle { utilisation });
+            if is_stalling {
+                self.search_paths(node, load, now);
+            }
         }
     }
 

@@ -25,6 +25,7 @@ struct Sample {
     origins: BTreeMap<OriginId, Traffic>,
     /// Those of the preceding samples.
     throughputs: [i64; 2],
+    is_stalling: bool,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +43,8 @@ pub(super) struct Measurement {
     /// The highest throughput of the last three samples, in bytes per second.
     pub capacity: i64,
     pub lag: Duration,
+    /// Whether the peer keeps stalling and catching up, as when it is short of CPU time. All origins then count.
+    pub is_stalling: bool,
 }
 
 impl Samples {
@@ -71,11 +74,7 @@ impl Samples {
         let Some(origin) = inbound.routes.iter_active().find_map(|(scope, _)| scope.get_origin()) else {
             return;
         };
-        let sample = self.0.entry(slot).or_insert_with(|| {
-            let deadline = context.now + SAMPLE_DURATION;
-            context.timer_table.set_if_earlier(Timer::Balance, deadline);
-            Sample { started_at: context.now, deadline, ..Sample::default() }
-        });
+        let sample = self.start_sample(context, slot);
         let traffic = sample.origins.entry(origin).or_default();
         // The chunk that starts a sample was transmitted before it.
         if context.now > sample.started_at {
@@ -84,6 +83,19 @@ impl Samples {
         let is_second_half = traffic.last_chunk_at + SAMPLE_DURATION / 2 >= sample.deadline;
         (traffic.last_chunk_at, traffic.lag) =
             (context.now, if is_second_half { lag.max(traffic.lag) } else { lag });
+    }
+
+    /// Returns the session's sample, which starts now unless it has one.
+    fn start_sample(&mut self, context: &mut Context, slot: Slot) -> &mut Sample {
+        self.0.entry(slot).or_insert_with(|| {
+            let deadline = context.now + SAMPLE_DURATION;
+            context.timer_table.set_if_earlier(Timer::Balance, deadline);
+            Sample { started_at: context.now, deadline, ..Sample::default() }
+        })
+    }
+
+    pub(super) fn mark_stalling(&mut self, context: &mut Context, slot: Slot) {
+        self.start_sample(context, slot).is_stalling = true;
     }
 
     #[inline]
@@ -107,11 +119,12 @@ impl Samples {
         link_delay: u8,
     ) -> Option<Measurement> {
         let mut sample = self.0.remove(&slot)?;
+        let is_stalling = std::mem::take(&mut sample.is_stalling);
         sample.origins.retain(|_, traffic| {
             // Silence that lasts longer than the lag shows an empty queue.
             let is_idle = now > traffic.last_chunk_at + Chunk::decode_delay(traffic.lag);
             traffic.lag = if is_idle { link_delay } else { link_delay.max(traffic.lag) };
-            traffic.lag >= MIN_SAMPLED_LAG
+            traffic.lag >= MIN_SAMPLED_LAG || is_stalling
         });
         let lag = sample.origins.values().map(|traffic| traffic.lag).max()?;
         let byte_count =
@@ -121,6 +134,7 @@ impl Samples {
             origins: sample.origins.keys().copied().collect(),
             capacity: sample.throughputs.into_iter().fold(throughput, i64::max),
             lag: Chunk::decode_delay(lag),
+            is_stalling,
         };
         // On a very slow link, one chunk takes longer than a sample.
         if byte_count > 0 {
