@@ -294,7 +294,7 @@ fn cost_changes_during_a_split_form_no_loop() {
             }
             simulation.run_for(millis(40) * rng.u32(..20))?;
         }
-        simulation.run_for(seconds(20))?;
+        simulation.run_for(seconds(30))?;
         let start = simulation.world.now();
         simulation.run_for(seconds(5))?;
         check_settled(simulation, start)?;

@@ -52,9 +52,9 @@ impl Capacities {
         );
     }
 
-    /// Returns whether `session` has not lagged for a long time.
+    /// Returns whether `session` has no measurement, or one that expired a while ago.
     pub fn is_idle(&self, now: Timestamp, session: SessionId) -> bool {
-        self.0.get(&session).is_none_or(|capacity| now >= capacity.expires_at + RETURN_DELAY / 2)
+        self.0.get(&session).is_none_or(|capacity| now >= capacity.expires_at + MIN_LIFETIME)
     }
 
     pub fn get_capacity(&self, session: SessionId) -> i64 {
