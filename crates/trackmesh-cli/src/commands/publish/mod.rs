@@ -34,7 +34,7 @@ pub struct Args {
     /// Of two live publishers of a path, subscribers get the higher; of equal ones, the later
     #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY, allow_negative_numbers = true)]
     source_priority: u8,
-    /// The priority of each track. Relays carry and show it, and do not yet schedule by it
+    /// The priority of each track. A full link serves higher ones first
     #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY, allow_negative_numbers = true)]
     priority: u8,
     /// Memory for frames that are sent again after a break, such as 4GiB; 10 s of output should fit
