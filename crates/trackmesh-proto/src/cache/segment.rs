@@ -15,7 +15,7 @@ const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// Bounds how far a record outlives retention, because a segment expires as a whole.
 const MAX_DURATION: Duration = Duration::from_secs(2);
 /// A receiver decodes a chunk once it is whole, so this bounds the wait of its first record.
-const CHUNK_QUOTA_BYTES: usize = 2048;
+const CHUNK_QUOTA_BYTES: usize = 8192;
 const CACHE_LINE_BYTES: usize = 64;
 /// One small record. The processor prefetches a longer copy by itself.
 const PREFETCH_LINE_COUNT: usize = 4;
@@ -48,6 +48,7 @@ pub(crate) struct CachedRecord<'a> {
 }
 
 /// Consecutive encoded records.
+#[derive(Default)]
 pub(crate) struct RecordRun<'a> {
     pub bytes: &'a [u8],
     pub record_count: u64,

@@ -18,7 +18,7 @@ use crate::engine::Role;
 use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::node::Node;
 use crate::publisher::tracks::get_route_state;
-use crate::responder::NewRecord;
+use crate::responder::NewRecords;
 use crate::responder::Responder;
 use crate::responder::ResponderEvent;
 use crate::responder::ResponderPolicy;
@@ -47,6 +47,7 @@ pub(super) struct Publisher {
     pub tracks: PublishedTracks,
     pub sessions: BTreeMap<Slot, PublisherSession>,
     stall_detector: StallDetector,
+    chunk_buffer: Vec<u8>,
     /// The point after the latest write.
     pub written: Checkpoint,
     /// The latest point at which some session had nothing to send.
@@ -109,6 +110,7 @@ impl Publisher {
         let (has_lost_records, running_track_count, ended_tracks) = Default::default();
         Self {
             client,
+            chunk_buffer: Vec::new(),
             tracks,
             sessions,
             stall_detector: StallDetector::default(),
@@ -197,13 +199,16 @@ impl Publisher {
     ) {
         let record = &Record { kind, has_more_fragments, payload };
         let seq = self.tracks.append_record(context.now, id, record);
+        let (track, mut records) = (&self.tracks.get_store()[id], NewRecords::default());
+        records.push(seq, record, false);
+        records.encode_chunk(
+            track,
+            track.log.get(seq).map(|record| record.get_run(1, 0).bytes),
+            &mut self.chunk_buffer,
+        );
         for PublisherSession { responder, .. } in self.sessions.values_mut() {
             if let Some(entry) = responder.find_cursor(id) {
-                responder.handle_record(
-                    context,
-                    entry,
-                    &NewRecord::new(&self.tracks.get_store()[id], seq, record, false),
-                );
+                responder.handle_records(context, entry, &records);
             }
         }
     }

@@ -9,7 +9,7 @@ use crate::collections::{HashMap, ShardedMap, compute_growth};
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::PrefetchStage;
-use crate::responder::{Cursor, NewRecord, Responder};
+use crate::responder::{Cursor, NewRecords, Responder};
 use crate::slot::{Slot, SlotTable};
 use crate::store::{EntryId, Readers, Track, TrackColumn, TrackId};
 use crate::{Path, Prefix, Scope, Seq};
@@ -121,9 +121,9 @@ impl FanOut {
     }
 
     #[inline]
-    pub fn handle_record(&mut self, context: &mut Context, id: TrackId, record: &NewRecord<'_>) {
+    pub fn handle_records(&mut self, context: &mut Context, id: TrackId, records: &NewRecords<'_>) {
         for (slot, entry) in iter_entries(&self.readers[id]) {
-            self.responders[slot].handle_record(context, entry, record);
+            self.responders[slot].handle_records(context, entry, records);
         }
     }
 

@@ -19,7 +19,6 @@ use crate::{Alias, CloseReason, FetchId, Seq};
 /// Where a received record belongs.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReceivedRecord {
-    pub track: TrackId,
     pub seq: Seq,
     /// Whether it answers a fetch. Only then can it cause a [`RequesterEvent`].
     pub is_repair: bool,
@@ -104,7 +103,7 @@ impl Requester {
             totals.duplicate_bytes += payload_bytes;
             context.statistics.add(Counter::DuplicateBytesReceived, payload_bytes);
         }
-        Ok(ReceivedRecord { track: id, seq, is_repair, is_new })
+        Ok(ReceivedRecord { seq, is_repair, is_new })
     }
 
     #[cold]

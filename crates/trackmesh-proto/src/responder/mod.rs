@@ -35,7 +35,7 @@ use self::fetches::FetchJobs;
 use self::listings::Listings;
 use self::resume_cursors::ResumeCursors;
 use self::scheduler::Scheduler;
-pub(crate) use self::send_buffer::NewRecord;
+pub(crate) use self::send_buffer::NewRecords;
 use self::send_buffer::SendBuffer;
 pub(crate) use self::transmit::RouteChanges;
 use crate::context::Context;

@@ -5,47 +5,52 @@ use super::Responder;
 use super::cursor::CursorState;
 use super::scheduler::Class;
 use super::send::count_run;
-use crate::Alias;
 use crate::batch::Batch;
 use crate::cache::RecordRun;
 use crate::context::Context;
 use crate::limits::MAX_BATCH_BYTES;
 use crate::store::{EntryId, Track};
-use crate::wire::Chunk;
 use crate::wire::{Record, RecordKind};
 use crate::{Seq, Timestamp};
 
 /// For a larger record, the second copy costs more than the visit that it saves.
-const MAX_BUFFERED_PAYLOAD_BYTES: usize = 1024;
+const MAX_BUFFERED_RECORD_BYTES: usize = 1024;
 
-/// A record that has just been stored, prepared once for all the responders of its track.
-pub(crate) struct NewRecord<'a> {
-    seq: Seq,
-    alias: Alias,
-    queue_delay: u8,
+/// The same limit for a chunk of small records.
+const MAX_BUFFERED_CHUNK_BYTES: usize = 4096;
+
+/// Records of one track that have just been stored, prepared once for all its responders.
+#[derive(Default)]
+pub(crate) struct NewRecords<'a> {
+    end: Seq,
     has_new_rate: bool,
-    payload_bytes: usize,
-    is_group_start: bool,
+    has_group_start: bool,
     is_repair: bool,
-    /// Its cached encoding, if it is small enough for a send buffer.
-    run: Option<RecordRun<'a>>,
+    /// Its `bytes` are one whole chunk, or empty if the records do not suit a send buffer.
+    run: RecordRun<'a>,
 }
 
-impl<'a> NewRecord<'a> {
+impl<'a> NewRecords<'a> {
     #[inline]
-    pub fn new(track: &'a Track, seq: Seq, record: &Record<'_>, is_repair: bool) -> Self {
-        let payload_bytes = record.payload.len();
-        let run = (payload_bytes <= MAX_BUFFERED_PAYLOAD_BYTES)
-            .then(|| track.log.get(seq).expect("the record has just been stored").get_run(1, 0));
-        Self {
-            seq,
-            alias: track.alias,
-            queue_delay: track.queue_delay,
-            has_new_rate: track.has_new_rate,
-            payload_bytes,
-            is_group_start: matches!(record.kind, RecordKind::GroupStart { .. }),
-            is_repair,
-            run,
+    pub fn push(&mut self, seq: Seq, record: &Record<'_>, is_repair: bool) {
+        self.end = self.end.max(seq + 1);
+        self.has_group_start |= matches!(record.kind, RecordKind::GroupStart { .. });
+        self.is_repair |= is_repair;
+        self.run.record_count += 1;
+        self.run.frame_count += u64::from(record.completes_frame());
+        self.run.payload_bytes += record.payload.len() as u64;
+    }
+
+    /// Follows the last `push`. `encoded_records` are all of them, if they may bypass the cache.
+    #[inline]
+    pub fn encode_chunk(&mut self, track: &Track, encoded_records: Option<&[u8]>, buffer: &'a mut Vec<u8>) {
+        self.has_new_rate = track.has_new_rate;
+        let max_bytes =
+            (MAX_BUFFERED_RECORD_BYTES * self.run.record_count as usize).min(MAX_BUFFERED_CHUNK_BYTES);
+        if let Some(bytes) = encoded_records.filter(|bytes| bytes.len() <= max_bytes && !self.is_repair) {
+            buffer.clear();
+            RecordRun { bytes, ..self.run }.to_chunk(track.alias, track.queue_delay).encode(buffer);
+            self.run.bytes = buffer;
         }
     }
 }
@@ -72,16 +77,16 @@ impl SendBuffer {
     }
 
     #[inline]
-    fn has_capacity(&self) -> bool {
-        self.is_open && self.bytes.len() < MAX_BATCH_BYTES - 2 * MAX_BUFFERED_PAYLOAD_BYTES
+    fn has_capacity(&self, byte_count: usize) -> bool {
+        self.is_open && self.bytes.len() + byte_count < MAX_BATCH_BYTES - MAX_BUFFERED_RECORD_BYTES
     }
 
     #[inline]
-    fn push(&mut self, now: Timestamp, chunk: &Chunk<'_>) -> usize {
+    fn push(&mut self, now: Timestamp, encoded_chunk: &[u8]) {
         if self.bytes.is_empty() {
             self.first_arrival = now;
         }
-        chunk.encode(&mut self.bytes)
+        self.bytes.extend_from_slice(encoded_chunk);
     }
 
     /// Frees capacity that recent traffic has not needed.
@@ -94,32 +99,32 @@ impl SendBuffer {
 }
 
 impl Responder {
-    /// Copies `record` to the send buffer, or queues the cursor of its track, if the cursor needs it.
+    /// Copies `records` to the send buffer, or queues the cursor of their track, if the cursor needs them.
     #[inline]
-    pub fn handle_record(&mut self, context: &mut Context, entry: EntryId, record: &NewRecord<'_>) {
+    pub fn handle_records(&mut self, context: &mut Context, entry: EntryId, records: &NewRecords<'_>) {
         let cursor = &mut self.cursors[entry];
-        if record.has_new_rate {
+        if records.has_new_rate {
             cursor.schedule_rate();
         }
-        if !cursor.needs_records_below(record.seq + 1) {
+        if !cursor.needs_records_below(records.end) {
             return;
         }
-        let class = cursor.get_send_class(record.is_repair);
-        match &record.run {
-            Some(run)
-                if class == Class::Live
-                    && cursor.next_seq == record.seq
-                    && cursor.state == CursorState::Live
-                    && self.send_buffer.has_capacity() =>
-            {
-                let chunk_bytes =
-                    self.send_buffer.push(context.now, &run.to_chunk(record.alias, record.queue_delay));
-                count_run(run, chunk_bytes, &mut self.state, &mut context.statistics);
-                cursor.next_seq += 1;
-            }
-            _ => self.scheduler.push(class, entry, cursor),
+        let class = cursor.get_send_class(records.is_repair);
+        let run = &records.run;
+        if class == Class::Live
+            && cursor.next_seq + run.record_count == records.end
+            && cursor.state == CursorState::Live
+            && !run.bytes.is_empty()
+            && self.send_buffer.has_capacity(run.bytes.len())
+        {
+            self.send_buffer.push(context.now, run.bytes);
+            count_run(run, run.bytes.len(), &mut self.state, &mut context.statistics);
+            cursor.next_seq = records.end;
+        } else {
+            self.scheduler.push(class, entry, cursor);
         }
-        let waiting_bytes = self.scheduler.add_waiting_record(record.payload_bytes, record.is_group_start);
+        let waiting_bytes =
+            self.scheduler.add_waiting_record(run.payload_bytes as usize, records.has_group_start);
         if class == Class::Live && waiting_bytes < MAX_BATCH_BYTES {
             context.deferred.push(self.slot);
         } else {

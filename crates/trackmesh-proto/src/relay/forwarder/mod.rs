@@ -50,6 +50,7 @@ pub(super) struct Forwarder {
     edit_parameters: BTreeMap<super::listing_waits::ListingKey, Parameters>,
     listing_waits: ListingWaits,
     quotas: Quotas,
+    chunk_buffer: Vec<u8>,
     samples: Samples,
     assignments: BTreeMap<OriginId, Assignment>,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
@@ -97,6 +98,7 @@ impl Forwarder {
             Default::default();
         Self {
             samples: Samples::default(),
+            chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),
             supply,
             fan_out,

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::relay::scans::Scan;
 use crate::relay::supply::Supply;
 use crate::requester::{ReceivedRecord, RequesterEvent};
-use crate::responder::{MissingRecords, NewRecord};
+use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
 use crate::wire::{RecordKind, TrackMessage};
 use crate::{Alias, CloseReason, Path, Prefix, Rate, Scope};
@@ -50,26 +50,34 @@ impl Forwarder {
                 encoded_bytes,
             );
         }
+        let (id, mut records, mut new_count, mut has_live_record, mut has_ended) =
+            (inbound.id, NewRecords::default(), 0, false, false);
         for record in chunk.iter_records() {
-            let ReceivedRecord { track: id, seq, is_repair, is_new } =
+            let ReceivedRecord { seq, is_repair, is_new } =
                 self.supply.fan_in[slot].handle_record(context, &mut self.supply.store, entry, &record)?;
             if is_repair {
                 self.handle_requester_events(context, slot);
-            } else if is_publisher {
-                let paths = self.supply.stall_detector.handle_records(context, &self.supply.store, slot, id);
-                self.refresh_local_paths(context, paths);
             }
-            if is_new && self.fan_out.has_cursors(id) {
-                self.fan_out.handle_record(
-                    context,
-                    id,
-                    &NewRecord::new(&self.supply.store[id], seq, &record, is_repair),
-                );
-                self.supply.store.clear_new_rate(id);
-            }
-            if is_new && matches!(record.kind, RecordKind::End { .. }) {
-                self.refresh_track(context, id);
-            }
+            records.push(seq, &record, is_repair);
+            new_count += u8::from(is_new);
+            has_live_record |= !is_repair;
+            has_ended |= is_new && matches!(record.kind, RecordKind::End { .. });
+        }
+        if new_count > 0 && self.fan_out.has_cursors(id) {
+            records.encode_chunk(
+                &self.supply.store[id],
+                (new_count == chunk.record_count).then_some(chunk.bytes),
+                &mut self.chunk_buffer,
+            );
+            self.fan_out.handle_records(context, id, &records);
+            self.supply.store.clear_new_rate(id);
+        }
+        if is_publisher && has_live_record {
+            let paths = self.supply.stall_detector.handle_records(context, &self.supply.store, slot, id);
+            self.refresh_local_paths(context, paths);
+        }
+        if has_ended {
+            self.refresh_track(context, id);
         }
         Ok(())
     }
