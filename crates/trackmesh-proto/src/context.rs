@@ -46,9 +46,13 @@ impl Context {
 
     /// Queues a message that is repeated if it is lost, unless the session has too many.
     pub fn try_send_message(&mut self, slot: Slot, message: SessionMessage<'static>) {
-        if self.outboxes.get(&slot).is_none_or(|outbox| outbox.len() < MAX_OUTBOX_LENGTH) {
+        if self.has_outbox_capacity(slot) {
             self.send_message(slot, message);
         }
+    }
+
+    pub fn has_outbox_capacity(&self, slot: Slot) -> bool {
+        self.outboxes.get(&slot).is_none_or(|outbox| outbox.len() < MAX_OUTBOX_LENGTH)
     }
 
     #[inline]

@@ -11,18 +11,37 @@ use crate::slot::Slot;
 use crate::wire::Query;
 use crate::wire::QueryBody;
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 #[derive(Debug, Default)]
 pub(super) struct Absences {
     /// For each session and origin: a prefix that contains those removed lately, and the time of the last removal.
     /// A neighbour that notices a failure first removes its interest before the session closes.
     removals: BTreeMap<(Slot, OriginId), (Prefix, Timestamp)>,
+    /// The key in `removals` that was last examined for expiry.
+    examined_key: Option<(Slot, OriginId)>,
     /// By relay id: when its link closed, and the origins that have been told.
     absent_neighbours: BTreeMap<String, (Timestamp, Vec<OriginId>)>,
 }
 
 impl Absences {
+    /// Examines the next entry of `removals` in round-robin order, and removes it if no close can need it.
+    fn expire_next_removal(&mut self, context: &Context) {
+        let keys = (self.examined_key.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let entry = self.removals.range(keys).next().map(|(key, (_, time))| (*key, *time));
+        self.examined_key = entry.map(|(key, _)| key);
+        if let Some((key, time)) = entry
+            && context.now >= time + context.timers.close_timeout.saturating_mul(2)
+        {
+            self.removals.remove(&key);
+        }
+    }
+
     pub fn record_removal(&mut self, context: &Context, slot: Slot, origin: OriginId, prefix: Prefix) {
+        if !self.removals.contains_key(&(slot, origin)) {
+            // Each restart of an origin adds keys, so expiry must outpace insertion.
+            (0..3).for_each(|_| self.expire_next_removal(context));
+        }
         let (ancestor, removed_at) =
             self.removals.entry((slot, origin)).or_insert_with(|| (prefix.clone(), context.now));
         if context.now >= *removed_at + context.timers.close_timeout {

@@ -90,6 +90,17 @@ impl Relay {
                 {
                     return Ok(());
                 }
+                if kind != PeerKind::Relay {
+                    // The upstream route has the class of the client's route, whatever `scope` the client names.
+                    let routes = responder
+                        .find_cursor(id)
+                        .into_iter()
+                        .flat_map(|entry| responder[entry].routes.iter_active());
+                    query.scope = routes
+                        .map(|(scope, _)| scope)
+                        .find(|scope| scope.has_records())
+                        .unwrap_or(query.scope);
+                }
                 // Only a publisher's cache has the times of publication, so a relay answers only for one that has
                 // gone, or as an origin that has kept more.
                 let route = supply

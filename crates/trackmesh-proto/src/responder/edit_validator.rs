@@ -55,6 +55,13 @@ impl EditValidator {
                 part.scope
             )));
         }
+        // Each class has its own routes on every link to an origin (E8).
+        let is_second_class =
+            |scope: crate::Scope| scope != part.scope && scope.has_records() && part.scope.has_records();
+        if !policy.names_origins && state.get_interest().iter().any(|(scope, _)| is_second_class(scope)) {
+            let detail = "a client's interest may have only one class with records";
+            return Err(CloseReason::new(CloseCode::TooManyPrefixes, detail));
+        }
         if let Some(prefix) = part.add.iter().find(|prefix| !policy.subscribe.covers(prefix)) {
             let detail = format!("`add` contains prefix {prefix}, which is outside the subscribe grant");
             return Err(CloseReason::new(CloseCode::Unauthorized, detail));

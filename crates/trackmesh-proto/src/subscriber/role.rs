@@ -86,6 +86,8 @@ pub(super) struct Receiver<C> {
     unsynced: BTreeSet<Prefix>,
     /// Since when tracks may have been missed, because a session has closed (D12).
     absent_since: Option<Timestamp>,
+    /// When the last `RECALL` was sent, and the `absent_since` that it covered.
+    last_recall: Option<(Timestamp, Timestamp)>,
     /// Whether a relay has just refused a request, which must then not be applied.
     is_refused: bool,
 }
@@ -105,7 +107,17 @@ impl<C: Consumer> Receiver<C> {
         let (interest, consumer, unfinished_cut, unsynced, absent_since, is_refused) = Default::default();
         Engine::new(
             node,
-            Self { client, feed, interest, consumer, unfinished_cut, unsynced, absent_since, is_refused },
+            Self {
+                client,
+                feed,
+                interest,
+                consumer,
+                unfinished_cut,
+                unsynced,
+                absent_since,
+                last_recall: None,
+                is_refused,
+            },
         )
     }
 
@@ -166,6 +178,7 @@ impl<C: Consumer> Receiver<C> {
         self.absent_since = None;
         // A track stays announced for one retention after its end.
         if context.now >= absent_since + context.timers.retention / 2 {
+            self.last_recall = Some((context.now, absent_since));
             let body =
                 QueryBody::Recall { prefix, max_age: context.now.duration_since(absent_since), cursor: 0 };
             context.send_message(slot, Query::new(0, Scope::ANY, body).into());
@@ -220,8 +233,13 @@ impl<C: Consumer> Role for Receiver<C> {
         self.finish_cut(context);
         if !session.is_standby && C::CLASS.has_records() {
             let last_round_trip = session.detector.get_last_round_trip();
-            self.absent_since =
-                Some(self.absent_since.map_or(last_round_trip, |time| time.min(last_round_trip)));
+            // No message marks the last answer to a `RECALL`, so a recent one is repeated.
+            let recall = self
+                .last_recall
+                .take()
+                .filter(|(sent_at, _)| last_round_trip < *sent_at + context.timers.retention / 2);
+            let times = [Some(last_round_trip), self.absent_since, recall.map(|(_, time)| time)];
+            self.absent_since = times.into_iter().flatten().min();
         }
         self.is_refused = !session.is_standby && reason.code.is_refusal();
         self.client.handle_closed(context, slot);

@@ -33,6 +33,7 @@ mod missed_tracks;
 mod outages;
 mod partitions;
 mod publisher_exit;
+mod recalls;
 mod reception;
 mod refusals;
 mod rewind;

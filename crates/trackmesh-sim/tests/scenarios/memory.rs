@@ -90,3 +90,26 @@ fn endless_group_stays_within_the_budget_and_spares_other_tracks() -> CheckResul
     );
     Ok(())
 }
+
+#[test]
+fn origin_restarts_leave_no_state_at_a_transit_relay() {
+    let [few, many] = [20, 220].map(|restart_count| {
+        let world = &mut World::new(1);
+        let [hub, origin] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        create_idle_tracks(world, publisher, "/league", 1);
+        for index in 0..10 {
+            let edge = world.add_relay(&format!("edge-{index}"));
+            world.add_link(edge, hub, LinkConfig::default());
+            let viewer = world.add_subscriber("viewer", &[edge]);
+            request_interest(world, viewer, &["/league"]);
+        }
+        for _ in 0..restart_count {
+            collect_observations(world, seconds(10));
+            world.restart_node(origin);
+        }
+        collect_observations(world, RELEASE_TIME);
+        measure_heap_bytes(world, hub)
+    });
+    assert_at_most("bytes per restart and neighbour", (many - few) / 2_000, 4);
+}

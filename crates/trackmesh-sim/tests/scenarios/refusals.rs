@@ -450,3 +450,79 @@ fn answer_that_normalisation_expands_beyond_a_message_is_refused() {
         assert_eq!(listener.poll_close().map(|(_, code)| code), expected);
     }
 }
+
+fn encode_session(message: SessionMessage<'_>) -> Vec<u8> {
+    encode_message(Message::Session(message))
+}
+
+#[test]
+fn classes_of_one_client_do_not_exclude_a_viewer() {
+    let world = &mut World::new(1);
+    let origin = world.add_relay("origin");
+    let edge = add_limited_relay(world, "edge", Limits::default().with_max_relay_entries(400));
+    world.add_link(edge, origin, LinkConfig::default());
+    let publisher = world.add_publisher("publisher", &[origin]);
+    create_idle_tracks(world, publisher, "/league", 30);
+    world.run_for(seconds(3));
+    let mut output = encode_hello(PeerKind::Subscriber);
+    for class in 1..=13 {
+        let edit = Edit {
+            add: vec![parse_path("/league")],
+            ..Edit::new(Scope::ANY.with_class(InterestClass(class)))
+        };
+        output.extend(encode_data(TrackMessage::Edit { edit_id: EditId(class.into()), is_last: true, edit }));
+    }
+    add_raw_peer(world, edge, output);
+    world.run_for(millis(200));
+    let viewer = world.add_subscriber("viewer", &[edge]);
+    request_interest(world, viewer, &["/league"]);
+    let observations = collect_observations(world, millis(400));
+    let closes = list_closed_clients(world, &observations);
+    assert!(closes.iter().all(|(node, _)| *node != viewer), "{closes:?}");
+}
+
+#[test]
+fn publisher_cannot_write_outside_a_renewed_grant() {
+    let (now, mut output) = (Timestamp::ZERO, Vec::new());
+    let mut relay = RelayCore::new(now, RelayConfig::new("relay".parse().unwrap()), 1);
+    relay.set_authorizer(Arc::new(PrefixAuthorizer));
+    let [publisher, viewer] = [Credential::Anonymous, Credential::Trusted]
+        .map(|credential| relay.open_session(now, SessionOptions { credential, ..Default::default() }));
+    let hello = Hello { token: Token("/league".into()), ..Hello::new(PeerKind::Publisher, "raw") };
+    let announce =
+        Announce { is_ended: true, ..Announce::new(Scope::ANY, Alias(0), parse_path("/league/a"), Epoch(1)) };
+    let mut record = Vec::new();
+    Record { kind: RecordKind::GroupStart { group: 0 }, has_more_fragments: false, payload: b"revoked" }
+        .encode(&mut record);
+    for (session, input) in [
+        (viewer, [encode_hello(PeerKind::Subscriber), encode_edit(1, &[], &["/league"])].concat()),
+        (publisher, encode_session(SessionMessage::Hello(hello.into()))),
+        (publisher, encode_data(TrackMessage::Marker { edit_id: EditId(1) })),
+        (publisher, encode_data(TrackMessage::Announce(announce))),
+        (publisher, encode_session(SessionMessage::Token(Token("/other".into())))),
+        (publisher, encode_message(Message::Chunk(Chunk::new(Alias(0), 1, &record)))),
+    ] {
+        relay.handle_input(now, session, &input);
+        relay.poll_output(now, publisher, &mut Vec::new(), MAX_BATCH_BYTES);
+        output.clear();
+        relay.poll_output(now, viewer, &mut output, MAX_BATCH_BYTES);
+    }
+    assert!(!output.windows(7).any(|bytes| bytes == b"revoked"), "the record is forwarded");
+}
+
+#[test]
+fn unread_confirmations_are_bounded() {
+    let now = Timestamp::ZERO;
+    let mut relay = RelayCore::new(now, RelayConfig::new("relay".parse().unwrap()), 1);
+    let session =
+        relay.open_session(now, SessionOptions { credential: Credential::Trusted, ..Default::default() });
+    relay.handle_input(now, session, &encode_hello(PeerKind::Subscriber));
+    let flush = encode_session(SessionMessage::Flush { flush_id: 1 });
+    let allocations = allocation_counter::measure(|| {
+        for _ in 0..100_000 {
+            relay.handle_input(now, session, &flush);
+            relay.handle_timeout(now);
+        }
+    });
+    assert_at_most("heap bytes", allocations.bytes_current, 1 << 20);
+}

@@ -139,3 +139,29 @@ fn fetch_returns_whole_groups_or_names_why_not() {
     assert_eq!(fetch_groups(epoch, 99..100), Err(FetchError::Incomplete));
     assert_eq!(fetch_groups(Epoch(1), 69..70), Err(FetchError::UnknownTrack));
 }
+
+#[test]
+fn subscriber_with_max_lag_fetches_a_retained_group() {
+    for max_lag in [None, Some(millis(500))] {
+        let world = &mut World::new(1);
+        let [origin, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        for _ in 0..6 {
+            world
+                .update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame"))
+                .unwrap();
+            world.run_for(seconds(1));
+        }
+        let subscriber = add_linked_subscriber(world, edge, LinkConfig::default(), max_lag);
+        request_interest(world, subscriber, &["/league"]);
+        world.run_for(millis(200));
+        let path = parse_path(&format_track_path("/league", 0));
+        world.update_subscriber(subscriber, |core, now| core.request_groups(now, path, track.epoch(), 2..3));
+        let observations = collect_observations(world, seconds(1));
+        let count = count_events(&observations, subscriber, |event| {
+            matches!(event, Event::Fetched { result: Ok(_), .. })
+        });
+        assert_eq!(count, 1, "{max_lag:?}: {:?}", observations.last());
+    }
+}

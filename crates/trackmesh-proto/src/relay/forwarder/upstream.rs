@@ -40,6 +40,12 @@ impl Forwarder {
         let (inbound, is_publisher) =
             (&self.supply.fan_in[slot][entry], self.supply.fan_in.is_publisher(slot));
         if is_publisher {
+            // A renewed grant may exclude an ended track, and the publisher itself says which have ended.
+            let track = &self.supply.store[inbound.id];
+            if track.is_ended && !self.supply.fan_in[slot].may_publish(&track.path) {
+                let detail = format!("track {} is outside the renewed publish grant", track.path);
+                return Err(CloseReason::new(crate::CloseCode::Unauthorized, detail));
+            }
             self.supply.store.measure_published_rate(context.now, inbound.id);
         } else {
             self.samples.add_chunk(

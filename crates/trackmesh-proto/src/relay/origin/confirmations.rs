@@ -126,7 +126,11 @@ impl Confirmations {
         let Some(flush) = self.flushes.get_mut(&slot) else { return };
         let now = node.now();
         let is_settled = is_standalone || flush.prefix.is_none() || now >= flush.settled_at;
-        if is_settled && flush.check_cursors(node, forwarder, slot) && flush.check_offsets(node, forwarder) {
+        if is_settled
+            && node.context.has_outbox_capacity(slot)
+            && flush.check_cursors(node, forwarder, slot)
+            && flush.check_offsets(node, forwarder)
+        {
             let mut absent_relays = self.absent_relays.values().filter(|(_, deadline)| now < *deadline);
             let is_complete = now >= flush.requested_at + node.timers().retention
                 || flush

@@ -26,8 +26,9 @@ pub(in crate::relay) struct Tombstones {
     entries: VecDeque<Entry>,
     /// The number of the first entry.
     first_number: u64,
-    /// When the newest tombstone that was dropped for [`MAX_TOMBSTONES`] was created.
-    last_dropped_at: Option<Timestamp>,
+    /// When the newest tombstone that was dropped for [`MAX_TOMBSTONES`] was created, and a prefix that
+    /// contains all those dropped within `tombstone_duration` before it.
+    last_drop: Option<(Timestamp, Prefix)>,
 }
 
 #[derive(Debug)]
@@ -51,7 +52,13 @@ impl Tombstones {
 
     pub(super) fn insert(&mut self, context: &mut Context, router: &mut Router, track: &Track) {
         if self.entries.len() == MAX_TOMBSTONES {
-            self.last_dropped_at = Some(self.remove_oldest(context, router));
+            let Entry { path, created_at, .. } = self.remove_oldest(context, router);
+            let last_drop = self
+                .last_drop
+                .take()
+                .filter(|(time, _)| created_at < *time + context.timers.tombstone_duration);
+            let prefix = last_drop.map(|(_, prefix)| prefix.find_common_ancestor(&path)).unwrap_or(path);
+            self.last_drop = Some((created_at, prefix));
         }
         let group_count = track.join.group + u64::from(!track.is_ended);
         let ended_at = track
@@ -71,13 +78,12 @@ impl Tombstones {
             .set_if_earlier(Timer::Tombstones, context.now + context.timers.tombstone_duration);
     }
 
-    /// Returns when it was created.
-    fn remove_oldest(&mut self, context: &mut Context, router: &mut Router) -> Timestamp {
+    fn remove_oldest(&mut self, context: &mut Context, router: &mut Router) -> Entry {
         let entry = self.entries.pop_front().expect("the caller found an entry");
         self.first_number += 1;
         router.remove_local_track(context.now, &entry.path);
         context.budget.spend(Work::Visit, 1);
-        entry.created_at
+        entry
     }
 
     /// Handles [`Timer::Tombstones`].
@@ -121,7 +127,8 @@ impl Tombstones {
             }
         }
         let next_cursor = if index < self.entries.len() { self.first_number + index as u64 } else { 0 };
-        let dropped_age = self.last_dropped_at.map_or(Duration::MAX, |time| now.duration_since(time));
+        let last_drop = self.last_drop.as_ref().filter(|(_, dropped)| dropped.overlaps(prefix));
+        let dropped_age = last_drop.map_or(Duration::MAX, |(time, _)| now.duration_since(*time));
         QueryBody::Tombstones {
             entries,
             next_cursor,

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::node::Node;
 use crate::relay::forwarder::Forwarder;
 use crate::relay::origin::OriginTracks;
+use crate::relay::supply::Supply;
 use crate::routing::Router;
 use crate::slot::Slot;
 use crate::timer::Timer;
@@ -31,6 +32,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Recalls {
     started_at: Timestamp,
+    /// Whether the origins that this process found at its start have been recalled.
+    has_recalled_initial_origins: bool,
     outages: Outages,
     /// By origin, and by the subscriber unless it is for all.
     recalls: BTreeMap<(OriginId, Option<SessionId>), Recall>,
@@ -56,6 +59,20 @@ impl Recall {
             duration + context.now.duration_since(time)
         })
     }
+}
+
+/// Iterates over the scopes in which subscribers can want the records of `origin`.
+fn iter_record_scopes(supply: &Supply, origin: OriginId) -> impl Iterator<Item = Scope> {
+    let classes =
+        supply.upstreams.iter_classes().filter(|class| class.has_records() && class.get_share().is_none());
+    classes.map(move |class| Scope::new(origin, class))
+}
+
+/// Returns a prefix that contains all the demand for the records of `origin`.
+fn find_demand_ancestor(supply: &Supply, origin: OriginId) -> Option<Prefix> {
+    let prefixes = iter_record_scopes(supply, origin)
+        .filter_map(|scope| supply.demand.get(scope).find_common_ancestor());
+    prefixes.reduce(|left, right| left.find_common_ancestor(&right))
 }
 
 /// Sends `session`, or each subscriber, those of `claims` that overlap its interest.
@@ -91,7 +108,14 @@ fn send_prefix_gap(
 impl Recalls {
     pub fn new(now: Timestamp) -> Self {
         let (outages, recalls, served_sessions, last_query_id) = Default::default();
-        Self { started_at: now, outages, recalls, served_sessions, last_query_id }
+        Self {
+            started_at: now,
+            has_recalled_initial_origins: false,
+            outages,
+            recalls,
+            served_sessions,
+            last_query_id,
+        }
     }
 
     /// Counts the unanswered recalls, and the origins that are absent or lost.
@@ -161,6 +185,26 @@ impl Recalls {
         self.served_sessions.remove(&session);
     }
 
+    /// The previous process may have been in a break. Its subscribers do not know that, and have returned by now.
+    fn recall_initial_origins(&mut self, context: &mut Context, forwarder: &Forwarder, router: &Router) {
+        let deadline = self.started_at + context.timers.retention;
+        if context.now < deadline {
+            return context.timer_table.set_if_earlier(Timer::Recall, deadline);
+        }
+        let supply = forwarder.get_supply();
+        let has_subscriber =
+            |scope: Scope| forwarder.get_fan_out().has_interest(Scope::ANY.with_class(scope.get_class()));
+        if !std::mem::replace(&mut self.has_recalled_initial_origins, true)
+            && iter_record_scopes(supply, supply.local_origin).any(has_subscriber)
+        {
+            for origin in router.find_origins(&Prefix::root()) {
+                if let Some(prefix) = find_demand_ancestor(supply, origin) {
+                    self.start(context, (origin, None), prefix, None);
+                }
+            }
+        }
+    }
+
     /// Handles [`Timer::Recall`].
     pub fn advance(
         &mut self,
@@ -170,6 +214,7 @@ impl Recalls {
         origin_tracks: &OriginTracks,
     ) {
         self.report_lost_origins(node, forwarder);
+        self.recall_initial_origins(&mut node.context, forwarder, router);
         self.recalls.retain(|(origin, session), _| {
             router.get_claims(*origin).is_some() && session.is_none_or(|id| node.find_slot(id).is_some())
         });
@@ -179,7 +224,7 @@ impl Recalls {
             // A track that expires before the listing must have its tombstone by the time of the recall.
             if context.now < recall.retry_at
                 || !context.budget.has_capacity()
-                || !supply.has_listed_demand(context, scope)
+                || !iter_record_scopes(supply, *origin).all(|scope| supply.has_listed_demand(context, scope))
             {
                 continue;
             }

@@ -1,6 +1,6 @@
 //! The origins that have become unreachable: one that returns is recalled, and another is reported as lost (D12).
 
-use super::{Recalls, send_prefix_gap};
+use super::{Recalls, find_demand_ancestor, send_prefix_gap};
 use crate::OriginId;
 use crate::Prefix;
 use crate::PrefixGapReason;
@@ -71,6 +71,11 @@ impl Recalls {
                 });
             }
             (Upstream::Session(_), _) => {
+                if !self.has_recalled_initial_origins {
+                    context
+                        .timer_table
+                        .set_if_earlier(Timer::Recall, now.max(self.started_at + context.timers.retention));
+                }
                 let started_at = absent_origins.remove(&origin).map(|outage| outage.started_at);
                 if let Some(started_at) = self.outages.lost_origins.remove(&origin).or(started_at) {
                     self.recall_origin(context, supply, origin, now.duration_since(started_at));
@@ -95,7 +100,7 @@ impl Recalls {
         origin: OriginId,
         duration: Duration,
     ) {
-        if let Some(prefix) = supply.demand.get(origin.into()).find_common_ancestor() {
+        if let Some(prefix) = find_demand_ancestor(supply, origin) {
             // The break began before it was noticed, and the link may have lagged.
             self.start(
                 context,
