@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use super::evict::Protection;
 use super::{Readers, TrackId, TrackStore};
+use crate::Scope;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::Scope;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds one step of the sweep to about half a millisecond.
