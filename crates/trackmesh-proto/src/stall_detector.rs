@@ -1,10 +1,13 @@
 //! Whether each source is sending (S2). A publisher judges its writes, so that a stall outlasts its sessions, and an
 //! origin judges their arrivals.
 
+use crate::Epoch;
 use crate::Path;
 use crate::Scope;
+use crate::Seq;
 use crate::Timestamp;
 use crate::budget::SLICE_LENGTH;
+use crate::budget::Work;
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::slot::Slot;
@@ -30,6 +33,10 @@ const HISTORY_LENGTH: usize = 16;
 const MIN_HISTORY_LENGTH: usize = 4;
 /// Bounds the search for each new source.
 const MAX_ABSENT_SOURCES: usize = 256;
+/// How often an origin compares a silent source that has no history with the backups that it holds.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The number of paths that one such comparison covers.
+const MAX_PROBED_PATHS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct StallDetector {
@@ -47,6 +54,24 @@ struct Activity {
     paths: RangeInclusive<Path>,
     last_arrival: Timestamp,
     intervals: VecDeque<Duration>,
+    probe: Option<Box<BackupProbe>>,
+}
+
+/// What the backups of a source have written since its last arrival.
+#[derive(Debug, Default)]
+struct BackupProbe {
+    /// Where the next comparison starts, if not at the source's first path.
+    next_path: Option<Path>,
+    positions: HashMap<TrackId, BackupPosition>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct BackupPosition {
+    /// Tells the held track from a later one that reuses its id.
+    epoch: Epoch,
+    join_seq: Seq,
+    /// The number of comparisons that found a new group.
+    advance_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -65,11 +90,10 @@ enum State {
 }
 
 impl Activity {
-    fn get_deadline(&self) -> Timestamp {
-        let interval = self.intervals.iter().max().filter(|_| self.intervals.len() >= MIN_HISTORY_LENGTH);
-        interval.map_or(Timestamp::MAX, |interval| {
-            self.last_arrival + (*interval * STALL_INTERVAL_COUNT).max(MIN_STALL_TIMEOUT)
-        })
+    /// Returns when the source stalls, or `None` if it has no history.
+    fn get_deadline(&self) -> Option<Timestamp> {
+        let interval = self.intervals.iter().max().filter(|_| self.intervals.len() >= MIN_HISTORY_LENGTH)?;
+        Some(self.last_arrival + (*interval * STALL_INTERVAL_COUNT).max(MIN_STALL_TIMEOUT))
     }
 
     /// Returns whether the last `interval_count` intervals fill the history, or are alike and as long in total.
@@ -123,6 +147,7 @@ impl StallDetector {
                     paths: path.clone()..=path.clone(),
                     last_arrival: now,
                     intervals: VecDeque::new(),
+                    probe: None,
                 })
         });
         source.track_count += 1;
@@ -173,7 +198,9 @@ impl StallDetector {
             }
             source.intervals.push_back(interval);
         }
-        context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), source.get_deadline());
+        source.probe = None;
+        let deadline = source.get_deadline().unwrap_or(now + PROBE_INTERVAL);
+        context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), deadline);
         source.set_state(match source.state {
             State::Starting | State::Sending => State::Sending,
             State::Stalled { .. } => State::Recovering { since: now, arrival_count: 1 },
@@ -200,6 +227,64 @@ impl StallDetector {
         })
     }
 
+    /// Follows [`Self::handle_timeout`] at an origin. Silence alone does not tell a source that hangs without a
+    /// history from a catalog, so this returns some of its tracks, whose backups are to be probed.
+    pub fn select_probed_tracks(
+        &mut self,
+        context: &mut Context,
+        store: &TrackStore,
+        slot: Slot,
+        source_id: u64,
+    ) -> Vec<TrackId> {
+        let Some(source) = self
+            .sources
+            .get_mut(&(slot, source_id))
+            .filter(|source| source.state == State::Sending && source.get_deadline().is_none())
+        else {
+            return Vec::new();
+        };
+        context.start_timer(Timer::Stall(slot, source_id), PROBE_INTERVAL);
+        let (paths, probe) = (source.get_paths(), source.probe.get_or_insert_default());
+        let paths = probe.next_path.take().unwrap_or(paths.start)..paths.end;
+        let (mut ids, slice_end) = store.get_index().list_slice(Scope::ANY, paths.clone());
+        context.budget.spend(Work::Visit, ids.len());
+        ids.retain(|id| {
+            let track = &store[*id];
+            track.path_id.is_some() && !track.is_ended && track.metadata.source.id == source_id
+        });
+        ids.dedup_by_key(|id| store[*id].path_id);
+        let next_path = ids.get(MAX_PROBED_PATHS).map_or(slice_end, |id| store[*id].path.clone());
+        probe.next_path = (next_path < paths.end).then_some(next_path);
+        ids.truncate(MAX_PROBED_PATHS);
+        ids
+    }
+
+    /// Records that the newest group of `backup`, which `track` holds, starts at `join_seq`. A burst of groups
+    /// counts once, so an equally slow backup never gets [`STALL_INTERVAL_COUNT`] ahead.
+    pub fn observe_backup(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        track: &Track,
+        (backup, epoch): (TrackId, Epoch),
+        join_seq: Seq,
+    ) -> Option<Range<Path>> {
+        let source = self.sources.get_mut(&(slot, track.metadata.source.id))?;
+        let initial = BackupPosition { epoch, join_seq, advance_count: 0 };
+        let position = source.probe.as_mut()?.positions.entry(backup).or_insert(initial);
+        if position.epoch != epoch {
+            *position = initial;
+        } else if join_seq > position.join_seq {
+            *position = BackupPosition { advance_count: position.advance_count + 1, ..initial };
+        }
+        if position.advance_count < STALL_INTERVAL_COUNT {
+            return None;
+        }
+        source.probe = None;
+        context.statistics.increment(Counter::SourcesStalled);
+        source.set_state(State::Stalled { has_slowed: false })
+    }
+
     /// Handles [`Timer::Stall`].
     pub fn handle_timeout(
         &mut self,
@@ -208,8 +293,9 @@ impl StallDetector {
         source_id: u64,
     ) -> Option<Range<Path>> {
         let source = self.sources.get_mut(&(slot, source_id))?;
-        if context.now < source.get_deadline() {
-            context.timer_table.set(Timer::Stall(slot, source_id), source.get_deadline());
+        let deadline = source.get_deadline()?;
+        if context.now < deadline {
+            context.timer_table.set(Timer::Stall(slot, source_id), deadline);
             return None;
         }
         context.statistics.increment(Counter::SourcesStalled);

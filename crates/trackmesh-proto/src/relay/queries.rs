@@ -147,6 +147,9 @@ impl Relay {
 
     fn return_answer(&mut self, node: &mut Node, mut answer: Box<Query>) {
         let Some(session) = answer.return_path.pop() else {
+            if let QueryBody::Position { path, epoch, start, .. } = &answer.body {
+                return self.forwarder.observe_backup(&mut node.context, path, *epoch, start.seq);
+            }
             return self.recalls.handle_answer(node, &self.forwarder, *answer);
         };
         let Some(slot) = node.find_slot(session) else { return };

@@ -279,3 +279,80 @@ fn unselected_backup_adds_at_most_one_percent_to_each_link() {
     });
     print_maximum("added bytes per million", ratios);
 }
+
+/// The main encoder freezes after its first frames, or just after the end of a track has cleared its history.
+#[test]
+fn backup_replaces_a_source_that_freezes_without_a_history() {
+    let freezes = [(millis(10), false), (millis(130), false), (seconds(4), true)];
+    let durations =
+        run_cases(iproduct!(iter_layouts(), freezes), |simulation, &(layout, (duration, ends_audio))| {
+            let broadcast = Broadcast::new(simulation, layout)?;
+            let backup_lead = if layout.is_backup_first { millis(2_700) } else { Duration::ZERO };
+            let backup = run_encoder(simulation, broadcast.backup, backup_lead)?;
+            let main = run_encoder(simulation, broadcast.main, duration)?;
+            if ends_audio {
+                simulation.end_track(main[2]);
+            }
+            let freeze_time = simulation.world.now();
+            broadcast.inject_failure(simulation, Failure::Freeze);
+            simulation.run_for(seconds(12))?;
+            let mut failover_time = Duration::ZERO;
+            for viewer in broadcast.viewers {
+                let reception = Reception::new(simulation, viewer, backup[1])?;
+                reception.check_delivered(freeze_time + seconds(8)..freeze_time + seconds(11))?;
+                failover_time = failover_time.max(reception.find_last_start()?.0.duration_since(freeze_time));
+            }
+
+            broadcast.repair_failure(simulation, Failure::Freeze)?;
+            let return_time = simulation.world.now() + seconds(4);
+            finish_tracks(simulation)?;
+            for viewer in broadcast.viewers {
+                Reception::new(simulation, viewer, main[1])?.check_delivered(return_time..)?;
+            }
+            Ok(failover_time)
+        });
+    print_maximum("failover without a history", durations);
+}
+
+/// Both sources write each burst of updates, and the backup is ahead or behind.
+#[test]
+fn scoreboard_never_yields_to_an_equally_slow_backup() {
+    let cases = iproduct!(iter_layouts(), [2, 20].map(seconds), [1, 5]);
+    run_cases(cases, |simulation, &(layout, interval, burst_length)| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let main = simulation.publish_track(broadcast.main, CATALOG, TRACKS[0].1);
+        simulation.run_for(interval)?;
+        let backup = simulation.publish_track(broadcast.backup, CATALOG, TRACKS[0].1);
+        let tracks = if layout.is_backup_first { [backup, main] } else { [main, backup] };
+        for track in tracks.into_iter().cycle().take(12) {
+            simulation.run_for(interval / 2)?;
+            (0..burst_length).for_each(|_| simulation.write_frame(track, true, 200));
+        }
+        simulation.run_for(seconds(1))?;
+
+        broadcast
+            .viewers
+            .iter()
+            .try_for_each(|viewer| check_starts(simulation, *viewer, &[main, backup], &[0]))
+    });
+}
+
+#[test]
+fn source_stays_selected_when_only_its_slow_track_remains() {
+    run_cases(iter_layouts().filter(|layout| !layout.is_backup_first), |simulation, &layout| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let pattern = TrackPattern { frame_interval: seconds(1), group_frames: 1, ..TrackPattern::VIDEO };
+        let audio = simulation.publish_track(broadcast.main, TRACKS[2].0, TRACKS[2].1);
+        let main = simulation.publish_track(broadcast.main, CAMERA, pattern);
+        simulation.run_for(millis(1_500))?;
+        let backup = simulation.publish_track(broadcast.backup, CAMERA, pattern);
+        simulation.run_for(millis(2_600))?;
+        simulation.end_track(audio);
+        simulation.run_for(RETENTION)?;
+
+        broadcast
+            .viewers
+            .iter()
+            .try_for_each(|viewer| check_starts(simulation, *viewer, &[main, backup], &[0]))
+    });
+}

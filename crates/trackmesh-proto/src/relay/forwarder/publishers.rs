@@ -1,10 +1,12 @@
 //! The routes of local publishers: their stalls, holds and missing records (S2, D9).
 
+use crate::Epoch;
 use crate::InterestClass;
 use crate::Path;
 use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
@@ -16,7 +18,12 @@ use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::TrackId;
 use crate::timer::Timer;
+use crate::wire::{Query, QueryBody, RouteState, SeekTarget};
 use std::ops::Range;
+use std::time::Duration;
+
+/// Bounds the `SEEK`s for the backups of one path.
+const MAX_PROBED_EPOCHS: usize = 8;
 
 impl Forwarder {
     /// Follows the first route of a track on a session.
@@ -45,6 +52,57 @@ impl Forwarder {
     pub fn check_source(&mut self, context: &mut Context, slot: Slot, source_id: u64) {
         let paths = self.supply.stall_detector.handle_timeout(context, slot, source_id);
         self.refresh_local_paths(context, paths);
+        let Supply { store, stall_detector, .. } = &mut self.supply;
+        for id in stall_detector.select_probed_tracks(context, store, slot, source_id) {
+            self.probe_backups(context, id);
+        }
+    }
+
+    /// Returns a bounded number of the epochs of `path` that have not ended.
+    fn list_running_epochs(&self, context: &mut Context, path: &Path) -> Vec<TrackId> {
+        let store = &self.supply.store;
+        let ids = store.get_index().iter_epochs(path).inspect(|_| context.budget.spend(Work::Visit, 1));
+        ids.filter(|id| !store[*id].is_ended && store[*id].has_inbound_route)
+            .take(MAX_PROBED_EPOCHS)
+            .collect()
+    }
+
+    /// Finds the newest group of each epoch that track `id` holds. Another origin is asked with `SEEK`.
+    fn probe_backups(&mut self, context: &mut Context, id: TrackId) {
+        let (path, rank) = (self.supply.store[id].path.clone(), self.supply.store[id].get_rank());
+        for backup in self.list_running_epochs(context, &path) {
+            let track = &self.supply.store[backup];
+            let (epoch, join_seq) = (track.epoch, track.join.seq);
+            let route = self
+                .supply
+                .iter_selected_routes(backup, InterestClass::ROUTES_ONLY)
+                .find(|route| route.state == RouteState::Held);
+            match route.filter(|_| track.get_rank() < rank) {
+                Some(route) if route.origin == self.supply.local_origin => {
+                    self.observe_backup(context, &path, epoch, join_seq)
+                }
+                Some(route) => {
+                    let target = SeekTarget::Age(Duration::ZERO);
+                    let body = QueryBody::Seek { path: path.clone(), epoch, target };
+                    context.try_send_message(route.slot, Query::new(0, route.scope, body).into());
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Stalls the local sources of `path` that stay silent while the held `epoch` keeps beginning groups.
+    pub fn observe_backup(&mut self, context: &mut Context, path: &Path, epoch: Epoch, join_seq: Seq) {
+        let Some(backup) = self.supply.store.find(path, epoch) else { return };
+        for id in self.list_running_epochs(context, path) {
+            let Some(slot) = self.supply.find_publisher(id) else { continue };
+            let Supply { store, stall_detector, .. } = &mut self.supply;
+            if store[id].get_rank() > store[backup].get_rank() {
+                let paths =
+                    stall_detector.observe_backup(context, slot, &store[id], (backup, epoch), join_seq);
+                self.refresh_local_paths(context, paths);
+            }
+        }
     }
 
     #[inline]
