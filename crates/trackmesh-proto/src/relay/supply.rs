@@ -116,6 +116,8 @@ impl Supply {
         self.fan_in.iter_suppliers(id).flat_map(move |(slot, inbound)| {
             inbound.routes.iter_active().filter_map(move |(scope, state)| {
                 let (origin, state) = match scope.get_origin() {
+                    // Its publisher may have fallen silent long before the link did, so a notice is due (P4).
+                    Some(_) if state == RouteState::Stalled && !self.fan_in.is_usable(slot) => return None,
                     Some(origin) if scope.get_class().serves(class) && self.is_selected(scope, slot) => {
                         (origin, state)
                     }
