@@ -105,6 +105,10 @@ pub(super) struct Subscription {
     pub interrupted_at: Option<Timestamp>,
     /// Since when another epoch has been preferable to this delivered one.
     pub preempted_at: Option<Timestamp>,
+    /// When the delivered epoch was first seen to have a record from well after this waiting one's announcement.
+    pub overlapped_at: Option<Timestamp>,
+    /// When a resumed delivery reports its start without a record, if not at once.
+    pub idle_start_at: Option<Timestamp>,
 }
 
 impl Subscription {
@@ -120,6 +124,8 @@ impl Subscription {
             blocked_at: None,
             interrupted_at: None,
             preempted_at: None,
+            overlapped_at: None,
+            idle_start_at: None,
         }
     }
 
@@ -210,7 +216,9 @@ impl Subscription {
             // No live picture waits, so its route or its publisher may return.
             _ if !next.is_running(next_track) => retention / 2,
             // Routes change one at a time, so the other epoch may be about to go too.
-            Availability::Gone if track.is_ended => OVERLAP_TIMEOUT,
+            Availability::Gone if track.is_ended || track.metadata.source == next_track.metadata.source => {
+                OVERLAP_TIMEOUT
+            }
             _ => Duration::ZERO,
         }
     }

@@ -137,6 +137,7 @@ impl<'a> PathEpochs<'a> {
         // The routes of one source change their state one at a time.
         let is_replaced = |id: &TrackId| {
             !track.is_ended
+                && subscription.state != Availability::Gone
                 && self.feed[*id].metadata.source == track.metadata.source
                 && self.feed[*id].get_rank() < track.get_rank()
         };

@@ -300,6 +300,26 @@ fn every_order_keeps_the_promises() {
 }
 
 #[test]
+fn epoch_whose_end_is_behind_a_break_neither_resumes_nor_displaces_another() {
+    use Action::*;
+    let case = Case {
+        actions: &[Start(0), Cut, Start(0), Start(1), Crash, Heal, End(1)],
+        intervals: [millis(270); 2],
+        priority: DEFAULT_PRIORITY + 1,
+        skew: Duration::ZERO,
+        relay_index: 2,
+        cut_node: Node::Relay(0),
+        crashed_node: Node::Relay(1),
+    };
+    let orders = list_interleavings(&[&[Start(0), Start(0)], &[Start(1), End(1)], &[Cut, Heal], &[Crash]]);
+    let cases = iproduct!(&orders, PRIORITIES, [Node::Relay(0), Node::Source(1)]);
+    run_cases(
+        cases.map(|(actions, priority, cut_node)| Case { actions, priority, cut_node, ..case }),
+        explore_case,
+    );
+}
+
+#[test]
 #[ignore = "full size"]
 fn every_order_keeps_the_promises_on_the_full_grid() {
     explore_grid(Grid {

@@ -171,3 +171,82 @@ fn subscribers_agree_on_one_of_two_racing_sources() {
         Ok(())
     });
 }
+
+/// The later epoch ends and expires during a break, so the subscriber never receives its end.
+#[test]
+fn earlier_live_epoch_replaces_a_withdrawn_one_of_its_source() {
+    run_cases([Hop::Origin, Hop::Transit, Hop::Subscriber], |simulation, &hop| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let earlier = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        let later = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+
+        simulation.world.pause_node(chain.subscriber);
+        Break::Reset.inject(&mut simulation.world, chain.get_ends(hop));
+        simulation.end_track(later);
+        simulation.run_for(3 * RETENTION)?;
+        Break::Reset.repair(&mut simulation.world, chain.get_ends(hop));
+        simulation.world.resume_node(chain.subscriber);
+        let return_time = simulation.world.now() + seconds(4);
+        finish_tracks(simulation)?;
+
+        Reception::new(simulation, chain.subscriber, earlier)?.check_delivered(return_time..)
+    });
+}
+
+#[test]
+fn silent_publisher_is_reported_in_time_if_a_later_link_falls_silent_too() {
+    let cases = iproduct!([Hop::Origin, Hop::Transit, Hop::Subscriber], (0..2_200).step_by(100).map(millis));
+    run_cases(cases, |simulation, &(hop, delay)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        Break::Silent.inject(&mut simulation.world, chain.get_ends(Hop::Publisher));
+        simulation.run_for(delay)?;
+        Break::Silent.inject(&mut simulation.world, chain.get_ends(hop));
+        simulation.run_for(seconds(5))?;
+
+        Reception::new(simulation, chain.subscriber, track)?.check_silence()
+    });
+}
+
+#[test]
+fn brief_greater_epoch_does_not_follow_the_one_that_outlasted_it() {
+    run_cases(iproduct!(0..3, [2, 4].map(seconds)), |simulation, &(relay_index, duration)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let source =
+            Encoder::DEFAULT.add_publisher(&mut simulation.world, "second-source", chain.relays[relay_index]);
+        let first = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        let second = simulation.publish_track(source, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(millis(300))?;
+        simulation.end_track(second);
+        simulation.run_for(duration)?;
+        simulation.end_track(first);
+        finish_tracks(simulation)?;
+
+        Reception::new(simulation, chain.subscriber, first)?.check_complete()?;
+        Reception::new(simulation, chain.subscriber, second)?.check_transitions(&["skipped"])
+    });
+}
+
+#[test]
+fn new_subscriber_gets_no_crashed_epoch_after_its_successor() {
+    run_cases([100, 300, 600].map(millis), |simulation, &join_delay| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &[])?;
+        let crashed = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        simulation.world.restart_node(chain.publisher);
+        simulation.check_observations()?;
+        let successor = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(join_delay)?;
+        simulation.set_interest(chain.subscriber, &["/league"]);
+        simulation.run_for(millis(150))?;
+        simulation.end_track(successor);
+        simulation.end_faults(2 * RETENTION)?;
+
+        check_starts(simulation, chain.subscriber, &[crashed, successor], &[1])
+    });
+}

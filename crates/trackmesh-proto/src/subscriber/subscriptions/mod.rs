@@ -253,8 +253,14 @@ impl Subscriber {
         }
         if delivery.has_pending_gap() {
             self.gap_tracks.insert(id);
-        } else if !is_blocked {
-            delivery.report_idle_start(&feed[id], &mut self.queue);
+        } else if !is_blocked && delivery.is_start_due() {
+            match subscription.idle_start_at {
+                Some(time) if context.now < time => {
+                    context.timer_table.set_if_earlier(Timer::Track(id), time)
+                }
+                Some(_) if subscription.state <= Availability::Detached => {}
+                _ => delivery.report_idle_start(&feed[id], &mut self.queue),
+            }
         }
         let may_be_interrupted = (is_blocked && subscription.blocked_at.is_none())
             || (has_advanced && subscription.state <= Availability::Detached);

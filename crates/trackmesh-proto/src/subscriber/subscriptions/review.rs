@@ -17,6 +17,7 @@ use crate::subscriber::epochs::Subscription;
 use crate::subscriber::feed::Feed;
 use crate::subscriber::source_selector::PathEpochs;
 use crate::timer::Timer;
+use crate::wire::Chunk;
 use std::collections::BTreeSet;
 
 /// Returns whether `deadline` has passed. Otherwise track `id` is reviewed when it does.
@@ -65,6 +66,13 @@ impl Subscriber {
             return;
         };
         subscription.set_state(context, availability);
+        // It was selected again only because its end was behind a break.
+        if feed[id].is_ended
+            && matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.is_idle_since_reselection())
+            && self.precedes_started_epoch(context, feed, id)
+        {
+            self.end_delivery(feed, id, EndReason::Superseded);
+        }
         self.advance_delivery(context, feed, id);
         if feed[id].is_denied && availability.to_announced_state().is_none() {
             self.end_delivery(feed, id, EndReason::Denied);
@@ -195,14 +203,32 @@ impl Subscriber {
         let subscription = &self.subscriptions[&id];
         (subscription.has_stopped(&feed[id]) && self.precedes_started_epoch(context, feed, id))
             || (subscription.state == Availability::Held
-                && check_deadline(context, id, subscription.state_changed_at + OVERLAP_TIMEOUT))
+                && self.check_overlap(context, feed, id, subscription.state_changed_at))
+    }
+
+    /// Returns whether the delivered epoch has run beside the waiting epoch `id` after `since`. Otherwise `id` is
+    /// reviewed again. Only a record shows that, because the end may be behind a silent link. Such a link is closed
+    /// within half a retention, after which an epoch without records is idle.
+    fn check_overlap(&self, context: &mut Context, feed: &Feed, id: TrackId, since: Timestamp) -> bool {
+        let has_later_record = self.get_epochs(feed, id).find_current().is_some_and(|current| {
+            let (track, subscription) = (&feed[current], &self.subscriptions[&current]);
+            let threshold = since + OVERLAP_TIMEOUT + Chunk::decode_delay(track.queue_delay);
+            subscription.is_running(track)
+                && matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.get_last_progress() >= threshold)
+        });
+        let review_at = (since + OVERLAP_TIMEOUT).max(context.now) + REVIEW_INTERVAL;
+        has_later_record || check_deadline(context, id, review_at.min(since + context.timers.retention / 2))
     }
 
     /// Passes over the epoch `id`, which waits behind a running one, once the two must be concurrent.
     fn pass_over_concurrent_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        // The end of the delivered epoch may be behind a silent link, which is closed within this time.
-        let is_concurrent =
-            check_deadline(context, id, self.subscriptions[&id].announced_at + context.timers.retention / 2);
+        let Subscription { announced_at, overlapped_at, .. } = self.subscriptions[&id];
+        let overlapped_at = overlapped_at
+            .or_else(|| self.check_overlap(context, feed, id, announced_at).then_some(context.now));
+        self.get_subscription(id).overlapped_at = overlapped_at;
+        // A link that was silent delivers old records just ahead of the end, so a second record must confirm it.
+        let is_concurrent = check_deadline(context, id, announced_at + context.timers.retention / 2)
+            || overlapped_at.is_some_and(|time| self.check_overlap(context, feed, id, time));
         if is_concurrent {
             self.get_subscription(id).progress.pass_over();
             self.review_epoch(context, feed, id);
@@ -261,23 +287,38 @@ impl Subscriber {
 
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        // The end of an epoch that was announced too late may be in flight.
-        let Subscription { progress, announced_at, .. } = &self.subscriptions[&id];
-        if matches!(progress, Progress::Due(_))
+        let Subscription { progress, announced_at, state, state_changed_at, .. } = &self.subscriptions[&id];
+        let deadline = match (progress, state) {
+            // The end of an epoch that was announced too late may be in flight.
+            (Progress::Due(_), _) => Some(*announced_at + OVERLAP_TIMEOUT),
+            // An origin announces the epoch of a crashed publisher as stalled before it detaches it.
+            (Progress::Joinable { .. }, Availability::Stalled) => {
+                Some(*state_changed_at + context.timers.close_timeout)
+            }
+            _ => None,
+        };
+        if let Some(deadline) = deadline
             && self.precedes_started_epoch(context, feed, id)
-            && !check_deadline(context, id, *announced_at + OVERLAP_TIMEOUT)
+            && !check_deadline(context, id, deadline)
         {
             return false;
         }
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
-        let progress = &mut self.subscriptions.get_mut(&id).expect("it was selected").progress;
+        let Subscription { progress, state_changed_at, idle_start_at, .. } =
+            self.subscriptions.get_mut(&id).expect("it was selected");
+        *idle_start_at = None;
         *progress = Progress::Delivering(match progress {
             Progress::Seeking { .. } => return false,
             Progress::Due(start) => Delivery::start(now, track, *start, queue),
             Progress::Lost(delivery) => std::mem::take(delivery).resume(now),
             Progress::Superseded(delivery) if delivery.has_passed(track.join) => {
-                std::mem::take(delivery).resume(now)
+                // A route that was never held may be behind a silent link, and is then withdrawn within this time.
+                let is_unconfirmed = *state_changed_at <= delivery.get_last_progress();
+                *idle_start_at =
+                    is_unconfirmed.then(|| now + context.timers.unusable_timeout.saturating_mul(2));
+                std::mem::take(delivery).resume(now).mark_reselected()
             }
+            Progress::Superseded(_) => Delivery::join(now, track, queue).mark_reselected(),
             _ => Delivery::join(now, track, queue),
         });
         self.review_epoch(context, feed, id);
