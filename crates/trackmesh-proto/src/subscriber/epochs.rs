@@ -109,6 +109,8 @@ pub(super) struct Subscription {
     pub overlapped_at: Option<Timestamp>,
     /// When a resumed delivery reports its start without a record, if not at once.
     pub idle_start_at: Option<Timestamp>,
+    /// Whether it was stalled while another epoch ran. If it had a publisher and a lower rank, it would have been held.
+    pub was_stalled_beside_running: bool,
 }
 
 impl Subscription {
@@ -126,6 +128,7 @@ impl Subscription {
             preempted_at: None,
             overlapped_at: None,
             idle_start_at: None,
+            was_stalled_beside_running: false,
         }
     }
 

@@ -131,6 +131,10 @@ impl<'a> PathEpochs<'a> {
         self.iter_list(List::Live).next_back()
     }
 
+    pub fn find_greatest_stalled(&self) -> Option<TrackId> {
+        self.iter_list(List::Stalled).next_back()
+    }
+
     /// Returns an epoch that is preferable to `current`.
     pub fn find_successor(&self, current: TrackId) -> Option<TrackId> {
         let (track, subscription) = (&self.feed[current], &self.subscriptions[&current]);
@@ -152,19 +156,15 @@ impl<'a> PathEpochs<'a> {
             self.find_first_queued()
                 .filter(|id| has_stopped || self.subscriptions[id].has_stopped(&self.feed[*id]))
         };
-        let stalled = {
-            self.iter_list(List::Stalled)
-                .next_back()
-                .filter(|id| has_stopped || self.feed[*id].get_rank() > track.get_rank())
-        };
+        let stalled = self
+            .find_greatest_stalled()
+            .filter(|id| has_stopped || self.feed[*id].get_rank() > track.get_rank());
         [self.find_greatest_live(), queued, stalled].into_iter().flatten().find(|id| !is_replaced(id))
     }
 
     /// Returns the epoch to start if none is being delivered. Earlier ones go before the live one.
     pub fn select_next(&self) -> Option<TrackId> {
         let candidates = self.find_greatest_live().into_iter().chain(self.find_first_queued());
-        candidates
-            .min_by_key(|id| self.feed[*id].get_start_time())
-            .or_else(|| self.iter_list(List::Stalled).next_back())
+        candidates.min_by_key(|id| self.feed[*id].get_start_time()).or_else(|| self.find_greatest_stalled())
     }
 }

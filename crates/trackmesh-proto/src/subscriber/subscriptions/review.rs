@@ -246,6 +246,11 @@ impl Subscriber {
         let queued = epochs
             .find_first_queued()
             .filter(|_| successor.is_none() && self.subscriptions[&current].is_running(&feed[current]));
+        if let Some(stalled) = epochs.find_greatest_stalled()
+            && self.subscriptions[&current].is_running(&feed[current])
+        {
+            self.get_subscription(stalled).was_stalled_beside_running = true;
+        }
         let timeout = successor.map(|id| {
             self.subscriptions[&current].get_tail_timeout(
                 context,
@@ -287,13 +292,14 @@ impl Subscriber {
 
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let Subscription { progress, announced_at, state, state_changed_at, .. } = &self.subscriptions[&id];
+        let Subscription { progress, announced_at, state, was_stalled_beside_running, .. } =
+            &self.subscriptions[&id];
         let deadline = match (progress, state) {
             // The end of an epoch that was announced too late may be in flight.
             (Progress::Due(_), _) => Some(*announced_at + OVERLAP_TIMEOUT),
-            // An origin announces the epoch of a crashed publisher as stalled before it detaches it.
-            (Progress::Joinable { .. }, Availability::Stalled) => {
-                Some(*state_changed_at + context.timers.close_timeout)
+            // An origin announces the epoch of a crashed publisher as stalled for at most this long.
+            (Progress::Joinable { .. }, Availability::Stalled) if *was_stalled_beside_running => {
+                Some(*announced_at + context.timers.grace_period)
             }
             _ => None,
         };
