@@ -15,7 +15,7 @@ second path existed.
 | Which epoch is this? | The first payload names its `publish` event. | A table from epochs to publications needs a channel between hosts. |
 | Which tracks are covered? | Paths are sorted by segment, so a prefix is a range of indices. | An entry per covered track makes `/` cost 300,000 entries per subscriber. |
 | Did a path exist? | Connected components after each fault, kept as changes per client. | Excusing any loss near a fault passes a lossy failover. |
-| Was there capacity? | A fluid model of the cheapest paths, in steps of 1 s. | Trusting the reason `overload` lets the product excuse itself. |
+| Was there capacity? | A fluid model of all live paths, in steps of 1 s. | Trusting the reason `overload` lets the product excuse itself. |
 | Do two ends agree? | Each host keeps a few fingerprints per session; they must intersect. | One comparison fails whenever an ended route expires between two requests. |
 
 Every absence becomes one value: when it was due, and until when it was missing. One function
@@ -64,6 +64,23 @@ Three changes of structure made the rules simple enough to be strict:
 A valid frame costs two more comparisons. Five alternating runs of the benchmark at load 50 took 1.0 to
 5.2 s before and 1.2 to 3.6 s after, so any difference is below the noise.
 
+## Capacity over all live paths
+
+The first model excused everything near a cheapest link that was 80% full. It passed S40, where a second
+path is idle, and the lost tail of S32. Whether multicast trees fit a set of capacities is NP-hard, so the
+model now constructs a routing, and requires only what that routing delivers.
+
+| Option | Result |
+|---|---|
+| A maximum flow for each subscriber | Not built. It ignores other subscribers' tracks, and so would require the impossible. |
+| Least loaded paths in each step, first in, first out within a priority | Built. A bad choice leaves a backlog that repels the next step's tracks. But it requires a large track to be as punctual as small ones, and S42 requires the opposite. |
+| The same, with the longer of that lag and the lag under fair queueing | Chosen. |
+
+The usable share of a link rose from 80% to 90%, because S41 fills two paths to 83%. The first replays with
+load-aware routing found two things. A split origin was reported as `duplicate_upstream`, because the admin
+API did not show shares; it does now. And a subscriber whose only path with room ends at its fallback relay
+lost 242 of 625 frames. That is a violation of P1, and the checker reports it.
+
 ## Wrong guesses
 
 Random traces (small meshes of any shape, republished paths, ten-minute groups, kills, pauses, cuts,
@@ -106,7 +123,7 @@ not measured, because the machine was too noisy.
   28 s behind, and were reported, correctly, as violating P1.
 - Between relays, the 2 s stop is checked only for the last edits. Sampling every relay after every
   edit would disturb the run.
-- An overload still excuses every loss and stall around it, even if another path is idle.
+- A subscriber with `max_lag` may skip once it lags, even if another path is idle, because it asked to.
 - A track that begins in a break that never ends needs no notice. The subscriber may never have heard
   of its origin, and a replay ends before the 60 s after which an origin is forgotten.
 - Duplicate bytes are attributed to intervals between samples, so one fault on a relay's path excuses
