@@ -199,9 +199,8 @@ impl Subscription {
                 OVERLAP_TIMEOUT
             }
             // No cache has the tail, and its publisher keeps it for one retention.
-            _ if track.is_ended && self.has_cache_miss() => {
-                (track.join_time + retention).duration_since(self.preempted_at.unwrap_or(context.now))
-            }
+            _ if track.is_ended && self.has_cache_miss() => (track.get_join_time(context.now) + retention)
+                .duration_since(self.preempted_at.unwrap_or(context.now)),
             state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
             Availability::Detached if !next_track.is_ended => Duration::ZERO,
             // Two stalled epochs are ordered by rank, so that all subscribers agree.
