@@ -31,8 +31,10 @@ Both runs with gaps were seconds behind before the first crash.
 
 `match-night --relays 102 --regions 1 --tracks 1500 --subscribers 250 --backup-hub-cost 20 --slow-hub 10` had 39
 and 46 needless gaps at a lag of under 4 s, and they began at group 0. A late join sends `SEEK`, and an edge that
-was between two upstreams answered from its empty cache that the group had expired. With that answer
-omitted, one run had no violation. Its moves ended 6 s after the throttle began, and its longest lag was 3.7 s.
+was between two upstreams answered from its empty cache that the group had expired. Omitting that answer
+failed 5 of 1,000 seeds, because an edge looked for the route of a client's `SEEK` only in the default class. With
+the answer omitted, two runs had no gap. In one, moves ended 6 s after the throttle began, and the longest lag was
+3.7 s. In the other, upstream changes continued until the end, the lag reached 5.3 s, and 217 waits were violations.
 
 ## Duplicate bytes in a rolling restart
 
