@@ -90,6 +90,17 @@ impl Relay {
                 {
                     return Ok(());
                 }
+                if kind != PeerKind::Relay {
+                    // The upstream route has the class of the client's route, whatever `scope` the client names.
+                    let routes = responder
+                        .find_cursor(id)
+                        .into_iter()
+                        .flat_map(|entry| responder[entry].routes.iter_active());
+                    query.scope = routes
+                        .map(|(scope, _)| scope)
+                        .find(|scope| scope.has_records())
+                        .unwrap_or(query.scope);
+                }
                 // Only a publisher's cache has the times of publication, so a relay answers only for one that has
                 // gone, or as an origin that has kept more.
                 let route = supply
@@ -147,6 +158,9 @@ impl Relay {
 
     fn return_answer(&mut self, node: &mut Node, mut answer: Box<Query>) {
         let Some(session) = answer.return_path.pop() else {
+            if let QueryBody::Position { path, epoch, start, .. } = &answer.body {
+                return self.forwarder.observe_backup(&mut node.context, path, *epoch, start.seq);
+            }
             return self.recalls.handle_answer(node, &self.forwarder, *answer);
         };
         let Some(slot) = node.find_slot(session) else { return };
