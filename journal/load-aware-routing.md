@@ -76,6 +76,7 @@ No run has a gap, and the duplicate ratio rounds to 0.00%. Headers take 4.2 byte
 - A real hub that runs 2% of the time, but catches up between bursts, is mostly kept: nothing is lost, and its
   slowest frames take 0.9 to 1.6 s, as without R9. Stalls that miss a heartbeat are detected, and these do not. Leaving
   any path whose lag keeps reaching 400 ms moved interest for joins (after 1.5 s) or unsettled 11 of 320 splits (after 2.5 s).
+  The second did lower that replay's delivery p99 from 0.57 to between 0.32 and 0.43 s, in runs that did not alternate.
 - If keyframes keep a window on a link with large buffers and its round trip jumps from 20 to 260 ms, throughput drops
   for a second and interest moves once. The test of needless moves omits that combination.
 - A new upstream pulls each moved track from its group start, although the relay that moved needs only its own cursor.
