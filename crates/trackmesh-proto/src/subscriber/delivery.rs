@@ -200,7 +200,7 @@ impl Delivery {
                 self.cursor += 1;
                 self.deliver_record(track, record, queue);
             } else if let Some(gap) = self.resolve_hole(context, feed, id) {
-                self.skip_records(&gap);
+                self.skip_records(&gap, feed[id].join);
             } else {
                 break;
             }
@@ -253,13 +253,13 @@ impl Delivery {
         self.next_group - u64::from(!is_complete)
     }
 
-    fn skip_records(&mut self, gap: &GapRange) {
+    fn skip_records(&mut self, gap: &GapRange, join: JoinPoint) {
+        // A relay does not know `first_group`. With as many groups as records up to `join`, each record starts one.
+        let is_at_boundary = gap.first_group >= self.next_group
+            || (self.cursor <= join.seq
+                && join.group.checked_sub(self.next_group) == Some(join.seq - self.cursor));
         self.cursor = gap.seqs.end;
-        self.skip_groups(
-            self.get_first_lost_group(gap.first_group >= self.next_group),
-            gap.last_group + 1,
-            gap.reason,
-        );
+        self.skip_groups(self.get_first_lost_group(is_at_boundary), gap.last_group + 1, gap.reason);
     }
 
     /// Closes the current group, and counts the groups from `first_group` to before `end_group` as lost.

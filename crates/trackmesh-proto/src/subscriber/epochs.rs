@@ -192,6 +192,7 @@ impl Subscription {
         (next, next_track): (&Self, &Track),
     ) -> Duration {
         let retention = context.timers.retention;
+        let is_same_source = track.metadata.source == next_track.metadata.source;
         match self.state {
             // Its end may be in flight, unless the other epoch is older than the interest or has returned.
             _ if self.is_running(track) => {
@@ -207,6 +208,12 @@ impl Subscription {
             {
                 OVERLAP_TIMEOUT
             }
+            // Its publisher is reachable, and would have announced it first if it still had the tail.
+            Availability::Detached
+                if is_same_source && next.is_running(next_track) && self.has_cache_miss() =>
+            {
+                OVERLAP_TIMEOUT
+            }
             // No cache has the tail, and its publisher keeps it for one retention.
             _ if track.is_ended && self.has_cache_miss() => (track.get_join_time(context.now) + retention)
                 .duration_since(self.preempted_at.unwrap_or(context.now)),
@@ -219,9 +226,7 @@ impl Subscription {
             // No live picture waits, so its route or its publisher may return.
             _ if !next.is_running(next_track) => retention / 2,
             // Routes change one at a time, so the other epoch may be about to go too.
-            Availability::Gone if track.is_ended || track.metadata.source == next_track.metadata.source => {
-                OVERLAP_TIMEOUT
-            }
+            Availability::Gone if track.is_ended || is_same_source => OVERLAP_TIMEOUT,
             _ => Duration::ZERO,
         }
     }

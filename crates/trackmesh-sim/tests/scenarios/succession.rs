@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::DEFAULT_PRIORITY;
+use trackmesh_proto::{DEFAULT_PRIORITY, Event};
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -249,4 +249,95 @@ fn new_subscriber_gets_no_crashed_epoch_after_its_successor() {
 
         check_starts(simulation, chain.subscriber, &[crashed, successor], &[1])
     });
+}
+
+/// The publisher also dials the subscriber's relay, which is cut off and paused while the first epoch ends.
+#[test]
+fn expired_tail_does_not_delay_a_live_successor() {
+    run_cases([5, 7, 12].map(seconds), |simulation, &pause_after_heal| {
+        let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
+        let viewer = add_viewer(simulation, edge, "/league");
+        simulation.run_for(seconds(5))?;
+        let pattern = TrackPattern { frame_interval: seconds(1), group_frames: 1, ..TrackPattern::VIDEO };
+        let first = simulation.publish_track(publisher, CAMERA, pattern);
+        simulation.run_for(millis(2_400))?;
+
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.world.cut_link(origin, edge);
+        simulation.run_for(millis(1_500))?;
+        simulation.world.pause_node(edge);
+        simulation.run_for(millis(2_150))?;
+        simulation.end_track(first);
+        simulation.run_for(millis(3_350))?;
+        let second = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(millis(1_500))?;
+        simulation.world.heal_link(origin, edge);
+        simulation.run_for(pause_after_heal)?;
+        simulation.world.resume_node(edge);
+        let resume_time = simulation.world.now();
+        simulation.run_for(RETENTION)?;
+        finish_tracks(simulation)?;
+
+        let arrival_time = Reception::new(simulation, viewer, second)?.find_arrival_after(resume_time)?;
+        check_at_most("time to the successor", arrival_time.duration_since(resume_time), millis(1_200))
+    });
+}
+
+#[test]
+fn gap_of_a_crashed_publisher_names_no_delivered_single_frame_group() {
+    run_cases([Hop::Origin, Hop::Subscriber], |simulation, &hop| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let pattern = TrackPattern { frame_interval: seconds(1), group_frames: 1, ..TrackPattern::VIDEO };
+        simulation.publish_track(chain.publisher, CAMERA, pattern);
+        simulation.run_for(millis(1_500))?;
+        Break::Reset.inject(&mut simulation.world, chain.get_ends(hop));
+        simulation.run_for(seconds(14))?;
+        simulation.world.crash_node(chain.publisher);
+        simulation.run_for(seconds(1))?;
+        Break::Reset.repair(&mut simulation.world, chain.get_ends(hop));
+        simulation.end_faults(2 * RETENTION)?;
+
+        let first_group =
+            iter_timed_events(simulation, chain.subscriber).find_map(|(_, event)| match event {
+                Event::Gap(gap) => Some(gap.first_group),
+                _ => None,
+            });
+        ensure!(first_group == Some(2), "`first_group` is {first_group:?}, expected 2");
+        Ok(())
+    });
+}
+
+/// The origin stays cut off, and the publisher's fallback is paused until the clip has expired.
+#[test]
+fn clip_that_expires_on_an_isolated_origin_causes_a_prefix_gap() {
+    let delays = run_cases([seconds(13)], |simulation, &pause_after_clip| {
+        let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
+        let viewer = add_viewer(simulation, edge, "/league");
+        simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.world.cut_link(origin, edge);
+        simulation.run_for(seconds(1))?;
+        simulation.world.pause_node(edge);
+        simulation.run_for(seconds(2))?;
+        let clip = simulation.publish_track(publisher, "/league/match-17/clip", TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        simulation.end_track(clip);
+        simulation.run_for(pause_after_clip)?;
+        simulation.world.resume_node(edge);
+        let resume_time = simulation.world.now();
+        simulation.run_for(seconds(400))?;
+
+        let mut events = iter_timed_events(simulation, viewer);
+        let (time, _) =
+            events.find(|(_, event)| matches!(event, Event::PrefixGap { .. })).context("no `PrefixGap`")?;
+        Ok(time.duration_since(resume_time))
+    });
+    print_maximum("time to the prefix gap", delays);
 }

@@ -241,7 +241,7 @@ impl Subscriber {
     fn advance_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
         let Progress::Delivering(delivery) = &mut subscription.progress else { return false };
-        let old_cursor = delivery.get_cursor();
+        let (old_cursor, had_cache_miss) = (delivery.get_cursor(), delivery.has_cache_miss());
         if delivery.advance(context, feed, id, &mut self.queue) {
             self.end_delivery(feed, id, EndReason::Finished);
             return true;
@@ -264,7 +264,9 @@ impl Subscriber {
         }
         let may_be_interrupted = (is_blocked && subscription.blocked_at.is_none())
             || (has_advanced && subscription.state <= Availability::Detached);
-        if delivery.has_pending_gap() || may_be_interrupted {
+        // A cache miss shortens the wait of a successor.
+        let has_new_cache_miss = delivery.has_cache_miss() && !had_cache_miss;
+        if delivery.has_pending_gap() || may_be_interrupted || has_new_cache_miss {
             context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
         }
         false
