@@ -22,6 +22,7 @@ mod recalls;
 mod role;
 mod route_window;
 mod scans;
+mod shared_claims;
 mod snapshot;
 mod supply;
 mod track_snapshot;

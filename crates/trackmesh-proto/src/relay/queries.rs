@@ -9,6 +9,7 @@ use crate::Timestamp;
 use crate::context::Context;
 use crate::limits::MAX_QUERY_HOPS;
 use crate::node::Node;
+use crate::relay::local_tracks::LocalState;
 use crate::relay::role::Relay;
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -112,6 +113,9 @@ impl Relay {
                     });
                 match route {
                     Some(route) => query.scope = route.scope,
+                    // Between two upstreams, the cache does not show what is retained. The subscriber asks again.
+                    None if !supply.is_local(id)
+                        && supply.local_tracks.get_state(id) == LocalState::Absent => {}
                     None => query.body = supply.store[id].answer_seek(context.now, *target),
                 }
                 route.map(|route| route.slot)

@@ -2,6 +2,7 @@
 
 use crate::slot::Slot;
 use std::collections::VecDeque;
+use std::iter::repeat;
 use std::ops::Range;
 
 use crate::batch::Batch;
@@ -106,12 +107,13 @@ impl EditQueue {
 
     /// `is_resumed` selects the newly covered tracks that get a resume cursor. Returns whether every
     /// edit is written, and both `batch` and the work budget have capacity for another.
-    pub fn write(
+    pub fn write<'a>(
         &mut self,
         context: &mut Context,
         slot: Slot,
         store: &TrackStore,
         is_resumed: Option<impl Fn(TrackId) -> bool>,
+        list_shared_paths: impl Fn(Scope) -> &'a [Range<Path>],
         batch: &mut Batch<'_>,
     ) -> bool {
         while batch.has_capacity() {
@@ -139,6 +141,15 @@ impl EditQueue {
             } else if let Some(ranges) = outgoing.take_new_paths() {
                 context.budget.spend(Work::Visit, 1 + ranges.len());
                 let scope = outgoing.edit.scope;
+                context.budget.spend(Work::Read, ranges.len() * list_shared_paths(scope).len());
+                for (paths, shared) in
+                    ranges.iter().flat_map(|paths| repeat(paths).zip(list_shared_paths(scope)))
+                {
+                    let (start, end) = ((&paths.start).max(&shared.start), (&paths.end).min(&shared.end));
+                    outgoing.unvisited_paths.extend(
+                        (start < end).then(|| (Scope::ANY, start.clone())..(Scope::ANY, end.clone())),
+                    );
+                }
                 for paths in ranges.into_iter().filter(|paths| store.get_index().has_tracks(scope, paths)) {
                     let paths = (scope, paths.start)..(scope, paths.end);
                     outgoing.unvisited_paths.extend(self.resumed_paths.gaps(&paths));

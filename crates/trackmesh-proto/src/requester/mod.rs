@@ -260,12 +260,14 @@ impl Requester {
     }
 
     /// Writes unsent edits, each after its resume cursors (D4). Once none is queued, it calls `build_edit`
-    /// with the number of unanswered prefixes for more, and skips those that are empty.
-    pub fn write_edits(
+    /// with the number of unanswered prefixes for more, and skips those that are empty. Within the paths that
+    /// `list_shared_paths` returns for an edit's scope, the tracks of other origins get resume cursors too.
+    pub fn write_edits<'a>(
         &mut self,
         context: &mut Context,
         store: &TrackStore,
         batch: &mut Batch<'_>,
+        list_shared_paths: impl Fn(Scope) -> &'a [Range<Path>],
         mut build_edit: impl FnMut(&mut Context, usize) -> Option<smallvec::SmallVec<[Edit; 1]>>,
     ) {
         // An ended track starts at its end record, which is smaller than a resume cursor.
@@ -276,7 +278,7 @@ impl Requester {
                 && self.tracks.get(id).is_none_or(|inbound| track.head_seq > inbound.next_seq)
         };
         let is_resumed = (!self.policy.omits_resume_cursors).then_some(is_resumed);
-        while self.edits.write(context, self.slot, store, is_resumed, batch)
+        while self.edits.write(context, self.slot, store, is_resumed, &list_shared_paths, batch)
             && let Some(edits) = build_edit(context, self.edits.count_prefixes())
         {
             for edit in edits.into_iter().filter(|edit| edit.count_prefixes() > 0) {

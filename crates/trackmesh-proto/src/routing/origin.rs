@@ -38,6 +38,8 @@ pub struct Origin {
     pub dropped_version: u64,
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
     pub cheapest: Option<NeighbourIndex>,
+    /// Until when `next_hop` is kept although a neighbour that has just become usable is cheaper (R7).
+    pub held_until: Option<Timestamp>,
     /// Contains `next_hop`.
     pub ecmp_set: EcmpSet,
     /// The highest seqno that a neighbour, or a probe for an id conflict, has requested.
@@ -66,6 +68,7 @@ impl Origin {
             reachable_since: Timestamp::ZERO,
             dropped_version: 0,
             cheapest: None,
+            held_until: None,
             ecmp_set: EcmpSet::new(),
             inbound_request_seqno: 0,
             outbound_request_seqno: 0,

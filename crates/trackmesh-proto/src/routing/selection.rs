@@ -7,11 +7,14 @@ use super::metrics::Counter;
 use super::neighbour::{Flag, ReceivedPath};
 use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::{Origin, OriginIndex};
+use super::upstream::MIN_NEIGHBOUR_UPTIME;
 use crate::Timestamp;
 
 /// All relays divide an origin between the same few of their equal-cost neighbours. With more, each of
 /// them pulls its own copy; with fewer, a popular origin overloads one (`journal/equal-cost-paths.md`).
 const MAX_NEXT_HOPS_PER_ORIGIN: usize = 4;
+/// A path through a draining relay costs at least this much.
+const MIN_DRAINING_COST: u64 = u32::MAX as u64;
 
 /// The equal-cost multipath (ECMP) set: the neighbours among which the next hop toward one origin is selected.
 pub type EcmpSet = SmallVec<[NeighbourIndex; MAX_NEXT_HOPS_PER_ORIGIN]>;
@@ -53,9 +56,19 @@ impl Router {
 
     /// Selects the path to a remote origin, and updates everything that depends on it.
     pub(super) fn select_path(&mut self, now: Timestamp, origin: OriginIndex, change: Option<PathChange>) {
-        let (feasible, infeasible) =
-            self.list_candidates(origin, change).into_iter().partition(|candidate| candidate.is_feasible);
-        let ecmp_set = self.build_ecmp_set(origin, feasible);
+        // A hold ignores the cheaper paths, so `change` does not suffice to rank them.
+        let candidates = match self.origins[origin].held_until {
+            Some(_) => self.list_all_candidates(origin),
+            None => self.list_candidates(origin, change),
+        };
+        let (feasible, mut infeasible): (_, Candidates) =
+            candidates.into_iter().partition(|candidate| candidate.is_feasible);
+        let mut ecmp_set = self.build_ecmp_set(origin, feasible);
+        let hold = self.break_tie(origin, &ecmp_set).and_then(|best| self.find_hold(now, origin, best));
+        self.origins[origin].held_until = hold.map(|(_, deadline)| deadline);
+        if let Some((current, _)) = hold {
+            (ecmp_set, infeasible) = (Candidates::from_iter([current]), Candidates::new());
+        }
         let selected = self.break_tie(origin, &ecmp_set);
         let best_infeasible = self.break_tie(origin, &self.build_ecmp_set(origin, infeasible));
         // At equal distances, the first is the minimum.
@@ -150,6 +163,31 @@ impl Router {
         hash_words([self.origins[origin].id.0, self.tag.0, self.neighbours[neighbour].tag.0])
     }
 
+    /// Returns the current path and the time until which it is kept, if `best` is through a new neighbour and
+    /// so much cheaper that its selection would move the interest at once (R7).
+    fn find_hold(
+        &self,
+        now: Timestamp,
+        origin: OriginIndex,
+        best: Candidate,
+    ) -> Option<(Candidate, Timestamp)> {
+        let state = &self.origins[origin];
+        let current = self.get_candidate(origin, state.next_hop?)?;
+        let deadline =
+            self.compute_min_uptime_end(best.neighbour) + self.compute_batch_delay(origin, best.neighbour);
+        let is_stable = current.distance <= state.distance
+            && current.path.cost < MIN_DRAINING_COST
+            && self
+                .compute_min_uptime_end(current.neighbour)
+                .max(state.reachable_since + MIN_NEIGHBOUR_UPTIME)
+                <= now;
+        (is_stable && best.distance <= current.path.cost && now < deadline).then_some((current, deadline))
+    }
+
+    fn list_all_candidates(&self, origin: OriginIndex) -> Candidates {
+        self.neighbours.iter().filter_map(|(index, _)| self.get_candidate(origin, index)).collect()
+    }
+
     /// Returns the paths that can be the best feasible one, or the cheapest, after `change`.
     fn list_candidates(&self, origin: OriginIndex, change: Option<PathChange>) -> Candidates {
         let state = &self.origins[origin];
@@ -158,7 +196,7 @@ impl Router {
         // Every other path ranks below these two, so it matters only if one of them became worse.
         if change.is_some_and(|change| change.is_worse) && [state.next_hop, state.cheapest].contains(&changed)
         {
-            return self.neighbours.iter().filter_map(|(index, _)| get_candidate(index)).collect();
+            return self.list_all_candidates(origin);
         }
         let others = [state.cheapest, changed.filter(|_| changed != state.cheapest)];
         let others = others.into_iter().flatten().filter(|neighbour| !state.ecmp_set.contains(neighbour));

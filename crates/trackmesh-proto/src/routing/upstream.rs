@@ -38,6 +38,8 @@ pub enum OriginTimer {
     Settle,
     /// Moves interest away from a working upstream.
     Rebalance,
+    /// Ends the hold of a next hop.
+    Hold,
     /// Declares the origin unreachable.
     Grace,
     /// Removes the origin.
@@ -68,9 +70,8 @@ impl Router {
                 let path = self.neighbours[current].get_path(origin);
                 let is_working = path.is_some_and(|path| path.cost < state.distance);
                 if is_working && state.get_timer() != Some(OriginTimer::Settle) {
-                    let batch = self.compute_tie_hash(origin, next_hop) % REBALANCE_BATCH_COUNT;
                     let start = self.compute_stable_time(origin, next_hop).max(now + SETTLE_DELAY);
-                    (OriginTimer::Rebalance, start + REBALANCE_BATCH_INTERVAL * batch as u32)
+                    (OriginTimer::Rebalance, start + self.compute_batch_delay(origin, next_hop))
                 } else {
                     (OriginTimer::Settle, now + SETTLE_DELAY)
                 }
@@ -80,7 +81,9 @@ impl Router {
                     self.check_origin_id(now, origin);
                 }
                 self.origins.stop_timer(origin);
-                return self.set_upstream(origin, UpstreamState::Neighbour(next_hop));
+                self.set_upstream(origin, UpstreamState::Neighbour(next_hop));
+                let Some(deadline) = self.origins[origin].held_until else { return };
+                (OriginTimer::Hold, deadline)
             }
         };
         self.origins.start_timer(origin, timer, deadline);
@@ -98,6 +101,7 @@ impl Router {
         match (timer, self.origins[origin].next_hop) {
             (OriginTimer::Forget, _) if self.is_origin_referenced(origin) => {}
             (OriginTimer::Forget, _) => return self.forget_origin(origin),
+            (OriginTimer::Hold, _) => return self.select_path(now, origin, None),
             // The stable time moved while the timer ran.
             (OriginTimer::Rebalance, Some(next_hop)) if now < self.compute_stable_time(origin, next_hop) => {}
             (_, Some(next_hop)) => {
@@ -117,10 +121,18 @@ impl Router {
         self.update_upstream(now, origin);
     }
 
+    pub(super) fn compute_min_uptime_end(&self, neighbour: NeighbourIndex) -> Timestamp {
+        self.neighbours[neighbour].usable_since + MIN_NEIGHBOUR_UPTIME
+    }
+
+    pub(super) fn compute_batch_delay(&self, origin: OriginIndex, next_hop: NeighbourIndex) -> Duration {
+        REBALANCE_BATCH_INTERVAL * (self.compute_tie_hash(origin, next_hop) % REBALANCE_BATCH_COUNT) as u32
+    }
+
     /// Returns the time from which `next_hop` may take interest in `origin` from a working upstream.
     fn compute_stable_time(&self, origin: OriginIndex, next_hop: NeighbourIndex) -> Timestamp {
         let state = &self.origins[origin];
-        let stable_time = self.neighbours[next_hop].usable_since + MIN_NEIGHBOUR_UPTIME;
+        let stable_time = self.compute_min_uptime_end(next_hop);
         // After a restart or a publisher's failover, the backlog of one origin arrives from another.
         let may_have_backlog =
             self.last_outage_at.is_some_and(|time| state.reachable_since < time + self.timers.retention);

@@ -399,3 +399,30 @@ fn list_started_epochs(simulation: &Simulation, subscriber: NodeId) -> Vec<Epoch
     };
     iter_events(simulation, subscriber).filter_map(get_epoch).collect()
 }
+
+/// The subscriber asks for its first group while the edge is between two upstreams.
+#[test]
+fn late_join_during_a_failover_starts_at_the_group_of_its_edit() -> CheckResult {
+    for crash_delay in (0..300).step_by(50) {
+        let mut simulation = Simulation::new(1);
+        let [origin, primary, backup, edge] = add_diamond(&mut simulation.world);
+        let publisher = simulation.world.add_publisher("publisher", &[origin]);
+        let subscriber = simulation.world.add_subscriber("subscriber", &[edge]);
+        for peer in [subscriber, backup] {
+            simulation.world.update_link(peer, edge, |link| link.delay = millis(100));
+        }
+        let track = simulation.publish_track(publisher, TRACK, TrackPattern::VIDEO);
+        simulation.run_for(millis(20_600))?;
+
+        simulation.begin_faults();
+        simulation.world.pause_node(origin);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(millis(650))?;
+        simulation.world.resume_node(origin);
+        simulation.run_for(millis(crash_delay))?;
+        simulation.world.crash_node(primary);
+        simulation.run_for(seconds(3))?;
+        assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 20"], "{crash_delay} ms");
+    }
+    Ok(())
+}

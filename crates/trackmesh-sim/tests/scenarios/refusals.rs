@@ -335,7 +335,7 @@ fn hello_is_checked_for_its_version_and_field_lengths() {
     assert_eq!(send_hello(&input), Some(UnsupportedVersion));
     let version_2_hello = [&b"\x01\x18\x02\x02"[..], &[0; 22]].concat();
     assert_eq!(send_hello(&version_2_hello), Some(UnsupportedVersion));
-    assert_eq!(send_hello(b"GET / HTTP/1.1\r\n"), Some(ProtocolViolation));
+    assert_eq!(send_hello(b"GET / HTTP/1.1\r\n"), Some(MalformedMessage));
     assert_eq!(send_hello(&encode_edit(1, &[], &[])), Some(ProtocolViolation));
 
     let hello = Hello {

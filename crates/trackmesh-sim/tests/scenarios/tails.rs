@@ -196,3 +196,23 @@ fn tail_of_a_drained_origin_leaves_it_although_the_publisher_stays() -> CheckRes
     assert_eq!(count_frames(&simulation, subscriber), 30);
     Ok(())
 }
+
+#[test]
+fn fallback_origin_does_not_repeat_the_open_group() -> CheckResult {
+    let mut simulation = Simulation::new(1);
+    let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+    let fallback = simulation.world.add_relay("fallback");
+    simulation.world.add_link(edge, fallback, LinkConfig::default());
+    let (publisher, subscriber) = add_clients(&mut simulation, &[origin, fallback], edge)?;
+    simulation.publish_track(publisher, TRACK, TrackPattern { group_frames: 1_000, ..TrackPattern::VIDEO });
+    simulation.run_for(seconds(8))?;
+
+    simulation.begin_faults();
+    simulation.world.drain_relay(origin, seconds(5));
+    simulation.run_for(seconds(3))?;
+    // Both origins are live for about 1 s, which is 25 frames of the group's 275.
+    let duplicate_bytes = simulation.world.sum_relay_counter("duplicate_bytes_received");
+    assert!(duplicate_bytes < 30 * TrackPattern::VIDEO.frame_bytes as u64, "{duplicate_bytes}");
+    assert!(count_frames(&simulation, subscriber) > 270);
+    Ok(())
+}

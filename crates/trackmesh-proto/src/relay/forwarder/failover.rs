@@ -25,6 +25,9 @@ impl Forwarder {
         origin: OriginId,
         has_new_claims: bool,
     ) {
+        if has_new_claims {
+            self.shared_claims.update_origin(context, router, &self.supply.store, origin);
+        }
         self.supply.upstreams.set_next_hop(origin, router.get_upstream(origin));
         for class in self.supply.upstreams.iter_classes() {
             let target = self.select_upstream(router, origin, class);

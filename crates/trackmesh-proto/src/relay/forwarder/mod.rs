@@ -29,6 +29,7 @@ use super::fan_out::FanOut;
 use super::listing_waits::ListingWaits;
 use super::local_tracks::LocalState;
 use super::quotas::Quotas;
+use super::shared_claims::SharedClaims;
 use super::supply::Supply;
 use super::upstream::UpstreamSelector;
 use crate::budget::Work;
@@ -51,6 +52,7 @@ pub(super) struct Forwarder {
     listing_waits: ListingWaits,
     quotas: Quotas,
     chunk_buffer: Vec<u8>,
+    shared_claims: SharedClaims,
     samples: Samples,
     assignments: BTreeMap<OriginId, Assignment>,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
@@ -97,6 +99,7 @@ impl Forwarder {
         let (fan_out, client_demands, edit_parameters, listing_waits, quotas, closing_sessions, events) =
             Default::default();
         Self {
+            shared_claims: SharedClaims::default(),
             samples: Samples::default(),
             chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),

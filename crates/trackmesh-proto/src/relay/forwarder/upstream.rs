@@ -179,7 +179,9 @@ impl Forwarder {
 
     pub fn write_edits(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
         let Supply { store, fan_in, demand, upstreams, .. } = &mut self.supply;
-        fan_in[slot].write_edits(context, store, batch, |context, unanswered_count| {
+        let (now, shared_claims) = (context.now, &self.shared_claims);
+        let list_shared_paths = |scope| shared_claims.get_paths(now, scope);
+        fan_in[slot].write_edits(context, store, batch, list_shared_paths, |context, unanswered_count| {
             let edit = upstreams.build_edit(context, demand, slot, unanswered_count)?;
             Some(attach_parameters(edit, &self.edit_parameters))
         });

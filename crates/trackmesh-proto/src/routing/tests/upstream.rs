@@ -52,15 +52,18 @@ fn settles_after_a_remote_failure() {
 
 #[test]
 fn leaves_an_unusable_neighbour_at_once_and_returns_after_its_minimum_uptime() {
-    let mut network = build_diamond(11);
-    network.set_link_usable(PRIMARY, false);
-    assert_eq!(record_changes(&mut network), [(0, Upstream::Session(BACKUP))]);
+    // The two costlier backups need a seqno request.
+    for (backup_link_cost, delay_millis) in [(11, 0), (20, 4), (100, 6)] {
+        let mut network = build_diamond(backup_link_cost);
+        network.set_link_usable(PRIMARY, false);
+        assert_eq!(record_changes(&mut network), [(delay_millis, Upstream::Session(BACKUP))]);
 
-    network.set_link_usable(PRIMARY, true);
-    network.run_for(MIN_NEIGHBOUR_UPTIME - from_millis(1));
-    assert_eq!(network.get_upstream(3, 0), Upstream::Session(BACKUP));
-    network.run_for(from_millis(1_000));
-    assert_eq!(network.get_upstream(3, 0), Upstream::Session(PRIMARY));
+        network.set_link_usable(PRIMARY, true);
+        network.run_for(MIN_NEIGHBOUR_UPTIME - from_millis(1));
+        assert_eq!(network.get_upstream(3, 0), Upstream::Session(BACKUP));
+        network.run_for(from_millis(1_000));
+        assert_eq!(network.get_upstream(3, 0), Upstream::Session(PRIMARY));
+    }
 }
 
 /// Starts a second origin, which links to relay `first_hub` 200 ms before the other. Returns the
