@@ -97,6 +97,8 @@ pub(super) struct Subscription {
     pub state_changed_at: Timestamp,
     /// When its origin stops offering it, if it was detached when it last had a route.
     pub expires_at: Option<Timestamp>,
+    /// When it stopped, according to a tombstone. A relay that was paused dates the end too late.
+    pub stopped_at: Timestamp,
     /// Since when it has had no route to a publisher.
     pub unreachable_at: Option<Timestamp>,
     /// Since when the delivered track has been pending, or has lacked a record that is known to exist.
@@ -122,6 +124,7 @@ impl Subscription {
             state,
             state_changed_at: now,
             expires_at: None,
+            stopped_at: Timestamp::MAX,
             unreachable_at: None,
             blocked_at: None,
             interrupted_at: None,
@@ -215,8 +218,10 @@ impl Subscription {
                 OVERLAP_TIMEOUT
             }
             // No cache has the tail, and its publisher keeps it for one retention.
-            _ if track.is_ended && self.has_cache_miss() => (track.get_join_time(context.now) + retention)
-                .duration_since(self.preempted_at.unwrap_or(context.now)),
+            _ if track.is_ended && self.has_cache_miss() => {
+                (track.get_join_time(context.now).min(self.stopped_at) + retention)
+                    .duration_since(self.preempted_at.unwrap_or(context.now))
+            }
             state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
             Availability::Detached if !next_track.is_ended => Duration::ZERO,
             // Two stalled epochs are ordered by rank, so that all subscribers agree.

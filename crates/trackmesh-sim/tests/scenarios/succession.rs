@@ -254,35 +254,43 @@ fn new_subscriber_gets_no_crashed_epoch_after_its_successor() {
 /// The publisher also dials the subscriber's relay, which is cut off and paused while the first epoch ends.
 #[test]
 fn expired_tail_does_not_delay_a_live_successor() {
-    run_cases([5, 7, 12].map(seconds), |simulation, &pause_after_heal| {
-        let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
-        let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
-        let viewer = add_viewer(simulation, edge, "/league");
-        simulation.run_for(seconds(5))?;
-        let pattern = TrackPattern { frame_interval: seconds(1), group_frames: 1, ..TrackPattern::VIDEO };
-        let first = simulation.publish_track(publisher, CAMERA, pattern);
-        simulation.run_for(millis(2_400))?;
+    run_cases(
+        iproduct!([5, 7, 12].map(seconds), [false, true]),
+        |simulation, &(pause_after_heal, is_same_source)| {
+            let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+            let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
+            let viewer = add_viewer(simulation, edge, "/league");
+            simulation.run_for(seconds(5))?;
+            let pattern = TrackPattern { frame_interval: seconds(1), group_frames: 1, ..TrackPattern::VIDEO };
+            let first = simulation.publish_track(publisher, CAMERA, pattern);
+            simulation.run_for(millis(2_400))?;
 
-        simulation.begin_faults();
-        simulation.oracle.conditions.allows_loss = true;
-        simulation.world.cut_link(origin, edge);
-        simulation.run_for(millis(1_500))?;
-        simulation.world.pause_node(edge);
-        simulation.run_for(millis(2_150))?;
-        simulation.end_track(first);
-        simulation.run_for(millis(3_350))?;
-        let second = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
-        simulation.run_for(millis(1_500))?;
-        simulation.world.heal_link(origin, edge);
-        simulation.run_for(pause_after_heal)?;
-        simulation.world.resume_node(edge);
-        let resume_time = simulation.world.now();
-        simulation.run_for(RETENTION)?;
-        finish_tracks(simulation)?;
+            simulation.begin_faults();
+            simulation.oracle.conditions.allows_loss = true;
+            simulation.world.cut_link(origin, edge);
+            simulation.run_for(millis(1_500))?;
+            simulation.world.pause_node(edge);
+            simulation.run_for(millis(2_150))?;
+            simulation.end_track(first);
+            simulation.run_for(millis(3_350))?;
+            let successor = if is_same_source {
+                publisher
+            } else {
+                simulation.world.add_publisher("successor", &[origin, edge])
+            };
+            let second = simulation.publish_track(successor, CAMERA, TrackPattern::VIDEO);
+            simulation.run_for(millis(1_500))?;
+            simulation.world.heal_link(origin, edge);
+            simulation.run_for(pause_after_heal)?;
+            simulation.world.resume_node(edge);
+            let resume_time = simulation.world.now();
+            simulation.run_for(RETENTION)?;
+            finish_tracks(simulation)?;
 
-        let arrival_time = Reception::new(simulation, viewer, second)?.find_arrival_after(resume_time)?;
-        check_at_most("time to the successor", arrival_time.duration_since(resume_time), millis(1_200))
-    });
+            let arrival_time = Reception::new(simulation, viewer, second)?.find_arrival_after(resume_time)?;
+            check_at_most("time to the successor", arrival_time.duration_since(resume_time), millis(1_200))
+        },
+    );
 }
 
 #[test]

@@ -89,13 +89,18 @@ impl Subscriber {
         &mut self,
         context: &mut Context,
         feed: &mut Feed,
-        Tombstone { path, epoch, end_age, .. }: Tombstone,
+        Tombstone { path, epoch, group_count, end_age }: Tombstone,
     ) {
         context.budget.spend(Work::Visit, 1);
         let covered_since = self.coverage.get_start(&path);
         if let Some(id) = feed.get_store().find(&path, epoch)
-            && let Some(subscription) = self.subscriptions.get(&id)
+            && let Some(subscription) = self.subscriptions.get_mut(&id)
         {
+            if subscription.progress.has_started() && feed[id].is_ended && group_count == feed[id].join.group
+            {
+                subscription.stopped_at = subscription.stopped_at.min(context.now.saturating_sub(end_age));
+                context.timer_table.set_if_earlier(Timer::Track(id), context.now);
+            }
             if subscription.state != Availability::Gone
                 || !subscription.progress.is_unreported()
                 || feed[id].is_cached_whole()

@@ -318,10 +318,9 @@ impl Subscriber {
             Progress::Due(start) => Delivery::start(now, track, *start, queue),
             Progress::Lost(delivery) => std::mem::take(delivery).resume(now),
             Progress::Superseded(delivery) if delivery.has_passed(track.join) => {
-                // A route that was never held may be behind a silent link, and is then withdrawn within this time.
+                // A route that was never held may be behind a silent link, and about to be withdrawn.
                 let is_unconfirmed = *state_changed_at <= delivery.get_last_progress();
-                *idle_start_at =
-                    is_unconfirmed.then(|| now + context.timers.unusable_timeout.saturating_mul(2));
+                *idle_start_at = is_unconfirmed.then(|| now + context.timers.grace_period);
                 std::mem::take(delivery).resume(now).mark_reselected()
             }
             Progress::Superseded(_) => Delivery::join(now, track, queue).mark_reselected(),
