@@ -223,8 +223,13 @@ impl Subscriber {
     /// Passes over the epoch `id`, which waits behind a running one, once the two must be concurrent.
     fn pass_over_concurrent_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let Subscription { announced_at, overlapped_at, .. } = self.subscriptions[&id];
-        let overlapped_at = overlapped_at
-            .or_else(|| self.check_overlap(context, feed, id, announced_at).then_some(context.now));
+        // The epochs of one source are in order even if they overlap, so only another source is passed over early.
+        let current = self.get_epochs(feed, id).find_current();
+        let is_other_source =
+            current.is_some_and(|current| feed[current].metadata.source != feed[id].metadata.source);
+        let overlapped_at = overlapped_at.or_else(|| {
+            (is_other_source && self.check_overlap(context, feed, id, announced_at)).then_some(context.now)
+        });
         self.get_subscription(id).overlapped_at = overlapped_at;
         // A link that was silent delivers old records just ahead of the end, so a second record must confirm it.
         let is_concurrent = check_deadline(context, id, announced_at + context.timers.retention / 2)
