@@ -4,6 +4,7 @@ use super::Router;
 use super::neighbour::{Flag, Neighbour, ReceivedPath};
 use super::neighbour_table::Urgency;
 use super::origin::{Origin, OriginIndex};
+use super::selection::MIN_DRAINING_COST;
 use crate::{OriginId, SessionId, Timestamp};
 
 /// Exceeds any useful difference of costs, and is far below the cost of a draining relay.
@@ -18,7 +19,7 @@ impl Origin {
 
 /// Returns the path of a neighbour that is usable, unless a relay on it is draining.
 fn get_working_path(neighbour: &Neighbour, origin: OriginIndex) -> Option<ReceivedPath> {
-    neighbour.get_path(origin).filter(|path| neighbour.is_usable && path.cost < u32::MAX.into())
+    neighbour.get_path(origin).filter(|path| neighbour.is_usable && path.cost < MIN_DRAINING_COST)
 }
 
 impl Router {

@@ -14,7 +14,7 @@ use crate::Timestamp;
 /// them pulls its own copy; with fewer, a popular origin overloads one (`journal/equal-cost-paths.md`).
 const MAX_NEXT_HOPS_PER_ORIGIN: usize = 4;
 /// A path through a draining relay costs at least this much.
-const MIN_DRAINING_COST: u64 = u32::MAX as u64;
+pub(super) const MIN_DRAINING_COST: u64 = u32::MAX as u64;
 
 /// The equal-cost multipath (ECMP) set: the neighbours among which the next hop toward one origin is selected.
 pub type EcmpSet = SmallVec<[NeighbourIndex; MAX_NEXT_HOPS_PER_ORIGIN]>;

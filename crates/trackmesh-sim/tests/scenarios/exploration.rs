@@ -148,15 +148,14 @@ impl<'a> Run<'a> {
         )
     }
 
-    /// Checks that `epoch` does not start after one that was created when it had already ended. A crash is no
-    /// end, because it looks like a pause at first.
+    /// Checks that `epoch` does not start after one that was created when it had already ended or crashed.
     fn check_order(&self, simulation: &Simulation, epoch: &Epoch, relay_index: usize) -> Result<()> {
         let (viewer, earlier) = (self.viewers[relay_index], epoch.get_publication(simulation));
         let [is_cut, _] = self.find_faults(epoch, relay_index);
         let last_start = Reception::new(simulation, viewer, epoch.track)?.find_last_start();
         let is_end_hidden =
             is_cut && last_start.is_ok_and(|(time, _)| time < self.heal_time + PROPAGATION_TIME);
-        for other in self.epochs.iter().filter(|_| earlier.is_finished && !is_end_hidden) {
+        for other in self.epochs.iter().filter(|_| !is_end_hidden) {
             let later = other.get_publication(simulation);
             // Without a common clock, a delayed announcement looks like a later start.
             let is_ambiguous = !self.case.skew.is_zero()

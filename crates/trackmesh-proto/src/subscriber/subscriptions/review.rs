@@ -66,8 +66,8 @@ impl Subscriber {
             return;
         };
         subscription.set_state(context, availability);
-        // It was selected again only because its end was behind a break.
-        if feed[id].is_ended
+        // It was selected again only because its end or its publisher's crash was not yet known.
+        if subscription.has_stopped(&feed[id])
             && matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.is_idle_since_reselection())
             && self.precedes_started_epoch(context, feed, id)
         {
@@ -201,7 +201,7 @@ impl Subscriber {
     /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
     fn is_passed_over(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
         let subscription = &self.subscriptions[&id];
-        (subscription.has_stopped(&feed[id]) && self.precedes_started_epoch(context, feed, id))
+        (!subscription.is_running(&feed[id]) && self.precedes_started_epoch(context, feed, id))
             || (subscription.state == Availability::Held
                 && self.check_overlap(context, feed, id, subscription.state_changed_at))
     }
@@ -315,7 +315,7 @@ impl Subscriber {
             return false;
         }
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
-        let Subscription { progress, state_changed_at, idle_start_at, .. } =
+        let Subscription { progress, state, state_changed_at, idle_start_at, .. } =
             self.subscriptions.get_mut(&id).expect("it was selected");
         *idle_start_at = None;
         *progress = Progress::Delivering(match progress {
@@ -323,8 +323,9 @@ impl Subscriber {
             Progress::Due(start) => Delivery::start(now, track, *start, queue),
             Progress::Lost(delivery) => std::mem::take(delivery).resume(now),
             Progress::Superseded(delivery) if delivery.has_passed(track.join) => {
-                // A route that was never held may be behind a silent link, and about to be withdrawn.
-                let is_unconfirmed = *state_changed_at <= delivery.get_last_progress();
+                // A route that was never held may be behind a silent link, and a stalled one may have no publisher.
+                let is_unconfirmed =
+                    *state == Availability::Stalled || *state_changed_at <= delivery.get_last_progress();
                 *idle_start_at = is_unconfirmed.then(|| now + context.timers.grace_period);
                 std::mem::take(delivery).resume(now).mark_reselected()
             }
