@@ -61,6 +61,26 @@ fn slow_subscriber_gets_the_cached_tail_of_a_withdrawn_track() -> CheckResult {
 }
 
 #[test]
+fn slow_subscriber_gets_the_cached_tail_of_a_crashed_origin() -> CheckResult {
+    let mut simulation = Simulation::new(10);
+    let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+    let link = LinkConfig { bytes_per_second: Some(25_000), ..LinkConfig::default() };
+    let subscriber = add_linked_subscriber(&mut simulation.world, edge, link, None);
+    let publisher = simulation.world.add_publisher("publisher", &[origin]);
+    simulation.set_interest(subscriber, &["/"]);
+    simulation.run_for(seconds(2))?;
+    simulation.begin_faults();
+    let pattern = TrackPattern { max_frame_count: 50, ..TrackPattern::with_frame_bytes(4_000) };
+    simulation.publish_track(publisher, "/camera", pattern);
+    simulation.run_for(millis(2_100))?;
+    simulation.world.crash_node(origin);
+    simulation.run_for(seconds(10))?;
+
+    assert_eq!(count_frames(&simulation, subscriber), pattern.max_frame_count);
+    Ok(())
+}
+
+#[test]
 fn delayed_announcement_of_an_old_epoch_skips_no_group_of_the_next() -> CheckResult {
     let mut simulation = Simulation::new(10);
     let link = LinkConfig { window_bytes: 16 << 10, send_buffer_bytes: 64 << 10, ..LinkConfig::default() };
