@@ -97,6 +97,8 @@ pub(super) struct Subscription {
     pub state_changed_at: Timestamp,
     /// When its origin stops offering it, if it was detached when it last had a route.
     pub expires_at: Option<Timestamp>,
+    /// When it stopped, according to a tombstone. A relay that was paused dates the end too late.
+    pub stopped_at: Timestamp,
     /// Since when it has had no route to a publisher.
     pub unreachable_at: Option<Timestamp>,
     /// Since when the delivered track has been pending, or has lacked a record that is known to exist.
@@ -122,6 +124,7 @@ impl Subscription {
             state,
             state_changed_at: now,
             expires_at: None,
+            stopped_at: Timestamp::MAX,
             unreachable_at: None,
             blocked_at: None,
             interrupted_at: None,
@@ -192,6 +195,7 @@ impl Subscription {
         (next, next_track): (&Self, &Track),
     ) -> Duration {
         let retention = context.timers.retention;
+        let is_same_source = track.metadata.source == next_track.metadata.source;
         match self.state {
             // Its end may be in flight, unless the other epoch is older than the interest or has returned.
             _ if self.is_running(track) => {
@@ -207,9 +211,17 @@ impl Subscription {
             {
                 OVERLAP_TIMEOUT
             }
+            // Its publisher is reachable, and would have announced it first if it still had the tail.
+            Availability::Detached
+                if is_same_source && next.is_running(next_track) && self.has_cache_miss() =>
+            {
+                OVERLAP_TIMEOUT
+            }
             // No cache has the tail, and its publisher keeps it for one retention.
-            _ if track.is_ended && self.has_cache_miss() => (track.get_join_time(context.now) + retention)
-                .duration_since(self.preempted_at.unwrap_or(context.now)),
+            _ if track.is_ended && self.has_cache_miss() => {
+                (track.get_join_time(context.now).min(self.stopped_at) + retention)
+                    .duration_since(self.preempted_at.unwrap_or(context.now))
+            }
             state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
             Availability::Detached if !next_track.is_ended => Duration::ZERO,
             // Two stalled epochs are ordered by rank, so that all subscribers agree.
@@ -219,9 +231,7 @@ impl Subscription {
             // No live picture waits, so its route or its publisher may return.
             _ if !next.is_running(next_track) => retention / 2,
             // Routes change one at a time, so the other epoch may be about to go too.
-            Availability::Gone if track.is_ended || track.metadata.source == next_track.metadata.source => {
-                OVERLAP_TIMEOUT
-            }
+            Availability::Gone if track.is_ended || is_same_source => OVERLAP_TIMEOUT,
             _ => Duration::ZERO,
         }
     }
