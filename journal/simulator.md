@@ -167,3 +167,32 @@ The oracle was wrong where it demanded what no process can know:
 | Two sources play in their true order | Skew and a delayed announcement look the same. |
 | A source with one frame stalls | It may be a catalog. |
 | Duplicates end 3.5 s after a publisher changes origin | The change reaches a relay only when that next activates the route. |
+
+## Deliberate bugs in wire version 3
+
+The oracle gained excuses while it was adapted to version 3, so both lists of bugs were planted again. One
+build of `642aedf`, with the changes of `94f1b16` to the code, selected a bug by an environment variable. The seed
+numbers apply only to that build. Each named seed passes without its bug.
+
+| Bug of version 3 | Of seeds 0 to 999 | Other seeds | Violation |
+|---|---|---|---|
+| A dropped claim counts as a lost origin | 73 of the first 100 | | gauge `recalls` leaks |
+| An ended epoch waits behind an idle one | 1 | 1267, 1577 | epoch lost silently |
+| A live backup is skipped after a break | 1 | 1871 | live epoch is skipped |
+| A former origin forwards a stalled track | 0 | 6679 | duplicate bytes without a path change |
+| An old ended track starts late | 0 | 7136, 7741, 7767 | needless gap; interruption without a fault |
+| A frozen source counts as sending on a new session | 0 | 8682, 9189, 16278 | stalled source is delivered |
+| A standby session keeps a removed prefix | 0 | 12846 | interest outlives its clients |
+| A hold outlives its session | 0 | 15751 | synced too early |
+| A track expires before its announcement | 0 | 18793 | epoch lost silently |
+| A skew of seconds skips an epoch | 0 | 23445, 24081; none below 20,000 | needless skip |
+
+The oracle detects all ten, but seven need more than the 1,000 seeds of `cargo test`. The 110 fastest scripted tests
+detect none of those seven either, so a change to source selection needs a run of at least 30,000 seeds.
+
+Of the 23 bugs in "Deliberate bugs", seeds 0 to 99 detect 19. Fragments that survive a gap, and readers that are not
+woken, each fail 2 of 1,000 seeds. Ignored resume cursors fail two tests in `failover::`.
+
+`WITHDRAW` that overtakes cached records passed 1,000 seeds and its scripted test. A crashed publisher's route now stays
+detached for longer than that test's backlog lasts. `slow_subscriber_gets_the_cached_tail_of_a_crashed_origin` crashes
+the origin instead, and gets 21 of 50 frames with the bug.
