@@ -148,6 +148,13 @@ impl Subscription {
         matches!(&self.progress, Progress::Delivering(delivery) if delivery.has_cache_miss())
     }
 
+    fn get_last_progress(&self) -> Timestamp {
+        match &self.progress {
+            Progress::Delivering(delivery) => delivery.get_last_progress(),
+            _ => self.announced_at,
+        }
+    }
+
     pub fn is_delivering(&self) -> bool {
         matches!(self.progress, Progress::Delivering(_))
     }
@@ -216,6 +223,11 @@ impl Subscription {
                 if is_same_source && next.is_running(next_track) && self.has_cache_miss() =>
             {
                 OVERLAP_TIMEOUT
+            }
+            // Its tail has expired. A relay that never saw the end reports no cache miss, so only progress counts.
+            _ if self.stopped_at <= context.now.saturating_sub(retention) && next.is_running(next_track) => {
+                OVERLAP_TIMEOUT
+                    + self.get_last_progress().duration_since(self.preempted_at.unwrap_or(context.now))
             }
             // No cache has the tail, and its publisher keeps it for one retention.
             _ if track.is_ended && self.has_cache_miss() => {

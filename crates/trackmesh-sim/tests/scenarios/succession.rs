@@ -255,8 +255,8 @@ fn new_subscriber_gets_no_crashed_epoch_after_its_successor() {
 #[test]
 fn expired_tail_does_not_delay_a_live_successor() {
     run_cases(
-        iproduct!([5, 7, 12].map(seconds), [false, true]),
-        |simulation, &(pause_after_heal, is_same_source)| {
+        iproduct!([5, 7, 12].map(seconds), [false, true], [false, true]),
+        |simulation, &(pause_after_heal, is_same_source, is_end_lost)| {
             let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
             let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
             let viewer = add_viewer(simulation, edge, "/league");
@@ -267,9 +267,13 @@ fn expired_tail_does_not_delay_a_live_successor() {
 
             simulation.begin_faults();
             simulation.oracle.conditions.allows_loss = true;
-            simulation.world.cut_link(origin, edge);
+            let link_break = if is_end_lost { Break::Reset } else { Break::Silent };
+            link_break.inject(&mut simulation.world, [origin, edge]);
             simulation.run_for(millis(1_500))?;
             simulation.world.pause_node(edge);
+            if is_end_lost {
+                Break::Reset.inject(&mut simulation.world, [publisher, edge]);
+            }
             simulation.run_for(millis(2_150))?;
             simulation.end_track(first);
             simulation.run_for(millis(3_350))?;
@@ -282,6 +286,9 @@ fn expired_tail_does_not_delay_a_live_successor() {
             simulation.run_for(millis(1_500))?;
             simulation.world.heal_link(origin, edge);
             simulation.run_for(pause_after_heal)?;
+            if is_end_lost {
+                Break::Reset.repair(&mut simulation.world, [publisher, edge]);
+            }
             simulation.world.resume_node(edge);
             let resume_time = simulation.world.now();
             simulation.run_for(RETENTION)?;
