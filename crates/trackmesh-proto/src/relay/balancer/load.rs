@@ -65,9 +65,9 @@ impl Load {
         self.capacity - self.demands.values().flatten().sum::<i64>()
     }
 
-    /// Returns whether the spare rate is too low to drain the queue: below 4% for each second of lag, up to four.
+    /// Returns whether the spare rate is too low to drain the queue: below 8% for each second of lag, from 4% to 16%.
     pub fn is_full(&self) -> bool {
-        self.get_spare_ratio() < 0.04 * self.lag.as_secs_f64().clamp(1.0, 4.0)
+        self.get_spare_ratio() < (0.08 * self.lag.as_secs_f64()).clamp(0.04, 0.16)
     }
 
     pub fn get_spare_ratio(&self) -> f64 {
