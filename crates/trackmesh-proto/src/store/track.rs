@@ -201,7 +201,11 @@ impl Track {
         let next = self.log.iter_boundaries(start).next().map_or(self.join, |(next, _)| next);
         let (end, last_group) = match next.seq > start {
             true => (next.seq, next.group.saturating_sub(1)),
-            false => (self.log.find_next_cached(start).unwrap_or(self.known_end).max(start + 1), next.group),
+            // The end record belongs to no group.
+            false => (
+                self.log.find_next_cached(start).unwrap_or(self.known_end).max(start + 1),
+                next.group.saturating_sub(self.is_ended.into()),
+            ),
         };
         // Only a publisher knows the groups of the records that it lacks.
         GapRange { seqs: start..end, first_group: 0, last_group, reason }

@@ -240,6 +240,14 @@ impl Subscription {
             Availability::Stalled if next.state == Availability::Stalled && !next_track.is_ended => {
                 OVERLAP_TIMEOUT
             }
+            // It may be sending again, and about to be live.
+            Availability::Stalled
+                if next_track.is_ended
+                    && let (Progress::Delivering(delivery), Some(since)) =
+                        (&self.progress, self.preempted_at) =>
+            {
+                retention / 2 + delivery.get_last_progress().duration_since(since)
+            }
             // No live picture waits, so its route or its publisher may return.
             _ if !next.is_running(next_track) => retention / 2,
             // Routes change one at a time, so the other epoch may be about to go too.
