@@ -40,13 +40,14 @@ impl Subscriber {
         };
         if now >= *retry_at {
             *retry_at = now + SEEK_RETRY_INTERVAL;
+            let margin = self.seek_margins.get(&id).map_or(Duration::ZERO, |margin| margin.get_duration(now));
             let body = QueryBody::Seek {
                 path: path.clone(),
                 epoch: *epoch,
-                target: SeekTarget::Age(now.duration_since(covered_since) + self.rewind.0),
+                target: SeekTarget::Age(now.duration_since(covered_since) + self.rewind.0 + margin),
             };
-            // An answer for an earlier coverage of the path must not count.
-            let query = Query::new(covered_since.as_micros(), Scope::ANY, body);
+            // The send time gives the round trip, and identifies an answer for an earlier coverage of the path.
+            let query = Query::new(now.as_micros(), Scope::ANY, body);
             context.send_message(slot, query.into());
         }
         context.timer_table.set_if_earlier(Timer::Track(id), *retry_at);
@@ -56,20 +57,30 @@ impl Subscriber {
         match answer.body {
             QueryBody::Position { path, epoch, start, is_retained } => {
                 let Some(id) = feed.get_store().find(&path, epoch) else { return };
-                if self.coverage.get_start(&path).is_some_and(|time| time.as_micros() == answer.query_id)
-                    && let Some(Subscription { progress: progress @ Progress::Seeking { .. }, .. }) =
-                        self.subscriptions.get_mut(&id)
+                if let Some(covered_since) = self.coverage.get_start(&path)
+                    && let Some(Subscription {
+                        progress: progress @ Progress::Seeking { .. },
+                        announced_at,
+                        ..
+                    }) = self.subscriptions.get_mut(&id)
+                    && (announced_at.as_micros()..=context.now.as_micros()).contains(&answer.query_id)
                 {
+                    let sent_at = Timestamp::from_micros(answer.query_id);
+                    let mut margin = self.seek_margins.remove(&id).unwrap_or_default();
+                    // A greater age cannot change an answer that is already the oldest group.
+                    if is_retained && start.group > 0 && !margin.covers_round_trip(sent_at, context.now) {
+                        if margin.try_increase(sent_at, context.now) {
+                            *progress = Progress::Seeking { retry_at: context.now };
+                        }
+                        self.seek_margins.insert(id, margin);
+                        return self.advance_seek(context, feed, id);
+                    }
                     *progress = match is_retained {
                         true if feed[id].is_ended && start.seq >= feed[id].join.seq => {
                             Progress::Joinable { was_due: false }
                         }
                         true => Progress::Due(start),
-                        false
-                            if self
-                                .rewind
-                                .accepts_oldest_group(context, Timestamp::from_micros(answer.query_id)) =>
-                        {
+                        false if self.rewind.accepts_oldest_group(context, covered_since) => {
                             Progress::Due(start)
                         }
                         // The first group that was due is unknown, so the gap names all that have expired.

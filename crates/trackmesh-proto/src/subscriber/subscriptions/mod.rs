@@ -2,6 +2,7 @@
 
 mod breaks;
 mod review;
+mod seek_margin;
 
 use crate::InterestClass;
 use crate::wire::JoinPoint;
@@ -9,6 +10,7 @@ use crate::wire::SessionMessage;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use self::seek_margin::SeekMargin;
 use super::coverage::Coverage;
 use super::delivery::EventQueue;
 use super::epochs::{Progress, Subscription};
@@ -47,6 +49,8 @@ pub(super) struct Subscriber {
     /// Changed tracks whose paths have several epochs. One choice for each path follows the run of changes.
     changed_epochs: BTreeSet<TrackId>,
     selector: SourceSelector,
+    /// Has only the tracks that have had a late `POSITION`.
+    seek_margins: HashMap<TrackId, SeekMargin>,
     pub rewind: Rewind,
     pub fetches: GroupFetches,
     pub queue: EventQueue,
@@ -198,6 +202,8 @@ impl Subscriber {
             None if is_late && track.join.group > 0 && track.get_join_time(context.now) > covered_since => {
                 Progress::Seeking { retry_at: now }
             }
+            // Its join point is the group that was open at the request. It may wait behind an epoch that is due.
+            None if is_late && has_publisher && track.path_id.is_some() => Progress::Due(track.join),
             None if !track.is_ended && availability == Availability::Detached => return false,
             None => Progress::Joinable { was_due: false },
         };
@@ -210,6 +216,7 @@ impl Subscriber {
         let subscription = self.subscriptions.remove(&id).expect("the caller found the subscription");
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
+        self.seek_margins.remove(&id);
         self.selector.update_track(feed, id, None);
         let (track, start, progress) = (&feed[id], subscription.get_start(&feed[id]), subscription.progress);
         if is_covered || progress.is_final() {
