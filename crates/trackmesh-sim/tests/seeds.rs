@@ -55,3 +55,12 @@ fn seed_determines_every_byte_and_its_time() {
         assert!(digests.insert(outcome.digest), "seed {seed} repeats an earlier seed");
     }
 }
+
+#[test]
+fn regression_seeds_pass() {
+    // 6601: a publisher evicts unsent records. 10208: an epoch waits behind a `SEEK`. 17415, 18263: a delayed `SEEK`.
+    for seed in [6_601, 10_208, 17_415, 18_263] {
+        let report = run_seeds(seed..seed + 1);
+        assert!(report.failures.is_empty(), "{report}");
+    }
+}

@@ -104,7 +104,7 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn count_allocated_bytes(&self) -> usize {
+    pub fn count_allocated_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 

@@ -101,6 +101,10 @@ impl Readers for BTreeMap<Slot, PublisherSession> {
             seqs.push(Seq::ZERO);
         }
     }
+
+    fn can_refetch_records(&self) -> bool {
+        false
+    }
 }
 
 impl Publisher {

@@ -30,6 +30,11 @@ pub(crate) trait Readers {
     fn is_awaited(&self, _id: TrackId, _seq: Seq) -> bool {
         false
     }
+
+    /// Returns whether an evicted record can be fetched again from an upstream.
+    fn can_refetch_records(&self) -> bool {
+        true
+    }
 }
 
 impl Readers for () {}
@@ -191,7 +196,15 @@ impl TrackStore {
             if age < age_limit {
                 break;
             }
-            let freed_bytes = self.evict_segments(context, readers, id, age_limit, step.protection);
+            // An `age_limit` of zero evicts the track's whole backlog, which frees space for a relay's refetches.
+            // A publisher cannot refetch, so it evicts only the excess.
+            let quota_bytes = if ignores_age && !readers.can_refetch_records() {
+                self.cache_bytes.saturating_sub(step.target_bytes)
+            } else {
+                usize::MAX
+            };
+            let freed_bytes =
+                self.evict_segments(context, readers, id, age_limit, step.protection, quota_bytes);
             context.statistics.add(Counter::CacheBytesEvicted, freed_bytes as u64);
             step.budget.spend(Work::Visit, 1);
             step.budget.spend(Work::Read, freed_bytes / BYTES_PER_READ);
@@ -221,7 +234,8 @@ impl TrackStore {
         }
     }
 
-    /// Evicts a track's unprotected segments that are at least `age_limit` old. Returns the bytes freed.
+    /// Evicts a track's unprotected segments that are at least `age_limit` old, in order of `seq`, until
+    /// `quota_bytes` are freed. Returns the bytes freed.
     pub(super) fn evict_segments(
         &mut self,
         context: &Context,
@@ -229,6 +243,7 @@ impl TrackStore {
         id: TrackId,
         age_limit: Duration,
         protection: Protection,
+        mut quota_bytes: usize,
     ) -> usize {
         let (track, mut cursors) = (&mut self.tracks[id.index()], Vec::new());
         if track.log.get_first_arrival().is_none_or(|arrival| context.now < arrival + age_limit) {
@@ -257,10 +272,12 @@ impl TrackStore {
                 Protection::EndRecord => false,
             };
             let is_kept = is_needed
+                || quota_bytes == 0
                 || (keeps_open_group && seqs.end > track.join.seq)
                 || (track.is_ended && seqs.contains(&track.join.seq))
                 || context.now < segment.written_at + age_limit;
             if !is_kept {
+                quota_bytes = quota_bytes.saturating_sub(segment.count_allocated_bytes());
                 let newest_write = &mut self.evictor.newest_evicted_write;
                 *newest_write = Some(segment.written_at).max(*newest_write);
             }

@@ -68,7 +68,9 @@ impl TrackStore {
         self.update_tier(id);
         self.measure_rate(context.now, id);
         let max_age = context.timers.retention.max(context.timers.cache_duration);
-        if self.evict_segments(context, readers, id, max_age, Protection::OpenAndCurrentGroups) > 0 {
+        if self.evict_segments(context, readers, id, max_age, Protection::OpenAndCurrentGroups, usize::MAX)
+            > 0
+        {
             self.tracks[id.index()].eviction.get_or_insert(Eviction::Retention);
         }
         if let Some(gaps) = self.withdrawn_gaps.get_mut(&id) {
