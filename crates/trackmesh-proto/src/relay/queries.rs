@@ -23,20 +23,46 @@ use std::time::Duration;
 /// The `SEEK`s per second that a client may send for its fetches, whatever its number of tracks.
 const FETCH_SEEK_RATE: usize = 64;
 
-/// How many `SEEK`s a client has sent in the current second. It needs one to start each track.
+/// One `SEEK` starts a track. The others allow for retries.
+const SEEKS_PER_TRACK: usize = 4;
+/// Bounds the part of a client's rate that is [`SEEKS_PER_TRACK`] for each track: about 50 kB/s of a link.
+const MAX_RETRY_SEEK_RATE: usize = 1024;
+/// The rate also allows one `SEEK` for each track in this many seconds.
+const TRACK_SEEK_INTERVAL_SECONDS: usize = 16;
+
+/// Limits a client's `SEEK`s to a rate and a burst, because queries precede all records on a link.
 #[derive(Debug, Default)]
 pub(super) struct SeekAllowance {
     interval_end: Timestamp,
+    /// The `SEEK`s of the current second that were within the rate.
     seek_count: usize,
+    /// The `SEEK`s that exceeded the rate, minus the rate that has been unused since.
+    burst_count: usize,
 }
 
 impl SeekAllowance {
     fn try_spend(&mut self, now: Timestamp, track_count: usize) -> bool {
+        let max_burst_count = SEEKS_PER_TRACK * track_count;
+        let rate = FETCH_SEEK_RATE
+            + max_burst_count.min(MAX_RETRY_SEEK_RATE)
+            + track_count / TRACK_SEEK_INTERVAL_SECONDS;
         if now >= self.interval_end {
-            *self = Self { interval_end: now + Duration::from_secs(1), seek_count: 0 };
+            let interval_count = 1 + now.duration_since(self.interval_end).as_secs() as usize;
+            let unused_count = rate.saturating_mul(interval_count).saturating_sub(self.seek_count);
+            *self = Self {
+                interval_end: now + Duration::from_secs(1),
+                seek_count: 0,
+                burst_count: self.burst_count.saturating_sub(unused_count),
+            };
         }
-        self.seek_count += 1;
-        self.seek_count <= FETCH_SEEK_RATE + 4 * track_count
+        if self.seek_count < rate {
+            self.seek_count += 1;
+        } else if self.burst_count < max_burst_count {
+            self.burst_count += 1;
+        } else {
+            return false;
+        }
+        true
     }
 }
 
@@ -82,15 +108,6 @@ impl Relay {
                 else {
                     return Ok(());
                 };
-                if kind != PeerKind::Relay
-                    && !self
-                        .seek_allowances
-                        .entry(session)
-                        .or_default()
-                        .try_spend(context.now, responder.count_cursors())
-                {
-                    return Ok(());
-                }
                 if kind != PeerKind::Relay {
                     // The upstream route has the class of the client's route, whatever `scope` the client names.
                     let routes = responder
@@ -111,11 +128,24 @@ impl Relay {
                         node.sessions[route.slot].has_relay_peer()
                             || !is_in_extended_cache(context, &supply.store[id], *target)
                     });
+                let is_dropped = match route {
+                    Some(route) => !context.has_outbox_capacity(route.slot),
+                    // Between two upstreams, the cache does not show what is retained.
+                    None => !supply.is_local(id) && supply.local_tracks.get_state(id) == LocalState::Absent,
+                };
+                // The subscriber repeats a dropped `SEEK`, so it does not count toward the allowance.
+                if is_dropped
+                    || kind != PeerKind::Relay
+                        && !self
+                            .seek_allowances
+                            .entry(session)
+                            .or_default()
+                            .try_spend(context.now, responder.count_cursors())
+                {
+                    return Ok(());
+                }
                 match route {
                     Some(route) => query.scope = route.scope,
-                    // Between two upstreams, the cache does not show what is retained. The subscriber asks again.
-                    None if !supply.is_local(id)
-                        && supply.local_tracks.get_state(id) == LocalState::Absent => {}
                     None => query.body = supply.store[id].answer_seek(context.now, *target),
                 }
                 route.map(|route| route.slot)

@@ -5,6 +5,7 @@ mod alternation;
 mod backpressure;
 mod backup_sources;
 mod breaks;
+mod client_limits;
 mod common;
 mod control_bytes;
 mod denials;

@@ -15,6 +15,8 @@ use crate::{Prefix, Scope};
 
 /// How often an expansion that waits for an upstream, or for free entries, is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// Replaces [`RETRY_INTERVAL`] while the demand is full and no client is about to free entries.
+const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Forwarder {
     /// Applies a client's queued changes to the demand.
@@ -37,8 +39,8 @@ impl Forwarder {
                 );
             }
             self.schedule_expansion(context, Timer::ClientDemand(slot), expansion);
-            if expansion == Expansion::Full && slot != Slot::LOCAL {
-                self.refuse_client(Some(slot));
+            if expansion == Expansion::Full && (slot == Slot::LOCAL || !self.refuse_client(Some(slot))) {
+                context.start_timer(Timer::ClientDemand(slot), FULL_RETRY_INTERVAL);
             }
         }
     }
@@ -55,8 +57,10 @@ impl Forwarder {
         self.schedule_expansion(context, Timer::Claims(scope), expansion);
         match expansion {
             Expansion::Finished => self.release_listings(context, scope, &Prefix::root()),
-            Expansion::Full => self.refuse_client(None),
-            Expansion::BudgetSpent | Expansion::Congested => {}
+            Expansion::Full if !self.refuse_client(None) => {
+                context.start_timer(Timer::Claims(scope), FULL_RETRY_INTERVAL)
+            }
+            Expansion::Full | Expansion::BudgetSpent | Expansion::Congested => {}
         }
     }
 
@@ -69,13 +73,14 @@ impl Forwarder {
     }
 
     /// Selects a client to close, because the demand is full. `client` is the one whose changes are being expanded.
-    fn refuse_client(&mut self, client: Option<Slot>) {
+    /// Returns whether some client is about to free entries.
+    fn refuse_client(&mut self, client: Option<Slot>) -> bool {
         // A session that is closing, or removing prefixes, may free enough entries.
         let is_freeing = |slot| {
             self.is_closing(slot) || self.client_demands.values().any(|demand| demand.is_removing(slot))
         };
         if self.fan_out.iter_slots().any(is_freeing) {
-            return;
+            return true;
         }
         // Inside a cut, either count may be too low.
         let count_prefixes = |slot: &Slot| -> usize {
@@ -93,6 +98,7 @@ impl Forwarder {
         let is_small = |slot: &Slot| count_prefixes(slot) <= SLICE_LENGTH;
         let client = client.filter(|slot| !is_small(slot) || largest.as_ref().is_some_and(is_small));
         self.events.extend(client.or(largest).map(ForwarderEvent::ClientRefused));
+        client.or(largest).is_some()
     }
 
     /// Lets clients' listings finish, because the relay has started (L3).

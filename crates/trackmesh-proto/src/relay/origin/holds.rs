@@ -2,29 +2,23 @@
 
 use crate::InterestClass;
 use crate::Path;
-use crate::Prefix;
 use crate::Scope;
 use crate::Source;
 use crate::Timestamp;
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
 use crate::relay::supply::Supply;
 use crate::responder::TrackProvider;
-use crate::routing::compute_exact_claim;
 use crate::source::OVERLAP_TIMEOUT;
 use crate::store::Rank;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Holds {
-    /// The local tracks within each prefix in which this relay has routes-only interest.
-    track_counts: BTreeMap<Prefix, usize>,
     /// The epochs of the paths that have several. Entries of [`List::Live`] may be outdated.
     lists: BTreeSet<(Path, List, Rank, TrackId)>,
     /// Each with the time at which the track last entered [`List::Live`].
@@ -46,25 +40,6 @@ fn is_live(supply: &Supply, id: TrackId) -> bool {
 }
 
 impl Holds {
-    /// Keeps routes-only interest around each local track, in the other origins that claim it.
-    pub(super) fn count_local_track(
-        &mut self,
-        context: &mut Context,
-        forwarder: &mut Forwarder,
-        path: &Path,
-        change: Change,
-    ) {
-        let prefix = compute_exact_claim(path);
-        let count = self.track_counts.entry(prefix.clone()).or_default();
-        *count = if change == Change::Add { *count + 1 } else { *count - 1 };
-        if *count == usize::from(change == Change::Add) {
-            if change == Change::Remove {
-                self.track_counts.remove(&prefix);
-            }
-            forwarder.change_local_watch(context, prefix, change);
-        }
-    }
-
     pub fn remove_track(&mut self, context: &mut Context, id: TrackId) {
         if let Some((path, rank, _)) = self.keys.remove(&id) {
             [List::Live, List::Sending, List::Preempted]

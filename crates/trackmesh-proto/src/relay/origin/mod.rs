@@ -2,10 +2,12 @@
 
 mod confirmations;
 mod holds;
+mod local_watch;
 mod tombstones;
 
 pub(super) use self::confirmations::Confirmations;
 use self::holds::Holds;
+use self::local_watch::LocalWatch;
 use self::tombstones::Tombstones;
 use crate::Seq;
 use crate::context::Context;
@@ -19,6 +21,7 @@ use crate::store::TrackId;
 pub(super) struct OriginTracks {
     /// For each track: whether the router counts it as a local track.
     is_claimed: TrackColumn<bool>,
+    local_watch: LocalWatch,
     pub holds: Holds,
     pub confirmations: Confirmations,
     pub tombstones: Tombstones,
@@ -47,7 +50,7 @@ impl OriginTracks {
             } else {
                 self.tombstones.insert(context, router, track);
             }
-            self.holds.count_local_track(
+            self.local_watch.count_local_track(
                 context,
                 forwarder,
                 &path,
