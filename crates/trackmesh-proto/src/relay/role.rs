@@ -419,7 +419,7 @@ impl Role for Relay {
             Timer::Confirm(slot) => {
                 // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = self.is_standalone() && !matches!(self.phase, Phase::Starting);
-                self.origin_tracks.confirmations.advance(node, &self.forwarder, slot, is_standalone);
+                self.origin_tracks.confirmations.advance(node, &mut self.forwarder, slot, is_standalone);
             }
             // No subscriber could recall them, and their claims are the only sign of them (D12).
             Timer::Tombstones if self.isolated_at.is_some() && !self.is_standalone() => {}

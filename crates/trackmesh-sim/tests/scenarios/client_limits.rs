@@ -1,5 +1,7 @@
 //! One client that stays within its quotas must not degrade the service of others.
 
+use std::cell::Cell;
+
 use trackmesh_proto::wire::*;
 use trackmesh_proto::*;
 
@@ -142,4 +144,43 @@ fn relay_with_a_full_demand_does_not_poll_every_millisecond() {
         std::iter::from_fn(|| world.run_step(deadline).then_some(())).count()
     });
     assert_at_most("steps in 10 idle seconds", step_counts[1], step_counts[0] + 500);
+}
+
+#[test]
+fn flush_of_many_tracks_is_sliced() {
+    const TRACK_COUNT: usize = 100_000;
+    /// The largest work budget of one call, in track visits.
+    const MAX_SLICE_LENGTH: usize = 6_144;
+    thread_local!(static CALL_COUNT: Cell<usize> = const { Cell::new(0) });
+    let count_calls = |track_count, flushes| {
+        let world = &mut World::new(1);
+        let [origin, _] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let tracks = create_idle_tracks(world, publisher, "/league", track_count);
+        world.run_for(millis(5_500));
+        // A new claim delays the check of the cursors, so only the scan of the tracks adds calls.
+        create_idle_tracks(world, publisher, "/cup", 1);
+        world.run_for(millis(50));
+        world.update_publisher(publisher, |core, now| {
+            core.write_frame(now, tracks[0], true, b"frame").unwrap();
+            if flushes {
+                core.request_flush(now);
+            }
+        });
+        world.set_call_meter(|call| {
+            call();
+            CALL_COUNT.set(CALL_COUNT.get() + 1);
+            0
+        });
+        CALL_COUNT.set(0);
+        world.run_for(millis(100));
+        let call_count = CALL_COUNT.get();
+        assert!(!world.update_publisher(publisher, |core, _| core.is_flushed()));
+        world.run_for(seconds(3));
+        assert_eq!(world.update_publisher(publisher, |core, _| core.is_flushed()), flushes);
+        call_count
+    };
+    let call_counts = [1, TRACK_COUNT]
+        .map(|track_count| count_calls(track_count, true).saturating_sub(count_calls(track_count, false)));
+    assert!(call_counts[1] >= call_counts[0] + TRACK_COUNT / MAX_SLICE_LENGTH, "{call_counts:?}");
 }

@@ -135,15 +135,13 @@ impl Forwarder {
         context.schedule_work(Timer::ClientDemand(Slot::LOCAL));
     }
 
-    /// Fetches from the publisher in `slot` every record that it sent only to another relay.
-    pub fn backfill_tracks(&mut self, context: &mut Context, slot: Slot) {
+    /// Fetches from the publisher in `slot` every record of track `id` that it sent only to another relay.
+    pub fn backfill_track(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
         let Supply { store, fan_in, .. } = &mut self.supply;
-        let ids =
-            fan_in[slot].iter_tracks().map(|inbound| inbound.id).filter(|id| store[*id].eviction.is_none());
-        for (id, seqs) in
-            Vec::from_iter(ids.flat_map(|id| store[id].log.iter_holes().map(move |seqs| (id, seqs))))
-        {
-            fan_in[slot].request_records(context, store, id, Scope::ANY, seqs);
+        if store[id].eviction.is_none() && fan_in[slot].get_track(id).is_some() {
+            for seqs in Vec::from_iter(store[id].log.iter_holes()) {
+                fan_in[slot].request_records(context, store, id, Scope::ANY, seqs);
+            }
         }
     }
 }

@@ -17,6 +17,8 @@ use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::SessionMessage;
 use std::collections::BTreeMap;
+use std::iter::Chain;
+use std::ops::Range;
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -35,7 +37,9 @@ struct Flush {
     flush_id: u64,
     requested_at: Timestamp,
     settled_at: Timestamp,
-    /// Contains every track of the publisher.
+    /// The indices of the `unsent_tracks` that have yet to be backfilled and included in `prefix`.
+    unscanned_indices: Chain<Range<usize>, Range<usize>>,
+    /// Contains every scanned track of the publisher.
     prefix: Option<Prefix>,
     /// The tracks that some peer may still lack, each with the end of its flushed records.
     unsent_tracks: Vec<(TrackId, Seq)>,
@@ -59,8 +63,8 @@ impl Confirmations {
         slot: Slot,
         flush_id: u64,
     ) {
-        forwarder.backfill_tracks(context, slot);
-        self.start_flush(context, forwarder.get_supply(), slot, flush_id, context.now);
+        self.start_flush(context, forwarder.get_supply(), slot, flush_id, context.now)
+            .scan_tracks(context, forwarder, slot);
     }
 
     fn start_flush(
@@ -70,27 +74,25 @@ impl Confirmations {
         slot: Slot,
         flush_id: u64,
         requested_at: Timestamp,
-    ) {
-        let unsent_tracks =
-            Vec::from_iter(supply.fan_in[slot].iter_tracks().map(|inbound| (inbound.id, inbound.next_seq)));
-        context.budget.spend(Work::Visit, unsent_tracks.len());
-        let paths = unsent_tracks.iter().map(|(id, _)| &supply.store[*id].path);
-        let prefix =
-            paths.clone().min().zip(paths.max()).map(|(first, last)| first.find_common_ancestor(last));
-        let (settled_at, offsets) = (self.settled_at, BTreeMap::new());
-        self.flushes.insert(
-            slot,
-            Flush {
-                flush_id,
-                requested_at,
-                settled_at,
-                prefix,
-                unsent_tracks,
-                offsets,
-                is_partly_confirmed: false,
-            },
-        );
+    ) -> &mut Flush {
+        // Continuing where the previous scan stopped lets the backfill reach every track despite frequent flushes.
+        let previous_index = self.flushes.remove(&slot).and_then(|mut flush| flush.unscanned_indices.next());
+        let mut unsent_tracks = Vec::with_capacity(supply.fan_in[slot].count_tracks());
+        unsent_tracks.extend(supply.fan_in[slot].iter_tracks().map(|inbound| (inbound.id, inbound.next_seq)));
+        context.budget.spend(Work::Read, unsent_tracks.len());
+        let end_index = unsent_tracks.len();
+        let start_index = previous_index.unwrap_or(0).min(end_index);
         context.schedule_work(Timer::Confirm(slot));
+        self.flushes.entry(slot).or_insert(Flush {
+            flush_id,
+            requested_at,
+            settled_at: self.settled_at,
+            unscanned_indices: (start_index..end_index).chain(0..start_index),
+            prefix: None,
+            unsent_tracks,
+            offsets: BTreeMap::new(),
+            is_partly_confirmed: false,
+        })
     }
 
     /// Handles `ABSENCE`.
@@ -122,8 +124,11 @@ impl Confirmations {
     }
 
     /// Handles [`Timer::Confirm`]. A relay that `is_standalone` has no neighbour whose interest could be in flight.
-    pub fn advance(&mut self, node: &mut Node, forwarder: &Forwarder, slot: Slot, is_standalone: bool) {
+    pub fn advance(&mut self, node: &mut Node, forwarder: &mut Forwarder, slot: Slot, is_standalone: bool) {
         let Some(flush) = self.flushes.get_mut(&slot) else { return };
+        if !flush.scan_tracks(&mut node.context, forwarder, slot) {
+            return node.context.schedule_work(Timer::Confirm(slot));
+        }
         let now = node.now();
         let is_settled = is_standalone || flush.prefix.is_none() || now >= flush.settled_at;
         if is_settled
@@ -154,6 +159,22 @@ impl Confirmations {
 }
 
 impl Flush {
+    /// Extends `prefix` and backfills tracks until the work budget is spent. Returns whether all are scanned.
+    fn scan_tracks(&mut self, context: &mut Context, forwarder: &mut Forwarder, publisher: Slot) -> bool {
+        while context.budget.has_capacity() {
+            let Some(index) = self.unscanned_indices.next() else { return true };
+            context.budget.spend(Work::Visit, 1);
+            let (supply, (id, _)) = (forwarder.get_supply(), self.unsent_tracks[index]);
+            // A track that was withdrawn after the `FLUSH` counts toward `prefix` for as long as it is cached.
+            let Some(path) = supply.store.get(id).map(|track| &track.path) else { continue };
+            if self.prefix.as_ref().is_none_or(|prefix| !prefix.contains(path)) {
+                self.prefix = Some(path.find_common_ancestor(self.prefix.as_ref().unwrap_or(path)));
+            }
+            forwarder.backfill_track(context, publisher, id);
+        }
+        false
+    }
+
     /// Returns whether the flush waits for `session`. No subscriber can block a publisher for long.
     fn awaits_session(&self, context: &Context, session: &Session) -> bool {
         session.has_relay_peer() || context.now < self.requested_at + context.timers.unusable_timeout
