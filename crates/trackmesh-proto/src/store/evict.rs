@@ -41,6 +41,8 @@ pub(super) enum Protection {
     UnreadRecords,
     /// Every record that a reader has yet to send.
     UnreadRecordsOnly,
+    /// The open group, and the records that a reader can send without another fetch.
+    ContiguousRecords,
     /// The open group, and the rest of the group that each reader is sending (D11).
     OpenAndCurrentGroups,
     /// The segment that each reader is sending, so that every fetch makes progress.
@@ -50,8 +52,9 @@ pub(super) enum Protection {
 }
 
 /// Eviction takes each step only when the one before it frees nothing more.
-const STEPS: [(Tier, Protection); 7] = [
+const STEPS: [(Tier, Protection); 8] = [
     (Tier::ClosedGroups, Protection::UnreadRecords),
+    (Tier::ClosedGroups, Protection::ContiguousRecords),
     (Tier::ClosedGroups, Protection::OpenAndCurrentGroups),
     (Tier::OpenGroup, Protection::UnreadRecordsOnly),
     (Tier::ClosedGroups, Protection::CurrentSegments),
@@ -68,8 +71,10 @@ pub(super) struct Evictor {
     max_group_bytes: usize,
     /// Where age does not decide, tracks lose records in rotation from an index, so that none starves.
     /// Each [`Protection`] has its own, or cheaper evictions would keep moving it to the same track.
-    next_indexes: [u32; 5],
+    next_indexes: [u32; 6],
     has_evicted_unread_records: bool,
+    /// Whether the current eviction has found a hole between a reader and its unread records.
+    has_unread_hole: bool,
     pub newest_evicted_write: Option<Timestamp>,
 }
 
@@ -140,7 +145,11 @@ impl TrackStore {
     /// Returns false if nothing more can be evicted.
     #[cold]
     fn evict_until(&mut self, context: &mut Context, readers: &impl Readers, target_bytes: usize) -> bool {
+        self.evictor.has_unread_hole = false;
         for (tier, protection) in STEPS {
+            if protection == Protection::ContiguousRecords && !self.evictor.has_unread_hole {
+                continue;
+            }
             self.evictor.has_evicted_unread_records |= protection > Protection::UnreadRecords;
             let step =
                 &mut Step { protection, target_bytes, budget: WorkBudget::default(), protected_count: 0 };
@@ -237,18 +246,24 @@ impl TrackStore {
         readers.list_read_seqs(id, track, &mut cursors);
         cursors.sort_unstable();
         let is_joinable = !track.is_open_group_above(context.limits.max_group_bytes);
-        let keeps_open_group =
-            is_joinable && matches!(protection, Protection::UnreadRecords | Protection::OpenAndCurrentGroups);
+        let keeps_open_group = is_joinable
+            && matches!(
+                protection,
+                Protection::UnreadRecords | Protection::ContiguousRecords | Protection::OpenAndCurrentGroups
+            );
         let (mut cursors, mut is_after_cursor) = (cursors.into_iter().peekable(), false);
+        let mut contiguous_end = None;
         let freed_bytes = track.log.retain(|segment| {
             let seqs = segment.seqs();
             let last_cursor = std::iter::from_fn(|| cursors.next_if(|cursor| *cursor < seqs.end)).last();
             let has_cursor = last_cursor.is_some_and(|cursor| cursor >= seqs.start);
+            contiguous_end = (has_cursor || contiguous_end == Some(seqs.start)).then_some(seqs.end);
             let is_needed = match protection {
                 Protection::UnreadRecords | Protection::UnreadRecordsOnly => {
                     is_after_cursor |= last_cursor.is_some();
                     is_after_cursor
                 }
+                Protection::ContiguousRecords => contiguous_end.is_some(),
                 Protection::OpenAndCurrentGroups => {
                     let continues_group = has_cursor || (is_after_cursor && !segment.has_boundary());
                     std::mem::replace(&mut is_after_cursor, continues_group) || has_cursor
@@ -256,6 +271,7 @@ impl TrackStore {
                 Protection::CurrentSegments => has_cursor,
                 Protection::EndRecord => false,
             };
+            self.evictor.has_unread_hole |= is_after_cursor && contiguous_end.is_none();
             let is_kept = is_needed
                 || (keeps_open_group && seqs.end > track.join.seq)
                 || (track.is_ended && seqs.contains(&track.join.seq))
