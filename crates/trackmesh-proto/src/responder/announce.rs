@@ -67,8 +67,10 @@ impl Responder {
         (scope, prefix): (Scope, &Prefix),
         state: RouteState,
     ) {
-        if self.cursors.get(id).is_some_and(|cursor| !cursor.needs_announcement(track, scope, state)) {
-            return;
+        match self.cursors.get(id) {
+            Some(cursor) if !cursor.needs_announcement(track, scope, state) => return,
+            None if track.is_ended || state == RouteState::Detached => _ = self.stopped_tracks.insert(id),
+            _ => {}
         }
         self.scheduled_epochs.extend(track.path_id.map(|path_id| (path_id, id)));
         if self.state.get_synced().get(scope).covers(&track.path) {
@@ -108,6 +110,7 @@ impl Responder {
         self.write_synced(context, provider, batch);
         if !self.listings.has_output() {
             self.scheduled_epochs.clear();
+            self.stopped_tracks.clear();
         }
         context.budget.spend(Work::Visit, visit_count);
         context
@@ -154,11 +157,9 @@ impl Responder {
             let has_expired = availability == Availability::Gone
                 && entry.is_none()
                 && !track.origins.is_empty()
-                && track.is_ended
+                && self.stopped_tracks.contains(&id)
                 && !self.is_denied(scope, &track.path)
-                && scope.has_records()
-                && context.now >= track.get_join_time(context.now) + context.timers.retention / 2
-                && self.state.get_synced().get(scope).covers(&track.path);
+                && scope.has_records();
             let availability = if has_expired { Availability::Detached } else { availability };
             let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
             let Some(state) = availability.to_announced_state().filter(|state| {
@@ -208,6 +209,7 @@ impl Responder {
                 self.listings.insert_changed_track(id);
             }
         }
+        self.stopped_tracks.remove(&id);
         let Some(entry) = entry else { return };
         for (scope, availability) in remaining {
             if self.try_withdraw_route(context, provider, entry, scope, availability) {

@@ -77,6 +77,8 @@ pub(crate) struct Responder {
     listings: Listings,
     /// The scheduled announcements of paths that have several epochs.
     scheduled_epochs: BTreeSet<(PathId, TrackId)>,
+    /// The tracks that have ended or become detached while their first announcement is scheduled.
+    stopped_tracks: BTreeSet<TrackId>,
     cursors: TrackMap<Cursor>,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
@@ -199,6 +201,7 @@ impl Responder {
             resume_cursors,
             listings,
             scheduled_epochs: BTreeSet::new(),
+            stopped_tracks: BTreeSet::new(),
             cursors,
             send_buffer,
             scheduler,
