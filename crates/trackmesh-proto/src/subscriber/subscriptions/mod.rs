@@ -3,6 +3,7 @@
 mod breaks;
 mod review;
 mod seek_margin;
+mod synced;
 
 use crate::InterestClass;
 use crate::wire::JoinPoint;
@@ -48,6 +49,10 @@ pub(super) struct Subscriber {
     new_tracks: Vec<TrackId>,
     /// Changed tracks whose paths have several epochs. One choice for each path follows the run of changes.
     changed_epochs: BTreeSet<TrackId>,
+    /// Includes every track that has been selected again, and whose `TrackStarted` is deferred (D7).
+    deferred_starts: BTreeSet<TrackId>,
+    /// The listed prefixes whose `Synced` waits for one of `deferred_starts`.
+    deferred_syncs: Vec<Prefix>,
     selector: SourceSelector,
     /// Has only the tracks that have had a late `POSITION`.
     seek_margins: HashMap<TrackId, SeekMargin>,
@@ -74,6 +79,7 @@ impl Consumer for Subscriber {
         self.queue
             .events
             .push_back(Event::EditApplied { edit_id: request.edit_id, prefixes: interest.clone() });
+        self.deferred_syncs.retain(|prefix| !request.edit.remove.contains(prefix));
         self.coverage.apply_edit(&request.edit, request.requested_at, interest);
     }
 
@@ -95,7 +101,7 @@ impl Consumer for Subscriber {
 
     fn handle_synced(&mut self, context: &mut Context, feed: &mut Feed, prefix: Prefix) {
         self.start_new_tracks(context, feed);
-        self.queue.events.push_back(Event::Synced { prefix });
+        self.report_synced(feed, prefix);
     }
 
     fn handle_track_changed(
@@ -160,7 +166,10 @@ impl Consumer for Subscriber {
         if timer == Timer::GroupFetches {
             return self.fetches.handle_timeout(context, feed, &mut self.queue.events);
         }
-        let Timer::Track(id) = timer else { return self.start_new_tracks(context, feed) };
+        let Timer::Track(id) = timer else {
+            self.start_new_tracks(context, feed);
+            return self.report_deferred_syncs(feed);
+        };
         if feed[id].path_id.is_some() {
             context.budget.spend(Work::Change, 1);
             self.report_gap(feed, id);
@@ -217,6 +226,7 @@ impl Subscriber {
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
         self.seek_margins.remove(&id);
+        self.resolve_deferred_start(context, id);
         self.selector.update_track(feed, id, None);
         let (track, start, progress) = (&feed[id], subscription.get_start(&feed[id]), subscription.progress);
         if is_covered || progress.is_final() {
@@ -246,6 +256,15 @@ impl Subscriber {
     /// Delivers a track's new records. Returns whether it has finished.
     #[inline]
     fn advance_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
+        let has_finished = self.deliver_records(context, feed, id);
+        if !self.deferred_starts.is_empty() {
+            self.resolve_deferred_start(context, id);
+        }
+        has_finished
+    }
+
+    #[inline]
+    fn deliver_records(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
         let Progress::Delivering(delivery) = &mut subscription.progress else { return false };
         let (old_cursor, had_cache_miss) = (delivery.get_cursor(), delivery.has_cache_miss());
@@ -263,6 +282,7 @@ impl Subscriber {
         } else if !is_blocked && delivery.is_start_due() {
             match subscription.idle_start_at {
                 Some(time) if context.now < time => {
+                    self.deferred_starts.insert(id);
                     context.timer_table.set_if_earlier(Timer::Track(id), time)
                 }
                 Some(_) if subscription.state <= Availability::Detached => {}

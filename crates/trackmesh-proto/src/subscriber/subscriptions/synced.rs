@@ -1,0 +1,37 @@
+//! Ordering `Synced` after the deferred `TrackStarted` events within its prefix (E5, D7).
+
+use super::Subscriber;
+use crate::Event;
+use crate::Prefix;
+use crate::context::Context;
+use crate::store::TrackId;
+use crate::subscriber::epochs::Progress;
+use crate::subscriber::feed::Feed;
+use crate::timer::Timer;
+
+impl Subscriber {
+    pub(super) fn report_synced(&mut self, feed: &Feed, prefix: Prefix) {
+        if self.deferred_starts.iter().any(|id| prefix.contains(&feed[*id].path)) {
+            self.deferred_syncs.push(prefix);
+        } else {
+            self.queue.events.push_back(Event::Synced { prefix });
+        }
+    }
+
+    pub(super) fn report_deferred_syncs(&mut self, feed: &Feed) {
+        for prefix in std::mem::take(&mut self.deferred_syncs) {
+            self.report_synced(feed, prefix);
+        }
+    }
+
+    /// Removes track `id` from `deferred_starts` if its start has been reported or its delivery has ended.
+    pub(super) fn resolve_deferred_start(&mut self, context: &mut Context, id: TrackId) {
+        let progress = self.subscriptions.get(&id).map(|subscription| &subscription.progress);
+        if !matches!(progress, Some(Progress::Delivering(delivery)) if delivery.is_start_due())
+            && self.deferred_starts.remove(&id)
+            && !self.deferred_syncs.is_empty()
+        {
+            context.schedule_work(Timer::NewTracks);
+        }
+    }
+}
