@@ -80,5 +80,5 @@ No run has a gap, and the duplicate ratio rounds to 0.00%. Headers take 4.2 byte
 - If keyframes keep a window on a link with large buffers and its round trip jumps from 20 to 260 ms, throughput drops
   for a second and interest moves once. The test of needless moves omits that combination.
 - A new upstream pulls each moved track from its group start, although the relay that moved needs only its own cursor.
-- One two-path split with keyframes and large buffers loses nothing, but lags by over 0.5 s for 42 s, and so fails its
-  bound of 20 s. Requiring 6% of spare capacity instead of 4% did not change it.
+- A split stops once neither path is full, not when they are even. One stopped at 92% and 76%, and its keyframes lagged
+  by over 0.5 s for 42 s. Requiring 8% of spare capacity for each second of lag, instead of 4%, fixed that; 6% did not.
