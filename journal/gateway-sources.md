@@ -20,9 +20,10 @@ A catalog enters the mesh only with its first group. Otherwise an encoder withou
 interval, could never stall, and would displace a healthy backup.
 
 Eight switches took 461 to 510 ms after a freeze or a kill, and 63 to 66 ms after a clean end, with no repeated frame.
-An encoder that freezes within its first five arrivals still never stalls; my first test did just that.
+An encoder that freezes within its first five arrivals stalls only by the probes of `silent-sources.md`.
 
 With 20 frames between switches in place of 45, the test saw repeated frames. I blamed the deterministic test pattern, but a
 timeline showed two other causes. The player subscribes again at each catalog update, and decodes the cached groups anew. And
-a main that lasted 0.7 s returned the backup inside the group in which it was left, so 4 frames came twice. That remains: the
-alternative is no picture until the next keyframe. The test now records each frame's announcement and decoder.
+a main that lasted 0.7 s returned the backup inside the group in which it was left, so 4 frames came twice. A request
+now waits for that source's next group, at the cost of no picture until then. The browser test seldom hits this case, so a
+test with 4 s groups covers it.

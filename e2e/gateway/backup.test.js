@@ -27,8 +27,15 @@ function recordRepeats() {
   };
 }
 
-for (const location of ["the same", "another"]) {
-  test(`the player switches to a backup on ${location} relay, and back`, async (test) => {
+// After 20 frames of the main encoder, the backup can return within the group in which it was left.
+const CASES = [
+  ["the same", 45],
+  ["another", 45],
+  ["another", 20],
+];
+
+for (const [location, frameCount] of CASES) {
+  test(`the player switches to a backup on ${location} relay, and back after ${frameCount} frames`, async (test) => {
     const { ingest, egress } = await startDiamond(test);
     const backupGateway = location === "another" ? egress : ingest;
     startEncoder(test, backupGateway, BACKUP);
@@ -36,11 +43,11 @@ for (const location of ["the same", "another"]) {
     let signalMain = startEncoder(test, ingest, MAIN);
     const page = await openPlayer(test, egress.url, "WebTransport");
     await page.getByLabel("Sound").check();
-    /** Returns the milliseconds until the picture of encoder `index`, once audio and more than a group of video have followed. */
+    /** Returns the milliseconds until the picture of encoder `index`, once `frameCount` audio and video frames have followed. */
     const waitForEncoder = async (index) => {
       const time = await waitForPicture(page, index);
       await page.evaluate(() => Object.values(decoded).forEach((frames) => frames.splice(0)));
-      await page.waitForFunction(() => Object.values(decoded).every((frames) => frames.length >= 45));
+      await page.waitForFunction((count) => Object.values(decoded).every((frames) => frames.length >= count), frameCount);
       return time;
     };
     await waitForEncoder(MAIN);

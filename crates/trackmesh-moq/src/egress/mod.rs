@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use trackmesh::{Event, FetchError, Frame, ListingEvent, Path, Prefix, Subscriber, Watcher};
+use trackmesh::{EndReason, Event, FetchError, Frame, ListingEvent, Path, Prefix, Subscriber, Watcher};
 use trackmesh_auth::AccessPolicy;
 
 use self::announcement::TrackRequest;
@@ -168,7 +168,15 @@ impl Egress {
 
     fn replace_announcement(&mut self, prefix: &Prefix) {
         for path in self.directory.replace_announcement(prefix) {
+            self.record_source_switch(&path);
             self.get_track(&path).abort_viewers(moq_net::Error::Dropped);
+        }
+    }
+
+    /// A catalog is exempt, because each announcement needs it from the start of its group.
+    fn record_source_switch(&mut self, path: &Path) {
+        if !is_catalog(path) {
+            self.get_track(path).record_source_switch();
         }
     }
 
@@ -206,7 +214,12 @@ impl Egress {
                 self.serve_waiting_request(&path);
             }
             Event::Gap(gap) => self.get_track(&gap.track).handle_gap(gap.first_group),
-            Event::TrackEnded { track, reason, .. } => self.get_track(&track).handle_end(reason),
+            Event::TrackEnded { track, reason, .. } => {
+                if reason == EndReason::Superseded {
+                    self.record_source_switch(&track);
+                }
+                self.get_track(&track).handle_end(reason)
+            }
             Event::TrackStarted { track, epoch, group, frame, source, .. } => {
                 self.get_track(&track).source = source;
                 self.get_track(&track).open_group.start_epoch(epoch, group, frame);

@@ -15,6 +15,8 @@ use crate::message::Message;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the suspended groups of an unlisted track, which a viewed ancestor can keep covered.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a request waits for the group after an aborted one. A track may consist of a single group.
+const NEXT_GROUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct EgressTrack {
@@ -24,6 +26,8 @@ pub(super) struct EgressTrack {
     /// That of the epoch which the relay is delivering.
     pub source: Source,
     pub open_group: OpenGroup,
+    /// The groups within which a source switch took the track from its viewers, each with that time.
+    aborted_groups: Vec<((Epoch, u64), Instant)>,
 }
 
 impl EgressTrack {
@@ -36,7 +40,10 @@ impl EgressTrack {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        !self.has_viewers() && self.open_group.get_frames().is_empty() && !self.open_group.has_suspended()
+        !self.has_viewers()
+            && self.aborted_groups.is_empty()
+            && self.open_group.get_frames().is_empty()
+            && !self.open_group.has_suspended()
     }
 
     pub(super) fn handle_request(&mut self, request: track::Request) {
@@ -47,6 +54,10 @@ impl EgressTrack {
     /// Returns the epoch that can serve the waiting request, if there are both, and its source unless it is native.
     pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
         let frame = self.open_group.get_frames().first().filter(|_| self.request.is_some())?;
+        // If a source returns within the same group, its viewers would receive the first frames twice.
+        if self.aborted_groups.iter().any(|(group, _)| *group == (frame.epoch, frame.group)) {
+            return None;
+        }
         let is_native = !matches!(Message::decode(frame.payload.clone()), Some(Message::TrackInfo(_)));
         Some((frame.epoch, (!is_native).then_some(self.source)))
     }
@@ -71,6 +82,13 @@ impl EgressTrack {
         if let Some(writer) = &mut self.writer {
             writer.write_gap(first_group);
         }
+    }
+
+    /// Must precede the end of the writer at a source switch.
+    pub(super) fn record_source_switch(&mut self) {
+        let has_open_group = self.writer.as_ref().is_some_and(TrackWriter::has_open_encoder_group);
+        let frame = self.open_group.get_frames().first().filter(|_| has_open_group);
+        self.aborted_groups.extend(frame.map(|frame| ((frame.epoch, frame.group), Instant::now())));
     }
 
     pub(super) fn handle_end(&mut self, reason: EndReason) {
@@ -102,6 +120,7 @@ impl EgressTrack {
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
     pub(super) fn release_unused(&mut self, is_listed: bool, is_expected: bool) {
         self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
+        self.aborted_groups.retain(|(_, aborted_at)| aborted_at.elapsed() < NEXT_GROUP_TIMEOUT);
         self.open_group
             .retain_suspended(|suspended_at| is_listed || suspended_at.elapsed() < SUSPENSION_TIMEOUT);
         if let Some((_, expected_at)) = self.request.as_mut().filter(|_| is_expected) {

@@ -170,6 +170,11 @@ impl TrackWriter {
         self.close_group(if is_complete { Ok(()) } else { Err(INCOMPLETE_GROUP_ERROR) });
     }
 
+    /// Returns whether an encoder's group is in progress. The last group of an idle native track never ends.
+    pub(super) fn has_open_encoder_group(&self) -> bool {
+        self.timescale.is_some() && self.open_group.is_some()
+    }
+
     pub(super) fn record_fetch(&mut self) {
         self.subscribe_deadline = Instant::now() + FETCH_LINGER;
     }

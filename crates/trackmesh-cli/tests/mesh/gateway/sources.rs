@@ -10,7 +10,12 @@ use crate::harness::{JsonSubscriber, start_chain};
 
 /// Publishes `cam`, whose catalog names `video` and the track `label`. Each payload is `label`. The encoder
 /// freezes while the result is false, and ends its tracks when that is dropped.
-fn start_encoder(gateway: &Gateway, label: &'static str, source_priority: u8) -> watch::Sender<bool> {
+fn start_encoder(
+    gateway: &Gateway,
+    label: &'static str,
+    source_priority: u8,
+    group_frames: usize,
+) -> watch::Sender<bool> {
     let client = gateway.connect_url("http", &format!("/?source_priority={source_priority}"));
     let broadcast = client.published.create_broadcast("cam").unwrap();
     let mut tracks = ["catalog.json", "video", label].map(|name| broadcast.create_track(name, None).unwrap());
@@ -20,10 +25,17 @@ fn start_encoder(gateway: &Gateway, label: &'static str, source_priority: u8) ->
     let (sender, is_running) = watch::channel(true);
     tokio::spawn(async move {
         while is_running.has_changed().is_ok() {
-            for track in tracks[1..].iter_mut().filter(|_| *is_running.borrow()) {
-                track.write_frame(Timestamp::now(), label).unwrap();
+            let running_tracks = tracks[1..].iter_mut().filter(|_| *is_running.borrow());
+            let mut groups = Vec::from_iter(running_tracks.map(|track| track.append_group().unwrap()));
+            for frame_count in 1..=group_frames {
+                for group in &mut groups {
+                    group.write_frame(Timestamp::now(), label).unwrap();
+                    if frame_count == group_frames {
+                        group.finish().unwrap();
+                    }
+                }
+                tokio::time::sleep(Duration::from_millis(30)).await;
             }
-            tokio::time::sleep(Duration::from_millis(30)).await;
         }
         tracks.iter().for_each(|track| track.finish().unwrap());
         drop((client.connection.closed().await, broadcast));
@@ -70,11 +82,11 @@ async fn switches_whole_broadcasts_by_source_priority() {
     let relays = start_chain::<2>();
     let gateways = relays.each_ref().map(|relay| Gateway::start(relay, &[]));
     for backup_gateway in &gateways {
-        let main = start_encoder(&gateways[0], "main", 200);
+        let main = start_encoder(&gateways[0], "main", 200, 1);
         // Only a source with a known frame interval can stall.
         JsonSubscriber::spawn(&[&relays[1]], &["/cam/main"])
             .receive_until("1 s of frames", |_, history| history.count_frames("/cam/main") > 100);
-        let _backup = start_encoder(backup_gateway, "backup", 100);
+        let _backup = start_encoder(backup_gateway, "backup", 100, 1);
         JsonSubscriber::spawn(&[&relays[1]], &["/cam/backup"]).wait_for_frames(&["/cam/backup"]);
         let viewer = gateways[1].connect_client();
         wait_for_encoder(&viewer, "main").await;
@@ -87,4 +99,26 @@ async fn switches_whole_broadcasts_by_source_priority() {
         wait_for_encoder(&viewer, "backup").await;
         wait_for_encoder(&gateways[1].connect_client(), "backup").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_that_returns_within_a_group_repeats_no_frame() {
+    let [relay] = start_chain();
+    let gateway = Gateway::start(&relay, &[]);
+    let viewer = gateway.connect_client();
+    let subscribe_backup = async || {
+        wait_for_encoder(&viewer, "backup").await;
+        let mut track = viewer.subscribe_track("cam", "video").await.unwrap();
+        let group = await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap();
+        (track, group.sequence)
+    };
+    let _backup = start_encoder(&gateway, "backup", 100, 130);
+    let (_track, first_sequence) = subscribe_backup().await;
+
+    let main = start_encoder(&gateway, "main", 200, 1);
+    wait_for_encoder(&viewer, "main").await;
+    drop(main);
+
+    let (_, second_sequence) = subscribe_backup().await;
+    assert!(second_sequence > first_sequence, "group {second_sequence} follows group {first_sequence}");
 }
