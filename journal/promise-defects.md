@@ -3,8 +3,31 @@
 The strict oracle and the reviews of wire version 3 found more than has been fixed. `docs/guarantees.md` keeps the
 promises whole, and this page has the evidence against them. A change to the generator renumbers the seeds.
 
+## Seeds
+
+Of the first 100,000, 30 fail. Those not named below the table are undiagnosed.
+
+| Violation | Seeds |
+|---|---|
+| duplicate bytes without a path change | 51961 |
+| epoch lost silently | 32156 |
+| interruption without a fault | 12876, 52518, 57861, 76397, 82917 |
+| live epoch is superseded needlessly | 34064, 71969 |
+| live track is not started | 9548, 63167, 82539, 83666 |
+| lower rank is delivered | 53278 |
+| needless gap | 8591, 16232, 30542, 37692, 39602, 64198, 64420, 90559 |
+| needless skip | 66928 |
+| prefix is not synced | 59616 |
+| required track is missed | 72185 |
+| stall without a notice | 85082 |
+| start skips required groups | 31077, 55374, 66562, 76844 |
+
+Seed 12876 looks like an error of the oracle: it ignores a reset at the very instant of the interruption.
+
 ## Product
 
+- In the promise check's `capacity-overloaded-link`, with seed 1, a relay received 1,250 B more than were published (P6). It may
+  have fetched an expired record again.
 - A client stays with a slow relay or link although its fallback has room (P1). The oracle excuses that as
   `slow_client_relay`, which is no physical limit. The second trace below shows it.
 - A relay that moves to a neighbour from which no chunk arrives takes no sample of lag, and stays there (seed 16232).
