@@ -110,7 +110,10 @@ impl Responder {
         state: Option<RouteState>,
     ) {
         let cursor = &mut self.cursors[entry];
-        cursor.changed_at = now;
+        // Announcing the end of a track must not reset the lag of its reader (D11).
+        if cursor.routes.get(scope) != state {
+            cursor.changed_at = now;
+        }
         cursor.schedule_rate();
         self.state.set_route(
             &mut cursor.routes,
