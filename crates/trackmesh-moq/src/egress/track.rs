@@ -8,8 +8,7 @@ use trackmesh::{EndReason, Epoch, Frame, Source};
 
 use super::fetch::MeshFetch;
 use super::open_group::OpenGroup;
-use super::writer::TrackWriter;
-use crate::message::Message;
+use super::writer::{TrackWriter, decode_track_info};
 
 /// How long a request waits for its track to be listed. A catalog may arrive before the listing does.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,7 +57,7 @@ impl EgressTrack {
         if self.aborted_groups.iter().any(|(group, _)| *group == (frame.epoch, frame.group)) {
             return None;
         }
-        let is_native = !matches!(Message::decode(frame.payload.clone()), Some(Message::TrackInfo(_)));
+        let is_native = decode_track_info(frame).is_none();
         Some((frame.epoch, (!is_native).then_some(self.source)))
     }
 

@@ -25,6 +25,14 @@ const MIN_FINISH_DELAY: Duration = Duration::from_millis(100);
 /// A complete group that a viewer has not received delays the end of its track by at most this long.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Returns the properties in the `first_frame` of a mesh group, or `None` for a native track.
+pub(super) fn decode_track_info(first_frame: &Frame) -> Option<track::Info> {
+    match Message::decode(first_frame.payload.clone())? {
+        Message::TrackInfo(info) => Some(info),
+        _ => None,
+    }
+}
+
 pub(super) struct TrackWriter {
     producer: track::Producer,
     /// `None` for a native track, which no gateway published. Its payloads are not [`Message`]s.
@@ -52,10 +60,7 @@ impl TrackWriter {
         first_frame: &Frame,
         fetch_sender: mpsc::UnboundedSender<MeshFetch>,
     ) -> Self {
-        let info = match Message::decode(first_frame.payload.clone()) {
-            Some(Message::TrackInfo(info)) => Some(info),
-            _ => None,
-        };
+        let info = decode_track_info(first_frame);
         let timescale = info.as_ref().map(|info| info.timescale);
         let (newest_group, receiver) = watch::channel(GroupNumbers::default());
         tokio::spawn(

@@ -85,11 +85,6 @@ impl Publication {
         self.stopped_at.is_none()
     }
 
-    /// Returns whether the publisher stopped without ending the track.
-    pub fn is_detached(&self) -> bool {
-        !self.is_live() && !self.is_finished
-    }
-
     /// Returns the first frame at or after `position`.
     pub fn find_frame(&self, position: Position) -> Option<&WrittenFrame> {
         self.frames.get(self.frames.partition_point(|frame| frame.position < position))
