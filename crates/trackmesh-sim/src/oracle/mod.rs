@@ -200,12 +200,11 @@ impl Oracle {
             Observation::Watcher(event) => {
                 self.watchers.entry(node).or_default().check_event(&context, event)
             }
-            Observation::Session(event) => {
-                if let Some(peer) = world.find_reset_peer(event) {
-                    self.network.record_reset(now, [node, peer]);
-                    self.record_network(world);
-                }
-                self.check_session_event(event)
+            Observation::Session(event) => self.check_session_event(event),
+            Observation::ConnectionFailed(peer) => {
+                self.network.record_reset(now, [node, *peer]);
+                self.record_network(world);
+                Ok(())
             }
             Observation::Flushed { .. } => {
                 self.history.record_flush(node);

@@ -223,10 +223,10 @@ impl Paths<'_> {
         self.iter_links().any(|link| link.slow.overlaps(span.clone()))
     }
 
-    /// Iterates over the ends of the links that failed in `span`.
+    /// Iterates over the ends of the links that failed in `span`, its last instant included.
     pub fn iter_failed_links(&self, span: Period) -> impl Iterator<Item = [NodeId; 2]> {
         let has_failed = move |link: &&LinkHistory| {
-            link.working.iter_overlapping(span.clone()).any(|period| span.contains(&period.end))
+            link.working.iter_overlapping(span.clone()).any(|period| period.end <= span.end)
         };
         self.iter_links().filter(has_failed).map(|link| link.nodes)
     }

@@ -154,7 +154,7 @@ impl SubscriberModel {
     fn check_prefix_gap(&mut self, context: &Context, prefix: &str) -> CheckResult {
         let is_covered = self.coverage.get_start(prefix).is_some();
         ensure!(is_covered, "prefix gap outside the interest", "{prefix}");
-        let run = Timestamp::ZERO..Timestamp::MAX;
+        let run = Timestamp::ZERO..context.now;
         let has_fault = context.world.iter_nodes().any(|node| {
             let paths = context.network.get_paths([node, self.node]);
             paths.iter_failed_links(run.clone()).next().is_some() || paths.has_slow_link(run.clone())

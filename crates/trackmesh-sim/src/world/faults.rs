@@ -126,6 +126,7 @@ impl World {
         for session in self.list_session_ids(node, peer) {
             let socket = self.get_process_mut(node).driver.sockets[&session];
             self.get_socket_mut(socket).output.fail(failure);
+            self.observations.push_back((node, Observation::ConnectionFailed(peer)));
             self.update_process(node, "loses a connection", |process| {
                 let clock = process.read_clock(now);
                 let reason = CloseReason::new(CloseCode::ConnectionLost, "connection reset");

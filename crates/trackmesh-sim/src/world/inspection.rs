@@ -1,7 +1,7 @@
 //! What only the oracle reads: the physical state of the links, and the tracks and claims of a relay.
 
+use trackmesh_proto::Prefix;
 use trackmesh_proto::status::TrackStatus;
-use trackmesh_proto::{CloseCode, Prefix, SessionEvent};
 
 use super::{LinkConfig, NodeId, World};
 
@@ -54,12 +54,5 @@ impl World {
             .filter(|origin| origin.is_local)
             .flat_map(|origin| origin.claims)
             .collect()
-    }
-
-    /// Returns the peer of the session, if `event` results from `reset_connections` or `abandon_connections`.
-    pub(crate) fn find_reset_peer(&self, event: &SessionEvent) -> Option<NodeId> {
-        let SessionEvent::Closed { peer, reason, .. } = event else { return None };
-        let is_reset = reason.code == CloseCode::ConnectionLost && reason.detail == "connection reset";
-        is_reset.then(|| self.iter_nodes().find(|node| self.get_name(*node) == peer))?
     }
 }

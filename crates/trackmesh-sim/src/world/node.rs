@@ -54,6 +54,8 @@ pub enum Observation {
     Flushed(NodeId),
     /// The process crashed or exited.
     Stopped,
+    /// A connection to this peer has been reset or abandoned. It precedes the events that result from that.
+    ConnectionFailed(NodeId),
 }
 
 pub(super) enum Core {
