@@ -44,6 +44,7 @@ pub(crate) enum Counter {
     LocalStalls,
     SourcesStalled,
     TracksHeld,
+    UpstreamChanges,
     LoadMoves,
     LoadPenalties,
     LoadReturns,

@@ -93,9 +93,7 @@ impl Routes {
     /// Returns whether some route carries live records.
     #[inline]
     pub fn has_live_stream(&self) -> bool {
-        self.0
-            .iter()
-            .any(|(scope, state)| state.is_active() && *state != RouteState::Held && scope.has_records())
+        self.0.iter().any(|(scope, state)| state.has_live_records() && scope.has_records())
     }
 
     /// Returns the `max_lag` of the most demanding active route.

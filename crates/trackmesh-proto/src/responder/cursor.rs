@@ -16,7 +16,7 @@ pub(crate) struct Cursor {
     /// The `seq` of the next live record.
     pub next_seq: Seq,
     pub routes: Routes,
-    /// When `routes` last changed.
+    /// When `routes` last changed, other than between two states with live records.
     pub(super) changed_at: Timestamp,
     pub(super) state: CursorState,
     pub(super) queue_state: QueueState,
@@ -110,8 +110,11 @@ impl Responder {
         state: Option<RouteState>,
     ) {
         let cursor = &mut self.cursors[entry];
-        // Announcing the end of a track must not reset the lag of its reader (D11).
-        if cursor.routes.get(scope) != state {
+        // The lag of a reader counts from the start of its live stream, whatever is announced meanwhile (D11).
+        let states = [cursor.routes.get(scope), state];
+        if states[0] != states[1]
+            && !states.iter().all(|state| state.is_some_and(RouteState::has_live_records))
+        {
             cursor.changed_at = now;
         }
         cursor.schedule_rate();

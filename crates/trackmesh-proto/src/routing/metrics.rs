@@ -25,7 +25,6 @@ pub enum Counter {
     ClaimRequestsSent,
     ClaimRequestRetries,
     ClaimCompactions,
-    UpstreamChanges,
     UpstreamSettles,
     UpstreamRebalances,
     OriginsLost,

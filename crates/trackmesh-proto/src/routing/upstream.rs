@@ -93,7 +93,6 @@ impl Router {
         let state = &mut self.origins[origin];
         if std::mem::replace(&mut state.upstream, upstream) != upstream {
             self.events.push_back(RoutingEvent::UpstreamChanged { origin: state.id });
-            self.counters.increment(Counter::UpstreamChanges);
         }
     }
 

@@ -70,6 +70,11 @@ impl RouteState {
         self != Self::Parked
     }
 
+    #[inline]
+    pub(crate) fn has_live_records(self) -> bool {
+        self.is_active() && self != Self::Held
+    }
+
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         reader.read_enum("state", |value| Self::from_repr(value).filter(|state| state.is_active()))
     }

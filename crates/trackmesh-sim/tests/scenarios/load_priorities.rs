@@ -191,3 +191,20 @@ fn max_lag_of_one_subscriber_takes_no_group_from_another() {
         },
     );
 }
+
+/// A reader whose lag restarted would send late groups, and fetch those that have expired meanwhile (P6).
+#[test]
+fn lag_continues_when_a_track_ends_or_stalls() {
+    run_cases(iproduct!([None, Some(seconds(2))], [true, false]), |simulation, &(max_lag, ends_tracks)| {
+        let chain = OverloadedChain::start(simulation, (1, BUFFER_SIZES[0]), DEFAULT_PRIORITY, max_lag)?;
+        let [publisher, origin, ..] = chain.nodes;
+        simulation.run_for(seconds(18))?;
+        simulation.stop_writing(publisher, ends_tracks);
+        let start = simulation.world.now();
+        simulation.run_for(seconds(12))?;
+        let count_fetches = |node| simulation.world.get_metrics(node).counters["fetches_sent"];
+        check_at_most("fetches of the origin", count_fetches(origin), 0)?;
+        let lag = max_lag.map(|_| measure_lag(simulation, VIDEO, start..Timestamp::MAX));
+        check_at_most("lag", lag, max_lag.map(|max_lag| max_lag + seconds(1)))
+    });
+}

@@ -28,7 +28,7 @@ impl Forwarder {
         if has_new_claims {
             self.shared_claims.update_origin(context, router, &self.supply.store, origin);
         }
-        self.supply.upstreams.set_next_hop(origin, router.get_upstream(origin));
+        self.supply.upstreams.set_next_hop(context, origin, router.get_upstream(origin));
         for class in self.supply.upstreams.iter_classes() {
             let target = self.select_upstream(router, origin, class);
             let (scope, Supply { demand, upstreams, .. }) = (Scope::new(origin, class), &mut self.supply);

@@ -9,6 +9,7 @@ use crate::relay::forwarder::Forwarder;
 use crate::routing::Router;
 use crate::routing::Upstream;
 use crate::scope::Share;
+use crate::statistics::Counter;
 use crate::timer::Timer;
 
 /// The secondary upstream of each share of one origin. At least one share has one.
@@ -115,6 +116,7 @@ impl Forwarder {
             true => self.assignments.remove(&origin),
             false => self.assignments.insert(origin, assignment),
         };
+        context.statistics.increment(Counter::UpstreamChanges);
         self.advance_split(context, router, origin);
         true
     }

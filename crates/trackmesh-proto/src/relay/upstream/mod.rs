@@ -97,11 +97,13 @@ impl UpstreamSelector {
     }
 
     /// Records the router's choice for `origin`, which a class gets when it comes into use.
-    pub fn set_next_hop(&mut self, origin: OriginId, upstream: Upstream) {
-        match upstream {
+    pub fn set_next_hop(&mut self, context: &mut Context, origin: OriginId, upstream: Upstream) {
+        let old_upstream = match upstream {
             Upstream::Unreachable => self.next_hops.remove(&origin),
             _ => self.next_hops.insert(origin, upstream),
         };
+        let has_changed = old_upstream.unwrap_or(Upstream::Unreachable) != upstream;
+        context.statistics.add(Counter::UpstreamChanges, has_changed.into());
     }
 
     /// Returns whether `class` is new.
