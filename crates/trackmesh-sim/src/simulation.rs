@@ -229,7 +229,7 @@ impl Simulation {
             if let Observation::Flushed { .. } = observation
                 && let Some(relay) = self.crashes_after_flush.remove(&node)
             {
-                self.oracle.record_evictions(&self.world);
+                self.oracle.prepare_for_fault(&self.world);
                 self.world.crash_node(relay);
             }
             self.observations.push((self.world.now(), node, observation));

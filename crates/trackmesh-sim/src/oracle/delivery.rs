@@ -76,6 +76,12 @@ impl Track<'_> {
         head.map_or(0, |frame| frame.position.group)
     }
 
+    /// Returns from where a subscriber must get an epoch that may have stopped before it could join.
+    pub fn find_required_start(&self) -> Position {
+        let group = self.find_latest_join(self.covered_since) + u64::from(!self.is_covered_from_start());
+        Position { group, index: 0 }
+    }
+
     /// Checks a `TrackStarted` at `start`. `previous` is the epoch's last delivery since its path was covered.
     pub fn check_start(&self, previous: Option<&Delivery>, start: Position) -> CheckResult<Delivery> {
         let now = self.context.now;
@@ -147,10 +153,13 @@ impl Track<'_> {
         }
         let next_frame = self.publication.find_frame(delivery.cursor);
         let due_at = next_frame.map(|frame| frame.written_at).or(self.publication.stopped_at);
+        let Some(due_at) = due_at.filter(|time| *time < start) else { return Ok(()) };
+        // Delivery may be late, and so may a notice that waits behind it, unless another chain has capacity.
+        let paths = self.get_paths();
+        let may_be_late = paths.has_reachable_slow_link(start..now)
+            && !paths.can_transfer(due_at.max(delivery.progress_at)..now, conditions.propagation_bound);
         ensure!(
-            due_at.is_none_or(|time| time >= start)
-                || self.get_paths().has_slow_link(start..now)
-                || network.was_paused(self.subscriber, start..now),
+            may_be_late || network.was_paused(self.subscriber, start..now),
             "stall without a notice",
             "{self} waits since {due_at:?} in {delivery:?}"
         );
@@ -202,8 +211,7 @@ impl Track<'_> {
         let Context { now, conditions, .. } = *self.context;
         let start = subtract_duration(now, NOTICE_TIMEOUT + conditions.propagation_bound);
         let is_justified = conditions.stable_since.is_none() && !self.get_paths().is_undisturbed(start..now)
-            || self.get_source().stopped_at.is_some()
-            || self.publication.is_finished && conditions.allows_loss;
+            || self.get_source().stopped_at.is_some();
         ensure!(is_justified, "interruption without a fault", "{self}");
         delivery.interrupted_at = Some(now);
         Ok(())
@@ -244,7 +252,7 @@ impl Track<'_> {
     }
 
     /// Returns whether a live path to the publisher existed within the last retention.
-    fn was_reachable(&self) -> bool {
+    pub fn was_reachable(&self) -> bool {
         let Context { now, conditions, .. } = *self.context;
         let end = self.publication.stopped_at.map_or(now, |time| now.min(time + conditions.retention));
         self.get_paths()

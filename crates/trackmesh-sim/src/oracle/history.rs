@@ -69,6 +69,11 @@ impl Publication {
         }
     }
 
+    /// Returns whether this epoch began before `other` stopped, also if all of that happened in one instant.
+    pub(super) fn starts_before_stop(&self, other: &Self) -> bool {
+        self.track < other.track || other.stopped_at.is_none_or(|time| self.created_at < time)
+    }
+
     /// Iterates over the first frame at or after `position`, and the first frame of each later group.
     pub(super) fn iter_group_remainders(&self, position: Position) -> impl Iterator<Item = &WrittenFrame> {
         std::iter::successors(self.find_frame(position), |frame| {

@@ -1,16 +1,11 @@
 //! What a subscriber must have received on a stable mesh (P1, E2, E5, D6, D8).
 
-use std::time::Duration;
-
 use trackmesh_proto::{EndReason, Timestamp};
 
 use super::delivery::Track;
 use super::network::FAILOVER_TIME;
-use super::{CheckResult, Context, Position, Publication, SubscriberModel, is_within};
-use crate::seconds;
-
-/// An origin that does not return is reported with `PrefixGap` within this time.
-const LOST_ORIGIN_TIMEOUT: Duration = seconds(60);
+use super::prefix_gap::LOST_ORIGIN_TIMEOUT;
+use super::{CheckResult, Context, Publication, SubscriberModel, is_within};
 
 impl SubscriberModel {
     /// Checks that every edit and every record from before `horizon` has taken effect.
@@ -63,17 +58,17 @@ impl SubscriberModel {
 
     /// Iterates over the stopped epochs that began while covered, and that an event has yet to name (P4).
     pub fn iter_unreported_tracks<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = Track<'a>> {
-        let is_reported = |Publication { path, epoch, created_at, .. }: &Publication| {
-            self.deliveries.contains_key(epoch)
-                || self.skipped_epochs.contains_key(epoch)
-                || self.prefix_gaps.iter().any(|(prefix, time)| is_within(path, prefix) && time >= created_at)
-        };
+        let is_named = |epoch| self.deliveries.contains_key(epoch) || self.skipped_epochs.contains_key(epoch);
         let publications = context.history.iter_publications();
-        let unreported = publications.filter(move |epoch| !epoch.is_live() && !is_reported(epoch));
+        let unreported = publications.filter(move |epoch| !epoch.is_live() && !is_named(&epoch.epoch));
         unreported.map(|publication| self.get_track(context, publication)).filter(|track| {
+            let Publication { path, created_at, .. } = track.publication;
+            let has_prefix_gap =
+                self.prefix_gaps.iter().any(|(prefix, time)| is_within(path, prefix) && time >= created_at);
             track.is_covered_from_start()
                 && track.publication.frames.first().is_some_and(|frame| {
-                    track.has_surviving_witness(frame) || track.was_deliverable(frame, track.covered_since)
+                    !has_prefix_gap && track.has_surviving_witness(frame)
+                        || track.was_deliverable(frame, track.covered_since)
                 })
         })
     }
@@ -134,10 +129,8 @@ impl SubscriberModel {
             Some(delivery) if delivery.end_reason.is_none_or(|reason| reason == EndReason::Lost) => {
                 (delivery.cursor, delivery.required_since)
             }
-            None if !self.skipped_epochs.contains_key(epoch) => {
-                let group =
-                    track.find_latest_join(track.covered_since) + u64::from(!track.is_covered_from_start());
-                (Position { group, index: 0 }, track.covered_since)
+            None if !self.skipped_epochs.get(epoch).is_some_and(|skip| skip.is_final) => {
+                (track.find_required_start(), track.covered_since)
             }
             // The event that ended or skipped the epoch has been checked.
             _ => return Ok(()),

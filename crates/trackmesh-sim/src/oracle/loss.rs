@@ -139,8 +139,8 @@ impl Track<'_> {
 
     /// The cache budget wins even over the only copy of a record (D1).
     fn may_be_evicted(&self) -> bool {
-        let mut nodes = self.context.evicting_nodes.iter();
-        nodes.any(|node| *node == self.subscriber || self.context.world.is_relay(*node))
+        let paths = self.get_paths();
+        self.context.evicting_nodes.iter().any(|node| paths.contains_node(*node))
     }
 
     /// Returns whether the stopped publisher must have passed `frame` to a relay.

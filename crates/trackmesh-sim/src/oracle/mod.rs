@@ -13,11 +13,13 @@ pub(crate) use ensure;
 
 mod coverage;
 mod delivery;
+mod graph;
 mod history;
 mod liveness;
 mod loss;
 pub mod mesh;
 mod network;
+mod prefix_gap;
 mod selection;
 mod source;
 mod subscriber;
@@ -254,8 +256,16 @@ impl Oracle {
         self.subscribers.values().any(|model| model.iter_unreported_tracks(&context).next().is_some())
     }
 
-    /// Records which nodes have evicted records. A process that stops takes its counters with it.
-    pub fn record_evictions(&mut self, world: &World) {
+    /// Records the counters and sessions that a process takes with it when it stops.
+    pub fn prepare_for_fault(&mut self, world: &World) {
+        self.record_evictions(world);
+        let context = build_context!(self, world);
+        if let Some(monitor) = &mut self.traffic_monitor {
+            monitor.record_origins(&context, &mesh::list_relay_sessions(world));
+        }
+    }
+
+    fn record_evictions(&mut self, world: &World) {
         let has_evicted =
             |node: &NodeId| world.get_metrics(*node).counters.get("cache_bytes_evicted") > Some(&0);
         self.evicting_nodes.extend(

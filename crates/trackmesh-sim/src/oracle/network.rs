@@ -1,12 +1,15 @@
 //! When each link worked and each process ran, and therefore when a live path existed.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use trackmesh_proto::Timestamp;
 
 use super::Conditions;
+use super::graph::list_chain_links;
 use crate::{NodeId, World, millis, seconds};
 
 /// From the repair of a link to the start of its handshake: a close or dial timeout, and a redial delay.
@@ -74,6 +77,8 @@ pub(super) struct Network {
     links: Vec<LinkHistory>,
     processes: BTreeMap<NodeId, Timeline>,
     pauses: BTreeMap<NodeId, Timeline>,
+    /// The links of each [`Paths`] since a link was last added.
+    chain_links: RefCell<BTreeMap<[NodeId; 2], Rc<[usize]>>>,
 }
 
 impl Network {
@@ -89,6 +94,7 @@ impl Network {
         }
         for (index, state) in world.iter_link_states().enumerate() {
             if index == self.links.len() {
+                self.chain_links.get_mut().clear();
                 self.links.push(LinkHistory {
                     nodes: state.nodes,
                     is_between_relays: world.is_relay(state.nodes[0]),
@@ -161,7 +167,13 @@ impl Network {
 
     /// Returns the links that can carry records between `ends`.
     pub fn get_paths(&self, ends: [NodeId; 2]) -> Paths<'_> {
-        Paths { network: self, ends }
+        let mut chain_links = self.chain_links.borrow_mut();
+        let link_indices = chain_links.entry(ends).or_insert_with(|| {
+            let links = self.links.iter().enumerate();
+            let links = links.filter(|(_, link)| link.is_between_relays || ends.contains(&link.nodes[0]));
+            list_chain_links(&Vec::from_iter(links.map(|(index, link)| (index, link.nodes))), ends).into()
+        });
+        Paths { network: self, ends, link_indices: link_indices.clone() }
     }
 
     /// Returns when `link` has had the time to establish a session in its working `period`.
@@ -181,6 +193,7 @@ impl Network {
 pub(super) struct Paths<'a> {
     network: &'a Network,
     ends: [NodeId; 2],
+    link_indices: Rc<[usize]>,
 }
 
 impl Paths<'_> {
@@ -223,12 +236,31 @@ impl Paths<'_> {
         self.iter_links().any(|link| link.slow.overlaps(span.clone()))
     }
 
+    /// Like [`Self::has_slow_link`], but not for a link that a break has separated from the second end throughout.
+    pub fn has_reachable_slow_link(&self, span: Period) -> bool {
+        let span = subtract_duration(span.start, SLOW_PACKET_TIME)..span.end;
+        let nodes = self.list_reached_nodes(|link| link.working.overlaps(span.clone()));
+        let mut slow_links = self.iter_links().filter(|link| link.slow.overlaps(span.clone()));
+        slow_links.any(|link| link.nodes.iter().any(|node| nodes.contains(node)))
+    }
+
+    /// Returns whether no chain could transfer for a whole `duration` that ends within `span`.
+    pub fn has_break(&self, span: Period, duration: Duration, transfer_time: Duration) -> bool {
+        std::iter::successors(Some(span.end), |end| Some(subtract_duration(*end, millis(100))))
+            .take_while(|end| *end >= span.start.max(Timestamp::ZERO + duration))
+            .any(|end| !self.can_transfer(subtract_duration(end, duration)..end, transfer_time))
+    }
+
     /// Iterates over the ends of the links that failed in `span`, its last instant included.
     pub fn iter_failed_links(&self, span: Period) -> impl Iterator<Item = [NodeId; 2]> {
         let has_failed = move |link: &&LinkHistory| {
             link.working.iter_overlapping(span.clone()).any(|period| period.end <= span.end)
         };
         self.iter_links().filter(has_failed).map(|link| link.nodes)
+    }
+
+    pub fn contains_node(&self, node: NodeId) -> bool {
+        self.iter_links().any(|link| link.nodes.contains(&node))
     }
 
     /// Returns the smallest `max_lag` that a relay requests.
@@ -262,8 +294,13 @@ impl Paths<'_> {
     }
 
     fn has_chain(&self, is_selected: impl Fn(&LinkHistory) -> bool) -> bool {
+        self.list_reached_nodes(is_selected).contains(&self.ends[0])
+    }
+
+    /// Lists the nodes that selected links join to the second end.
+    fn list_reached_nodes(&self, is_selected: impl Fn(&LinkHistory) -> bool) -> Vec<NodeId> {
         let links = Vec::from_iter(self.iter_links().filter(|link| is_selected(link)));
-        let (mut reached_nodes, mut index) = (vec![self.ends[0]], 0);
+        let (mut reached_nodes, mut index) = (vec![self.ends[1]], 0);
         while let Some(&node) = reached_nodes.get(index) {
             for end in links.iter().filter(|link| link.nodes.contains(&node)).flat_map(|link| link.nodes) {
                 if !reached_nodes.contains(&end) {
@@ -272,7 +309,7 @@ impl Paths<'_> {
             }
             index += 1;
         }
-        reached_nodes.contains(&self.ends[1])
+        reached_nodes
     }
 
     fn has_failover(&self, span: Period) -> bool {
@@ -280,7 +317,7 @@ impl Paths<'_> {
     }
 
     fn iter_links(&self) -> impl Iterator<Item = &LinkHistory> {
-        self.network.links.iter().filter(|link| link.is_between_relays || self.ends.contains(&link.nodes[0]))
+        self.link_indices.iter().map(|index| &self.network.links[*index])
     }
 }
 

@@ -8,14 +8,11 @@ use super::delivery::{Delivery, Track};
 use super::loss::Loss;
 use super::network::{FAILOVER_TIME, subtract_duration};
 use super::source::RECOVERY_TIMEOUT;
-use super::{CheckResult, Context, Position, Publication};
+use super::{CheckResult, Context, Publication};
 use crate::millis;
 
 /// A running epoch continues for this long beside a higher rank, in case its end is in flight.
 const OVERLAP_TIME: Duration = millis(500);
-
-/// A subscriber cannot tell a smaller skew between two sources from the delay of an announcement.
-const MAX_HIDDEN_SKEW: Duration = millis(2_000);
 
 /// Other epochs of a path that one subscriber has started, with their latest deliveries.
 pub(super) type StartedEpochs<'a> = [(&'a Publication, &'a Delivery)];
@@ -44,7 +41,7 @@ impl Track<'_> {
                 || other.publication.source != self.publication.source
                     && self.may_appear_stalled(self.publication.created_at);
             is_preferred
-                && other.publication.created_at < end
+                && other.publication.starts_before_stop(self.publication)
                 && other.may_appear_live(self.publication.created_at)
         })
     }
@@ -80,28 +77,21 @@ impl Track<'_> {
                     .get_paths()
                     .can_transfer(created_at..delivery.first_started_at, conditions.propagation_bound)
         });
-        let appears_earlier = started_epochs.iter().any(|(other, _)| {
-            let get_offset = |epoch: &Publication| epoch.wall_start_time.duration_since(epoch.created_at);
-            self.publication.wall_start_time < other.wall_start_time
-                && other.created_at <= created_at
-                && get_offset(other).abs_diff(get_offset(self.publication)) < MAX_HIDDEN_SKEW
-        });
-        if is_overtaken || appears_earlier || self.may_be_unselected() || !self.is_covered_from_start() {
+        if is_overtaken || self.may_be_unselected() {
             return Ok(());
         }
-        let position = self.find_avoidable_loss(&Loss::from_tail(Position::default(), self.covered_since));
+        let position =
+            self.find_avoidable_loss(&Loss::from_tail(self.find_required_start(), self.covered_since));
         ensure!(position.is_none(), "needless skip", "{self} could deliver {position:?}");
         Ok(())
     }
 
-    /// An origin cannot tell a publisher that has been away for a retention from one that has stopped.
+    /// A live epoch is skipped only after one retention without a path, which is when a started one is `lost`.
     pub fn check_live_skip(&self) -> CheckResult {
-        let Context { now, network, conditions, .. } = *self.context;
-        let Publication { publisher, created_at, .. } = *self.publication;
-        let span = created_at..subtract_duration(now, conditions.retention);
-        let may_have_left = network.was_impaired([publisher; 2], span.clone())
-            || network.iter_relays(publisher).count() > 1 && !self.get_paths().is_undisturbed(span.clone());
-        ensure!(!span.is_empty() && may_have_left, "live epoch is skipped", "{self}");
+        let Context { now, conditions, .. } = *self.context;
+        let span = self.publication.created_at + conditions.retention..now;
+        let has_break = self.get_paths().has_break(span, conditions.retention, conditions.propagation_bound);
+        ensure!(has_break, "live epoch is skipped", "{self}");
         Ok(())
     }
 
@@ -118,7 +108,12 @@ impl Track<'_> {
             let is_next = other.publication.created_at > publication.created_at && publication.is_live();
             let is_backup =
                 other.publication.source != publication.source && other.may_appear_live(recent_time.min(end));
-            is_outranked || (is_next || is_backup) && self.may_appear_stalled(recent_time)
+            is_outranked
+                || (is_next || is_backup) && self.may_appear_stalled(recent_time)
+                || is_backup
+                    && !self
+                        .get_source()
+                        .has_written(subtract_duration(context.now, context.conditions.path_delay))
         });
         if is_unselected {
             return Ok(());

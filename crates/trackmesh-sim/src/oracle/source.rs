@@ -53,6 +53,10 @@ impl SourceHistory {
         self.writes.push((now, total_bytes + byte_count));
     }
 
+    pub fn has_written(&self, time: Timestamp) -> bool {
+        self.writes.get(1).is_some_and(|(written_at, _)| *written_at <= time)
+    }
+
     /// Returns when the writes since `written_at` filled half of the cache. The rest allows for allocation overhead.
     pub fn find_eviction_time(&self, written_at: Timestamp) -> Timestamp {
         let index = self.writes.partition_point(|(time, _)| *time < written_at);

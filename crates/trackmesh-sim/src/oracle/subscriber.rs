@@ -22,10 +22,16 @@ pub(super) struct SubscriberModel {
     pub deliveries: FxHashMap<Epoch, Delivery>,
     /// The epoch between `TrackStarted` and `TrackEnded`, for each path that has one.
     pub active_epochs: BTreeMap<String, Epoch>,
-    /// The path of each epoch that was skipped since that path was covered.
-    pub skipped_epochs: BTreeMap<Epoch, String>,
+    /// The epochs that were skipped since their paths were covered.
+    pub skipped_epochs: BTreeMap<Epoch, Skip>,
     /// The time of the last `PrefixGap` of each prefix.
     pub prefix_gaps: BTreeMap<String, Timestamp>,
+}
+
+pub(super) struct Skip {
+    path: String,
+    /// Otherwise the event is only a notice, and P1 still applies.
+    pub is_final: bool,
 }
 
 impl SubscriberModel {
@@ -83,16 +89,16 @@ impl SubscriberModel {
         ensure!(covered_since.is_none() || !is_uncovered_end, "covered track ends as uncovered", "{event:?}");
         let track = self.get_track(context, publication);
 
-        ensure!(!self.skipped_epochs.contains_key(&epoch), "event after a skip", "{event:?}");
+        let is_skipped = self.skipped_epochs.get(&epoch).is_some_and(|skip| skip.is_final);
+        ensure!(!is_skipped, "event after a skip", "{event:?}");
         if let Event::TrackSkipped { .. } = event {
             let delivery = self.deliveries.get(&epoch);
             ensure!(delivery.is_none(), "started epoch is skipped", "{event:?} after {delivery:?}");
-            if publication.is_live() {
-                // P1 still applies if its publisher returns, so the event only counts as a notice.
-                self.prefix_gaps.insert(path.into(), context.now);
+            let is_final = !publication.is_live();
+            self.skipped_epochs.insert(epoch, Skip { path: path.into(), is_final });
+            if !is_final {
                 return track.check_live_skip();
             }
-            self.skipped_epochs.insert(epoch, path.into());
             return track.check_skip(&self.list_started_epochs(&track));
         }
         if let Event::TrackStarted { group, frame, .. } = *event {
@@ -134,7 +140,7 @@ impl SubscriberModel {
             self.applied_edit_count
         );
         self.coverage.replace_prefixes(requested_at.expect("checked above"), &prefixes);
-        self.skipped_epochs.retain(|_, path| self.coverage.get_start(path).is_some());
+        self.skipped_epochs.retain(|_, skip| self.coverage.get_start(&skip.path).is_some());
         self.deliveries.retain(|_, delivery| {
             delivery.end_reason.is_none() || self.coverage.get_start(&delivery.path).is_some()
         });
@@ -154,12 +160,7 @@ impl SubscriberModel {
     fn check_prefix_gap(&mut self, context: &Context, prefix: &str) -> CheckResult {
         let is_covered = self.coverage.get_start(prefix).is_some();
         ensure!(is_covered, "prefix gap outside the interest", "{prefix}");
-        let run = Timestamp::ZERO..context.now;
-        let has_fault = context.world.iter_nodes().any(|node| {
-            let paths = context.network.get_paths([node, self.node]);
-            paths.iter_failed_links(run.clone()).next().is_some() || paths.has_slow_link(run.clone())
-        });
-        ensure!(has_fault, "prefix gap without a fault", "{prefix}");
+        context.check_prefix_gap(self.node, prefix, self.coverage.get_earliest_start(prefix))?;
         self.prefix_gaps.insert(prefix.into(), context.now);
         Ok(())
     }

@@ -52,10 +52,30 @@ impl TrafficMonitor {
     pub fn check_sample(&mut self, context: &Context) -> CheckResult {
         let sessions = list_relay_sessions(context.world);
         self.check_interest(context, &sessions)?;
+        self.record_origins(context, &sessions);
         self.check_duplicates(context, &sessions)?;
         self.check_backups(context)?;
         self.sampled_at = context.now;
         Ok(())
+    }
+
+    /// Records the sessions on which publishers have routes.
+    pub fn record_origins(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) {
+        let Context { network, now, .. } = *context;
+        for (relay, session) in sessions {
+            if session.kind == "client" && session.inbound.route_count > 0 {
+                let started_at =
+                    network.iter_lifetimes(*relay, now..now).next().map_or(now, |lifetime| lifetime.start);
+                let key = (*relay, session.id, started_at);
+                if self
+                    .origin_sessions
+                    .insert(session.peer.clone(), key)
+                    .is_some_and(|old_key| old_key != key)
+                {
+                    self.origin_changed_at = Some(now);
+                }
+            }
+        }
     }
 
     fn check_interest(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) -> CheckResult {
@@ -139,7 +159,9 @@ impl TrafficMonitor {
             ];
             let is_delayed = network.was_slow([relay; 2], self.sampled_at..now)
                 || sample.path_changed_at + settling_time >= now
-                    && network.get_paths([relay; 2]).has_slow_link(self.sampled_at..now);
+                    && world
+                        .iter_relays()
+                        .any(|other| network.get_paths([other, relay]).has_slow_link(self.sampled_at..now));
             if std::mem::replace(&mut sample.path_counts, path_counts) != path_counts || is_delayed {
                 sample.path_changed_at = now;
             }
@@ -155,24 +177,13 @@ impl TrafficMonitor {
                 duplicates.push(relay);
             }
         }
-        for (relay, session) in sessions {
-            if session.kind == "client" && session.inbound.route_count > 0 {
-                let started_at =
-                    network.iter_lifetimes(*relay, now..now).next().map_or(now, |lifetime| lifetime.start);
-                let key = (*relay, session.id, started_at);
-                if self
-                    .origin_sessions
-                    .insert(session.peer.clone(), key)
-                    .is_some_and(|old_key| old_key != key)
-                {
-                    self.origin_changed_at = Some(now);
-                }
-            }
-        }
         for relay in duplicates {
-            // A change of origin is a path change for every relay. It reaches one when that next activates a route.
+            // A change of origin is a path change for every relay. It reaches one when that next activates a route,
+            // until the old origin has withdrawn its own and the relay has freed its copy.
             let sample = &self.relays[&relay];
-            let origin_changed_at = self.origin_changed_at.map(|time| time.max(sample.routes_changed_at));
+            let origin_changed_at = self
+                .origin_changed_at
+                .map(|time| sample.routes_changed_at.clamp(time, time + 2 * context.conditions.retention));
             let changed_at = sample.path_changed_at.max(origin_changed_at.unwrap_or_default());
             let is_justified = changed_at + settling_time >= self.sampled_at;
             ensure!(

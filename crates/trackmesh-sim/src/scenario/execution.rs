@@ -184,7 +184,7 @@ fn run_actions(simulation: &mut Simulation, actions: &[Action]) -> CheckResult {
         let world = &mut simulation.world;
         world.start_added_nodes();
         if let ActionKind::Fault(_) = actions[index].kind {
-            simulation.oracle.record_evictions(world);
+            simulation.oracle.prepare_for_fault(world);
         }
         match &actions[index].kind {
             ActionKind::Fault(fault) if is_end => {
