@@ -78,7 +78,9 @@ struct BackupPosition {
 enum State {
     /// It has announced tracks, and has never had a record.
     Starting,
-    Sending,
+    Sending {
+        since: Timestamp,
+    },
     /// It `has_slowed` if only one arrival followed its last stall.
     Stalled {
         has_slowed: bool,
@@ -87,6 +89,12 @@ enum State {
         since: Timestamp,
         arrival_count: usize,
     },
+}
+
+impl State {
+    fn is_sending(self) -> bool {
+        matches!(self, Self::Sending { .. })
+    }
 }
 
 impl Activity {
@@ -107,8 +115,8 @@ impl Activity {
 
     /// Returns the paths of the source's tracks if their routes change.
     fn set_state(&mut self, state: State) -> Option<Range<Path>> {
-        let was_sending = std::mem::replace(&mut self.state, state) == State::Sending;
-        (was_sending != (state == State::Sending)).then(|| self.get_paths())
+        (std::mem::replace(&mut self.state, state).is_sending() != state.is_sending())
+            .then(|| self.get_paths())
     }
 
     fn get_paths(&self) -> Range<Path> {
@@ -118,9 +126,15 @@ impl Activity {
 
 impl StallDetector {
     pub fn is_stalled(&self, slot: Slot, track: &Track) -> bool {
-        self.sources
-            .get(&(slot, track.metadata.source.id))
-            .is_some_and(|source| source.state != State::Sending)
+        self.sources.get(&(slot, track.metadata.source.id)).is_some_and(|source| !source.state.is_sending())
+    }
+
+    /// Returns since when the source of `track` has been sending on the session in `slot`.
+    pub fn find_sending_start(&self, slot: Slot, track: &Track) -> Option<Timestamp> {
+        let State::Sending { since } = self.sources.get(&(slot, track.metadata.source.id))?.state else {
+            return None;
+        };
+        Some(since)
     }
 
     /// Counts a track of the publisher in `slot`, which `has_records` if they were sent elsewhere. Like
@@ -132,7 +146,8 @@ impl StallDetector {
         track: &Track,
         has_records: bool,
     ) -> Option<Range<Path>> {
-        let (path, state) = (&track.path, if has_records { State::Sending } else { State::Starting });
+        let (path, state) =
+            (&track.path, if has_records { State::Sending { since: now } } else { State::Starting });
         let source = self.sources.entry((slot, track.metadata.source.id)).or_insert_with(|| {
             let index = self
                 .absent_sources
@@ -202,7 +217,8 @@ impl StallDetector {
         let deadline = source.get_deadline().unwrap_or(now + PROBE_INTERVAL);
         context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), deadline);
         source.set_state(match source.state {
-            State::Starting | State::Sending => State::Sending,
+            State::Starting => State::Sending { since: now },
+            State::Sending { .. } => source.state,
             State::Stalled { .. } => State::Recovering { since: now, arrival_count: 1 },
             State::Recovering { since, arrival_count } => {
                 // A subscriber that returns to the source needs a group start.
@@ -219,7 +235,7 @@ impl StallDetector {
                 let is_recovered = source.is_steady(arrival_count)
                     && (now >= since + context.timers.retention / 4 || !tracks.any(continues_group));
                 if is_recovered {
-                    State::Sending
+                    State::Sending { since: now }
                 } else {
                     State::Recovering { since, arrival_count: arrival_count + 1 }
                 }
@@ -239,7 +255,7 @@ impl StallDetector {
         let Some(source) = self
             .sources
             .get_mut(&(slot, source_id))
-            .filter(|source| source.state == State::Sending && source.get_deadline().is_none())
+            .filter(|source| source.state.is_sending() && source.get_deadline().is_none())
         else {
             return Vec::new();
         };

@@ -46,7 +46,7 @@ pub(crate) enum Timer {
     Refusal(Slot),
     /// The publisher's source with this id may have stalled (S2).
     Stall(Slot, u64),
-    /// A local track has had a greater live source for long enough to be held (S2).
+    /// A local track stops waiting to be held or released (S2).
     Hold(TrackId),
     /// The publisher's flush may be complete (D9).
     Confirm(Slot),

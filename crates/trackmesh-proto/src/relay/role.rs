@@ -186,6 +186,7 @@ impl Relay {
             ForwarderEvent::InterestRemoved(slot, origin, prefix) => {
                 self.absences.record_removal(context, slot, origin, prefix)
             }
+            ForwarderEvent::WatchSynced(prefix) => self.origin_tracks.handle_watch_synced(context, &prefix),
             ForwarderEvent::TrackFreed(id) => self.origin_tracks.holds.remove_track(context, id),
             ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
             ForwarderEvent::ClaimsExpanded(origin, prefix) => {
@@ -415,7 +416,7 @@ impl Role for Relay {
             Timer::Failover(scope) => self.forwarder.check_failover(context, scope),
             Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
-            Timer::Hold(id) => self.forwarder.set_held(context, id, true),
+            Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),
             Timer::Confirm(slot) => {
                 // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = self.is_standalone() && !matches!(self.phase, Phase::Starting);

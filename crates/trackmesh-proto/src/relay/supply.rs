@@ -39,7 +39,7 @@ pub(super) struct Supply {
     pub local_tracks: LocalTracks,
     pub scans: Scans,
     pub stall_detector: StallDetector,
-    /// Whether a greater source than that of a local track is live (S2).
+    /// Whether a greater source than that of a local track is or may be live (S2).
     pub is_held: TrackColumn<bool>,
     /// Since when each scope's failover has taken too long for its routes to stay pending (E7).
     pub overdue_scopes: BTreeMap<Scope, Timestamp>,

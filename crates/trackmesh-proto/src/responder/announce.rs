@@ -265,7 +265,7 @@ impl Responder {
                 && provider.get_availability(cursor.track, scope) == Availability::Detached;
             let start_seq = old_seq.max(if is_copy {
                 track.known_end
-            } else if cursor.routes.get(scope).is_none() {
+            } else if matches!(cursor.routes.get(scope), None | Some(RouteState::Held)) {
                 provider.get_start_seq(context, track, scope)
             } else {
                 join.seq

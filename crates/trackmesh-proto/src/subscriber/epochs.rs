@@ -144,7 +144,7 @@ impl Subscription {
         }
     }
 
-    fn has_cache_miss(&self) -> bool {
+    pub fn has_cache_miss(&self) -> bool {
         matches!(&self.progress, Progress::Delivering(delivery) if delivery.has_cache_miss())
     }
 
@@ -194,6 +194,11 @@ impl Subscription {
         }
     }
 
+    /// Returns when its publisher stops retaining the records before the join point.
+    pub fn get_tail_expiry(&self, context: &Context, track: &Track) -> Timestamp {
+        track.get_join_time(context.now).min(self.stopped_at) + context.timers.retention
+    }
+
     /// Returns for how long this delivered epoch continues once another is preferable.
     pub fn get_tail_timeout(
         &self,
@@ -212,17 +217,14 @@ impl Subscription {
                     Duration::ZERO
                 }
             }
-            // Only its publisher has the tail, and another source is live.
+            // Only its publisher has the tail. It has had time to return, or else it has the successor, and would have
+            // announced the tail first.
             Availability::Detached
-                if !track.is_ended && next.is_running(next_track) && self.has_cache_miss() =>
+                if (!track.is_ended || self.interrupted_at.is_some() || is_same_source)
+                    && next.is_running(next_track)
+                    && self.has_cache_miss() =>
             {
-                OVERLAP_TIMEOUT
-            }
-            // Its publisher is reachable, and would have announced it first if it still had the tail.
-            Availability::Detached
-                if is_same_source && next.is_running(next_track) && self.has_cache_miss() =>
-            {
-                OVERLAP_TIMEOUT
+                Duration::ZERO
             }
             // Its tail has expired. A relay that never saw the end reports no cache miss, so only progress counts.
             _ if self.stopped_at <= context.now.saturating_sub(retention) && next.is_running(next_track) => {
@@ -231,8 +233,7 @@ impl Subscription {
             }
             // No cache has the tail, and its publisher keeps it for one retention.
             _ if track.is_ended && self.has_cache_miss() => {
-                (track.get_join_time(context.now).min(self.stopped_at) + retention)
-                    .duration_since(self.preempted_at.unwrap_or(context.now))
+                self.get_tail_expiry(context, track).duration_since(self.preempted_at.unwrap_or(context.now))
             }
             state if state != Availability::Gone && self.has_undelivered_records(track) => retention,
             Availability::Detached if !next_track.is_ended => Duration::ZERO,

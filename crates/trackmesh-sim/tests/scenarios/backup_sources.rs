@@ -253,16 +253,16 @@ fn new_subscriber_starts_with_the_selected_encoder() {
     });
 }
 
-/// The measured minute includes the backup's start, when it sends until its origin has seen the main encoder.
+/// The measured period includes the backup's start.
 #[test]
 fn unselected_backup_adds_at_most_one_percent_to_each_link() {
     let ratios = run_cases(iter_layouts().filter(|layout| !layout.is_backup_first), |simulation, &layout| {
         let broadcast = Broadcast::new(simulation, layout)?;
         let main = run_encoder(simulation, broadcast.main, millis(2_700))?;
         let start = broadcast.count_link_bytes(&simulation.world);
-        simulation.run_for(seconds(60))?;
+        simulation.run_for(seconds(20))?;
         let middle = broadcast.count_link_bytes(&simulation.world);
-        let backup = run_encoder(simulation, broadcast.backup, seconds(60))?;
+        let backup = run_encoder(simulation, broadcast.backup, seconds(20))?;
         let end = broadcast.count_link_bytes(&simulation.world);
         simulation.stop_writing(broadcast.backup, true);
         finish_tracks(simulation)?;
@@ -354,5 +354,42 @@ fn source_stays_selected_when_only_its_slow_track_remains() {
             .viewers
             .iter()
             .try_for_each(|viewer| check_starts(simulation, *viewer, &[main, backup], &[0]))
+    });
+}
+
+#[test]
+fn only_the_greater_of_two_backups_replaces_the_main_encoder() {
+    run_cases(iproduct!(iter_layouts(), 0..3), |simulation, &(layout, relay_index)| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let encoder = Encoder { priority: BACKUP.priority - 1, ..Encoder::DEFAULT };
+        let lesser = encoder.add_publisher(&mut simulation.world, "lesser", broadcast.relays[relay_index]);
+        let [main, backup] = broadcast.start_encoders(simulation, layout)?;
+        let lesser = run_encoder(simulation, lesser, seconds(3))?;
+        broadcast.inject_failure(simulation, Failure::Freeze);
+        simulation.run_for(seconds(3))?;
+
+        let expected_starts = &[1, 0, 1][usize::from(!layout.is_backup_first)..];
+        broadcast.viewers.iter().try_for_each(|viewer| {
+            check_starts(simulation, *viewer, &[main[1], backup[1], lesser[1]], expected_starts)
+        })
+    });
+}
+
+#[test]
+fn new_track_arrives_whole_while_another_origin_of_its_claim_is_silent() {
+    run_cases(iter_layouts().filter(|layout| layout.backup_relay_index > 0), |simulation, &layout| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        simulation.publish_track(broadcast.main, CATALOG, TRACKS[0].1);
+        simulation.run_for(seconds(1))?;
+        simulation.begin_faults();
+        simulation.world.pause_node(broadcast.relays[0]);
+        let track = simulation.publish_track(broadcast.backup, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.world.resume_node(broadcast.relays[0]);
+        finish_tracks(simulation)?;
+
+        Reception::new(simulation, broadcast.viewers[2], track)?.check_complete()?;
+        let delay = get_max_delay(simulation, broadcast.viewers[2], track);
+        check_at_most("delay", delay, millis(500) + layout.compute_propagation_time())
     });
 }

@@ -356,3 +356,93 @@ fn clip_that_expires_on_an_isolated_origin_causes_a_prefix_gap() {
     });
     print_maximum("time to the prefix gap", delays);
 }
+
+#[test]
+fn earlier_epoch_stays_held_when_its_publisher_changes_origin() {
+    run_cases([1, 20].map(millis), |simulation, &link_delay| {
+        let [origin, edge, fallback] = add_chain(&mut simulation.world, LinkConfig::with_delay(link_delay));
+        let publisher = simulation.world.add_publisher("publisher", &[origin, fallback]);
+        let viewer = add_viewer(simulation, edge, "/league");
+        let earlier = simulation.publish_track(publisher, CAMERA, TrackPattern::with_frame_bytes(20_000));
+        simulation.run_for(seconds(3))?;
+        let later = simulation.publish_track(publisher, CAMERA, TrackPattern::with_frame_bytes(20));
+        simulation.run_for(seconds(3))?;
+
+        simulation.begin_faults();
+        simulation.world.crash_node(origin);
+        simulation.run_for(seconds(3))?;
+
+        check_at_most(
+            "bytes from the new origin",
+            simulation.world.get_written_bytes(fallback, edge),
+            20_000,
+        )?;
+        check_starts(simulation, viewer, &[earlier, later], &[0, 1])
+    });
+}
+
+/// Ends an epoch that lags behind its publisher's slow link, so that only the publisher has its tail.
+fn end_lagging_epoch(simulation: &mut Simulation, chain: &Chain) -> Result<TrackId> {
+    let [publisher, origin] = chain.get_ends(Hop::Publisher);
+    simulation.world.update_link(publisher, origin, |link| link.bytes_per_second = Some(125_000));
+    let track = simulation.publish_track(publisher, CAMERA, TrackPattern::with_frame_bytes(10_000));
+    simulation.run_for(seconds(2))?;
+    simulation.end_track(track);
+    simulation.run_for(millis(700))?;
+    Ok(track)
+}
+
+#[test]
+fn tail_that_died_with_its_publisher_delays_another_source_only_until_its_interruption() {
+    run_cases(0..3, |simulation, &relay_index| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let successor = simulation.world.add_publisher("successor", &[chain.relays[relay_index]]);
+        let first = end_lagging_epoch(simulation, &chain)?;
+        simulation.world.crash_node(chain.publisher);
+        let second = simulation.publish_track(successor, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(RETENTION)?;
+        finish_tracks(simulation)?;
+
+        Reception::new(simulation, chain.subscriber, first)?.check_losses_reported()?;
+        Reception::new(simulation, chain.subscriber, second)?.check_complete()?;
+        check_at_most("delay", get_max_delay(simulation, chain.subscriber, second), millis(2_200))
+    });
+}
+
+#[test]
+fn tail_of_a_publisher_that_reconnects_precedes_another_source() {
+    run_cases([100, 900].map(millis), |simulation, &break_duration| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let successor = simulation.world.add_publisher("successor", &chain.relays[2..]);
+        let first = end_lagging_epoch(simulation, &chain)?;
+        let ends @ [publisher, origin] = chain.get_ends(Hop::Publisher);
+        Break::Reset.inject(&mut simulation.world, ends);
+        simulation.world.update_link(publisher, origin, |link| link.bytes_per_second = None);
+        let second = simulation.publish_track(successor, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(break_duration)?;
+        Break::Reset.repair(&mut simulation.world, ends);
+        finish_tracks(simulation)?;
+
+        [first, second]
+            .iter()
+            .try_for_each(|track| Reception::new(simulation, chain.subscriber, *track)?.check_complete())
+    });
+}
+
+/// The edge keeps the route pending until it falls silent itself.
+#[test]
+fn isolated_edge_that_falls_silent_is_reported_in_time() {
+    run_cases((0..2_200).step_by(50).map(millis), |simulation, &delay| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        let local_publisher = simulation.world.add_publisher("local", &chain.relays[2..]);
+        simulation.publish_track(local_publisher, "/league/match-18/cam-1", TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        Break::Silent.inject(&mut simulation.world, chain.get_ends(Hop::Transit));
+        simulation.run_for(delay)?;
+        simulation.world.power_off_node(chain.relays[2]);
+        simulation.run_for(seconds(5))?;
+
+        Reception::new(simulation, chain.subscriber, track)?.check_silence()
+    });
+}

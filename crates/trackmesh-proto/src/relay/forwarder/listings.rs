@@ -32,7 +32,7 @@ impl Forwarder {
                 demand.expand_changes(context, &mut self.supply, router, (slot, class), |prefix| {
                     added.push(prefix)
                 });
-            for prefix in added.into_iter().filter(|_| slot != Slot::LOCAL) {
+            for prefix in added {
                 self.examine_listing(
                     context,
                     ListingKey { prefix, slot, scope: Scope::ANY.with_class(class) },
@@ -129,7 +129,7 @@ impl Forwarder {
     /// Lets a listing finish, or makes it wait for a scope whose upstream is not synced.
     pub(super) fn examine_listing(&mut self, context: &mut Context, key: ListingKey) {
         // A prefix that needs no listing was covered before.
-        if !self.fan_out[key.slot].has_listing(key.scope, &key.prefix) {
+        if key.slot != Slot::LOCAL && !self.fan_out[key.slot].has_listing(key.scope, &key.prefix) {
             return;
         }
         let client_demand =
@@ -143,11 +143,14 @@ impl Forwarder {
         });
         context.budget.spend(Work::Visit, 1);
         let awaited_scope = unsynced_scope.or_else(|| match client_demand? {
-            _ if self.listing_waits.is_starting() => Some(self.supply.local_origin.into()),
+            _ if key.slot != Slot::LOCAL && self.listing_waits.is_starting() => {
+                Some(self.supply.local_origin.into())
+            }
             demand => demand.find_unexpanded_scope(context, &key.prefix),
         });
         match awaited_scope {
             Some(scope) => self.listing_waits.insert(key, scope),
+            None if key.slot == Slot::LOCAL => self.events.push_back(ForwarderEvent::WatchSynced(key.prefix)),
             None => self.fan_out[key.slot].allow_synced(context, key.scope, key.prefix, scopes),
         }
     }

@@ -68,6 +68,8 @@ pub(super) enum ForwarderEvent {
     TrackChanged(TrackId),
     /// A neighbour no longer wants the records of the origin within the prefix.
     InterestRemoved(Slot, OriginId, Prefix),
+    /// Every other origin has listed a prefix of this relay's own routes-only interest.
+    WatchSynced(Prefix),
     /// The id may be reused after this.
     TrackFreed(TrackId),
     /// A publisher has announced a track whose first records its peers may have to fetch.

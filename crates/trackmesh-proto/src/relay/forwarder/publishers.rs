@@ -113,7 +113,6 @@ impl Forwarder {
     }
 
     pub fn set_held(&mut self, context: &mut Context, id: TrackId, is_held: bool) {
-        context.timer_table.stop(Timer::Hold(id));
         if self.supply.is_held[id] != is_held {
             self.supply.is_held[id] = is_held;
             context.statistics.add(Counter::TracksHeld, is_held.into());
@@ -123,15 +122,12 @@ impl Forwarder {
 
     /// Changes this relay's own routes-only interest, which is expanded as a client's is.
     pub fn change_local_watch(&mut self, context: &mut Context, prefix: Prefix, change: Change) {
-        self.change_interest(
-            context,
-            ListingKey {
-                prefix,
-                slot: Slot::LOCAL,
-                scope: Scope::ANY.with_class(InterestClass::ROUTES_ONLY),
-            },
-            change,
-        );
+        let scope = Scope::ANY.with_class(InterestClass::ROUTES_ONLY);
+        let key = ListingKey { prefix, slot: Slot::LOCAL, scope };
+        if change == Change::Remove {
+            self.listing_waits.remove(&key);
+        }
+        self.change_interest(context, key, change);
         context.schedule_work(Timer::ClientDemand(Slot::LOCAL));
     }
 

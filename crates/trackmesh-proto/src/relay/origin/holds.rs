@@ -1,4 +1,4 @@
-//! Which local tracks are held, because a greater source of their path is live (S2).
+//! Which local tracks are held, because a greater source of their path is or may be live (S2).
 
 use crate::InterestClass;
 use crate::Path;
@@ -16,37 +16,82 @@ use crate::store::Rank;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Holds {
-    /// The epochs of the paths that have several. Entries of [`List::Live`] may be outdated.
+    /// The epochs of the paths that have several. Entries of [`List::Running`] may be outdated.
     lists: BTreeSet<(Path, List, Rank, TrackId)>,
-    /// Each with the time at which the track last entered [`List::Live`].
+    /// Each with the time at which the track's last hold ended.
     keys: HashMap<TrackId, (Path, Rank, Timestamp)>,
+    /// The new local tracks whose paths another origin has yet to list. Each has a [`Timer::Hold`].
+    unlisted_tracks: BTreeSet<TrackId>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum List {
-    /// It is live at some origin, and has not ended.
-    Live,
-    /// It has a local publisher, has not ended, and has no greater live epoch.
+    /// It is live or held at some origin, and has not ended.
+    Running,
+    /// It has a local publisher, has not ended, and has no greater running epoch.
     Sending,
     /// It is held, or will be when its [`Timer::Hold`] expires.
     Preempted,
 }
 
-fn is_live(supply: &Supply, id: TrackId) -> bool {
-    supply.get_availability(id, Scope::ANY.with_class(InterestClass::ROUTES_ONLY)) == Availability::Live
+fn get_availability(supply: &Supply, id: TrackId) -> Availability {
+    supply.get_availability(id, Scope::ANY.with_class(InterestClass::ROUTES_ONLY))
 }
 
 impl Holds {
     pub fn remove_track(&mut self, context: &mut Context, id: TrackId) {
         if let Some((path, rank, _)) = self.keys.remove(&id) {
-            [List::Live, List::Sending, List::Preempted]
+            [List::Running, List::Sending, List::Preempted]
                 .iter()
                 .for_each(|list| _ = self.lists.remove(&(path.clone(), *list, rank, id)));
-            context.timer_table.stop(Timer::Hold(id));
         }
+        self.unlisted_tracks.remove(&id);
+        context.timer_table.stop(Timer::Hold(id));
+    }
+
+    /// Holds track `id` until [`Self::finish_listing`], for at most `timeout`.
+    pub(super) fn await_listing(
+        &mut self,
+        context: &mut Context,
+        forwarder: &mut Forwarder,
+        id: TrackId,
+        timeout: Duration,
+    ) {
+        self.unlisted_tracks.insert(id);
+        context.start_timer(Timer::Hold(id), timeout);
+        forwarder.set_held(context, id, true);
+    }
+
+    pub(super) fn finish_listing(&mut self, context: &mut Context, id: TrackId) {
+        if self.unlisted_tracks.contains(&id) {
+            context.start_timer(Timer::Hold(id), Duration::ZERO);
+        }
+    }
+
+    /// Handles [`Timer::Hold`].
+    pub fn handle_timeout(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
+        self.unlisted_tracks.remove(&id);
+        self.apply_hold(context, forwarder, id);
+    }
+
+    /// Holds track `id` if it is in [`List::Preempted`], and otherwise releases it.
+    fn apply_hold(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
+        if self.unlisted_tracks.contains(&id) {
+            return;
+        }
+        let mut is_preempted = false;
+        if let Some((path, rank, released_at)) = self.keys.get_mut(&id) {
+            is_preempted = self.lists.contains(&(path.clone(), List::Preempted, *rank, id));
+            if forwarder.get_supply().is_held[id] {
+                *released_at = context.now;
+            }
+        }
+        context.timer_table.stop(Timer::Hold(id));
+        forwarder.set_held(context, id, is_preempted);
     }
 
     pub(super) fn update_track(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
@@ -66,7 +111,7 @@ impl Holds {
         for (rank, id) in released {
             self.lists.remove(&(path.clone(), List::Preempted, rank, id));
             self.lists.insert((path.clone(), List::Sending, rank, id));
-            forwarder.set_held(context, id, false);
+            self.apply_hold(context, forwarder, id);
         }
         let preempted =
             Vec::from_iter(self.iter_list(&path, List::Sending).take_while(|entry| Some(entry.0) < greatest));
@@ -74,29 +119,38 @@ impl Holds {
             self.lists.remove(&(path.clone(), List::Sending, rank, id));
             self.lists.insert((path.clone(), List::Preempted, rank, id));
             // Subscribers play a running track until they have switched.
-            match !is_live(forwarder.get_supply(), id) || context.now < self.keys[&id].2 + OVERLAP_TIMEOUT {
-                true => forwarder.set_held(context, id, true),
-                false => context.start_timer(Timer::Hold(id), 2 * OVERLAP_TIMEOUT),
+            match self.find_live_start(context.now, forwarder.get_supply(), id) {
+                Some(time) if context.now >= time + OVERLAP_TIMEOUT => {
+                    context.start_timer(Timer::Hold(id), 2 * OVERLAP_TIMEOUT)
+                }
+                _ => self.apply_hold(context, forwarder, id),
             }
         }
     }
 
+    /// Returns since when track `id` has been live at this origin.
+    fn find_live_start(&self, now: Timestamp, supply: &Supply, id: TrackId) -> Option<Timestamp> {
+        let track = &supply.store[id];
+        let slot = supply
+            .find_publisher(id)
+            .filter(|_| !supply.is_held[id] && get_availability(supply, id) == Availability::Live)?;
+        let sending_since = supply.stall_detector.find_sending_start(slot, track)?;
+        Some(sending_since.max(self.keys[&id].2).max(now.saturating_sub(track.get_age(now))))
+    }
+
     fn index_track(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
         let (supply, track) = (forwarder.get_supply(), &forwarder.get_supply().store[id]);
-        let is_new = !self.keys.contains_key(&id);
-        let started_at = context.now.saturating_sub(track.get_age(context.now));
-        let (path, rank, live_since) =
-            self.keys.entry(id).or_insert_with(|| (track.path.clone(), track.get_rank(), started_at));
+        let (path, rank, _) =
+            self.keys.entry(id).or_insert_with(|| (track.path.clone(), track.get_rank(), Timestamp::ZERO));
         let to_key = |list| (path.clone(), list, *rank, id);
-        if !is_live(supply, id) {
-            self.lists.remove(&to_key(List::Live));
-        } else if self.lists.insert(to_key(List::Live)) && !is_new {
-            *live_since = context.now;
-        }
+        match get_availability(supply, id) >= Availability::Held {
+            true => self.lists.insert(to_key(List::Running)),
+            false => self.lists.remove(&to_key(List::Running)),
+        };
         if track.is_ended || supply.find_publisher(id).is_none() {
             self.lists.remove(&to_key(List::Sending));
             self.lists.remove(&to_key(List::Preempted));
-            forwarder.set_held(context, id, false);
+            self.apply_hold(context, forwarder, id);
         } else if !self.lists.contains(&to_key(List::Preempted)) {
             self.lists.insert(to_key(List::Sending));
         }
@@ -104,11 +158,11 @@ impl Holds {
 
     fn find_greatest_rank(&mut self, supply: &Supply, path: &Path) -> Option<Rank> {
         loop {
-            let (rank, id) = self.iter_list(path, List::Live).next_back()?;
-            if is_live(supply, id) {
+            let (rank, id) = self.iter_list(path, List::Running).next_back()?;
+            if get_availability(supply, id) >= Availability::Held {
                 return Some(rank);
             }
-            self.lists.remove(&(path.clone(), List::Live, rank, id));
+            self.lists.remove(&(path.clone(), List::Running, rank, id));
         }
     }
 

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
-use crate::routing::compute_exact_claim;
+use crate::routing::{Router, compute_exact_claim};
+use crate::store::TrackId;
 use crate::{Limits, Path, Prefix};
 
 /// A watched prefix takes one demand entry for each origin that overlaps it, so it is budgeted this many.
@@ -19,6 +20,8 @@ pub(super) struct LocalWatch {
     claims: BTreeMap<Prefix, (usize, Prefix)>,
     /// For each watched prefix: its number of `claims`.
     claim_counts: BTreeMap<Prefix, usize>,
+    /// For each watched prefix that another origin has yet to list: the tracks that wait for that.
+    unsynced_prefixes: BTreeMap<Prefix, Vec<TrackId>>,
 }
 
 impl LocalWatch {
@@ -26,6 +29,7 @@ impl LocalWatch {
         &mut self,
         context: &mut Context,
         forwarder: &mut Forwarder,
+        router: &Router,
         path: &Path,
         change: Change,
     ) {
@@ -34,9 +38,25 @@ impl LocalWatch {
             Change::Add => self.add_track(&context.limits, claim),
             Change::Remove => self.remove_track(&claim),
         };
-        if let Some(prefix) = changed_prefix {
-            forwarder.change_local_watch(context, prefix, change);
+        let Some(prefix) = changed_prefix else { return };
+        let local_origin = forwarder.get_supply().local_origin;
+        if change == Change::Remove {
+            self.unsynced_prefixes.remove(&prefix);
+        } else if router.find_origins(&prefix).into_iter().any(|origin| origin != local_origin) {
+            self.unsynced_prefixes.insert(prefix.clone(), Vec::new());
         }
+        forwarder.change_local_watch(context, prefix, change);
+    }
+
+    /// Makes the counted track `id` wait for [`Self::mark_synced`]. Returns false if its `path` is already listed.
+    pub fn insert_waiting_track(&mut self, id: TrackId, path: &Path) -> bool {
+        let (_, prefix) = &self.claims[&compute_exact_claim(path)];
+        self.unsynced_prefixes.get_mut(prefix).map(|ids| ids.push(id)).is_some()
+    }
+
+    /// Returns the tracks that have waited for `prefix`. Some may have been freed.
+    pub fn mark_synced(&mut self, prefix: &Prefix) -> Vec<TrackId> {
+        self.unsynced_prefixes.remove(prefix).unwrap_or_default()
     }
 
     /// Returns the prefix that enters the watch, if any.

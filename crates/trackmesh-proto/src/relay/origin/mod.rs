@@ -9,11 +9,13 @@ pub(super) use self::confirmations::Confirmations;
 use self::holds::Holds;
 use self::local_watch::LocalWatch;
 use self::tombstones::Tombstones;
+use crate::Prefix;
 use crate::Seq;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
 use crate::routing::Router;
+use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackColumn;
 use crate::store::TrackId;
 
@@ -28,6 +30,13 @@ pub(super) struct OriginTracks {
 }
 
 impl OriginTracks {
+    pub fn handle_watch_synced(&mut self, context: &mut Context, prefix: &Prefix) {
+        self.local_watch
+            .mark_synced(prefix)
+            .into_iter()
+            .for_each(|id| self.holds.finish_listing(context, id));
+    }
+
     /// Follows a change to a track. Returns whether it changed the router.
     pub fn update_track(
         &mut self,
@@ -53,9 +62,15 @@ impl OriginTracks {
             self.local_watch.count_local_track(
                 context,
                 forwarder,
+                router,
                 &path,
                 if is_local { Change::Add } else { Change::Remove },
             );
+            // An older track may have subscribers, which its change of origin must not stall.
+            let age = forwarder.get_supply().store[id].get_age(context.now);
+            if is_local && age < OVERLAP_TIMEOUT && self.local_watch.insert_waiting_track(id, &path) {
+                self.holds.await_listing(context, forwarder, id, OVERLAP_TIMEOUT - age);
+            }
         }
         self.holds.update_track(context, forwarder, id);
         was_claimed != is_local

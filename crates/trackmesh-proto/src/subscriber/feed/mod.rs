@@ -127,6 +127,11 @@ impl Feed {
         self.get_availability(id) >= Availability::Pending
     }
 
+    /// Returns whether an active session has made no progress for `unusable_timeout` (L1).
+    pub fn has_silent_link(&self) -> bool {
+        self.links.iter().any(|link| !link.is_working)
+    }
+
     /// Returns whether some session has listed every live route within `prefix` (E5).
     pub fn is_synced(&self, prefix: &Prefix) -> bool {
         self.links.iter().any(|link| self.is_link_synced(link, prefix))

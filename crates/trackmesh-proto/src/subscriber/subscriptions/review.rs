@@ -95,13 +95,16 @@ impl Subscriber {
     ) {
         let (now, subscription) =
             (context.now, self.subscriptions.get_mut(&id).expect("the caller found it"));
-        let Timers { retention, grace_period, close_timeout, .. } = context.timers;
+        let Timers { retention, grace_period, close_timeout, unusable_timeout, .. } = context.timers;
         let has_tail = subscription.has_undelivered_records(&feed[id]);
         let Progress::Delivering(delivery) = &mut subscription.progress else { return };
+        // The grace period of a silent session counts from its last progress, not from its detection.
+        let is_silent = availability == Availability::Pending && feed.has_silent_link();
+        let blocked_at = if is_silent { now.saturating_sub(unusable_timeout) } else { now };
         subscription.blocked_at = (has_tail
             || availability == Availability::Pending
             || (availability == Availability::Stalled && subscription.blocked_at.is_some()))
-        .then(|| subscription.blocked_at.unwrap_or(now));
+        .then(|| subscription.blocked_at.unwrap_or(blocked_at));
         let interruption_at = match (availability, subscription.blocked_at) {
             (Availability::Gone, _) | (Availability::Detached, None) => now,
             // Its origin may have been about to report the same stall.
@@ -269,7 +272,15 @@ impl Subscriber {
             .zip(timeout)
             .is_some_and(|(time, timeout)| check_deadline(context, current, time + timeout));
         if is_superseded {
-            self.abandon_delivery(context, feed, current, EndReason::Superseded);
+            // A gap would declare records lost that their publisher may still have.
+            let is_unselected = successor
+                .is_some_and(|next| feed[next].metadata.source != feed[current].metadata.source)
+                && self.subscriptions[&current].has_cache_miss()
+                && context.now < self.subscriptions[&current].get_tail_expiry(context, &feed[current]);
+            match is_unselected {
+                true => self.end_delivery(feed, current, EndReason::Superseded),
+                false => self.abandon_delivery(context, feed, current, EndReason::Superseded),
+            }
             self.review_epoch(context, feed, current);
         } else if let Some(next) = successor
             && let Subscription {
