@@ -1,4 +1,4 @@
-//! A publisher's map from `seq` to group number, which outlives the records.
+//! A map from `seq` to group number, which outlives the records.
 
 use std::collections::VecDeque;
 
@@ -23,8 +23,12 @@ struct Run {
 }
 
 impl GroupIndex {
+    /// Ignores a `start` that precedes another. Where starts are missing, [`Self::find_group`] is a lower bound.
     pub fn push(&mut self, start: JoinPoint) {
-        if let Some(run) = self.runs.back_mut() {
+        if self.runs.back().is_some_and(|run| start.seq <= run.first.seq + run.stride * (run.count - 1)) {
+            return;
+        }
+        if let Some(run) = self.runs.back_mut().filter(|run| run.first.group + run.count == start.group) {
             if run.count == 1 {
                 run.stride = start.seq - run.first.seq;
             }

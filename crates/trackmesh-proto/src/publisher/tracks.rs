@@ -14,23 +14,20 @@ use crate::wire::TrackMetadata;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::cache::{GroupIndex, MAX_SEGMENT_BYTES};
-use crate::collections::HashMap;
+use crate::cache::MAX_SEGMENT_BYTES;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::responder::{MissingRecords, TrackProvider};
 use crate::stall_detector::StallDetector;
 use crate::statistics::Statistics;
 use crate::store::{Track, TrackColumn, TrackId, TrackStore};
-use crate::wire::{GapRange, JoinPoint, Record, RecordKind, RouteState};
+use crate::wire::{GapRange, Record, RouteState};
 use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
 
 #[derive(Debug)]
 pub(super) struct PublishedTracks {
     store: TrackStore,
     is_offered: TrackColumn<bool>,
-    /// The group starts of each track that has a frame.
-    group_indexes: HashMap<TrackId, GroupIndex>,
     rng: fastrand::Rng,
     source_priority: u8,
     clock_offset: Duration,
@@ -52,18 +49,9 @@ pub(super) struct SessionTracks<'a> {
 impl PublishedTracks {
     pub fn new(context: &Context, config: &ClientConfig, seed: u64) -> Self {
         let ClientConfig { source_priority, clock_offset, .. } = *config;
-        let (is_offered, group_indexes, default_source, last_start_time) = Default::default();
+        let (is_offered, default_source, last_start_time) = Default::default();
         let (store, rng) = (TrackStore::new(context, MAX_SEGMENT_BYTES), fastrand::Rng::with_seed(seed));
-        Self {
-            store,
-            is_offered,
-            group_indexes,
-            rng,
-            source_priority,
-            clock_offset,
-            default_source,
-            last_start_time,
-        }
+        Self { store, is_offered, rng, source_priority, clock_offset, default_source, last_start_time }
     }
 
     #[inline]
@@ -120,9 +108,7 @@ impl PublishedTracks {
     #[inline]
     pub fn append_record(&mut self, now: Timestamp, id: TrackId, record: &Record<'_>) -> Seq {
         let seq = self.store[id].head_seq;
-        if let RecordKind::GroupStart { group } = record.kind {
-            self.group_indexes.entry(id).or_default().push(JoinPoint { seq, group });
-        }
+        self.store.index_record(id, seq, record);
         self.store.insert_record(now, id, seq, record);
         seq
     }
@@ -144,7 +130,6 @@ impl PublishedTracks {
             // A released track never returns, so it need not wait for another retention.
             if !self.is_offered[id] && !has_cursor {
                 self.store.remove_track(id);
-                self.group_indexes.remove(&id);
             }
         }
     }
@@ -171,7 +156,7 @@ impl TrackProvider for SessionTracks<'_> {
     /// Nobody else has a record that the publisher has evicted.
     fn find_gap(&self, missing: &MissingRecords, _statistics: &mut Statistics) -> Option<GapRange> {
         let (track, start) = (&self.tracks.store[missing.track], missing.seqs.start);
-        let index = self.tracks.group_indexes.get(&missing.track).filter(|_| start < track.head_seq)?;
+        let index = self.tracks.store.get_group_index(missing.track).filter(|_| start < track.head_seq)?;
         let end = track.log.find_next_cached(start).unwrap_or(track.head_seq).min(missing.seqs.end);
         let (end, last_group) = match index.find_group(Seq(end.0 - 1)) {
             Some(last_group) => (end, last_group),

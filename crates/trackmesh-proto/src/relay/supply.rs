@@ -311,8 +311,11 @@ impl TrackProvider for Supply {
         let has_no_supplier =
             missing.scopes.iter().all(|scope| self.get_availability(id, *scope) <= Availability::Detached);
         has_no_supplier.then(|| {
-            track
-                .describe_hole(start, if has_expired { GapReason::Expired } else { GapReason::PublisherLost })
+            self.store.describe_hole(
+                id,
+                start,
+                if has_expired { GapReason::Expired } else { GapReason::PublisherLost },
+            )
         })
     }
 

@@ -1,8 +1,9 @@
-//! The gaps that one route has received (D2).
+//! The gaps that one route has received, and those that describe the holes of a cache (D2).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::{TrackId, TrackStore};
 use crate::context::Context;
 use crate::wire::GapRange;
 use crate::{GapReason, Seq, Timestamp};
@@ -42,5 +43,24 @@ impl Gaps {
         self.0.retain(|(arrival, _, gap)| {
             context.now < *arrival + context.timers.retention || is_awaited(gap.seqs.start)
         });
+    }
+}
+
+impl TrackStore {
+    /// Returns the gap from the missing record `start` to the next group that is cached, or else known.
+    pub fn describe_hole(&self, id: TrackId, start: Seq, reason: GapReason) -> GapRange {
+        let track = &self[id];
+        let next = track.log.iter_boundaries(start).next().map_or(track.join, |(next, _)| next);
+        let (end, last_group) = match next.seq > start {
+            true => (next.seq, next.group.saturating_sub(1)),
+            // The end record belongs to no group.
+            false => (
+                track.log.find_next_cached(start).unwrap_or(track.known_end).max(start + 1),
+                next.group.saturating_sub(track.is_ended.into()),
+            ),
+        };
+        let first_group =
+            self.get_group_index(id).and_then(|index| index.find_group(start)).unwrap_or(0).min(last_group);
+        GapRange { seqs: start..end, first_group, last_group, reason }
     }
 }

@@ -11,6 +11,8 @@ mod shortfall;
 mod side_tables;
 mod track;
 
+use crate::cache::GroupIndex;
+use crate::collections::ShardedMap;
 use crate::wire::RouteState;
 use crate::wire::TrackMetadata;
 use std::collections::BTreeMap;
@@ -33,7 +35,7 @@ pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
 pub(crate) use self::track::{Eviction, Rank, Track, TrackId};
 use crate::collections::compute_growth;
 use crate::context::Context;
-use crate::wire::{Announce, JoinPoint, Record};
+use crate::wire::{Announce, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
 /// One record follows several dependent pointers, each a cache miss. Taking one step for this many
@@ -56,6 +58,8 @@ pub(crate) struct TrackStore {
     carried_track_count: usize,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
     withdrawn_gaps: BTreeMap<TrackId, Gaps>,
+    /// For each track that has begun a group at this publisher or origin.
+    group_indexes: ShardedMap<TrackId, GroupIndex>,
     evictor: Evictor,
     /// The next track that the sweep visits.
     sweep_index: usize,
@@ -76,9 +80,22 @@ impl TrackStore {
             cache_bytes,
             carried_track_count: 0,
             withdrawn_gaps,
+            group_indexes: ShardedMap::default(),
             evictor,
             sweep_index,
         }
+    }
+
+    /// Lets a gap name its exact groups after `record` has expired. Only a publisher and its origin need to (D2).
+    #[inline]
+    pub fn index_record(&mut self, id: TrackId, seq: Seq, record: &Record<'_>) {
+        if let RecordKind::GroupStart { group } = record.kind {
+            self.group_indexes.get_or_insert_default(id).push(JoinPoint { seq, group });
+        }
+    }
+
+    pub fn get_group_index(&self, id: TrackId) -> Option<&GroupIndex> {
+        self.group_indexes.get(&id)
     }
 
     pub fn len(&self) -> usize {

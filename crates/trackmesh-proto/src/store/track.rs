@@ -1,12 +1,10 @@
 //! One track and its cache.
 
-use crate::GapReason;
 use crate::Scope;
 use crate::Source;
 use crate::rate::{Rate, RateSource};
 use crate::scope::Share;
 use crate::wire::Announce;
-use crate::wire::GapRange;
 use crate::wire::QueryBody;
 use crate::wire::RouteState;
 use crate::wire::SeekTarget;
@@ -194,21 +192,6 @@ impl Track {
             start,
             is_retained: found.is_some(),
         }
-    }
-
-    /// Returns the gap from the missing record `start` to the next group that is cached, or else known.
-    pub fn describe_hole(&self, start: Seq, reason: GapReason) -> GapRange {
-        let next = self.log.iter_boundaries(start).next().map_or(self.join, |(next, _)| next);
-        let (end, last_group) = match next.seq > start {
-            true => (next.seq, next.group.saturating_sub(1)),
-            // The end record belongs to no group.
-            false => (
-                self.log.find_next_cached(start).unwrap_or(self.known_end).max(start + 1),
-                next.group.saturating_sub(self.is_ended.into()),
-            ),
-        };
-        // Only a publisher knows the groups of the records that it lacks.
-        GapRange { seqs: start..end, first_group: 0, last_group, reason }
     }
 
     pub fn is_cached_whole(&self) -> bool {

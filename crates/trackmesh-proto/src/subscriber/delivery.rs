@@ -168,7 +168,7 @@ impl Delivery {
                 None
             }
             (None, HolePolicy::SkipAll(reason)) if self.cursor < feed[id].join.seq => {
-                Some(feed[id].describe_hole(self.cursor, reason))
+                Some(feed.get_store().describe_hole(id, self.cursor, reason))
             }
             (gap, _) => gap,
         }

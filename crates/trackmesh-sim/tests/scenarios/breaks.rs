@@ -153,3 +153,25 @@ fn late_reader_does_not_take_the_tail_of_a_stopped_publisher_from_another() {
         Reception::new(simulation, late_reader, track)?.check_losses_reported()
     });
 }
+
+/// The break begins between two groups, and only the origin is left to say what has expired.
+#[test]
+fn gap_from_an_origin_omits_the_group_that_was_delivered_whole() {
+    run_cases([1, 3], |simulation, &group_frames| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let pattern = TrackPattern { frame_interval: seconds(1), group_frames, ..TrackPattern::VIDEO };
+        simulation.publish_track(chain.publisher, CAMERA, pattern);
+        simulation.run_for(millis(2_500))?;
+        ensure!(count_frames(simulation, chain.subscriber) == 3, "the break does not follow frame 3");
+        Break::Reset.inject(&mut simulation.world, chain.get_ends(Hop::Origin));
+        simulation.run_for(seconds(20))?;
+        simulation.world.crash_node(chain.publisher);
+        Break::Reset.repair(&mut simulation.world, chain.get_ends(Hop::Origin));
+        simulation.run_for(seconds(15))?;
+        let first_groups =
+            list_gaps(simulation, chain.subscriber).iter().map(|gap| gap.first_group).collect_vec();
+        ensure!(first_groups.first() == Some(&(3 / group_frames as u64)), "gaps begin at {first_groups:?}");
+        Ok(())
+    });
+}

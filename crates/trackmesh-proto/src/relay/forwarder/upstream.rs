@@ -64,6 +64,9 @@ impl Forwarder {
             if is_repair {
                 self.handle_requester_events(context, slot);
             }
+            if is_publisher {
+                self.supply.store.index_record(id, seq, &record);
+            }
             records.push(seq, &record, is_repair);
             new_count += u8::from(is_new);
             has_live_record |= !is_repair;
