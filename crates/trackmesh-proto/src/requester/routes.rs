@@ -44,6 +44,7 @@ impl Requester {
                 let (track, inbound) = (&store[id], &self.tracks[entry]);
                 let is_same_track = track.epoch == epoch && track.path == *path;
                 let is_change = inbound.routes.get(scope) != Some(state)
+                    || state == RouteState::Detached
                     || announce.is_ended
                     || announce.end_seq > next_seq;
                 (is_same_track && is_change && inbound.next_seq <= next_seq).then_some(entry)

@@ -33,6 +33,8 @@ pub(super) enum AnnouncedExtent {
     Hole,
     /// The track has ended.
     End,
+    /// The peer has had `NOT_CACHED` since, and does not ask for those records until the next one (D2).
+    CacheMiss,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -86,9 +88,11 @@ impl Cursor {
         }
     }
 
-    /// Returns whether the peer lacks the `state` of its route in `scope`, or the end of `track` (S3).
+    /// Returns whether the peer lacks the `state` of its route in `scope`, or the end of `track` (S3), or may
+    /// now get a record that was not cached.
     pub(super) fn needs_announcement(&self, track: &Track, scope: Scope, state: RouteState) -> bool {
         self.routes.get(scope) != Some(state)
+            || (self.announced_extent == AnnouncedExtent::CacheMiss && state == RouteState::Detached)
             || (track.is_ended
                 && self.announced_extent != AnnouncedExtent::End
                 && self.next_seq <= track.join.seq)

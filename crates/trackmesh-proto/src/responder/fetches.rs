@@ -98,7 +98,7 @@ impl Responder {
                 self.cancel_fetch(context, job.fetch_id);
                 return false;
             }
-            self.write_repair(context, provider, id, job, batch);
+            self.write_repair(context, provider, entry, job, batch);
             self.fetches.count -= usize::from(job.seqs.is_empty());
             !job.seqs.is_empty()
         });
@@ -114,10 +114,11 @@ impl Responder {
         &mut self,
         context: &mut Context,
         provider: &impl TrackProvider,
-        id: TrackId,
+        entry: EntryId,
         job: &mut FetchRange,
         batch: &mut Batch<'_>,
     ) {
+        let id = self.cursors[entry].track;
         let (track, fetch_id) = (&provider.get_store()[id], job.fetch_id);
         while !job.seqs.is_empty() && batch.has_capacity() {
             if let Some(record) = track.log.get(job.seqs.start) {
@@ -139,7 +140,7 @@ impl Responder {
                     is_joining: false,
                 };
                 let Some(gap) = self.resolve_missing(context, provider, missing) else { return };
-                job.seqs.start = self.write_gap(context, track, Some(fetch_id), gap, batch);
+                job.seqs.start = self.write_gap(context, (entry, track), Some(fetch_id), gap, batch);
             }
         }
     }

@@ -86,7 +86,7 @@ impl Responder {
                 gap
             };
             self.events.push_back(ResponderEvent::RecordsSkipped(gap.reason));
-            self.cursors[entry].next_seq = self.write_gap(context, track, None, gap, batch);
+            self.cursors[entry].next_seq = self.write_gap(context, (entry, track), None, gap, batch);
             self.cursors[entry].state = CursorState::RateDue;
         }
     }
@@ -230,14 +230,17 @@ impl Responder {
 
     /// Writes `gap`, and returns the `seq` after it.
     pub(super) fn write_gap(
-        &self,
+        &mut self,
         context: &mut Context,
-        track: &Track,
+        (entry, track): (EntryId, &Track),
         fetch_id: Option<FetchId>,
         gap: GapRange,
         batch: &mut Batch<'_>,
     ) -> Seq {
         let end = gap.seqs.end;
+        if gap.reason == GapReason::PublisherLost {
+            self.cursors[entry].announced_extent = AnnouncedExtent::CacheMiss;
+        }
         context.statistics.count_gap(gap.reason);
         batch.write_message(TrackMessage::Gap { fetch_id, alias: track.alias, gap });
         end

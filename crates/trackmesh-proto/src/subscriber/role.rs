@@ -355,7 +355,8 @@ impl<C: Consumer> Role for Receiver<C> {
                     self.advance_requests(context);
                 }
                 FeedEvent::Synced(prefix) => {
-                    if self.unsynced.remove(&prefix) {
+                    // A session that lags behind the primary one may list an ancestor of the applied prefixes.
+                    for prefix in self.unsynced.extract_if(prefix.to_range(), |_| true) {
                         self.consumer.handle_synced(context, &mut self.feed, prefix);
                     }
                     self.recall_missed_tracks(context);

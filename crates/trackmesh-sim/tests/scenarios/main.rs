@@ -24,6 +24,7 @@ mod grid;
 mod interest_monitor;
 mod isolation;
 mod large_unpark;
+mod late_starts;
 mod lifecycle;
 mod load_fixtures;
 mod load_priorities;

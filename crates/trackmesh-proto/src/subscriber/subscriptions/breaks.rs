@@ -79,6 +79,8 @@ impl Subscriber {
                         true if feed[id].is_ended && start.seq >= feed[id].join.seq => {
                             Progress::Joinable { was_due: false }
                         }
+                        // The answer has overtaken the live stream, so `start` may be the end of the track.
+                        true if start.seq > feed[id].join.seq => Progress::Due(feed[id].join),
                         true => Progress::Due(start),
                         false if self.rewind.accepts_oldest_group(context, covered_since) => {
                             Progress::Due(start)

@@ -200,9 +200,13 @@ impl Subscriber {
         // An origin may have taken a publisher that was away for one that had stopped.
         let has_publisher = !track.is_ended && availability >= Availability::Stalled;
         let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
-        let progress = match progress
-            .filter(|progress| !(has_publisher && matches!(progress, Progress::Skipped)))
-        {
+        let is_outdated = |progress: &Progress| match progress {
+            Progress::Skipped => has_publisher,
+            // No other epoch has been delivered in its place.
+            Progress::Joinable { was_due: false } => self.find_latest_start(feed, id).is_none(),
+            _ => false,
+        };
+        let progress = match progress.filter(|progress| !is_outdated(progress)) {
             Some(progress) => progress,
             None if now.duration_since(covered_since) >= track.get_age(now) => {
                 Progress::Due(JoinPoint::default())

@@ -12,6 +12,7 @@ use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackId;
 use crate::subscriber::delivery::Delivery;
 use crate::subscriber::delivery::HolePolicy;
+use crate::subscriber::epochs::EpochStart;
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::epochs::Subscription;
 use crate::subscriber::feed::Feed;
@@ -296,12 +297,13 @@ impl Subscriber {
         is_superseded || queued.is_some_and(|id| self.pass_over_concurrent_epoch(context, feed, id))
     }
 
+    /// Returns the start of the latest epoch that has been started on the path of track `id`.
+    pub(super) fn find_latest_start(&self, feed: &Feed, id: TrackId) -> Option<EpochStart> {
+        self.get_epochs(feed, id).find_latest_start().max(self.tombstones.get_latest_start(&feed[id].path))
+    }
+
     fn precedes_started_epoch(&self, context: &Context, feed: &Feed, id: TrackId) -> bool {
-        let latest_start = self
-            .get_epochs(feed, id)
-            .find_latest_start()
-            .max(self.tombstones.get_latest_start(&feed[id].path));
-        latest_start.is_some_and(|start| {
+        self.find_latest_start(feed, id).is_some_and(|start| {
             self.subscriptions[&id].get_start(&feed[id]).precedes(start, &context.timers)
         })
     }

@@ -1,0 +1,157 @@
+//! Where a track starts, and when its prefix is synced, if a fault follows the request (D7, E5).
+
+use std::time::Duration;
+
+use trackmesh_proto::limits::MAX_BATCH_BYTES;
+use trackmesh_proto::wire::*;
+use trackmesh_proto::*;
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+use crate::reception::*;
+
+const SHORT_GROUPS: TrackPattern =
+    TrackPattern { frame_interval: millis(100), group_frames: 1, ..TrackPattern::VIDEO };
+
+/// A subscriber whose relay is scripted, for orders of messages that need a rare backlog in a mesh.
+struct ScriptedSession {
+    subscriber: SubscriberCore,
+    session: SessionId,
+    now: Timestamp,
+    bytes_read: u64,
+}
+
+impl ScriptedSession {
+    /// Returns a session that is synced for `/league`.
+    fn start() -> Self {
+        let now = Timestamp::ZERO + seconds(100);
+        let mut subscriber = SubscriberCore::new(now, ClientConfig::default());
+        let session = subscriber.open_session(now, SessionOptions { is_dialler: true, ..Default::default() });
+        subscriber.set_interest(now, parse_prefixes(&["/league"]));
+        let mut script = Self { subscriber, session, now, bytes_read: 0 };
+        script.send_bytes(&encode_hello(PeerKind::Relay));
+        script.send_messages([
+            TrackMessage::Marker { edit_id: EditId(1) },
+            TrackMessage::Synced { scope: Scope::ANY, prefix: parse_path("/league") },
+        ]);
+        script
+    }
+
+    fn send_bytes(&mut self, bytes: &[u8]) {
+        self.subscriber.handle_input(self.now, self.session, bytes);
+        while self.subscriber.poll_timeout() <= self.now {
+            self.subscriber.handle_timeout(self.now);
+        }
+        let mut batch = Vec::new();
+        self.subscriber.poll_output(self.now, self.session, &mut batch, MAX_BATCH_BYTES);
+        self.bytes_read += batch.len() as u64;
+    }
+
+    /// The subscriber gets all `messages` in one read.
+    fn send_messages<const N: usize>(&mut self, messages: [TrackMessage; N]) {
+        self.send_bytes(&messages.map(encode_data).concat());
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / 100 {
+            self.now = self.now + millis(100);
+            let ack = SessionMessage::Ack { bytes_read: self.bytes_read };
+            self.send_bytes(&encode_message(Message::Session(ack)));
+        }
+    }
+
+    /// Answers a `SEEK` that the subscriber has just sent.
+    fn send_position(&mut self, group: u64) {
+        let Announce { path, epoch, join: start, .. } = build_announce(0, group);
+        let body = QueryBody::Position { path, epoch, start, is_retained: true };
+        let answer = Query::new(self.now.as_micros(), Scope::ANY, body);
+        self.send_bytes(&encode_message(Message::Session(answer.into())));
+    }
+
+    fn list_start_groups(&mut self) -> Vec<u64> {
+        let events = std::iter::from_fn(|| self.subscriber.poll_event());
+        let get_group =
+            |event| if let Event::TrackStarted { group, .. } = event { Some(group) } else { None };
+        events.filter_map(get_group).collect()
+    }
+}
+
+/// Announces a track that is older than the request, and whose groups have one record.
+fn build_announce(alias: u64, group: u64) -> Announce {
+    Announce {
+        age: seconds(60),
+        join: JoinPoint { seq: Seq(group), group },
+        next_seq: Seq(group),
+        end_seq: Seq(group + 1),
+        ..Announce::new(Scope::ANY, Alias(alias), parse_path(CAMERA), Epoch(1))
+    }
+}
+
+#[test]
+fn track_that_is_withdrawn_before_it_starts_returns_at_the_requested_group() {
+    let mut script = ScriptedSession::start();
+    let withdrawal = TrackMessage::Withdraw { scope: Scope::ANY, alias: Alias(0) };
+    script.send_messages([TrackMessage::Announce(build_announce(0, 60)), withdrawal]);
+    script.run_for(seconds(4));
+    script.send_messages([TrackMessage::Announce(build_announce(1, 64))]);
+    script.send_position(60);
+    assert_eq!(script.list_start_groups(), [60]);
+}
+
+/// The track ended with 63 groups before the request, which its relay has yet to learn.
+#[test]
+fn position_that_overtakes_the_end_of_its_track_starts_no_unwritten_group() {
+    let mut script = ScriptedSession::start();
+    script.run_for(seconds(4));
+    script.send_messages([TrackMessage::Announce(build_announce(0, 60))]);
+    script.send_position(63);
+    assert_eq!(script.list_start_groups(), [60]);
+}
+
+/// The fallback applies both edits, but is closed as redundant before it is ready to send `SYNCED`.
+#[test]
+fn narrowed_prefix_is_synced_by_a_late_listing_of_its_ancestor() {
+    run_cases((100..1_000).step_by(100).map(millis), |simulation, &heal_delay| {
+        let relays @ [first, second] = add_chain(&mut simulation.world, LinkConfig::default());
+        let subscriber = simulation.world.add_subscriber("subscriber", &relays);
+        simulation.run_for(seconds(10))?;
+        simulation.begin_faults();
+
+        simulation.world.cut_direction(first, subscriber);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(millis(100))?;
+        simulation.set_interest(subscriber, &["/league/match-17"]);
+        simulation.run_for(millis(600))?;
+        simulation.world.restart_node(second);
+        simulation.run_for(heal_delay)?;
+        simulation.world.heal_direction(first, subscriber);
+        simulation.end_faults(RECOVERY_TIME)?;
+        ensure!(iter_events(simulation, subscriber).any(|event| matches!(event, Event::Synced { .. })));
+        Ok(())
+    });
+}
+
+#[test]
+fn record_that_one_origin_lacks_is_fetched_once_another_is_reachable() {
+    run_cases([true, false], |simulation, &is_ended| {
+        let relays @ [first, second] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("publisher", &relays);
+        let subscriber = add_viewer(simulation, second, "/league");
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+
+        Break::Reset.inject(&mut simulation.world, [second, subscriber]);
+        Break::Reset.inject(&mut simulation.world, relays);
+        let track = simulation.publish_track(publisher, CAMERA, SHORT_GROUPS);
+        simulation.run_for(seconds(2))?;
+        simulation.stop_writing(publisher, is_ended);
+        simulation.run_for(millis(50))?;
+        simulation.world.crash_node(publisher);
+        simulation.world.heal_link(second, subscriber);
+        simulation.run_for(seconds(2))?;
+        simulation.world.heal_link(first, second);
+        simulation.end_faults(RECOVERY_TIME)?;
+        Reception::new(simulation, subscriber, track)?.check_delivered(..)
+    });
+}
