@@ -131,14 +131,20 @@ fn encodes_session_messages() {
 fn encodes_queries() {
     let (path, epoch) = (parse_path("/a"), Epoch(5));
     let build_seek = |target| QueryBody::Seek { path: path.clone(), epoch, target };
-    let entries = vec![Tombstone { path: path.clone(), epoch, group_count: 8, end_age: AGE }];
+    let entries = vec![Tombstone { path: path.clone(), epoch, group_count: 8, end_age: AGE, is_ended: true }];
     for (body, header, fields) in [
         (build_seek(SeekTarget::Age(AGE)), b"\x42\x1f", &b"\x02/a\x05\0\0\0\0\0\0\0\0\x64"[..]),
         (build_seek(SeekTarget::Group(2)), b"\x42\x1f", b"\x02/a\x05\0\0\0\0\0\0\0\x01\x02"),
         (
-            QueryBody::Position { path: path.clone(), epoch, start: JOIN, is_retained: true },
-            b"\x43\x20",
-            b"\x02/a\x05\0\0\0\0\0\0\0\x3c\x02\x01",
+            QueryBody::Position {
+                path: path.clone(),
+                epoch,
+                start: JOIN,
+                is_retained: true,
+                end_seq: Seq(9),
+            },
+            b"\x43\x21",
+            b"\x02/a\x05\0\0\0\0\0\0\0\x3c\x02\x01\x09",
         ),
         (QueryBody::Recall { prefix: path.clone(), max_age: AGE, cursor: 3 }, b"\x44\x17", b"\x02/a\x64\x03"),
         (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
@@ -149,8 +155,8 @@ fn encodes_queries() {
         ),
         (
             QueryBody::Tombstones { entries, next_cursor: 3, complete_age: 2 * AGE },
-            b"\x45\x23",
-            b"\x01\x02/a\x05\0\0\0\0\0\0\0\x08\x64\x03\xc8\x01",
+            b"\x45\x24",
+            b"\x01\x02/a\x05\0\0\0\0\0\0\0\x08\x64\x01\x03\xc8\x01",
         ),
     ] {
         let query = Query { query_id: 7, scope: SCOPE, return_path: vec![SessionId(6)], body };

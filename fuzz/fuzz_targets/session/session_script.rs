@@ -129,7 +129,8 @@ impl ScriptedQueryBody {
                 QueryBody::Seek { path, epoch, target: SeekTarget::Group(group.to_u64()) }
             }
             Self::Position { start, is_retained } => {
-                QueryBody::Position { path, epoch, start: build_join_point(start), is_retained }
+                let start = build_join_point(start);
+                QueryBody::Position { path, epoch, start, is_retained, end_seq: start.seq }
             }
             Self::Recall { max_age, cursor } => {
                 QueryBody::Recall { prefix: path, max_age: max_age.to_duration(), cursor: cursor.to_u64() }
@@ -138,7 +139,15 @@ impl ScriptedQueryBody {
                 let ([end_age, complete_age], group_count) =
                     (ages.map(Number::to_duration), group_count.to_u64());
                 let paths = expand_path(path, paths).into_iter().take(MAX_TOMBSTONE_COUNT);
-                let entries = paths.map(|path| Tombstone { path, epoch, group_count, end_age }).collect();
+                let entries = paths
+                    .map(|path| Tombstone {
+                        path,
+                        epoch,
+                        group_count,
+                        end_age,
+                        is_ended: group_count % 2 == 0,
+                    })
+                    .collect();
                 QueryBody::Tombstones { entries, next_cursor: next_cursor.to_u64(), complete_age }
             }
             Self::Absence { relay_id, has_prefix } => QueryBody::Absence {

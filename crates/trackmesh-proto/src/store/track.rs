@@ -191,6 +191,7 @@ impl Track {
             epoch: self.epoch,
             start,
             is_retained: found.is_some(),
+            end_seq: self.known_end,
         }
     }
 

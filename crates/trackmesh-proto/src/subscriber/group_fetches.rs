@@ -112,7 +112,7 @@ impl GroupFetches {
         answer: &Query,
         events: &mut VecDeque<Event>,
     ) {
-        let (QueryBody::Position { path, epoch, start, is_retained }, Some(number)) =
+        let (QueryBody::Position { path, epoch, start, is_retained, .. }, Some(number)) =
             (&answer.body, answer.query_id.checked_sub(FIRST_QUERY_ID))
         else {
             return;

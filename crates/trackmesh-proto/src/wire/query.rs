@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::message::MessageType;
 use super::{JoinPoint, Reader, WireError, Writer};
 use crate::limits::{MAX_QUERY_HOPS, MAX_SEQ};
-use crate::{Epoch, Path, Prefix, Scope, SessionId};
+use crate::{Epoch, Path, Prefix, Scope, Seq, SessionId};
 
 /// Relays keep no state for one, and may drop it. Its sender repeats it until it is answered.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -25,7 +25,8 @@ pub enum QueryBody {
     /// Asks for the `seq` at which a fetch by age or by group number starts.
     Seek { path: Path, epoch: Epoch, target: SeekTarget },
     /// Answers `Seek`. Unless the target `is_retained`, `start` is the first retained group.
-    Position { path: Path, epoch: Epoch, start: JoinPoint, is_retained: bool },
+    /// Every record below `end_seq` exists.
+    Position { path: Path, epoch: Epoch, start: JoinPoint, is_retained: bool, end_seq: Seq },
     /// Asks for the tombstones within `prefix` that were created in the last `max_age`, from number `cursor`.
     Recall { prefix: Prefix, max_age: Duration, cursor: u64 },
     /// Tells the origin that a relay with interest within `prefix` has lost its link or, without one, has returned (D9).
@@ -49,6 +50,8 @@ pub struct Tombstone {
     pub group_count: u64,
     /// The time since its last record.
     pub end_age: Duration,
+    /// Otherwise it was only detached, and its publisher may return.
+    pub is_ended: bool,
 }
 
 impl From<Query> for SessionMessage<'_> {
@@ -82,10 +85,11 @@ impl Query {
                 }
                 MessageType::Seek
             }
-            QueryBody::Position { path, epoch, start, is_retained } => {
+            QueryBody::Position { path, epoch, start, is_retained, end_seq } => {
                 write_track(body, path, *epoch);
                 body.write_join_point(*start);
                 body.push((*is_retained).into());
+                body.write_varint(end_seq.0);
                 MessageType::Position
             }
             QueryBody::Absence { relay_id, prefix } => {
@@ -105,6 +109,7 @@ impl Query {
                     write_track(body, &entry.path, entry.epoch);
                     body.write_varint(entry.group_count);
                     body.write_duration(entry.end_age);
+                    body.push(entry.is_ended.into());
                 }
                 body.write_varint(*next_cursor);
                 body.write_duration(*complete_age);
@@ -131,6 +136,7 @@ impl Query {
                 epoch: Epoch(reader.read_u64()?),
                 start: reader.read_join_point()?,
                 is_retained: reader.read_bool("is_retained")?,
+                end_seq: reader.read_seq("end_seq")?,
             },
             MessageType::Absence => QueryBody::Absence {
                 relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),
@@ -162,5 +168,6 @@ fn read_tombstone(reader: &mut Reader<'_>) -> Result<Tombstone, WireError> {
         epoch: Epoch(reader.read_u64()?),
         group_count: reader.read_varint()?,
         end_age: reader.read_duration("end_age")?,
+        is_ended: reader.read_bool("is_ended")?,
     })
 }

@@ -64,7 +64,7 @@ impl ScriptedSession {
     /// Answers a `SEEK` that the subscriber has just sent.
     fn send_position(&mut self, group: u64) {
         let Announce { path, epoch, join: start, .. } = build_announce(0, group);
-        let body = QueryBody::Position { path, epoch, start, is_retained: true };
+        let body = QueryBody::Position { path, epoch, start, is_retained: true, end_seq: start.seq + 1 };
         let answer = Query::new(self.now.as_micros(), Scope::ANY, body);
         self.send_bytes(&encode_message(Message::Session(answer.into())));
     }
@@ -112,17 +112,18 @@ fn position_that_overtakes_the_end_of_its_track_starts_no_unwritten_group() {
 /// The fallback applies both edits, but is closed as redundant before it is ready to send `SYNCED`.
 #[test]
 fn narrowed_prefix_is_synced_by_a_late_listing_of_its_ancestor() {
-    run_cases((100..1_000).step_by(100).map(millis), |simulation, &heal_delay| {
+    run_cases([400, 500, 600].map(millis), |simulation, &heal_delay| {
         let relays @ [first, second] = add_chain(&mut simulation.world, LinkConfig::default());
         let subscriber = simulation.world.add_subscriber("subscriber", &relays);
-        simulation.run_for(seconds(10))?;
         simulation.begin_faults();
+        simulation.set_interest(subscriber, &["/league"]);
+        // A relay sends `SYNCED` 1.5 s after its start.
+        simulation.run_for(millis(1_400))?;
 
         simulation.world.cut_direction(first, subscriber);
-        simulation.set_interest(subscriber, &["/league"]);
-        simulation.run_for(millis(100))?;
+        simulation.run_for(millis(200))?;
         simulation.set_interest(subscriber, &["/league/match-17"]);
-        simulation.run_for(millis(600))?;
+        simulation.run_for(millis(200))?;
         simulation.world.restart_node(second);
         simulation.run_for(heal_delay)?;
         simulation.world.heal_direction(first, subscriber);

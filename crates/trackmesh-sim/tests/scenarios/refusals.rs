@@ -432,7 +432,7 @@ fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
 
 #[test]
 fn answer_that_normalisation_expands_beyond_a_message_is_refused() {
-    for (entry_count, expected) in [(2_500, None), (2_700, Some(MessageTooLarge))] {
+    for (entry_count, expected) in [(2_300, None), (2_500, Some(MessageTooLarge))] {
         let mut listener = Listener::new(Limits::default());
         let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };
         let (id, mut input) =
@@ -441,7 +441,7 @@ fn answer_that_normalisation_expands_beyond_a_message_is_refused() {
         input.write_framed(|body| {
             body.extend([&[0; 9][..], &[1], &id.0.to_le_bytes()].concat());
             body.write_varint(entry_count);
-            (0..entry_count).for_each(|_| body.extend(b"\x01a".iter().chain(&[0; 10])));
+            (0..entry_count).for_each(|_| body.extend(b"\x01a".iter().chain(&[0; 11])));
             body.extend([0, 0]);
             0x45
         });

@@ -18,7 +18,7 @@ use std::time::Duration;
 /// An answer is closed at this size. With the longest return path, it still fits in one message.
 const PAGE_BYTES: usize = 16 * 1024;
 /// Bounds the fields of an entry other than its path.
-const ENTRY_BYTES: usize = 28;
+const ENTRY_BYTES: usize = 29;
 
 /// Each keeps the claim of its track.
 #[derive(Debug, Default)]
@@ -36,6 +36,7 @@ struct Entry {
     path: Path,
     epoch: Epoch,
     group_count: u64,
+    is_ended: bool,
     ended_at: Timestamp,
     created_at: Timestamp,
 }
@@ -70,6 +71,7 @@ impl Tombstones {
             path: track.path.clone(),
             epoch: track.epoch,
             group_count,
+            is_ended: track.is_ended,
             ended_at,
             created_at: context.now,
         });
@@ -111,7 +113,7 @@ impl Tombstones {
         let mut index = first_index.max(cursor.saturating_sub(self.first_number) as usize);
         let (mut entries, mut byte_count) = (Vec::new(), 0);
         while byte_count < PAGE_BYTES
-            && let Some(Entry { path, epoch, group_count, ended_at, .. }) = self.entries.get(index)
+            && let Some(Entry { path, epoch, group_count, is_ended, ended_at, .. }) = self.entries.get(index)
         {
             // Counting a byte for every entry also bounds the work for one page.
             (index, byte_count) = (index + 1, byte_count + 1);
@@ -123,6 +125,7 @@ impl Tombstones {
                     epoch: *epoch,
                     group_count: *group_count,
                     end_age: now.duration_since(*ended_at),
+                    is_ended: *is_ended,
                 });
             }
         }

@@ -55,7 +55,7 @@ impl Subscriber {
 
     pub(super) fn handle_query_answer(&mut self, context: &mut Context, feed: &mut Feed, answer: Query) {
         match answer.body {
-            QueryBody::Position { path, epoch, start, is_retained } => {
+            QueryBody::Position { path, epoch, start, is_retained, .. } => {
                 let Some(id) = feed.get_store().find(&path, epoch) else { return };
                 if let Some(covered_since) = self.coverage.get_start(&path)
                     && let Some(Subscription {
@@ -102,7 +102,7 @@ impl Subscriber {
         &mut self,
         context: &mut Context,
         feed: &mut Feed,
-        Tombstone { path, epoch, group_count, end_age }: Tombstone,
+        Tombstone { path, epoch, group_count, end_age, .. }: Tombstone,
     ) {
         context.budget.spend(Work::Visit, 1);
         let covered_since = self.coverage.get_start(&path);
