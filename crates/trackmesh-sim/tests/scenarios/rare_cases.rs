@@ -144,23 +144,23 @@ fn hold_ends_with_the_session_that_announced_the_main_source() {
 
 #[test]
 fn track_that_ends_while_the_edit_is_in_flight_does_not_start_late() {
-    run_cases(
-        iproduct!([1, 10, 20].map(millis), [1, 5, 9].map(seconds)),
-        |simulation, &(end_delay, exit_delay)| {
-            let chain = Chain::start(simulation, Encoder::DEFAULT, &[])?;
-            let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
-            simulation.run_for(millis(2_900))?;
-            simulation.set_interest(chain.subscriber, &["/league"]);
-            simulation.run_for(end_delay)?;
-            simulation.end_track(track);
-            simulation.run_for(exit_delay)?;
-            let transitions = list_transitions(simulation, chain.subscriber, track);
-            simulation.world.shut_down_node(chain.publisher);
-            simulation.end_faults(3 * RETENTION)?;
-            let expected = transitions.iter().map(String::as_str).collect_vec();
-            Reception::new(simulation, chain.subscriber, track)?.check_transitions(&expected)
-        },
-    );
+    run_cases([1_000, 9_700, 12_000].map(millis), |simulation, &exit_delay| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &[])?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(millis(2_700))?;
+        Break::Silent.inject(&mut simulation.world, chain.get_ends(Hop::Origin));
+        simulation.set_interest(chain.subscriber, &["/league"]);
+        simulation.run_for(millis(200))?;
+        simulation.end_track(track);
+        simulation.run_for(millis(10))?;
+        Break::Silent.repair(&mut simulation.world, chain.get_ends(Hop::Origin));
+        simulation.run_for(exit_delay)?;
+        let transitions = list_transitions(simulation, chain.subscriber, track);
+        simulation.world.shut_down_node(chain.publisher);
+        simulation.end_faults(3 * RETENTION)?;
+        let expected = transitions.iter().map(String::as_str).collect_vec();
+        Reception::new(simulation, chain.subscriber, track)?.check_transitions(&expected)
+    });
 }
 
 #[test]
