@@ -107,6 +107,16 @@ impl Track<'_> {
             );
             self.check_join_is_recent(start.group)?;
         }
+        if was_unselected {
+            let cursor = previous.map_or(self.find_required_start(), |previous| previous.cursor);
+            let next_group = Position { group: cursor.group + u64::from(cursor.index > 0), index: 0 };
+            let latest_start = self.find_selected_start(next_group);
+            ensure!(
+                latest_start.is_none_or(|latest_start| start <= latest_start),
+                "selected source starts late",
+                "{self} starts at {start:?}, expected at most {latest_start:?}"
+            );
+        }
         if previous.is_none_or(|previous| previous.cursor != start) {
             let newest_group = self.publication.frames.last().map_or(0, |frame| frame.position.group);
             ensure!(start.index == 0, "start inside a group", "{self} starts at {start:?}");

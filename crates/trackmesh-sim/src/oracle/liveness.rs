@@ -124,7 +124,7 @@ impl SubscriberModel {
 
     /// Every group that a live path could carry has arrived, however short the epoch was, and also after `lost`.
     fn check_stopped_epoch(&self, track: &Track) -> CheckResult {
-        let Publication { epoch, created_at, .. } = track.publication;
+        let epoch = &track.publication.epoch;
         let (cursor, required_since) = match self.deliveries.get(epoch) {
             Some(delivery) if delivery.end_reason.is_none_or(|reason| reason == EndReason::Lost) => {
                 (delivery.cursor, delivery.required_since)
@@ -135,20 +135,14 @@ impl SubscriberModel {
             // The event that ended or skipped the epoch has been checked.
             _ => return Ok(()),
         };
+        let Some(cursor) = track.find_selected_start(cursor) else { return Ok(()) };
         let mut frames = track.publication.iter_group_remainders(cursor);
         let Some(frame) = frames.find(|frame| track.was_deliverable(frame, required_since)) else {
             return Ok(());
         };
-        let has_successor = self
-            .list_started_epochs(track)
-            .iter()
-            .any(|(other, _)| other.source != track.publication.source && other.created_at >= *created_at);
-        ensure!(
-            has_successor || track.may_be_unselected(),
-            "required track is missed",
-            "{track} lacks {:?}",
-            frame.position
-        );
+        let is_overtaken =
+            track.is_overtaken(&self.list_started_epochs(track), frame.written_at.max(required_since));
+        ensure!(is_overtaken, "required track is missed", "{track} lacks {:?}", frame.position);
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use super::delivery::{Delivery, Track};
 use super::loss::Loss;
 use super::network::{FAILOVER_TIME, subtract_duration};
 use super::source::RECOVERY_TIMEOUT;
-use super::{CheckResult, Context, Publication};
+use super::{CheckResult, Context, Position, Publication};
 use crate::millis;
 
 /// A running epoch continues for this long beside a higher rank, in case its end is in flight.
@@ -34,15 +34,32 @@ impl Context<'_> {
 impl Track<'_> {
     /// Returns whether this epoch ran beside one that may have been selected instead of it.
     pub fn may_be_unselected(&self) -> bool {
-        let end = self.publication.stopped_at.unwrap_or(Timestamp::MAX);
+        self.may_be_unselected_since(self.publication.created_at)
+    }
+
+    /// Returns `position`, or the first later group that no other epoch can have displaced.
+    pub fn find_selected_start(&self, position: Position) -> Option<Position> {
+        if !self.may_be_unselected() {
+            return Some(position);
+        }
+        let bound = self.context.conditions.propagation_bound;
+        let mut frames =
+            self.publication.iter_group_remainders(position).filter(|frame| frame.position.index == 0);
+        let frame =
+            frames.find(|frame| !self.may_be_unselected_since(subtract_duration(frame.written_at, bound)));
+        frame.map(|frame| frame.position)
+    }
+
+    fn may_be_unselected_since(&self, time: Timestamp) -> bool {
+        let (time, end) =
+            (time.max(self.publication.created_at), self.publication.stopped_at.unwrap_or(Timestamp::MAX));
         self.iter_alternatives().any(|other| {
             let is_preferred = !self.publication.outranks(other.publication)
                 || self.may_end_before_selection() && other.may_appear_live(end)
-                || other.publication.source != self.publication.source
-                    && self.may_appear_stalled(self.publication.created_at);
+                || other.publication.source != self.publication.source && self.may_appear_stalled(time);
             is_preferred
                 && other.publication.starts_before_stop(self.publication)
-                && other.may_appear_live(self.publication.created_at)
+                && other.may_appear_live(time)
         })
     }
 
@@ -67,21 +84,26 @@ impl Track<'_> {
         Ok(())
     }
 
-    pub fn check_skip(&self, started_epochs: &StartedEpochs) -> CheckResult {
-        let Publication { created_at, source, .. } = *self.publication;
-        let conditions = self.context.conditions;
-        let is_overtaken = started_epochs.iter().any(|(other, delivery)| {
-            other.source != source
-                && other.created_at + conditions.path_delay >= created_at
+    /// Returns whether a later epoch of another source started before this one could have arrived.
+    pub fn is_overtaken(&self, started_epochs: &StartedEpochs, since: Timestamp) -> bool {
+        let (Publication { created_at, source, .. }, conditions) =
+            (self.publication, self.context.conditions);
+        started_epochs.iter().any(|(other, delivery)| {
+            other.source != *source
+                && other.created_at + conditions.path_delay >= *created_at
                 && !self
                     .get_paths()
-                    .can_transfer(created_at..delivery.first_started_at, conditions.propagation_bound)
-        });
-        if is_overtaken || self.may_be_unselected() {
+                    .can_transfer(since..delivery.first_started_at, conditions.propagation_bound)
+        })
+    }
+
+    pub fn check_skip(&self, started_epochs: &StartedEpochs) -> CheckResult {
+        if self.is_overtaken(started_epochs, self.publication.created_at.max(self.covered_since)) {
             return Ok(());
         }
+        let start = self.find_selected_start(self.find_required_start());
         let position =
-            self.find_avoidable_loss(&Loss::from_tail(self.find_required_start(), self.covered_since));
+            start.and_then(|start| self.find_avoidable_loss(&Loss::from_tail(start, self.covered_since)));
         ensure!(position.is_none(), "needless skip", "{self} could deliver {position:?}");
         Ok(())
     }
@@ -153,11 +175,12 @@ impl Track<'_> {
             return false;
         }
         let detected_at = stopped_at + if source.is_flushed { Duration::ZERO } else { FAILOVER_TIME };
-        time < stopped_at + context.conditions.retention + bound
+        let may_be_offered = time < stopped_at + context.conditions.retention + bound
+            || self.get_paths().has_slow_link(subtract_duration(time, bound)..time);
+        may_be_offered
             && !context.network.iter_relays(self.publication.publisher).all(|relay| {
                 context.network.get_paths([relay, self.subscriber]).can_transfer(detected_at..time, bound)
             })
-            || self.get_paths().has_slow_link(subtract_duration(time, bound)..time)
     }
 
     /// Returns whether the source paused, or a fault may have delayed its records, at or after `time`.
