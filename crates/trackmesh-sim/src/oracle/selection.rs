@@ -42,11 +42,13 @@ impl Track<'_> {
         if !self.may_be_unselected() {
             return Some(position);
         }
-        let bound = self.context.conditions.propagation_bound;
-        let mut frames =
-            self.publication.iter_group_remainders(position).filter(|frame| frame.position.index == 0);
-        let frame =
-            frames.find(|frame| !self.may_be_unselected_since(subtract_duration(frame.written_at, bound)));
+        // A subscriber without a path cannot change its selection.
+        let frame = self.publication.iter_group_remainders(position).find(|frame| {
+            let time = subtract_duration(frame.written_at, self.context.conditions.propagation_bound);
+            frame.position.index == 0
+                && self.get_paths().is_connected(time..frame.written_at)
+                && !self.may_be_unselected_since(time)
+        });
         frame.map(|frame| frame.position)
     }
 

@@ -1,0 +1,55 @@
+# Narrowing the oracle's excuses
+
+## Problem
+
+Several excuses of the simulator's oracle asked only whether some fault had happened somewhere. Each was compared
+with the promises, narrowed, and run on 4,000 or 5,000 seeds.
+
+## Narrowed
+
+| Excuse | Before | Now | Newly failing |
+|---|---|---|---|
+| A failed or slow link, an evicting relay, a relay's `max_lag` | Anywhere in the mesh | On a simple chain between the two clients | 0 |
+| Interruption of an ended track | Always, where loss is allowed | Removed | 0 |
+| Skip of an epoch that is older than the coverage | Always | Its later groups need an excuse | 0 |
+| Skip under a skew of less than 2 s | Always | Removed | 0 seeds, but 9 of 42 scripted cases with no fault |
+| Unselected source | The whole epoch, after any overlap | The groups that another epoch may have displaced | 0 |
+| Missed epoch | Any later source had started | It started before the epoch could arrive | 0 |
+| A stopped epoch appears live | Beside any slow link | Until a chain with capacity has carried the news | 0 |
+| Skip of a live epoch | After any impairment, and it named every epoch below the path | After one retention without a path, for that epoch | 0 |
+| Duplicates after a change of origin | At any later route change | For two retentions | 0 |
+| Stall without a notice | Any slow link | See below | 0 |
+| `PrefixGap` | Any fault in the run | See below | 0 |
+
+## Stalls behind a slow link
+
+With no waiver at all, 64 of 3,000 seeds failed. That demands more than P4, which requires a notice when a path dies and
+lets delivery be late. Of 4,000 seeds, none had a silent stall with a dead path unless the subscriber's own link or
+reading was slow, none had one beside a chain with capacity, and none had one above 13 s behind a relay's slow link. In
+the four with a dead path and over 6 s, the subscriber read at 3 kB/s or not at all, so the notice was in its socket.
+
+The waiver now needs a slow link that still leads to the subscriber, and ends once another chain has had capacity.
+Reporting every track of a lagging session as interrupted was considered and not built: an idle track would get the
+event too, and nothing would revoke it.
+
+## `PrefixGap`
+
+The event says that epochs *may* be missing, so the check asks whether that can be true. Stricter forms, on 4,000 seeds:
+
+| Demand | Failing | Why it was not kept |
+|---|---|---|
+| The stopped relay had a track within the prefix | 45 | A restarted relay cannot know what its last process had |
+| The origin stopped after the coverage began | 24 | From a distance, a stopped origin looks like one that was cut off and stopped later |
+| The subscriber itself had no path, and something was published | 3 | Its relay knows neither of its other sessions, nor of what it never saw |
+
+## Where the oracle was wrong
+
+| Seeds | Error |
+|---|---|
+| 12876, 52518, 57861, 76397, 82917 | It learned of a reset from the close event, which follows the interruption, and excluded the last instant of a span |
+| 51961 | It sampled origins every 250 ms, and missed one that lost power after 55 ms. The duplicate followed a fault and a change of origin. |
+| 66928 | An epoch that began and ended in the instant after a live one began did not count as beside it |
+| 71969 | A source that had written no frame counted as sending for 300 ms |
+
+A first form of the rule for unselected sources required a backup's groups from a break in which the main source had
+ended. The subscriber had not selected the backup then, so the promises do not cover them.
