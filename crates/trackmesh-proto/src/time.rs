@@ -3,7 +3,7 @@
 use std::ops::Add;
 use std::time::Duration;
 
-/// Microseconds since a zero that the driver chooses. It never crosses the wire (L4).
+/// Microseconds since a zero that the driver chooses. A peer uses only the differences between such times (L6).
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct Timestamp(u64);
 
@@ -18,6 +18,10 @@ impl Timestamp {
 
     pub const fn as_micros(self) -> u64 {
         self.0
+    }
+
+    pub(crate) const fn as_millis(self) -> u64 {
+        self.0 / 1000
     }
 
     pub(crate) fn saturating_sub(self, duration: Duration) -> Self {

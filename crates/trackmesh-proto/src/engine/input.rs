@@ -7,6 +7,7 @@ use crate::budget::{Work, WorkBudget};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::timer::Timer;
+use crate::wire::TrackMessage;
 use crate::wire::{Chunk, Hello, Message, SessionMessage};
 use crate::{CloseReason, PeerKind, SessionEvent, SessionId, Timestamp};
 
@@ -197,7 +198,10 @@ impl<R: Role> Engine<R> {
             (Message::Session(message), true) => {
                 self.role.handle_session_message(&mut self.node, id, message)?
             }
-            (Message::Track(message), true) => {
+            (Message::Track(mut message), true) => {
+                if let TrackMessage::Announce(announce) = &mut message {
+                    session.link_delay.correct_ages(now, announce);
+                }
                 self.role.handle_track_message(&mut self.node.context, slot, message)?
             }
             _ => return Err(CloseReason::violation("the first message must be HELLO").into()),

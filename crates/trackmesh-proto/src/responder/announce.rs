@@ -23,6 +23,7 @@ const MAX_VISIT_COUNT: usize = 2 * SLICE_LENGTH;
 struct RouteOutput<'a, 'b> {
     batch: &'a mut Batch<'b>,
     unparked: Vec<((Scope, RouteState), UnparkRun)>,
+    has_announced: bool,
 }
 
 impl RouteOutput<'_, '_> {
@@ -98,7 +99,7 @@ impl Responder {
     ) {
         let mut visit_count = self.listings.fill_slice(provider.get_store(), self.state.get_synced());
         let old_change_count = self.state.count_route_changes();
-        let mut output = RouteOutput { batch, unparked: Vec::new() };
+        let mut output = RouteOutput { batch, unparked: Vec::new(), has_announced: false };
         while output.batch.has_capacity()
             && visit_count < MAX_VISIT_COUNT
             && let Some((id, is_sorted)) = self.listings.pop_track()
@@ -197,7 +198,10 @@ impl Responder {
             } else {
                 self.cursors[entry].announced_extent =
                     if track.is_ended { AnnouncedExtent::End } else { AnnouncedExtent::Unknown };
-                let announce = track.to_announce(context.now, scope, state, next_seq);
+                let mut announce = track.to_announce(context.now, scope, state, next_seq);
+                if std::mem::replace(&mut output.has_announced, true) {
+                    announce.time_ms = None;
+                }
                 output.batch.write_message(TrackMessage::Announce(announce));
                 context.statistics.increment(Counter::RoutesAnnounced);
             }

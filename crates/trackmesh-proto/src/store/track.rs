@@ -150,6 +150,7 @@ impl Track {
             state,
             is_ended,
             start_offset,
+            time_ms: Some(now.as_millis()),
             age,
             join,
             join_age: join_age.min(age),

@@ -66,18 +66,14 @@ pub(super) struct EpochStart {
     publisher_micros: u64,
     local_micros: i64,
     source_id: u64,
-    /// How late `local_micros` may be, because the announcement waited to be read.
-    max_input_delay: Duration,
 }
 
 impl EpochStart {
     /// Returns whether this is certain to be before `other`. Clocks that differ by more than the delay of a usable path are skewed.
     pub fn precedes(self, other: Self, timers: &Timers) -> bool {
         let get_offset = |start: Self| i128::from(start.publisher_micros) - i128::from(start.local_micros);
-        let max_delay =
-            timers.unusable_timeout.saturating_add(self.max_input_delay.max(other.max_input_delay));
         if self.source_id != other.source_id
-            && get_offset(self).abs_diff(get_offset(other)) > max_delay.as_micros()
+            && get_offset(self).abs_diff(get_offset(other)) > timers.unusable_timeout.as_micros()
         {
             self.local_micros < other.local_micros
         } else {
@@ -90,7 +86,6 @@ impl EpochStart {
 pub(super) struct Subscription {
     pub progress: Progress,
     pub announced_at: Timestamp,
-    max_input_delay: Duration,
     /// The latest availability other than [`Availability::Pending`].
     pub state: Availability,
     /// Since when it has been in `state`.
@@ -116,11 +111,10 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(now: Timestamp, progress: Progress, state: Availability, max_input_delay: Duration) -> Self {
+    pub fn new(now: Timestamp, progress: Progress, state: Availability) -> Self {
         Self {
             progress,
             announced_at: now,
-            max_input_delay,
             state,
             state_changed_at: now,
             expires_at: None,
@@ -140,7 +134,6 @@ impl Subscription {
             publisher_micros: track.get_start_time(),
             local_micros: track.start_micros,
             source_id: track.metadata.source.id,
-            max_input_delay: self.max_input_delay,
         }
     }
 

@@ -337,12 +337,6 @@ impl<C: Consumer> Role for Receiver<C> {
                 }
                 FeedEvent::TrackChanged(id) => {
                     context.budget.spend(Work::Change, 1);
-                    let round_trips = self
-                        .client
-                        .iter_active_slots()
-                        .map(|slot| node.sessions[slot].detector.get_last_round_trip());
-                    self.feed.max_input_delay =
-                        context.now.duration_since(round_trips.min().unwrap_or(context.now));
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
                 }
                 FeedEvent::EditApplied(slot) => {

@@ -7,6 +7,9 @@ use super::{JoinPoint, Parameters, Reader, WireError, Writer};
 use crate::limits::{MAX_PARAMETER_BYTES, MAX_SEQ};
 use crate::{Alias, Epoch, Path, Scope, Seq, Source};
 
+const IS_ENDED: u8 = 1;
+const HAS_TIME: u8 = 2;
+
 const PREDECESSOR: u8 = 0;
 
 /// Activates a route (D3), changes the state of an active one, or says that its track has ended (S3).
@@ -20,6 +23,9 @@ pub struct Announce {
     pub is_ended: bool,
     /// When the epoch began, in microseconds after the `start_time` of its source. It differs for each epoch (S1).
     pub start_offset: u64,
+    /// The sender's clock, as in `CLOCK`, when it measured `age` and `join_age`. Without one, that of the session's
+    /// previous `ANNOUNCE` applies.
+    pub time_ms: Option<u64>,
     pub age: Duration,
     pub join: JoinPoint,
     /// The time since the record at `join` was published.
@@ -92,6 +98,7 @@ impl Announce {
             state: RouteState::Live,
             is_ended,
             start_offset,
+            time_ms: None,
             age,
             join,
             join_age,
@@ -107,8 +114,12 @@ impl Announce {
         body.write_varint(self.alias.0);
         body.write_text(self.path.as_str());
         body.write_u64(self.epoch.0);
-        body.extend([self.state as u8, self.is_ended.into()]);
+        body.extend([
+            self.state as u8,
+            (IS_ENDED * u8::from(self.is_ended)) | (HAS_TIME * u8::from(self.time_ms.is_some())),
+        ]);
         body.write_varint(self.start_offset);
+        self.time_ms.into_iter().for_each(|time_ms| body.write_varint(time_ms));
         body.write_duration(self.age);
         body.write_join_point(self.join);
         body.write_duration(self.join_age);
@@ -125,14 +136,19 @@ impl Announce {
     }
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let (scope, alias) = (reader.read_scope()?, Alias(reader.read_bounded("alias", MAX_SEQ - 1)?));
+        let (path, epoch, state) =
+            (reader.read_path()?, Epoch(reader.read_u64()?), RouteState::decode(reader)?);
+        let flags = reader.read_enum("flags", |flags| (flags <= (IS_ENDED | HAS_TIME)).then_some(flags))?;
         Ok(Self {
-            scope: reader.read_scope()?,
-            alias: Alias(reader.read_bounded("alias", MAX_SEQ - 1)?),
-            path: reader.read_path()?,
-            epoch: Epoch(reader.read_u64()?),
-            state: RouteState::decode(reader)?,
-            is_ended: reader.read_bool("is_ended")?,
+            scope,
+            alias,
+            path,
+            epoch,
+            state,
+            is_ended: flags & IS_ENDED != 0,
             start_offset: reader.read_bounded("start_offset", MAX_SEQ)?,
+            time_ms: (flags & HAS_TIME != 0).then(|| reader.read_varint()).transpose()?,
             age: reader.read_duration("age")?,
             join: reader.read_join_point()?,
             join_age: reader.read_duration("join_age")?,

@@ -67,6 +67,12 @@ fn list_interleavings(sequences: &[&[Action]]) -> Vec<Vec<Action>> {
     interleavings
 }
 
+/// `second_source` has the actions of source 1.
+fn list_orders(second_source: &[Action]) -> Vec<Vec<Action>> {
+    use Action::*;
+    list_interleavings(&[&[Start(0), Start(0)], second_source, &[Cut, Heal], &[Crash]])
+}
+
 struct Epoch {
     track: TrackId,
     source_index: usize,
@@ -254,8 +260,7 @@ fn explore_case(simulation: &mut Simulation, case: &Case) -> Result<()> {
 
 /// The values of the fields of [`Case`].
 struct Grid<'a> {
-    /// The actions of source 1.
-    second_source: &'a [Action],
+    orders: &'a [Vec<Action>],
     intervals_millis: &'a [[u64; 2]],
     skews: &'a [Duration],
     cut_nodes: &'a [Node],
@@ -264,20 +269,21 @@ struct Grid<'a> {
 
 fn explore_grid(grid: Grid) {
     use Action::*;
-    let orders = list_interleavings(&[&[Start(0), Start(0)], grid.second_source, &[Cut, Heal], &[Crash]]);
     // Clocks matter only between equal priorities.
     let ranks = iproduct!(PRIORITIES, grid.skews)
         .filter(|(priority, skew)| skew.is_zero() || *priority == DEFAULT_PRIORITY);
-    let cases = iproduct!(&orders, grid.intervals_millis, ranks, [0, 2], grid.cut_nodes, grid.crashed_nodes)
-        .map(|(actions, intervals, (priority, &skew), relay_index, &cut_node, &crashed_node)| Case {
-            actions,
-            intervals: intervals.map(millis),
-            priority,
-            skew,
-            relay_index,
-            cut_node,
-            crashed_node,
-        });
+    let cases =
+        iproduct!(grid.orders, grid.intervals_millis, ranks, [0, 2], grid.cut_nodes, grid.crashed_nodes).map(
+            |(actions, intervals, (priority, &skew), relay_index, &cut_node, &crashed_node)| Case {
+                actions,
+                intervals: intervals.map(millis),
+                priority,
+                skew,
+                relay_index,
+                cut_node,
+                crashed_node,
+            },
+        );
     let crashes_idle_source = |case: &Case| match case.crashed_node {
         Node::Source(index) => {
             !case.actions.iter().take_while(|action| **action != Crash).contains(&Start(index))
@@ -290,7 +296,7 @@ fn explore_grid(grid: Grid) {
 #[test]
 fn every_order_keeps_the_promises() {
     explore_grid(Grid {
-        second_source: &[Action::Start(1)],
+        orders: &list_orders(&[Action::Start(1)]),
         intervals_millis: &[[30, 30], [730, 730], [130, 5_530]],
         skews: &[Duration::ZERO],
         cut_nodes: &[Node::Relay(0)],
@@ -310,7 +316,7 @@ fn epoch_whose_end_is_behind_a_break_neither_resumes_nor_displaces_another() {
         cut_node: Node::Relay(0),
         crashed_node: Node::Relay(1),
     };
-    let orders = list_interleavings(&[&[Start(0), Start(0)], &[Start(1), End(1)], &[Cut, Heal], &[Crash]]);
+    let orders = list_orders(&[Start(1), End(1)]);
     let cases = iproduct!(&orders, PRIORITIES, [Node::Relay(0), Node::Source(1)]);
     run_cases(
         cases.map(|(actions, priority, cut_node)| Case { actions, priority, cut_node, ..case }),
@@ -319,10 +325,32 @@ fn epoch_whose_end_is_behind_a_break_neither_resumes_nor_displaces_another() {
 }
 
 #[test]
+fn announcement_that_a_break_delays_keeps_the_order_of_epochs() {
+    use Action::*;
+    explore_orders(&[
+        vec![Start(0), Cut, Start(0), Crash, Start(1), End(1), Heal],
+        vec![Cut, Start(0), Start(0), Crash, Start(1), Heal, End(1)],
+        vec![Cut, Start(1), End(1), Start(0), Start(0), Heal, Crash],
+        vec![Cut, Start(1), End(1), Start(0), Start(0), Crash, Heal],
+    ]);
+}
+
+#[test]
+fn crashed_epoch_does_not_resume_after_its_successor() {
+    use Action::*;
+    explore_orders(&[vec![Start(0), Start(1), Cut, Crash, Start(0), Heal, End(1)]]);
+}
+
+#[test]
 #[ignore = "full size"]
 fn every_order_keeps_the_promises_on_the_full_grid() {
+    explore_orders(&list_orders(&[Action::Start(1), Action::End(1)]));
+}
+
+/// Runs `orders` with every value of the other fields.
+fn explore_orders(orders: &[Vec<Action>]) {
     explore_grid(Grid {
-        second_source: &[Action::Start(1), Action::End(1)],
+        orders,
         intervals_millis: &[[30, 30], [270, 270], [730, 730], [1_930, 10], [130, 5_530]],
         skews: &[Duration::ZERO, CLOCK_SKEW],
         cut_nodes: &[Node::Relay(0), Node::Source(0), Node::Source(1)],

@@ -35,8 +35,6 @@ pub(super) struct Feed {
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
     is_reconnecting: bool,
     events: VecDeque<FeedEvent>,
-    /// How long the input that is being read may have waited on its session.
-    pub max_input_delay: std::time::Duration,
 }
 
 /// An active session.
@@ -66,7 +64,6 @@ impl Feed {
             links: Vec::new(),
             is_reconnecting: false,
             events: VecDeque::new(),
-            max_input_delay: Default::default(),
         }
     }
 

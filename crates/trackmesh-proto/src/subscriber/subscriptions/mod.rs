@@ -221,7 +221,7 @@ impl Subscriber {
             None => Progress::Joinable { was_due: false },
         };
         self.uncovered_paths.clear();
-        self.subscriptions.insert(id, Subscription::new(now, progress, availability, feed.max_input_delay));
+        self.subscriptions.insert(id, Subscription::new(now, progress, availability));
         true
     }
 

@@ -310,14 +310,17 @@ impl Subscriber {
 
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let Subscription { progress, announced_at, state, was_stalled_beside_running, .. } =
-            &self.subscriptions[&id];
+        let Subscription {
+            progress, announced_at, state, state_changed_at, was_stalled_beside_running, ..
+        } = &self.subscriptions[&id];
         let deadline = match (progress, state) {
             // The end of an epoch that was announced too late may be in flight.
             (Progress::Due(_), _) => Some(*announced_at + OVERLAP_TIMEOUT),
             // An origin announces the epoch of a crashed publisher as stalled for at most this long.
-            (Progress::Joinable { .. }, Availability::Stalled) if *was_stalled_beside_running => {
-                Some(*announced_at + context.timers.grace_period)
+            (Progress::Joinable { .. } | Progress::Superseded(_), Availability::Stalled)
+                if *was_stalled_beside_running =>
+            {
+                Some(*state_changed_at + context.timers.grace_period)
             }
             _ => None,
         };
