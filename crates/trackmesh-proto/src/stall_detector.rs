@@ -69,8 +69,8 @@ struct BackupProbe {
 struct BackupPosition {
     /// Tells the held track from a later one that reuses its id.
     epoch: Epoch,
-    join_seq: Seq,
-    /// The number of comparisons that found a new group.
+    end_seq: Seq,
+    /// The number of comparisons that found a new record.
     advance_count: u32,
 }
 
@@ -275,7 +275,7 @@ impl StallDetector {
         ids
     }
 
-    /// Records that the newest group of `backup`, which `track` holds, starts at `join_seq`. A burst of groups
+    /// Records that `backup`, which `track` holds, has the records below `end_seq`. A burst of records
     /// counts once, so an equally slow backup never gets [`STALL_INTERVAL_COUNT`] ahead.
     pub fn observe_backup(
         &mut self,
@@ -283,14 +283,14 @@ impl StallDetector {
         slot: Slot,
         track: &Track,
         (backup, epoch): (TrackId, Epoch),
-        join_seq: Seq,
+        end_seq: Seq,
     ) -> Option<Range<Path>> {
         let source = self.sources.get_mut(&(slot, track.metadata.source.id))?;
-        let initial = BackupPosition { epoch, join_seq, advance_count: 0 };
+        let initial = BackupPosition { epoch, end_seq, advance_count: 0 };
         let position = source.probe.as_mut()?.positions.entry(backup).or_insert(initial);
         if position.epoch != epoch {
             *position = initial;
-        } else if join_seq > position.join_seq {
+        } else if end_seq > position.end_seq {
             *position = BackupPosition { advance_count: position.advance_count + 1, ..initial };
         }
         if position.advance_count < STALL_INTERVAL_COUNT {

@@ -192,8 +192,8 @@ impl Relay {
 
     fn return_answer(&mut self, node: &mut Node, mut answer: Box<Query>) {
         let Some(session) = answer.return_path.pop() else {
-            if let QueryBody::Position { path, epoch, start, .. } = &answer.body {
-                return self.forwarder.observe_backup(&mut node.context, path, *epoch, start.seq);
+            if let QueryBody::Position { path, epoch, end_seq, .. } = &answer.body {
+                return self.forwarder.observe_backup(&mut node.context, path, *epoch, *end_seq);
             }
             return self.recalls.handle_answer(node, &self.forwarder, *answer);
         };

@@ -358,6 +358,25 @@ fn source_stays_selected_when_only_its_slow_track_remains() {
 }
 
 #[test]
+fn backup_with_one_group_replaces_a_source_that_freezes_without_a_history() {
+    run_cases(iter_layouts(), |simulation, &layout| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let pattern = TrackPattern { group_frames: 10_000, ..TrackPattern::VIDEO };
+        let [_, backup] =
+            [broadcast.main, broadcast.backup].map(|node| simulation.publish_track(node, CAMERA, pattern));
+        simulation.run_for(millis(10))?;
+        broadcast.inject_failure(simulation, Failure::Freeze);
+        let deadline = simulation.world.now() + seconds(5);
+        simulation.run_for(seconds(6))?;
+
+        for viewer in broadcast.viewers {
+            Reception::new(simulation, viewer, backup)?.find_arrival_after(deadline)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn only_the_greater_of_two_backups_replaces_the_main_encoder() {
     run_cases(iproduct!(iter_layouts(), 0..3), |simulation, &(layout, relay_index)| {
         let broadcast = Broadcast::new(simulation, layout)?;

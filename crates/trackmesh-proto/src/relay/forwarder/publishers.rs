@@ -67,19 +67,19 @@ impl Forwarder {
             .collect()
     }
 
-    /// Finds the newest group of each epoch that track `id` holds. Another origin is asked with `SEEK`.
+    /// Finds the newest record of each epoch that track `id` holds. Another origin is asked with `SEEK`.
     fn probe_backups(&mut self, context: &mut Context, id: TrackId) {
         let (path, rank) = (self.supply.store[id].path.clone(), self.supply.store[id].get_rank());
         for backup in self.list_running_epochs(context, &path) {
             let track = &self.supply.store[backup];
-            let (epoch, join_seq) = (track.epoch, track.join.seq);
+            let (epoch, end_seq) = (track.epoch, track.known_end);
             let route = self
                 .supply
                 .iter_selected_routes(backup, InterestClass::ROUTES_ONLY)
                 .find(|route| route.state == RouteState::Held);
             match route.filter(|_| track.get_rank() < rank) {
                 Some(route) if route.origin == self.supply.local_origin => {
-                    self.observe_backup(context, &path, epoch, join_seq)
+                    self.observe_backup(context, &path, epoch, end_seq)
                 }
                 Some(route) => {
                     let target = SeekTarget::Age(Duration::ZERO);
@@ -91,15 +91,15 @@ impl Forwarder {
         }
     }
 
-    /// Stalls the local sources of `path` that stay silent while the held `epoch` keeps beginning groups.
-    pub fn observe_backup(&mut self, context: &mut Context, path: &Path, epoch: Epoch, join_seq: Seq) {
+    /// Stalls the local sources of `path` that stay silent while the held `epoch` keeps writing.
+    pub fn observe_backup(&mut self, context: &mut Context, path: &Path, epoch: Epoch, end_seq: Seq) {
         let Some(backup) = self.supply.store.find(path, epoch) else { return };
         for id in self.list_running_epochs(context, path) {
             let Some(slot) = self.supply.find_publisher(id) else { continue };
             let Supply { store, stall_detector, .. } = &mut self.supply;
             if store[id].get_rank() > store[backup].get_rank() {
                 let paths =
-                    stall_detector.observe_backup(context, slot, &store[id], (backup, epoch), join_seq);
+                    stall_detector.observe_backup(context, slot, &store[id], (backup, epoch), end_seq);
                 self.refresh_local_paths(context, paths);
             }
         }
