@@ -16,7 +16,7 @@ pub enum Event<'a> {
     /// Delivery is over.
     TrackEnded { track: &'a str, epoch: u64, reason: EndReason },
     /// The epoch is never delivered.
-    TrackSkipped { track: &'a str, epoch: u64 },
+    TrackSkipped { track: &'a str, epoch: u64, is_final: bool },
     /// Tracks below `prefix` may have been missed, and cannot be named.
     PrefixGap { prefix: &'a str },
     /// The subscriber has stopped permanently, because its relay refused it.

@@ -145,8 +145,8 @@ impl SubscriberTask {
                 group: *group,
                 frame: *frame,
             },
-            Event::TrackSkipped { track, epoch, .. } => {
-                checker::Event::TrackSkipped { track: track.as_str(), epoch: epoch.0 }
+            Event::TrackSkipped { track, epoch, is_final, .. } => {
+                checker::Event::TrackSkipped { track: track.as_str(), epoch: epoch.0, is_final: *is_final }
             }
             Event::PrefixGap { prefix, .. } => checker::Event::PrefixGap { prefix: prefix.as_str() },
             Event::Gap(gap) => {

@@ -35,7 +35,7 @@ pub(super) struct Start {
 pub(super) enum Entry {
     Delivered(Cursor),
     Unidentified(Start),
-    Skipped { epoch: u64 },
+    Skipped { epoch: u64, is_final: bool },
 }
 
 /// One track path during one unbroken span of coverage.
@@ -51,6 +51,13 @@ impl History {
         // Most paths have one entry, and a subscriber may cover 300,000.
         self.entries.reserve_exact(usize::from(self.entries.is_empty()));
         self.entries.push(entry);
+    }
+
+    /// Removes a skip of `epoch` that was not final, because its publisher has returned.
+    pub fn remove_provisional_skip(&mut self, epoch: u64) {
+        self.entries.retain(|entry| {
+            entry.get_epoch() != epoch || !matches!(entry, Entry::Skipped { is_final: false, .. })
+        });
     }
 
     /// Returns the latest entry of `epoch`.
@@ -84,7 +91,7 @@ impl Entry {
     pub fn get_epoch(&self) -> u64 {
         let (Self::Delivered(Cursor { epoch, .. })
         | Self::Unidentified(Start { epoch, .. })
-        | Self::Skipped { epoch }) = self;
+        | Self::Skipped { epoch, .. }) = self;
         *epoch
     }
 }

@@ -84,7 +84,7 @@ impl SubscriberChecker {
             Event::TrackStarted { track, epoch, .. }
             | Event::Gap { track, epoch, .. }
             | Event::TrackInterrupted { track, epoch }
-            | Event::TrackSkipped { track, epoch }
+            | Event::TrackSkipped { track, epoch, .. }
             | Event::TrackEnded { track, epoch, .. } => self.check_track_event(track, epoch, event),
             Event::PrefixGap { prefix } => {
                 self.context.report.prefix_gap_count += 1;
@@ -231,7 +231,7 @@ impl SubscriberChecker {
             Event::TrackStarted { group, frame, .. } => {
                 state.start_delivery(oracle, context, epoch, group, frame)
             }
-            Event::TrackSkipped { .. } => state.skip_epoch(oracle, context, epoch),
+            Event::TrackSkipped { is_final, .. } => state.skip_epoch(oracle, context, epoch, is_final),
             _ if state.get_epoch() != Some(epoch) => {
                 context.record_violation(EventOutOfOrder, format_args!("{event:?} has no `TrackStarted`"));
             }

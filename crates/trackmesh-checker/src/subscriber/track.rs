@@ -94,6 +94,7 @@ impl TrackState {
     ) {
         let is_overlapping = self.get_epoch().is_some();
         self.close_delivery(oracle, context, None);
+        self.history.remove_provisional_skip(epoch);
         let entry = self.history.find_entry(epoch);
         let is_final = matches!(
             entry,
@@ -117,7 +118,8 @@ impl TrackState {
         (self.has_frame, self.is_failover_pending) = (false, true);
     }
 
-    pub fn skip_epoch(&mut self, oracle: &Oracle, context: &mut Context, epoch: u64) {
+    pub fn skip_epoch(&mut self, oracle: &Oracle, context: &mut Context, epoch: u64, is_final: bool) {
+        self.history.remove_provisional_skip(epoch);
         let history = &self.history;
         let is_undelivered = |publication: &&Publication| {
             publication.start <= context.now + ORDER_TOLERANCE && history.find_cursor(publication).is_none()
@@ -133,7 +135,7 @@ impl TrackState {
                 format_args!("{path} skipped epoch {epoch:016x}, which was already named or never published");
             return context.record_violation(EventOutOfOrder, detail);
         }
-        self.history.add_entry(Entry::Skipped { epoch });
+        self.history.add_entry(Entry::Skipped { epoch, is_final });
         self.edit_count = context.applied_edit_count;
     }
 

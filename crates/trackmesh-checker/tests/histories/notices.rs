@@ -51,7 +51,7 @@ fn requires_skip_to_be_final_and_to_name_published_epoch() {
     for history in [
         create_history().skip_track(2),
         create_history().start_track(2, 0).receive_remainder(0),
-        create_history().receive_event(Event::TrackSkipped { track: "/clip", epoch: 3 }),
+        create_history().receive_event(Event::TrackSkipped { track: "/clip", epoch: 3, is_final: true }),
     ] {
         history.assert_kinds(&[EventOutOfOrder]);
     }

@@ -149,7 +149,7 @@ impl History {
 
     pub fn skip_track(self, publication: usize) -> Self {
         let track = self.trace.publications[publication].track.clone();
-        self.receive_event(Event::TrackSkipped { track: &track, epoch: publication as u64 })
+        self.receive_event(Event::TrackSkipped { track: &track, epoch: publication as u64, is_final: true })
     }
 
     pub fn receive_groups(self, groups: Range<u64>) -> Self {

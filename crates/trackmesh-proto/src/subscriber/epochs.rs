@@ -28,7 +28,9 @@ pub(super) enum Progress {
     /// Ended as superseded, at this cursor.
     Superseded(Delivery),
     Finished,
-    Skipped,
+    Skipped {
+        is_final: bool,
+    },
 }
 
 impl Progress {
@@ -47,12 +49,12 @@ impl Progress {
     }
 
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Finished | Self::Skipped)
+        matches!(self, Self::Finished | Self::Skipped { is_final: true })
     }
 
     /// Gives up the records that it waits for, because another source is selected.
     pub fn pass_over(&mut self) {
-        *self = match std::mem::replace(self, Self::Skipped) {
+        *self = match std::mem::replace(self, Self::Finished) {
             Self::Lost(delivery) => Self::Superseded(delivery),
             Self::Seeking { .. } | Self::Due(_) => Self::Joinable { was_due: true },
             progress => progress,

@@ -59,12 +59,15 @@ pub enum Event {
         epoch: Epoch,
         reason: EndReason,
     },
-    /// An epoch that began while its path was covered has stopped, and is never delivered: another source
-    /// was selected, a later epoch has started, or it expired during a break.
+    /// An epoch that began while its path was covered has ended or become unreachable, and was not delivered: another
+    /// source was selected, a later epoch has started, or it expired during a break.
     #[non_exhaustive]
     TrackSkipped {
         track: Path,
         epoch: Epoch,
+        /// Whether the epoch is known to have ended, so that it has no further event. Otherwise its publisher has crashed
+        /// or is cut off, and may return, as after [`EndReason::Lost`].
+        is_final: bool,
     },
 }
 

@@ -59,7 +59,7 @@ impl SourceSelector {
 fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
     let (track, progress, availability) = (&feed[id], &subscription.progress, feed.get_availability(id));
     let (by_rank, by_start) = (track.get_rank(), (Source::default(), track.get_start_time()));
-    let may_join = !track.is_ended && !matches!(progress, Progress::Delivering(_) | Progress::Finished);
+    let may_join = !track.is_ended && !subscription.is_delivering() && !progress.is_final();
     let has_records = match availability {
         Availability::Gone | Availability::Pending => track.is_cached_whole(),
         Availability::Held => false,
@@ -70,7 +70,7 @@ fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
     let lists = [
         (subscription.is_delivering(), List::Delivering, by_rank),
         (may_join && availability == Availability::Live, List::Live, by_rank),
-        (may_join && availability == Availability::Stalled && !progress.is_final(), List::Stalled, by_rank),
+        (may_join && availability == Availability::Stalled, List::Stalled, by_rank),
         (progress.is_waiting() && has_records, List::Queued, by_start),
         (progress.has_started(), List::Started, by_start),
     ];

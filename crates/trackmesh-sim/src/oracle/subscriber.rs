@@ -91,12 +91,12 @@ impl SubscriberModel {
 
         let is_skipped = self.skipped_epochs.get(&epoch).is_some_and(|skip| skip.is_final);
         ensure!(!is_skipped, "event after a skip", "{event:?}");
-        if let Event::TrackSkipped { .. } = event {
+        if let Event::TrackSkipped { is_final, .. } = *event {
             let delivery = self.deliveries.get(&epoch);
             ensure!(delivery.is_none(), "started epoch is skipped", "{event:?} after {delivery:?}");
-            let is_final = !publication.is_live();
+            ensure!(!is_final || publication.is_finished, "final skip without an end", "{event:?}");
             self.skipped_epochs.insert(epoch, Skip { path: path.into(), is_final });
-            if !is_final {
+            if publication.is_live() {
                 return track.check_live_skip();
             }
             return track.check_skip(&self.list_started_epochs(&track));

@@ -342,6 +342,12 @@ fn crashed_epoch_does_not_resume_after_its_successor() {
 }
 
 #[test]
+fn skip_is_not_final_if_its_publisher_may_return() {
+    use Action::*;
+    explore_orders(&[vec![Start(0), Start(1), Start(0), Cut, End(1), Crash, Heal]]);
+}
+
+#[test]
 #[ignore = "full size"]
 fn every_order_keeps_the_promises_on_the_full_grid() {
     explore_orders(&list_orders(&[Action::Start(1), Action::End(1)]));

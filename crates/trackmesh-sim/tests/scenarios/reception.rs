@@ -157,7 +157,7 @@ impl<'a> Reception<'a> {
 
     fn index_frames(&mut self) -> Result<()> {
         let (mut is_started, mut start) = (false, None);
-        for &(time, event) in &self.events {
+        for (event_index, &(time, event)) in self.events.iter().enumerate() {
             let needs_start = !matches!(event, Event::TrackStarted { .. } | Event::TrackSkipped { .. });
             ensure!(is_started == needs_start, "`is_started` is {is_started} at {time:?}, before {event:?}");
             match event {
@@ -191,8 +191,13 @@ impl<'a> Reception<'a> {
                     );
                 }
                 Event::TrackEnded { .. } => is_started = false,
-                Event::TrackSkipped { .. } => {
-                    ensure!(self.events.len() == 1, "a skipped epoch has other events")
+                Event::TrackSkipped { is_final, .. } => {
+                    let is_skip = |entry: &(_, &Event)| matches!(entry.1, Event::TrackSkipped { .. });
+                    ensure!(self.events[..event_index].iter().all(is_skip), "a started epoch is skipped");
+                    ensure!(
+                        !is_final || event_index + 1 == self.events.len(),
+                        "an event follows a final skip"
+                    );
                 }
                 _ => {}
             }

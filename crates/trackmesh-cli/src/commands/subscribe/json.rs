@@ -24,7 +24,7 @@ enum Record<'a> {
     PrefixGap { prefix: &'a str, reason: &'a str },
     Gap { track: &'a str, epoch: String, first_group: u64, last_group: u64, reason: &'a str },
     TrackInterrupted { track: &'a str, epoch: String },
-    TrackSkipped { track: &'a str, epoch: String },
+    TrackSkipped { track: &'a str, epoch: String, is_final: bool },
     TrackEnded { track: &'a str, epoch: String, reason: &'a str },
     Fetched { fetch_id: u64, payloads: Vec<String> },
     FetchFailed { fetch_id: u64, reason: &'a str, detail: String },
@@ -96,8 +96,8 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
             last_group: gap.last_group,
             reason: gap.reason.into(),
         },
-        Event::TrackSkipped { track, epoch, .. } => {
-            Record::TrackSkipped { track: track.as_str(), epoch: epoch.to_string() }
+        Event::TrackSkipped { track, epoch, is_final, .. } => {
+            Record::TrackSkipped { track: track.as_str(), epoch: epoch.to_string(), is_final: *is_final }
         }
         Event::TrackInterrupted { track, epoch, .. } => {
             Record::TrackInterrupted { track: track.as_str(), epoch: epoch.to_string() }

@@ -102,7 +102,7 @@ impl Subscriber {
         &mut self,
         context: &mut Context,
         feed: &mut Feed,
-        Tombstone { path, epoch, group_count, end_age, .. }: Tombstone,
+        Tombstone { path, epoch, group_count, end_age, is_ended }: Tombstone,
     ) {
         context.budget.spend(Work::Visit, 1);
         let covered_since = self.coverage.get_start(&path);
@@ -125,8 +125,14 @@ impl Subscriber {
         if covered_since.is_some_and(|time| time + end_age <= context.now)
             && !self.tombstones.is_reported(&path, epoch)
         {
-            self.tombstones.insert(context, (&path, epoch), covered_since, Progress::Skipped, None);
-            self.queue.events.push_back(Event::TrackSkipped { track: path, epoch });
+            self.tombstones.insert(
+                context,
+                (&path, epoch),
+                covered_since,
+                Progress::Skipped { is_final: is_ended },
+                None,
+            );
+            self.queue.events.push_back(Event::TrackSkipped { track: path, epoch, is_final: is_ended });
         }
     }
 

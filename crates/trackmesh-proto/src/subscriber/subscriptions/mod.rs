@@ -197,14 +197,12 @@ impl Subscriber {
         };
         let is_late =
             now > covered_since + context.timers.unusable_timeout && availability != Availability::Held;
-        // An origin may have taken a publisher that was away for one that had stopped.
         let has_publisher = !track.is_ended && availability >= Availability::Stalled;
         let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
-        let is_outdated = |progress: &Progress| match progress {
-            Progress::Skipped => has_publisher,
-            // No other epoch has been delivered in its place.
-            Progress::Joinable { was_due: false } => self.find_latest_start(feed, id).is_none(),
-            _ => false,
+        // No other epoch has been delivered in its place.
+        let is_outdated = |progress: &Progress| {
+            matches!(progress, Progress::Joinable { was_due: false })
+                && self.find_latest_start(feed, id).is_none()
         };
         let progress = match progress.filter(|progress| !is_outdated(progress)) {
             Some(progress) => progress,

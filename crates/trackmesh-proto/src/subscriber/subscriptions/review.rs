@@ -67,6 +67,11 @@ impl Subscriber {
             return;
         };
         subscription.set_state(context, availability);
+        if matches!(subscription.progress, Progress::Skipped { is_final: false })
+            && availability >= Availability::Stalled
+        {
+            subscription.progress = Progress::Seeking { retry_at: context.now };
+        }
         // It was selected again only because its end or its publisher's crash was not yet known.
         if subscription.has_stopped(&feed[id])
             && matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.is_idle_since_reselection())
@@ -176,10 +181,13 @@ impl Subscriber {
                 !has_expired && !track.is_ended
             };
             if !may_start {
-                *progress = Progress::Skipped;
-                self.queue
-                    .events
-                    .push_back(Event::TrackSkipped { track: track.path.clone(), epoch: track.epoch });
+                let is_final = track.is_ended;
+                *progress = Progress::Skipped { is_final };
+                self.queue.events.push_back(Event::TrackSkipped {
+                    track: track.path.clone(),
+                    epoch: track.epoch,
+                    is_final,
+                });
             }
         }
         let is_needed = state != Availability::Gone || progress.is_unreported();
