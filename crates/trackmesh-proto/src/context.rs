@@ -1,18 +1,16 @@
 //! What every component of one endpoint shares: the clock, the settings, and its schedules.
 
-use crate::wire::SessionMessage;
+use crate::wire::{Query, SessionMessage};
 use std::collections::BTreeMap;
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
+use crate::outbox::{Outbox, QueryShare};
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
 use crate::timer::{Timer, TimerTable};
 use crate::{Limits, Timers, Timestamp};
-
-/// Bounds the memory that a peer can make a relay queue for another.
-const MAX_OUTBOX_LENGTH: usize = 4096;
 
 /// It holds no track and no session, so a component that has it cannot reach another's state.
 pub(crate) struct Context {
@@ -28,8 +26,8 @@ pub(crate) struct Context {
     pub urgent: SlotQueue,
     /// The sessions with output that waits for the flush timer.
     pub deferred: SlotQueue,
-    /// The session messages that are not built from state. No queue is empty.
-    outboxes: BTreeMap<Slot, VecDeque<SessionMessage<'static>>>,
+    /// None is empty.
+    outboxes: BTreeMap<Slot, Outbox>,
 }
 
 impl Context {
@@ -40,7 +38,7 @@ impl Context {
 
     /// Queues `message`, which the session in `slot` sends after its markers.
     pub fn send_message(&mut self, slot: Slot, message: SessionMessage<'static>) {
-        self.outboxes.entry(slot).or_default().push_back(message);
+        self.outboxes.entry(slot).or_default().push_message(message);
         self.urgent.push(slot);
     }
 
@@ -51,18 +49,38 @@ impl Context {
         }
     }
 
+    /// Queues a query that is repeated if it is lost, unless its sender has too many. It may wait behind records.
+    pub fn try_send_query(&mut self, slot: Slot, query: Box<Query>) {
+        self.outboxes.entry(slot).or_default().try_push_query(query);
+        self.urgent.push(slot);
+    }
+
     pub fn has_outbox_capacity(&self, slot: Slot) -> bool {
-        self.outboxes.get(&slot).is_none_or(|outbox| outbox.len() < MAX_OUTBOX_LENGTH)
+        self.outboxes.get(&slot).is_none_or(Outbox::has_message_capacity)
+    }
+
+    pub fn has_query_capacity(&self, slot: Slot, query: &Query) -> bool {
+        self.outboxes.get(&slot).is_none_or(|outbox| outbox.has_query_capacity(query))
     }
 
     #[inline]
-    pub fn pop_message(&mut self, slot: Slot) -> Option<SessionMessage<'static>> {
-        let outbox = self.outboxes.get_mut(&slot)?;
-        let message = outbox.pop_front();
+    pub fn has_messages(&self, slot: Slot) -> bool {
+        self.outboxes.contains_key(&slot)
+    }
+
+    /// See [`Outbox::write_output`].
+    pub fn write_messages(
+        &mut self,
+        slot: Slot,
+        batch: &mut Batch<'_>,
+        share: &mut QueryShare,
+        has_records: bool,
+    ) {
+        let Some(outbox) = self.outboxes.get_mut(&slot) else { return };
+        outbox.write_output(batch, share, has_records);
         if outbox.is_empty() {
             self.discard_messages(slot);
         }
-        message
     }
 
     pub fn discard_messages(&mut self, slot: Slot) {

@@ -20,6 +20,7 @@ mod ids;
 mod interest;
 pub mod limits;
 mod node;
+mod outbox;
 mod path;
 mod publisher;
 mod rate;
@@ -38,6 +39,7 @@ mod store;
 mod subscriber;
 mod time;
 mod timer;
+mod tombstone_log;
 pub mod wire;
 
 pub use crate::rate::Rate;

@@ -4,6 +4,7 @@
 use super::{Engine, Role};
 use crate::batch::Batch;
 use crate::budget::WorkBudget;
+use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::wire::Hello;
@@ -39,7 +40,8 @@ impl<R: Role> Engine<R> {
         let progress = self.node.sessions[slot].get_progress(now);
         batch.set_window(self.node.sessions[slot].send_window.get_batch_limits(progress));
         self.write_replies(slot, batch);
-        let has_output = self.role.write_output(&mut self.node, id, batch);
+        let has_output = self.role.write_output(&mut self.node, id, batch)
+            || self.node.sessions[slot].has_sent_hello && self.node.context.has_messages(slot);
         // The `ACK` that opens a full window wakes the session.
         let awaits_ack = batch.count_free_window_bytes() == 0
             && batch.has_capacity()
@@ -56,6 +58,7 @@ impl<R: Role> Engine<R> {
         self.node.context.statistics.add(Counter::ControlBytesSent, control_bytes);
         session.control_bytes_sent += control_bytes;
         session.detector.handle_output(now, batch.len());
+        session.query_share.handle_batch(batch.len());
         if batch.len() > 0 {
             session.last_output_at = now;
         }
@@ -95,10 +98,9 @@ impl<R: Role> Engine<R> {
         if let Some(responder) = self.role.get_responder_mut(slot) {
             responder.write_markers(batch);
         }
-        while batch.has_capacity()
-            && let Some(message) = self.node.context.pop_message(slot)
-        {
-            batch.write_session_message(message);
+        if self.node.context.has_messages(slot) {
+            let has_records = self.role.get_responder(slot).is_some_and(Responder::has_queued_records);
+            self.node.context.write_messages(slot, batch, &mut session.query_share, has_records);
         }
     }
 }

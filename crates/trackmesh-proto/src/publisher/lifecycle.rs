@@ -1,6 +1,7 @@
 //! When a publisher's records are safe, and when it releases its ended tracks (D6, D9).
 
 use super::role::Publisher;
+use crate::Prefix;
 use crate::Scope;
 use crate::Timers;
 use crate::Timestamp;
@@ -11,7 +12,9 @@ use crate::limits::MAX_TOMBSTONES;
 use crate::node::Node;
 use crate::publisher::confirmations::Checkpoint;
 use crate::publisher::role::PublisherSession;
+use crate::slot::Slot;
 use crate::timer::Timer;
+use crate::wire::{Query, Tombstone};
 use std::time::Duration;
 
 /// How often ended tracks that no relay has read are examined again.
@@ -42,6 +45,14 @@ impl Publisher {
         {
             self.confirmed_flush_id = flush_id;
             self.sessions.keys().for_each(|slot| self.client.set_degraded(*slot, false));
+        }
+    }
+
+    /// Sends the page from `cursor`, because an earlier origin may have been cut off from the subscribers (D12).
+    pub(super) fn send_tombstones(&self, context: &mut Context, slot: Slot, cursor: u64) {
+        if self.tombstones.len() > 0 {
+            let page = self.tombstones.list_page(context, &Prefix::root(), Duration::MAX, cursor);
+            context.try_send_message(slot, Query::new(0, Scope::ANY, page).into());
         }
     }
 
@@ -80,6 +91,8 @@ impl Publisher {
             }
             self.ended_tracks.pop_front();
             self.tracks.release_track(id);
+            self.tombstones
+                .insert(&mut node.context, Tombstone::from_track(now, &self.tracks.get_store()[id]));
             self.has_lost_records |= !is_read;
             for PublisherSession { responder, .. } in self.sessions.values_mut() {
                 if let Some(entry) = responder.find_cursor(id) {

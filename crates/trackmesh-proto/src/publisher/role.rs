@@ -31,6 +31,7 @@ use crate::store::Track;
 use crate::store::TrackId;
 use crate::store::TrackStore;
 use crate::timer::Timer;
+use crate::tombstone_log::TombstoneLog;
 use crate::wire::Chunk;
 use crate::wire::Hello;
 use crate::wire::QueryBody;
@@ -62,6 +63,8 @@ pub(super) struct Publisher {
     pub running_track_count: usize,
     /// Ended tracks that are still announced, oldest first (D6).
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
+    /// The tracks that have been released (D12).
+    pub tombstones: TombstoneLog,
 }
 
 pub(super) struct PublisherSession {
@@ -127,6 +130,7 @@ impl Publisher {
             last_denied_path: None,
             running_track_count,
             ended_tracks,
+            tombstones: TombstoneLog::default(),
         }
     }
 
@@ -305,7 +309,9 @@ impl Role for Publisher {
                     && let Some(id) = store.find(path, *epoch)
                 {
                     query.body = store[id].answer_seek(node.now(), *target);
-                    node.context.try_send_message(slot, SessionMessage::Query(query));
+                    node.context.try_send_query(slot, query);
+                } else if let QueryBody::Recall { cursor, .. } = query.body {
+                    self.send_tombstones(&mut node.context, slot, cursor);
                 }
             }
             message => self.client.handle_message(node, slot, message)?,
@@ -340,6 +346,7 @@ impl Role for Publisher {
                     // Its live streams pass over the records that have been evicted.
                     self.has_lost_records |= self.acknowledged.write_count < self.written.write_count
                         && store.has_evicted_since(self.acknowledged.time);
+                    self.send_tombstones(&mut node.context, slot, 0);
                 }
             }
             self.check_flush(node);
@@ -400,6 +407,7 @@ impl Role for Publisher {
                 let paths = self.stall_detector.handle_timeout(&mut node.context, slot, source_id);
                 self.announce_states(&mut node.context, paths);
             }
+            Timer::Tombstones => self.tombstones.expire(&mut node.context, drop),
             Timer::Standby => self.client.mark_changed(),
             _ => unreachable!("a publisher does not set {timer:?}"),
         }

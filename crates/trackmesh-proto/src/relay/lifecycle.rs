@@ -61,16 +61,14 @@ impl Relay {
         self.phase = Phase::Draining(Drain::Serving, node.now() + timeout);
         node.context.start_timer(Timer::Phase, self.config.timers.grace_period);
         self.apply_config(node);
-        for session in node.sessions.iter() {
+        for session in node.sessions.iter().filter(|session| session.peer.is_some()) {
             self.send_goaway(&mut node.context, session.id);
         }
     }
 
-    /// Tells a client that this relay drains, if it does.
+    /// Tells a peer that this relay drains, if it does.
     pub fn send_goaway(&self, context: &mut Context, session: SessionId) {
-        if let Phase::Draining(_, deadline) = self.phase
-            && self.admission.is_client(session)
-        {
+        if let Phase::Draining(_, deadline) = self.phase {
             context.send_message(
                 session.into(),
                 SessionMessage::GoAway { deadline: deadline.duration_since(context.now) },
@@ -86,7 +84,8 @@ impl Relay {
             self.schedule_isolation(&mut node.context);
         } else if let Some(time) = self.isolated_at.take() {
             node.context.start_timer(Timer::Tombstones, node.context.timers.retention);
-            self.recalls.handle_isolation_end(node, &self.forwarder, node.now().duration_since(time));
+            let duration = node.now().duration_since(time);
+            self.recalls.handle_isolation_end(&mut node.context, duration);
         }
     }
 

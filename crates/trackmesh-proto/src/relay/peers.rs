@@ -82,7 +82,7 @@ impl Relay {
         let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
         self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
         self.report_return(&mut node.context, &peer.name);
-        self.recalls.handle_new_path(&mut node.context);
+        self.recalls.handle_neighbour(node, &self.router, id, origin);
         self.update_isolation(node);
         self.apply_routing_events(node);
         Ok(())

@@ -2,10 +2,13 @@
 
 use crate::CloseReason;
 use crate::PeerKind;
+use crate::Prefix;
+use crate::Scope;
 use crate::Seq;
 use crate::SessionId;
 use crate::Timers;
 use crate::Timestamp;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::limits::MAX_QUERY_HOPS;
 use crate::node::Node;
@@ -18,6 +21,7 @@ use crate::wire::Query;
 use crate::wire::QueryBody;
 use crate::wire::SeekTarget;
 use crate::wire::SessionMessage;
+use crate::wire::Tombstone;
 use std::time::Duration;
 
 /// The `SEEK`s per second that a client may send for its fetches, whatever its number of tracks.
@@ -30,7 +34,7 @@ const MAX_RETRY_SEEK_RATE: usize = 1024;
 /// The rate also allows one `SEEK` for each track in this many seconds.
 const TRACK_SEEK_INTERVAL_SECONDS: usize = 16;
 
-/// Limits a client's `SEEK`s to a rate and a burst, because queries precede all records on a link.
+/// Limits a client's `SEEK`s to a rate and a burst, which bounds the work that it causes upstream.
 #[derive(Debug, Default)]
 pub(super) struct SeekAllowance {
     interval_end: Timestamp,
@@ -129,7 +133,7 @@ impl Relay {
                             || !is_in_extended_cache(context, &supply.store[id], *target)
                     });
                 let is_dropped = match route {
-                    Some(route) => !context.has_outbox_capacity(route.slot),
+                    Some(route) => !context.has_query_capacity(route.slot, &query),
                     // Between two upstreams, the cache does not show what is retained.
                     None => !supply.is_local(id) && supply.local_tracks.get_state(id) == LocalState::Absent,
                 };
@@ -163,7 +167,8 @@ impl Relay {
             }
             (QueryBody::Recall { prefix, max_age, cursor }, PeerKind::Relay) => {
                 if query.scope == self.origin.into() {
-                    query.body = self.origin_tracks.tombstones.list_page(context, prefix, *max_age, *cursor);
+                    query.body =
+                        self.origin_tracks.tombstones.get_log().list_page(context, prefix, *max_age, *cursor);
                 }
                 supply.find_upstream_slot(query.scope)
             }
@@ -172,6 +177,21 @@ impl Relay {
                     self.origin_tracks.confirmations.set_absence(context, supply, relay_id, prefix.clone());
                 }
                 supply.find_upstream_slot(query.scope)
+            }
+            (QueryBody::Tombstones { entries, next_cursor, .. }, PeerKind::Publisher) => {
+                self.import_tombstones(node, slot, entries, *next_cursor);
+                return Ok(());
+            }
+            (QueryBody::Tombstones { .. }, PeerKind::Relay)
+                if query.query_id == 0 && query.return_path.is_empty() =>
+            {
+                // Previous upstreams can form a cycle (R8).
+                if let Some(origin) = query.scope.get_origin()
+                    && supply.find_upstream_slot(query.scope) == Some(slot)
+                {
+                    self.recalls.handle_new_tombstones(context, origin);
+                }
+                return Ok(());
             }
             (QueryBody::Position { path, .. }, PeerKind::Publisher)
                 if !supply.fan_in[slot].may_publish(path) =>
@@ -183,11 +203,34 @@ impl Relay {
             _ => return Err(CloseReason::unexpected_message("a query")),
         };
         match next_hop {
+            Some(slot) if query.is_repeated() => context.try_send_query(slot, query),
             Some(slot) => context.try_send_message(slot, SessionMessage::Query(query)),
             None if query.is_question() => {}
             None => self.return_answer(node, query),
         }
         Ok(())
+    }
+
+    /// Takes over a page of the tombstones of the publisher in `slot`, whose earlier origin may be unreachable.
+    fn import_tombstones(&mut self, node: &mut Node, slot: Slot, entries: &[Tombstone], next_cursor: u64) {
+        let (context, supply) = (&mut node.context, self.forwarder.get_supply());
+        context.budget.spend(Work::Change, entries.len());
+        for entry @ Tombstone { path, epoch, .. } in entries {
+            if !path.is_root()
+                && supply.fan_in[slot].may_publish(path)
+                && !self.config.denied_prefixes.covers(path)
+                && supply.store.find(path, *epoch).is_none_or(|id| !supply.is_local(id))
+                && self.origin_tracks.tombstones.import(context, &mut self.router, entry.clone())
+            {
+                self.recalls.handle_new_tombstones(context, self.origin);
+            }
+        }
+        if next_cursor > 0 {
+            let body =
+                QueryBody::Recall { prefix: Prefix::root(), max_age: Duration::MAX, cursor: next_cursor };
+            context.try_send_message(slot, Query::new(0, Scope::ANY, body).into());
+        }
+        self.apply_routing_events(node);
     }
 
     fn return_answer(&mut self, node: &mut Node, mut answer: Box<Query>) {
@@ -209,7 +252,7 @@ impl Relay {
             _ => node.sessions[slot].has_relay_peer(),
         };
         if is_expected {
-            node.context.try_send_message(slot, SessionMessage::Query(answer));
+            node.context.try_send_query(slot, answer);
         }
     }
 }

@@ -132,13 +132,8 @@ impl Relay {
             };
             if origin != self.origin {
                 self.forwarder.follow_router(&mut node.context, &self.router, origin, has_new_claims);
-                self.recalls.follow_router(
-                    &mut node.context,
-                    &self.router,
-                    self.forwarder.get_supply(),
-                    origin,
-                );
             }
+            self.recalls.follow_router(&mut node.context, &self.router, self.forwarder.get_supply(), origin);
         }
         self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
@@ -190,7 +185,7 @@ impl Relay {
             ForwarderEvent::TrackFreed(id) => self.origin_tracks.holds.remove_track(context, id),
             ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
             ForwarderEvent::ClaimsExpanded(origin, prefix) => {
-                self.recalls.start(context, (origin, None), prefix, None)
+                self.recalls.recall_claims(context, origin, prefix)
             }
             ForwarderEvent::ListingDelayed(origin, duration) => {
                 self.recalls.recall_origin(context, self.forwarder.get_supply(), origin, duration)
@@ -269,6 +264,13 @@ impl Role for Relay {
                 return self.forwarder.handle_rate(id.into(), alias, rate);
             }
             (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
+            (SessionMessage::OriginStop { origin, age }, true) => {
+                self.recalls.handle_origin_stop(node, &self.router, Some(id), origin, age)
+            }
+            (SessionMessage::Expiry { origin, prefix, age, is_missed }, true) => {
+                self.recalls.handle_expiry(node, id, origin, prefix, age, is_missed)
+            }
+            (SessionMessage::GoAway { .. }, true) => self.recalls.handle_goaway(id),
             (SessionMessage::Deny { path, epoch, is_denied }, true) => {
                 self.forwarder.observe_denial(&path, epoch, is_denied)
             }
@@ -370,7 +372,6 @@ impl Role for Relay {
         self.denials.remove_session(session.id.into());
         self.forget_session_load(session.id);
         self.seek_allowances.remove(&session.id);
-        self.recalls.remove_session(session.id);
         self.origin_tracks.confirmations.remove_session(session.id.into());
         let neighbour = self.get_neighbour(session);
         if let Some(origin) = neighbour {
@@ -381,9 +382,13 @@ impl Role for Relay {
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
             }
 
+            if reason.code == CloseCode::Shutdown {
+                self.recalls.handle_shutdown(node, &self.router, session.id, origin);
+            }
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
+        self.recalls.remove_session(session.id);
         let is_replaced =
             || self.iter_neighbours(node).any(|other| other.get_peer().name == session.get_peer().name);
         let is_lost = neighbour.is_some() && reason.code != CloseCode::Shutdown && !is_replaced();

@@ -72,7 +72,7 @@ impl RelayCore {
         let relay = &self.0.role;
         relay.router.add_metrics(&mut metrics);
         metrics.gauges.extend([
-            ("tombstones", relay.origin_tracks.tombstones.len() as u64),
+            ("tombstones", relay.origin_tracks.tombstones.get_log().len() as u64),
             ("detours", relay.balancer.count_detours() as u64),
             ("cache_shortfall", self.find_cache_shortfall(self.0.node.context.now).is_some().into()),
             ("recalls", relay.recalls.len() as u64),

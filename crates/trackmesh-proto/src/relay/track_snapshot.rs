@@ -81,7 +81,8 @@ impl RelayCore {
         let store = &self.0.role.forwarder.get_supply().store;
         let last_write =
             store.get_index().iter_epochs(path).filter_map(|id| store[id].log.get_last_write()).max();
-        let time = last_write.or_else(|| self.0.role.origin_tracks.tombstones.find_end_time(path))?;
+        let time =
+            last_write.or_else(|| self.0.role.origin_tracks.tombstones.get_log().find_end_time(path))?;
         Some(now.duration_since(time))
     }
 }

@@ -26,6 +26,11 @@ impl Responder {
         self.scheduler.may_skip_flush()
     }
 
+    #[inline]
+    pub fn has_queued_records(&self) -> bool {
+        self.scheduler.select_class(false).is_some()
+    }
+
     /// Writes records and route changes. Returns whether some are left for another call.
     #[inline]
     pub fn poll_transmit(
@@ -67,7 +72,7 @@ impl Responder {
                 break;
             }
         }
-        let has_records = self.scheduler.select_class(false).is_some();
+        let has_records = self.has_queued_records();
         self.send_buffer.set_open(batch.has_capacity() && !has_records);
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();

@@ -12,6 +12,7 @@ use self::link_delay::LinkDelay;
 use self::send_window::{Progress, SendWindow};
 pub(crate) use self::table::SessionTable;
 use crate::Timers;
+use crate::outbox::QueryShare;
 use crate::wire::{Chunk, Hello};
 use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp, TokenIdentity};
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub(crate) struct Session {
     pub detector: FailureDetector,
     pub link_delay: LinkDelay,
     pub send_window: SendWindow,
+    pub query_share: QueryShare,
     pub is_usable: bool,
     /// Whether a client keeps it only in case its other sessions fail (L5).
     pub is_standby: bool,
@@ -74,6 +76,7 @@ impl Session {
             detector: FailureDetector::new(now),
             link_delay: LinkDelay::default(),
             send_window: SendWindow::default(),
+            query_share: QueryShare::default(),
             is_usable: true,
             is_standby: false,
             is_ack_due: false,

@@ -3,12 +3,11 @@
 use crate::InterestClass;
 use crate::Scope;
 use crate::wire::Chunk;
-use crate::wire::Query;
-use crate::wire::QueryBody;
 use std::collections::BTreeSet;
 
 use super::feed::{Feed, FeedEvent};
 use super::interest::{Interest, Request};
+use super::recalls::Recalls;
 use crate::batch::Batch;
 use crate::budget::Work;
 use crate::client::Client;
@@ -84,10 +83,7 @@ pub(super) struct Receiver<C> {
     unfinished_cut: Option<Request>,
     /// Added prefixes whose `Synced` event is still due.
     unsynced: BTreeSet<Prefix>,
-    /// Since when tracks may have been missed, because a session has closed (D12).
-    absent_since: Option<Timestamp>,
-    /// When the last `RECALL` was sent, and the `absent_since` that it covered.
-    last_recall: Option<(Timestamp, Timestamp)>,
+    recalls: Recalls,
     /// Whether a relay has just refused a request, which must then not be applied.
     is_refused: bool,
 }
@@ -104,20 +100,10 @@ impl<C: Consumer> Receiver<C> {
             &node.context,
             Scope::ANY.with_class(max_lag.map_or(C::CLASS, InterestClass::from_max_lag)),
         );
-        let (interest, consumer, unfinished_cut, unsynced, absent_since, is_refused) = Default::default();
+        let (interest, consumer, unfinished_cut, unsynced, recalls, is_refused) = Default::default();
         Engine::new(
             node,
-            Self {
-                client,
-                feed,
-                interest,
-                consumer,
-                unfinished_cut,
-                unsynced,
-                absent_since,
-                last_recall: None,
-                is_refused,
-            },
+            Self { client, feed, interest, consumer, unfinished_cut, unsynced, recalls, is_refused },
         )
     }
 
@@ -154,6 +140,7 @@ impl<C: Consumer> Receiver<C> {
     fn advance_requests(&mut self, context: &mut Context) {
         if self.client.get_primary().is_none() {
             while let Some(request) = self.interest.apply_oldest_request() {
+                self.recalls.record_absence(request.requested_at);
                 self.start_cut(context, request);
                 self.finish_cut(context);
             }
@@ -163,25 +150,6 @@ impl<C: Consumer> Receiver<C> {
             for slot in self.client.iter_active_slots() {
                 self.interest.send_edits(slot, |edit| self.feed.request_edit(context, slot, edit));
             }
-        }
-    }
-
-    /// Once the primary session has listed all that is live, asks for what has expired since the last one (D12).
-    fn recall_missed_tracks(&mut self, context: &mut Context) {
-        let Some((absent_since, slot)) = self.absent_since.zip(self.client.get_primary()) else { return };
-        let state = self.feed.get_requester(slot).expect("the primary session is active").get_state();
-        let (interest, synced) =
-            (state.get_interest().get(self.feed.get_scope()), state.get_synced().get(self.feed.get_scope()));
-        let Some(prefix) = (interest == synced).then(|| interest.find_common_ancestor()).flatten() else {
-            return;
-        };
-        self.absent_since = None;
-        // A track stays announced for one retention after its end.
-        if context.now >= absent_since + context.timers.retention / 2 {
-            self.last_recall = Some((context.now, absent_since));
-            let body =
-                QueryBody::Recall { prefix, max_age: context.now.duration_since(absent_since), cursor: 0 };
-            context.send_message(slot, Query::new(0, Scope::ANY, body).into());
         }
     }
 
@@ -231,16 +199,7 @@ impl<C: Consumer> Role for Receiver<C> {
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
         let (context, slot) = (&mut node.context, session.id.into());
         self.finish_cut(context);
-        if !session.is_standby && C::CLASS.has_records() {
-            let last_round_trip = session.detector.get_last_round_trip();
-            // No message marks the last answer to a `RECALL`, so a recent one is repeated.
-            let recall = self
-                .last_recall
-                .take()
-                .filter(|(sent_at, _)| last_round_trip < *sent_at + context.timers.retention / 2);
-            let times = [Some(last_round_trip), self.absent_since, recall.map(|(_, time)| time)];
-            self.absent_since = times.into_iter().flatten().min();
-        }
+        self.recalls.handle_closed(context, session);
         self.is_refused = !session.is_standby && reason.code.is_refusal();
         self.client.handle_closed(context, slot);
         self.interest.handle_closed(slot);
@@ -327,7 +286,7 @@ impl<C: Consumer> Role for Receiver<C> {
             if !std::mem::take(&mut self.is_refused) {
                 self.advance_requests(&mut node.context);
             }
-            self.recall_missed_tracks(&mut node.context);
+            self.recalls.send_recalls(&mut node.context, &node.sessions, &self.client, &self.feed);
         }
         let context = &mut node.context;
         while let Some(event) = self.feed.poll_event() {
@@ -353,7 +312,7 @@ impl<C: Consumer> Role for Receiver<C> {
                     for prefix in self.unsynced.extract_if(prefix.to_range(), |_| true) {
                         self.consumer.handle_synced(context, &mut self.feed, prefix);
                     }
-                    self.recall_missed_tracks(context);
+                    self.recalls.send_recalls(context, &node.sessions, &self.client, &self.feed);
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Message decoding. Nothing is allocated from a count that the peer supplies.
 
 use super::RouteState;
+use crate::OriginId;
 use crate::PrefixGapReason;
 use crate::Rate;
 use crate::wire::Chunk;
@@ -105,6 +106,16 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             prefixes: reader.read_list(Reader::read_path)?,
             age: reader.read_duration("age")?,
             reason: PrefixGapReason::from_repr(reader.read_u8()?).unwrap_or(PrefixGapReason::Expired),
+        }),
+        MessageType::OriginStop => Message::Session(SessionMessage::OriginStop {
+            origin: OriginId(reader.read_u64()?),
+            age: reader.read_duration("age")?,
+        }),
+        MessageType::Expiry => Message::Session(SessionMessage::Expiry {
+            origin: OriginId(reader.read_u64()?),
+            prefix: reader.read_path()?,
+            age: reader.read_duration("age")?,
+            is_missed: reader.read_bool("is_missed")?,
         }),
         MessageType::Ack => Message::Session(SessionMessage::Ack { bytes_read: reader.read_varint()? }),
         MessageType::Ping => Message::Session(SessionMessage::Ping),

@@ -119,6 +119,18 @@ impl SessionMessage<'_> {
                 body.push(*reason as u8);
                 MessageType::PrefixGap
             }
+            Self::OriginStop { origin, age } => {
+                body.write_u64(origin.0);
+                body.write_duration(*age);
+                MessageType::OriginStop
+            }
+            Self::Expiry { origin, prefix, age, is_missed } => {
+                body.write_u64(origin.0);
+                body.write_text(prefix.as_str());
+                body.write_duration(*age);
+                body.push((*is_missed).into());
+                MessageType::Expiry
+            }
             Self::Unknown { message_type, body: bytes } => {
                 body.extend_from_slice(bytes);
                 return *message_type;

@@ -51,6 +51,8 @@ pub(super) enum MessageType {
     Absence = 0x47,
     Clock = 0x48,
     Rate = 0x49,
+    OriginStop = 0x4d,
+    Expiry = 0x4e,
     Deny = 0x50,
 }
 
@@ -123,6 +125,19 @@ pub enum SessionMessage<'a> {
         prefixes: Vec<Prefix>,
         age: Duration,
         reason: PrefixGapReason,
+    },
+    /// The process of `origin` had stopped `age` ago (D12).
+    OriginStop {
+        origin: OriginId,
+        age: Duration,
+    },
+    /// Tombstones of `origin` within `prefix` may have expired until `age` ago. It `is_missed` if the sender could not
+    /// reach the origin while they were kept (D12).
+    Expiry {
+        origin: OriginId,
+        prefix: Prefix,
+        age: Duration,
+        is_missed: bool,
     },
     /// An optional message of a later version.
     Unknown {

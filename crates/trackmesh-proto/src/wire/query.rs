@@ -70,6 +70,11 @@ impl Query {
         matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. } | QueryBody::Absence { .. })
     }
 
+    /// Returns whether its sender repeats it until it is answered, so that it may wait or be dropped.
+    pub(crate) fn is_repeated(&self) -> bool {
+        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. })
+    }
+
     pub(super) fn encode(&self, body: &mut Vec<u8>) -> MessageType {
         body.write_varint(self.query_id);
         body.write_u64(self.scope.0);

@@ -19,43 +19,80 @@ fn send_raw(world: &mut World, peer: NodeId, bytes: &[u8]) {
     });
 }
 
+/// Returns the frames that a viewer gets while each of `session_count` peers sends `seek_count` `SEEK`s in 40 ms.
+fn count_frames_beside_seeks(session_count: usize, seek_count: usize) -> usize {
+    let world = &mut World::new(1);
+    let [origin, edge] =
+        add_chain(world, LinkConfig { bytes_per_second: Some(500_000), ..LinkConfig::default() });
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let tracks = create_idle_tracks(world, publisher, "/league", 3_000);
+    let viewer = world.add_subscriber("viewer", &[edge]);
+    request_interest(world, viewer, &[&format_track_path("/league", 0)]);
+    world.run_for(seconds(3));
+    let request = [encode_hello(PeerKind::Subscriber), encode_edit(1, &[], &["/league"])].concat();
+    let peers = Vec::from_iter((0..session_count).map(|_| add_raw_peer(world, edge, request.clone())));
+    let body = QueryBody::Seek {
+        path: parse_path(&format_track_path("/league", 1)),
+        epoch: tracks[1].epoch(),
+        target: SeekTarget::Group(0),
+    };
+    let seek = encode_session(Query::new(1, Scope::ANY, body).into());
+    let mut frame_count = 0;
+    for index in 0..750 {
+        for peer in &peers {
+            send_raw(world, *peer, &seek.repeat(if index > 75 { seek_count } else { 0 }));
+        }
+        world
+            .update_publisher(publisher, |core, now| {
+                core.write_frame(now, tracks[0], index % 25 == 0, &[0; 4_000])
+            })
+            .unwrap();
+        frame_count += count_events(&collect_observations(world, millis(40)), viewer, |event| {
+            matches!(event, Event::Frame(_))
+        });
+    }
+
+    // Another client's `SEEK` does not wait behind them.
+    let config = ClientConfig { name: "rewinder".into(), rewind: seconds(2), ..ClientConfig::default() };
+    let rewinder = world.add_node(NodeConfig::Subscriber(config));
+    world.add_link(rewinder, edge, LinkConfig::default());
+    request_interest(world, rewinder, &[&format_track_path("/league", 0)]);
+    for _ in 0..25 {
+        peers.iter().for_each(|peer| send_raw(world, *peer, &seek.repeat(seek_count)));
+        world.run_for(millis(40));
+    }
+    let observations = collect_observations(world, millis(1));
+    assert_eq!(count_events(&observations, rewinder, |event| matches!(event, Event::TrackStarted { .. })), 1);
+    frame_count
+}
+
 #[test]
 fn seeks_of_one_client_do_not_starve_a_viewer() {
-    let counts = [0, 400].map(|seek_count| {
-        let world = &mut World::new(1);
-        let [origin, edge] =
-            add_chain(world, LinkConfig { bytes_per_second: Some(500_000), ..LinkConfig::default() });
-        let publisher = world.add_publisher("publisher", &[origin]);
-        let tracks = create_idle_tracks(world, publisher, "/league", 3_000);
-        let viewer = world.add_subscriber("viewer", &[edge]);
-        request_interest(world, viewer, &[&format_track_path("/league", 0)]);
-        world.run_for(seconds(3));
-        let peer = add_raw_peer(
-            world,
-            edge,
-            [encode_hello(PeerKind::Subscriber), encode_edit(1, &[], &["/league"])].concat(),
-        );
-        let body = QueryBody::Seek {
-            path: parse_path(&format_track_path("/league", 1)),
-            epoch: tracks[1].epoch(),
-            target: SeekTarget::Group(0),
-        };
-        let seek = encode_session(Query::new(1, Scope::ANY, body).into());
-        let mut frame_count = 0;
-        for index in 0..750 {
-            send_raw(world, peer, &seek.repeat(if index > 75 { seek_count } else { 0 }));
-            world
-                .update_publisher(publisher, |core, now| {
-                    core.write_frame(now, tracks[0], index % 25 == 0, &[0; 4_000])
-                })
-                .unwrap();
-            frame_count += count_events(&collect_observations(world, millis(40)), viewer, |event| {
-                matches!(event, Event::Frame(_))
-            });
-        }
-        frame_count
-    });
+    let counts = [0, 400].map(|seek_count| count_frames_beside_seeks(1, seek_count));
     assert!(counts[1] + 25 >= counts[0], "{counts:?}");
+}
+
+#[test]
+fn seeks_of_many_sessions_do_not_starve_a_viewer() {
+    let counts = [0, 50].map(|seek_count| count_frames_beside_seeks(20, seek_count));
+    assert!(counts[1] + 25 >= counts[0], "{counts:?}");
+}
+
+#[test]
+fn flood_of_flushes_is_coalesced_and_the_last_is_confirmed() {
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::default());
+    let viewer = world.add_subscriber("viewer", &[edge]);
+    request_interest(world, viewer, &["/"]);
+    let peer = add_raw_peer(world, origin, encode_hello(PeerKind::Publisher));
+    for flush_id in 1..=5_000 {
+        send_raw(world, peer, &encode_session(SessionMessage::Flush { flush_id }));
+        world.run_for(millis(1));
+    }
+    world.run_for(millis(100));
+    assert_at_most("flushes in 5 s", world.sum_relay_counter("flushes_confirmed"), 501);
+    let confirmation = encode_session(SessionMessage::Confirm { flush_id: 5_000, is_complete: true });
+    assert!(world.get_raw_peer(peer).input.windows(confirmation.len()).any(|bytes| bytes == confirmation));
 }
 
 #[test]

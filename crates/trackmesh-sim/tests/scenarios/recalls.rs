@@ -5,6 +5,8 @@ use std::time::Duration;
 use trackmesh_proto::Event;
 
 use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
 
 const CLIP: &str = "/league/match-17/clips/goal";
 
@@ -85,4 +87,171 @@ fn clip_is_named_if_the_restart_of_the_edge_ends_the_break() {
     world.heal_link(edge, origin);
     let observations = collect_observations(world, RELEASE_TIME);
     assert!(count_events(&observations, subscriber, is_clip_notice) > 0);
+}
+
+fn is_prefix_gap(event: &Event) -> bool {
+    matches!(event, Event::PrefixGap { .. })
+}
+
+#[test]
+fn clip_is_named_to_a_subscriber_that_is_absent_when_the_break_ends() {
+    run_cases(iproduct!([true, false], [3, 12, 40].map(seconds)), |simulation, &(restarts_edge, absence)| {
+        let world = &mut simulation.world;
+        let [origin, edge, subscriber] = miss_clip(world, None, false);
+        world.run_for(seconds(10));
+        Break::Reset.inject(world, [edge, subscriber]);
+        if restarts_edge {
+            world.restart_node(edge);
+        }
+        world.heal_link(edge, origin);
+        world.run_for(absence);
+        world.heal_link(edge, subscriber);
+        let observations = collect_observations(world, RECOVERY_TIME);
+        ensure!(count_events(&observations, subscriber, is_clip_notice) == 1, "the clip has no notice");
+        ensure!(count_events(&observations, subscriber, is_prefix_gap) == 0, "a needless `PrefixGap`");
+        Ok(())
+    });
+}
+
+/// No relay is isolated, and the origin's first claim falls inside the partition.
+#[test]
+fn prefix_gap_covers_a_clip_whose_tombstone_expires_in_a_partition() {
+    let cases = iproduct!([true, false], [true, false], [true, false], [330, 700].map(seconds));
+    run_cases(cases, |simulation, &(is_crash, has_camera, restarts_edge, duration)| {
+        let world = &mut simulation.world;
+        let [origin, near, middle, _, edge] = add_chain(world, LinkConfig::with_delay(millis(10)));
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscribers = [(edge, "/league"), (edge, "/other"), (near, "/league")].map(|(relay, prefix)| {
+            let subscriber = add_linked_subscriber(world, relay, LinkConfig::default(), None);
+            request_interest(world, subscriber, &[prefix]);
+            subscriber
+        });
+        world.run_for(seconds(5));
+        if is_crash {
+            world.crash_node(middle)
+        } else {
+            world.cut_link(near, middle)
+        }
+        world.run_for(seconds(3));
+        publish_clip(world, publisher, CLIP);
+        if has_camera {
+            world.update_publisher(publisher, |core, now| core.create_track(now, parse_path(CAMERA)))?;
+        }
+        world.run_for(duration - seconds(20));
+        if restarts_edge {
+            world.restart_node(edge);
+        }
+        world.run_for(seconds(20));
+        if is_crash {
+            world.restart_node(middle)
+        } else {
+            world.heal_link(near, middle)
+        }
+
+        let observations = collect_observations(world, RECOVERY_TIME);
+        let gap_counts = subscribers.map(|subscriber| count_events(&observations, subscriber, is_prefix_gap));
+        ensure!(gap_counts == [1, 0, 0], "`gap_counts` is {gap_counts:?}");
+
+        // A later, short partition hides nothing.
+        world.restart_node(middle);
+        let observations = collect_observations(world, RECOVERY_TIME);
+        ensure!(count_events(&observations, subscribers[0], is_prefix_gap) == 0, "the gap is repeated");
+        Ok(())
+    });
+}
+
+/// The origin stays cut off, and the publisher cannot reach its fallback until the clip has expired.
+#[test]
+fn publisher_names_an_expired_clip_through_its_fallback() {
+    run_cases(iproduct!([true, false], [1, 2_000]), |simulation, &(has_claim, clip_count)| {
+        let world = &mut simulation.world;
+        let [origin, fallback, _, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin, fallback]);
+        let subscriber = world.add_subscriber("subscriber", &[edge]);
+        request_interest(world, subscriber, &["/league"]);
+        if has_claim {
+            let camera = world.add_publisher("camera", &[fallback]);
+            world.update_publisher(camera, |core, now| core.create_track(now, parse_path(CAMERA)))?;
+        }
+        world.run_for(seconds(15));
+        world.cut_link(origin, fallback);
+        world.cut_link(publisher, fallback);
+        world.run_for(seconds(3));
+        (0..clip_count).for_each(|index| publish_clip(world, publisher, &format!("{CLIP}-{index}")));
+        world.run_for(seconds(15));
+        world.heal_link(publisher, fallback);
+
+        let observations = collect_observations(world, RECOVERY_TIME);
+        let skip_count =
+            count_events(&observations, subscriber, |event| matches!(event, Event::TrackSkipped { .. }));
+        ensure!(skip_count == clip_count, "`skip_count` is {skip_count}");
+        Ok(())
+    });
+}
+
+#[derive(Clone, Copy, Debug)]
+enum OriginFault {
+    Restart,
+    Drain,
+    /// It is cut off, and another link comes up meanwhile.
+    Partition,
+    /// It restarts after a long time, before the subscriber's request.
+    EarlierCrash,
+}
+
+#[test]
+fn origin_that_hides_no_track_causes_no_prefix_gap() {
+    use OriginFault::*;
+    let cases = iproduct!([Restart, Drain, Partition, EarlierCrash], [true, false]);
+    run_cases(cases, |simulation, &(fault, has_fallback)| {
+        let world = &mut simulation.world;
+        let relays @ [origin, transit, edge, spare] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &relays[..1 + usize::from(has_fallback)]);
+        let subscriber = world.add_subscriber("subscriber", &[edge]);
+        create_idle_tracks(world, publisher, "/league", 1);
+        if !matches!(fault, EarlierCrash) {
+            request_interest(world, subscriber, &["/league"]);
+        }
+        world.run_for(seconds(5));
+        match fault {
+            Restart => world.restart_node(origin),
+            Drain => world.drain_relay(origin, seconds(15)),
+            Partition => world.cut_link(origin, transit),
+            EarlierCrash => world.crash_node(origin),
+        }
+        world.run_for(seconds(20));
+        world.restart_node(if matches!(fault, EarlierCrash) { origin } else { spare });
+        world.run_for(seconds(5));
+        request_interest(world, subscriber, &["/league"]);
+        if matches!(fault, Partition) {
+            world.heal_link(origin, transit);
+        }
+        let observations = collect_observations(world, seconds(70));
+        ensure!(count_events(&observations, subscriber, is_prefix_gap) == 0, "a needless `PrefixGap`");
+        Ok(())
+    });
+}
+
+/// The tombstone arrives while the routes of the closed session are still pending.
+#[test]
+fn held_epoch_that_expires_while_its_subscriber_does_not_read_is_named() {
+    run_cases([seconds(13)], |simulation, &duration| {
+        let Chain { publisher, relays, subscriber } =
+            Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let encoder = Encoder { priority: 0, ..Encoder::DEFAULT };
+        let backup = encoder.add_publisher(&mut simulation.world, "backup", relays[0]);
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        let track = simulation.publish_track(backup, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(millis(300))?;
+        simulation.world.set_read_rate(subscriber, Some(0));
+        simulation.run_for(seconds(3))?;
+        simulation.end_track(track);
+        simulation.run_for(duration)?;
+        simulation.world.set_read_rate(subscriber, None);
+        simulation.run_for(RECOVERY_TIME)?;
+        ensure!(list_transitions(simulation, subscriber, track) == ["skipped"]);
+        Ok(())
+    });
 }

@@ -22,14 +22,26 @@ use std::ops::Range;
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// A session starts one flush in this time plus [`FLUSH_INTERVAL_PER_TRACK`] for each of its tracks.
+const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
+/// A flush visits every track of its session.
+const FLUSH_INTERVAL_PER_TRACK: Duration = Duration::from_micros(10);
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Confirmations {
     flushes: BTreeMap<Slot, Flush>,
+    throttles: BTreeMap<Slot, Throttle>,
     /// Until this time, interest or fetches that a recent change has caused may be in flight.
     settled_at: Timestamp,
     /// By relay id: a prefix that contains the interest of each relay that has lost its link, and until when it counts.
     absent_relays: BTreeMap<String, (Prefix, Timestamp)>,
+}
+
+#[derive(Debug, Default)]
+struct Throttle {
+    next_start_at: Timestamp,
+    /// The `flush_id` and the arrival of the latest `FLUSH` that has not started. It includes the earlier ones.
+    request: Option<(u64, Timestamp)>,
 }
 
 #[derive(Debug)]
@@ -63,7 +75,20 @@ impl Confirmations {
         slot: Slot,
         flush_id: u64,
     ) {
-        self.start_flush(context, forwarder.get_supply(), slot, flush_id, context.now)
+        self.throttles.entry(slot).or_default().request = Some((flush_id, context.now));
+        self.start_requested_flush(context, forwarder, slot);
+    }
+
+    fn start_requested_flush(&mut self, context: &mut Context, forwarder: &mut Forwarder, slot: Slot) {
+        let Some(throttle) = self.throttles.get_mut(&slot) else { return };
+        let Some((flush_id, requested_at)) = throttle.request else { return };
+        if context.now < throttle.next_start_at {
+            return context.timer_table.set_if_earlier(Timer::Confirm(slot), throttle.next_start_at);
+        }
+        let track_count = forwarder.get_supply().fan_in[slot].count_tracks() as u32;
+        let next_start_at = context.now + MIN_FLUSH_INTERVAL + FLUSH_INTERVAL_PER_TRACK * track_count;
+        *throttle = Throttle { next_start_at, request: None };
+        self.start_flush(context, forwarder.get_supply(), slot, flush_id, requested_at)
             .scan_tracks(context, forwarder, slot);
     }
 
@@ -121,10 +146,16 @@ impl Confirmations {
 
     pub fn remove_session(&mut self, slot: Slot) {
         self.flushes.remove(&slot);
+        self.throttles.remove(&slot);
     }
 
     /// Handles [`Timer::Confirm`]. A relay that `is_standalone` has no neighbour whose interest could be in flight.
     pub fn advance(&mut self, node: &mut Node, forwarder: &mut Forwarder, slot: Slot, is_standalone: bool) {
+        self.advance_flush(node, forwarder, slot, is_standalone);
+        self.start_requested_flush(&mut node.context, forwarder, slot);
+    }
+
+    fn advance_flush(&mut self, node: &mut Node, forwarder: &mut Forwarder, slot: Slot, is_standalone: bool) {
         let Some(flush) = self.flushes.get_mut(&slot) else { return };
         if !flush.scan_tracks(&mut node.context, forwarder, slot) {
             return node.context.schedule_work(Timer::Confirm(slot));
@@ -148,7 +179,8 @@ impl Confirmations {
             }
             if is_complete {
                 node.context.statistics.increment(Counter::FlushesConfirmed);
-                return self.remove_session(slot);
+                self.flushes.remove(&slot);
+                return;
             }
         }
         node.context.start_timer(

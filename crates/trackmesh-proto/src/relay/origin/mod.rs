@@ -18,6 +18,7 @@ use crate::routing::Router;
 use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackColumn;
 use crate::store::TrackId;
+use crate::wire::Tombstone;
 
 #[derive(Debug, Default)]
 pub(super) struct OriginTracks {
@@ -57,7 +58,7 @@ impl OriginTracks {
             } else if supply.is_available(id) || track.known_end == Seq::ZERO {
                 router.remove_local_track(context.now, &path);
             } else {
-                self.tombstones.insert(context, router, track);
+                self.tombstones.insert(context, router, Tombstone::from_track(context.now, track));
             }
             self.local_watch.count_local_track(
                 context,

@@ -1,8 +1,9 @@
 //! Telling subscribers of the tracks that began and expired during a break (D12).
 
+mod expiries;
 mod outages;
 
-use self::outages::Outages;
+use self::outages::{Gap, Outages};
 use crate::OriginId;
 use crate::Prefix;
 use crate::PrefixGapReason;
@@ -24,6 +25,7 @@ use crate::wire::SessionMessage;
 use crate::wire::Tombstone;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,11 +34,11 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Recalls {
     started_at: Timestamp,
-    /// Whether the origins that this process found at its start have been recalled.
-    has_recalled_initial_origins: bool,
     outages: Outages,
-    /// By origin, and by the subscriber unless it is for all.
-    recalls: BTreeMap<(OriginId, Option<SessionId>), Recall>,
+    /// For each origin: the recall that is in progress, and one that combines all later requests.
+    recalls: BTreeMap<OriginId, VecDeque<Recall>>,
+    /// The origins that have imported tombstones, which the downstream relays have yet to be told.
+    changed_origins: BTreeSet<OriginId>,
     /// The subscribers that have sent their one `RECALL`.
     served_sessions: BTreeSet<SessionId>,
     last_query_id: u64,
@@ -45,20 +47,24 @@ pub(super) struct Recalls {
 /// A listing of one origin's tombstones.
 #[derive(Debug)]
 struct Recall {
+    /// It is 0 until the first page is requested.
     query_id: u64,
+    /// Contains the prefix of each request.
     prefix: Prefix,
-    /// When the break was noticed, and how long it had lasted by then. Without it, all tombstones are listed.
-    absence: Option<(Timestamp, Duration)>,
+    /// When the oldest required tombstone was created. Without it, all are listed.
+    since: Option<Timestamp>,
+    /// By the subscriber, unless it is for all.
+    requests: BTreeMap<Option<SessionId>, Request>,
     cursor: u64,
+    /// It is zero until the page at `cursor` is requested.
     retry_at: Timestamp,
 }
 
-impl Recall {
-    fn get_max_age(&self, context: &Context) -> Duration {
-        self.absence.map_or(context.timers.tombstone_duration, |(time, duration)| {
-            duration + context.now.duration_since(time)
-        })
-    }
+#[derive(Debug)]
+struct Request {
+    prefix: Prefix,
+    /// When the break began, if that is known. A dropped tombstone from after it is a gap.
+    absent_since: Option<Timestamp>,
 }
 
 /// Iterates over the scopes in which subscribers can want the records of `origin`.
@@ -75,15 +81,10 @@ fn find_demand_ancestor(supply: &Supply, origin: OriginId) -> Option<Prefix> {
     prefixes.reduce(|left, right| left.find_common_ancestor(&right))
 }
 
-/// Sends `session`, or each subscriber, those of `claims` that overlap its interest.
-fn send_prefix_gap(
-    node: &mut Node,
-    forwarder: &Forwarder,
-    session: Option<SessionId>,
-    claims: &[Prefix],
-    age: Duration,
-    reason: PrefixGapReason,
-) {
+/// Sends `session`, or each subscriber, the prefixes of `gap` that overlap its interest.
+fn send_prefix_gap(node: &mut Node, forwarder: &Forwarder, session: Option<SessionId>, gap: &Gap) {
+    let (claims, age, reason) =
+        (&gap.prefixes, gap.age.saturating_add(node.now().duration_since(gap.time)), gap.reason);
     let slots = match session {
         Some(session) => Vec::from_iter(node.find_slot(session)),
         None => node.sessions.iter().map(|session| session.id.into()).collect(),
@@ -107,45 +108,67 @@ fn send_prefix_gap(
 
 impl Recalls {
     pub fn new(now: Timestamp) -> Self {
-        let (outages, recalls, served_sessions, last_query_id) = Default::default();
-        Self {
-            started_at: now,
-            has_recalled_initial_origins: false,
-            outages,
-            recalls,
-            served_sessions,
-            last_query_id,
-        }
+        let (outages, recalls, changed_origins, served_sessions, last_query_id) = Default::default();
+        Self { started_at: now, outages, recalls, changed_origins, served_sessions, last_query_id }
     }
 
-    /// Counts the unanswered recalls, and the origins that are absent or lost.
+    /// Counts the origins that have an unanswered recall, or are absent or lost.
     pub fn len(&self) -> usize {
         self.recalls.len() + self.outages.len()
     }
 
-    /// Lists the tombstones of `origin` within `prefix` for `session`, or for all subscribers.
-    pub fn start(
+    /// Lists the tombstones that `origin` has created `since` for `session`, or for all subscribers.
+    fn add_request(
         &mut self,
         context: &mut Context,
-        key: (OriginId, Option<SessionId>),
-        prefix: Prefix,
-        absence: Option<Duration>,
+        (origin, session): (OriginId, Option<SessionId>),
+        since: Option<Timestamp>,
+        mut request: Request,
     ) {
-        self.last_query_id += 1;
-        let absence = absence.map(|duration| (context.now, duration));
-        let mut recall =
-            Recall { query_id: self.last_query_id, prefix, absence, cursor: 0, retry_at: context.now };
-        if let Some(old) = self.recalls.remove(&key) {
-            recall.prefix = recall.prefix.find_common_ancestor(&old.prefix);
-            if old.get_max_age(context) > recall.get_max_age(context) {
-                recall.absence = old.absence;
-            }
+        let recalls = self.recalls.entry(origin).or_default();
+        let mut recall = recalls.pop_back_if(|recall| recall.query_id == 0).unwrap_or_else(|| {
+            let (query_id, requests, cursor, retry_at) = Default::default();
+            Recall { query_id, prefix: request.prefix.clone(), since, requests, cursor, retry_at }
+        });
+        (recall.prefix, recall.since) =
+            (recall.prefix.find_common_ancestor(&request.prefix), recall.since.min(since));
+        if let Some(old) = recall.requests.get(&session) {
+            request.prefix = request.prefix.find_common_ancestor(&old.prefix);
+            request.absent_since = request.absent_since.into_iter().chain(old.absent_since).min();
         }
-        self.recalls.insert(key, recall);
+        recall.requests.insert(session, request);
+        recalls.push_back(recall);
         context.timer_table.set_if_earlier(Timer::Recall, context.now + CHECK_INTERVAL);
     }
 
-    /// Serves a subscriber that has had no session for `absence`.
+    /// Lists the tombstones within `prefix`, which `origin` newly claims.
+    pub fn recall_claims(&mut self, context: &mut Context, origin: OriginId, prefix: Prefix) {
+        self.add_request(context, (origin, None), None, Request { prefix, absent_since: None });
+    }
+
+    /// Lists the tombstones of `origin`, whose routes have been missing for `duration`.
+    pub fn recall_origin(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        origin: OriginId,
+        duration: Duration,
+    ) {
+        if let Some(prefix) = find_demand_ancestor(supply, origin) {
+            // The break began before it was noticed, and the link may have lagged.
+            let since = Some(context.now.saturating_sub(duration.saturating_add(context.timers.retention)));
+            self.add_request(context, (origin, None), since, Request { prefix, absent_since: since });
+        }
+    }
+
+    /// Follows the import of a publisher's tombstones by `origin`.
+    pub fn handle_new_tombstones(&mut self, context: &mut Context, origin: OriginId) {
+        self.changed_origins.insert(origin);
+        context.timer_table.set_if_earlier(Timer::Recall, context.now + CHECK_INTERVAL);
+    }
+
+    /// Serves a subscriber that has had no session for `absence`. Its previous relay may have been in a break before
+    /// that, so it gets every tombstone.
     pub fn handle_client_recall(
         &mut self,
         node: &mut Node,
@@ -159,47 +182,49 @@ impl Recalls {
             return;
         }
         let context = &mut node.context;
+        let absent_since = context.now.saturating_sub(absence);
         for origin in router.find_origins(prefix) {
-            self.start(context, (origin, Some(session)), prefix.clone(), Some(absence));
+            let request = Request { prefix: prefix.clone(), absent_since: Some(absent_since) };
+            self.add_request(context, (origin, Some(session)), None, request);
         }
         // This relay knows nothing of the origins that were lost, or whose claims expired, before then.
-        let uptime = context.now.duration_since(self.started_at);
         let limits = [
-            (uptime, PrefixGapReason::OriginLost),
+            (context.now.duration_since(self.started_at), PrefixGapReason::OriginLost),
             (context.timers.tombstone_duration, PrefixGapReason::Expired),
         ];
         let limit = limits
             .into_iter()
             .filter(|(age, _)| absence > age.saturating_add(context.timers.retention / 2))
             .min_by_key(|limit| limit.0);
-        let gaps = limit.map(|(age, reason)| (std::slice::from_ref(prefix), age, reason));
-        let lost_claims = self.outages.iter_lost_claims(context.now).filter(|(_, age)| *age <= absence);
-        for (claims, age, reason) in
-            lost_claims.map(|(claims, age)| (claims, age, PrefixGapReason::OriginLost)).chain(gaps)
-        {
-            send_prefix_gap(node, forwarder, Some(session), claims, age, reason);
+        let gap =
+            limit.map(|(age, reason)| Gap { prefixes: vec![prefix.clone()], time: context.now, age, reason });
+        for gap in self.outages.iter_gaps(absent_since).chain(&gap) {
+            send_prefix_gap(node, forwarder, Some(session), gap);
         }
     }
 
     pub fn remove_session(&mut self, session: SessionId) {
-        self.served_sessions.remove(&session);
+        self.outages.remove_session(session);
+        if self.served_sessions.remove(&session) {
+            self.recalls.values_mut().flatten().for_each(|recall| _ = recall.requests.remove(&Some(session)));
+        }
     }
 
-    /// The previous process may have been in a break. Its subscribers do not know that, and have returned by now.
-    fn recall_initial_origins(&mut self, context: &mut Context, forwarder: &Forwarder, router: &Router) {
-        let deadline = self.started_at + context.timers.retention;
-        if context.now < deadline {
-            return context.timer_table.set_if_earlier(Timer::Recall, deadline);
-        }
-        let supply = forwarder.get_supply();
-        let has_subscriber =
-            |scope: Scope| forwarder.get_fan_out().has_interest(Scope::ANY.with_class(scope.get_class()));
-        if !std::mem::replace(&mut self.has_recalled_initial_origins, true)
-            && iter_record_scopes(supply, supply.local_origin).any(has_subscriber)
-        {
-            for origin in router.find_origins(&Prefix::root()) {
-                if let Some(prefix) = find_demand_ancestor(supply, origin) {
-                    self.start(context, (origin, None), prefix, None);
+    /// Recalls each origin that has imported tombstones, and tells the neighbours that want its records to do so.
+    fn report_changed_origins(&mut self, node: &mut Node, forwarder: &Forwarder) {
+        let (context, supply) = (&mut node.context, forwarder.get_supply());
+        for origin in std::mem::take(&mut self.changed_origins) {
+            self.recall_origin(context, supply, origin, Duration::ZERO);
+            for session in node.sessions.iter().filter(|session| session.has_relay_peer()) {
+                let interest = forwarder.get_fan_out()[session.id.into()].get_state().get_interest();
+                let mut classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
+                if classes.any(|class| !interest.get(Scope::new(origin, class)).is_empty()) {
+                    let body = QueryBody::Tombstones {
+                        entries: Vec::new(),
+                        next_cursor: 0,
+                        complete_age: Duration::ZERO,
+                    };
+                    context.try_send_message(session.id.into(), Query::new(0, origin.into(), body).into());
                 }
             }
         }
@@ -213,14 +238,15 @@ impl Recalls {
         router: &Router,
         origin_tracks: &OriginTracks,
     ) {
-        self.report_lost_origins(node, forwarder);
-        self.recall_initial_origins(&mut node.context, forwarder, router);
-        self.recalls.retain(|(origin, session), _| {
-            router.get_claims(*origin).is_some() && session.is_none_or(|id| node.find_slot(id).is_some())
+        self.outages.send_gaps(node, forwarder);
+        self.report_changed_origins(node, forwarder);
+        self.recalls.retain(|origin, recalls| {
+            recalls.retain(|recall| !recall.requests.is_empty());
+            router.get_claims(*origin).is_some() && !recalls.is_empty()
         });
         let (context, supply, mut answers) = (&mut node.context, forwarder.get_supply(), Vec::new());
-        for ((origin, _), recall) in &mut self.recalls {
-            let scope = Scope::from(*origin);
+        for (origin, recalls) in &mut self.recalls {
+            let (scope, recall) = (Scope::from(*origin), &mut recalls[0]);
             // A track that expires before the listing must have its tombstone by the time of the recall.
             if context.now < recall.retry_at
                 || !context.budget.has_capacity()
@@ -228,18 +254,20 @@ impl Recalls {
             {
                 continue;
             }
+            if recall.retry_at == Timestamp::ZERO {
+                self.last_query_id += 1;
+                recall.query_id = self.last_query_id;
+            }
             recall.retry_at = context.now + RETRY_INTERVAL;
-            let (prefix, max_age, cursor) = (
-                recall.prefix.clone(),
-                recall.absence.map_or(Duration::MAX, |_| recall.get_max_age(context)),
-                recall.cursor,
-            );
+            let max_age = recall.since.map_or(Duration::MAX, |time| context.now.duration_since(time));
+            let (prefix, cursor) = (recall.prefix.clone(), recall.cursor);
             let to_query = |body| Query::new(recall.query_id, scope, body);
             if *origin == supply.local_origin {
-                answers.push(to_query(origin_tracks.tombstones.list_page(context, &prefix, max_age, cursor)));
+                answers.push(to_query(
+                    origin_tracks.tombstones.get_log().list_page(context, &prefix, max_age, cursor),
+                ));
             } else if let Some(slot) = supply.find_upstream_slot(scope) {
-                context
-                    .try_send_message(slot, to_query(QueryBody::Recall { prefix, max_age, cursor }).into());
+                context.try_send_query(slot, to_query(QueryBody::Recall { prefix, max_age, cursor }).into());
             }
         }
         answers.into_iter().for_each(|answer| self.handle_answer(node, forwarder, answer));
@@ -250,21 +278,23 @@ impl Recalls {
 
     /// Passes a page of tombstones to the subscribers whose interest covers them.
     pub fn handle_answer(&mut self, node: &mut Node, forwarder: &Forwarder, answer: Query) {
-        let (Some(origin), QueryBody::Tombstones { entries, next_cursor, complete_age }) =
-            (answer.scope.get_origin(), answer.body)
+        let (Some(recalls), QueryBody::Tombstones { entries, next_cursor, complete_age }) =
+            (answer.scope.get_origin().and_then(|origin| self.recalls.get_mut(&origin)), answer.body)
         else {
             return;
         };
-        let mut recalls = self.recalls.range_mut((origin, None)..=(origin, Some(SessionId(u64::MAX))));
-        let Some((&key, recall)) = recalls.find(|(_, recall)| recall.query_id == answer.query_id) else {
+        let Some(mut recall) = recalls
+            .pop_front_if(|recall| recall.query_id == answer.query_id && recall.retry_at > Timestamp::ZERO)
+        else {
             return;
         };
         let mut pages = BTreeMap::<Slot, Vec<Tombstone>>::new();
+        let is_recipient = |slot: &Slot| {
+            let session = node.sessions.get(*slot).map(|session| session.id);
+            session.is_some() && [None, session].iter().any(|key| recall.requests.contains_key(key))
+        };
         for entry in entries {
-            let slots = forwarder.iter_subscribers(&entry.path);
-            for slot in
-                slots.filter(|slot| key.1.is_none_or(|session| node.find_slot(session) == Some(*slot)))
-            {
+            for slot in forwarder.iter_subscribers(&entry.path).filter(is_recipient) {
                 pages.entry(slot).or_default().push(entry.clone());
             }
         }
@@ -273,21 +303,22 @@ impl Recalls {
             let body = QueryBody::Tombstones { entries, next_cursor: 0, complete_age };
             node.context.send_message(slot, Query::new(0, Scope::ANY, body).into());
         }
+        node.context.schedule_work(Timer::Recall);
         if next_cursor > 0 {
-            self.last_query_id += 1;
-            (recall.query_id, recall.cursor, recall.retry_at) = (self.last_query_id, next_cursor, node.now());
-            return node.context.schedule_work(Timer::Recall);
+            (recall.cursor, recall.retry_at) = (next_cursor, Timestamp::ZERO);
+            return recalls.push_front(recall);
         }
-        if complete_age < recall.get_max_age(&node.context) {
-            send_prefix_gap(
-                node,
-                forwarder,
-                key.1,
-                std::slice::from_ref(&recall.prefix),
-                complete_age,
-                PrefixGapReason::Expired,
-            );
+        let end = node.now().saturating_sub(complete_age);
+        for (session, Request { prefix, absent_since }) in recall.requests {
+            if absent_since.map_or(complete_age < node.timers().tombstone_duration, |time| time < end) {
+                let gap = Gap {
+                    prefixes: vec![prefix],
+                    time: node.now(),
+                    age: complete_age,
+                    reason: PrefixGapReason::Expired,
+                };
+                send_prefix_gap(node, forwarder, session, &gap);
+            }
         }
-        self.recalls.remove(&key);
     }
 }

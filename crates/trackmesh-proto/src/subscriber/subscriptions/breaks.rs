@@ -114,10 +114,10 @@ impl Subscriber {
                 subscription.stopped_at = subscription.stopped_at.min(context.now.saturating_sub(end_age));
                 context.timer_table.set_if_earlier(Timer::Track(id), context.now);
             }
-            if subscription.state != Availability::Gone
-                || !subscription.progress.is_unreported()
-                || feed[id].is_cached_whole()
-            {
+            // No listing that is in progress can bring back an epoch that has ended and expired.
+            let has_no_route = subscription.state == Availability::Gone
+                || is_ended && feed.get_availability(id) == Availability::Pending;
+            if !has_no_route || !subscription.progress.is_unreported() || feed[id].is_cached_whole() {
                 return;
             }
             self.remove_subscription(context, feed, id, true);

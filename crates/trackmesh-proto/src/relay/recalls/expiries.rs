@@ -1,0 +1,150 @@
+//! Which origins may have dropped tombstones, so that the other side of a long partition learns of it (D12).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::limits::MAX_SEQ;
+use crate::wire::SessionMessage;
+use crate::{OriginId, Prefix, Timestamp};
+
+/// Bounds the entries of origins that the router no longer has.
+const MAX_FORGOTTEN_ORIGINS: usize = 1024;
+
+/// Returns the time on this module's clock, whose zero precedes any expiry that a neighbour can report.
+fn get_time(context: &Context) -> Timestamp {
+    context.now + Duration::from_micros(MAX_SEQ)
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Expiries {
+    entries: BTreeMap<OriginId, Entry>,
+    /// In the order in which they were forgotten. Some may have returned.
+    forgotten_origins: VecDeque<OriginId>,
+}
+
+#[derive(Debug)]
+struct Entry {
+    /// Contains every claim that the origin has had.
+    prefix: Prefix,
+    /// Since when the router has had the origin.
+    known_since: Option<Timestamp>,
+    /// It is [`Timestamp::MAX`] while the origin is reachable.
+    unreachable_at: Timestamp,
+    /// The expiries until this time have been observed or reported.
+    accounted_until: Timestamp,
+    /// The latest possible expiry, apart from those since `known_since`.
+    last_expiry: Option<Timestamp>,
+}
+
+impl Entry {
+    /// Returns the latest time at which the origin had been claiming for a tombstone's lifetime.
+    fn find_last_expiry(&self, context: &Context) -> Option<Timestamp> {
+        let end = self.unreachable_at.min(get_time(context));
+        let is_old = self.known_since.is_some_and(|start| start + context.timers.tombstone_duration <= end);
+        is_old.then_some(end).max(self.last_expiry)
+    }
+}
+
+impl Expiries {
+    fn extend_entry(&mut self, origin: OriginId, prefix: &Prefix) -> &mut Entry {
+        let entry = self.entries.entry(origin).or_insert_with(|| Entry {
+            prefix: prefix.clone(),
+            known_since: None,
+            unreachable_at: Timestamp::ZERO,
+            accounted_until: Timestamp::ZERO,
+            last_expiry: None,
+        });
+        if !entry.prefix.contains(prefix) {
+            entry.prefix = entry.prefix.find_common_ancestor(prefix);
+        }
+        entry
+    }
+
+    pub fn mark_reachable(&mut self, context: &Context, origin: OriginId, claims: &[Prefix]) {
+        // In sorted order, the others lie between these two.
+        if let Some((first, last)) = claims.iter().min().zip(claims.iter().max()) {
+            self.extend_entry(origin, first);
+            let entry = self.extend_entry(origin, last);
+            (entry.known_since, entry.unreachable_at) =
+                (entry.known_since.or(Some(get_time(context))), Timestamp::MAX);
+        }
+    }
+
+    pub fn mark_unreachable(&mut self, context: &Context, origin: OriginId) {
+        self.entries
+            .entry(origin)
+            .and_modify(|entry| entry.unreachable_at = entry.unreachable_at.min(get_time(context)));
+    }
+
+    pub fn mark_forgotten(&mut self, context: &Context, origin: OriginId) {
+        self.mark_unreachable(context, origin);
+        let Some(entry) = self.entries.get_mut(&origin) else { return };
+        entry.last_expiry = entry.find_last_expiry(context);
+        let Some(known_since) = entry.known_since.take() else { return };
+        entry.accounted_until = entry.accounted_until.max(entry.unreachable_at);
+        // Another relay may have known the origin for somewhat longer.
+        if entry.last_expiry.is_some()
+            || known_since + context.timers.tombstone_duration / 2 <= entry.unreachable_at
+        {
+            self.push_forgotten_origin(origin);
+        } else {
+            self.entries.remove(&origin);
+        }
+    }
+
+    fn push_forgotten_origin(&mut self, origin: OriginId) {
+        self.forgotten_origins.push_back(origin);
+        if self.forgotten_origins.len() > MAX_FORGOTTEN_ORIGINS
+            && let Some(oldest) = self.forgotten_origins.pop_front()
+            && self.entries.get(&oldest).is_some_and(|entry| entry.known_since.is_none())
+        {
+            self.entries.remove(&oldest);
+        }
+    }
+
+    pub fn iter_messages(&self, context: &Context) -> impl Iterator<Item = SessionMessage<'static>> {
+        self.entries.iter().filter_map(|(origin, entry)| {
+            let age = get_time(context).duration_since(entry.find_last_expiry(context)?);
+            Some(SessionMessage::Expiry {
+                origin: *origin,
+                prefix: entry.prefix.clone(),
+                age,
+                is_missed: false,
+            })
+        })
+    }
+
+    /// Merges an `EXPIRY`.
+    pub fn insert(
+        &mut self,
+        context: &Context,
+        origin: OriginId,
+        prefix: &Prefix,
+        age: Duration,
+    ) -> Knowledge {
+        // Transit shortens an age by less than this.
+        let (time, max_error) = (get_time(context).saturating_sub(age), context.timers.retention);
+        let is_new = !self.entries.contains_key(&origin);
+        let entry = self.extend_entry(origin, prefix);
+        if entry.find_last_expiry(context).is_some_and(|last| time <= last + max_error) {
+            return Knowledge::Current;
+        }
+        let is_observed = entry.known_since.is_some_and(|start| start + max_error < time)
+            || time <= entry.accounted_until + context.timers.tombstone_duration;
+        (entry.last_expiry, entry.accounted_until) = (Some(time), entry.accounted_until.max(time));
+        if is_new {
+            self.push_forgotten_origin(origin);
+        }
+        if is_observed { Knowledge::Observed } else { Knowledge::Unobserved }
+    }
+}
+
+/// What a relay knew of an expiry before a neighbour reported it.
+pub(super) enum Knowledge {
+    /// It had the same report.
+    Current,
+    /// Its router had the origin while the tombstones were kept.
+    Observed,
+    Unobserved,
+}

@@ -1,0 +1,70 @@
+//! When a subscriber asks for the tracks that it may have missed (D12).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::feed::Feed;
+use crate::client::Client;
+use crate::context::Context;
+use crate::session::{Session, SessionTable};
+use crate::slot::Slot;
+use crate::wire::{Query, QueryBody};
+use crate::{Scope, Timestamp};
+
+/// The previous relay may have been in a break that its subscribers could not see, so every session that follows
+/// or joins another sends one `RECALL`.
+#[derive(Debug, Default)]
+pub(super) struct Recalls {
+    /// Since when no relay has been known to serve the interest, unless a session has recalled since.
+    absent_since: Option<Timestamp>,
+    /// The active sessions that need no further `RECALL`, each with the absence that its own has covered.
+    sessions: BTreeMap<Slot, Option<Range<Timestamp>>>,
+}
+
+impl Recalls {
+    pub fn record_absence(&mut self, since: Timestamp) {
+        if self.sessions.is_empty() {
+            self.absent_since = Some(self.absent_since.map_or(since, |time| time.min(since)));
+        }
+    }
+
+    pub fn handle_closed(&mut self, context: &Context, session: &Session) {
+        let (absence, last_round_trip) =
+            (self.sessions.remove(&session.id.into()), session.detector.get_last_round_trip());
+        if absence.is_some() || !session.is_standby {
+            // No message marks the last answer to a `RECALL`, so a recent absence still counts.
+            let absence = absence
+                .flatten()
+                .filter(|absence| last_round_trip < absence.end + context.timers.retention / 2);
+            self.record_absence(absence.map_or(last_round_trip, |absence| absence.start));
+        }
+    }
+
+    /// Sends `RECALL` on each new active session that has listed all that is live.
+    pub fn send_recalls(
+        &mut self,
+        context: &mut Context,
+        sessions: &SessionTable,
+        client: &Client,
+        feed: &Feed,
+    ) {
+        let scope = feed.get_scope();
+        for slot in client.iter_active_slots().filter(|_| scope.has_records()) {
+            let Some(requester) = feed.get_requester(slot).filter(|_| !self.sessions.contains_key(&slot))
+            else {
+                continue;
+            };
+            let interest = requester.get_state().get_interest().get(scope);
+            let is_listed = interest == requester.get_state().get_synced().get(scope);
+            let Some(prefix) = is_listed.then(|| interest.find_common_ancestor()).flatten() else { continue };
+            let round_trips =
+                self.sessions.keys().map(|other| sessions[*other].detector.get_last_round_trip());
+            let absent_since = self.absent_since.take().or(round_trips.max());
+            self.sessions.insert(slot, absent_since.map(|time| time..context.now));
+            if let Some(time) = absent_since {
+                let body = QueryBody::Recall { prefix, max_age: context.now.duration_since(time), cursor: 0 };
+                context.send_message(slot, Query::new(0, Scope::ANY, body).into());
+            }
+        }
+    }
+}
