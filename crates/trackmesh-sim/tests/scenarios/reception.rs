@@ -98,7 +98,7 @@ impl<'a> Reception<'a> {
                 Event::Gap(gap) => {
                     (gap.first_group..=gap.last_group).contains(&self.written[index].position.group)
                 }
-                Event::TrackSkipped { .. } => true,
+                Event::TrackSkipped { .. } => next == 0,
                 Event::TrackEnded { reason: EndReason::Superseded, .. } => is_adjacent(*time),
                 Event::TrackEnded { reason: EndReason::Lost, .. } => {
                     next == self.frames.len() && self.check_last_transition(&["lost"]).is_ok()
