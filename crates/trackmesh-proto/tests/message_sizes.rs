@@ -56,7 +56,7 @@ fn unknown_parameters_are_limited_in_the_largest_edit_and_announce() {
             Edit { parameters: parameters.clone(), add: vec![build_longest_path(); 31], ..Edit::new(scope) };
         let announce = Announce {
             start_offset: MAX_SEQ,
-            time_ms: Some(join.seq.0),
+            timing: Some(AgeTiming { time_ms: join.seq.0, max_error_ms: u16::MAX }),
             age,
             join,
             join_age: age,

@@ -175,7 +175,7 @@ fn encodes_announce_in_each_state() {
     let announce = Announce {
         is_ended: true,
         start_offset: 7,
-        time_ms: Some(9),
+        timing: Some(AgeTiming { time_ms: 9, max_error_ms: 8 }),
         age: AGE,
         join: JOIN,
         join_age: AGE / 2,
@@ -192,9 +192,9 @@ fn encodes_announce_in_each_state() {
     let states = [RouteState::Detached, RouteState::Stalled, RouteState::Held, RouteState::Live];
     for (state, state_byte) in states.into_iter().zip(1..) {
         let expected = [
-            &b"\x24\x3a\x09\0\0\0\0\0\0\x02\x04\x02/a\x05\0\0\0\0\0\0\0"[..],
+            &b"\x24\x3b\x09\0\0\0\0\0\0\x02\x04\x02/a\x05\0\0\0\0\0\0\0"[..],
             &[state_byte],
-            b"\x03\x07\x09\x64\x3c\x02\x32\x3d\x3e",
+            b"\x03\x07\x09\x08\x64\x3c\x02\x32\x3d\x3e",
             b"\x80\xc8\xac\x02\x06\0\0\0\0\0\0\0",
             b"\0\x0a\x03\0\0\0\0\0\0\0\x3c\x02\x01\x02xy",
         ];

@@ -200,7 +200,7 @@ impl<R: Role> Engine<R> {
             }
             (Message::Track(mut message), true) => {
                 if let TrackMessage::Announce(announce) = &mut message {
-                    session.link_delay.correct_ages(now, announce);
+                    session.link_delay.correct_ages(now, session.send_window.get_round_trip(), announce);
                 }
                 self.role.handle_track_message(&mut self.node.context, slot, message)?
             }

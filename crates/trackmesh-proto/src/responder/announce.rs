@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::interest::Availability;
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
-use crate::wire::{TrackMessage, UnparkRun};
+use crate::wire::{AgeTiming, TrackMessage, UnparkRun};
 use crate::{Prefix, Scope, Seq};
 
 /// The epochs of its paths can extend a slice without limit. `UNPARK` takes at most 39 bytes for a
@@ -23,7 +23,7 @@ const MAX_VISIT_COUNT: usize = 2 * SLICE_LENGTH;
 struct RouteOutput<'a, 'b> {
     batch: &'a mut Batch<'b>,
     unparked: Vec<((Scope, RouteState), UnparkRun)>,
-    has_announced: bool,
+    last_timing: Option<AgeTiming>,
 }
 
 impl RouteOutput<'_, '_> {
@@ -99,7 +99,7 @@ impl Responder {
     ) {
         let mut visit_count = self.listings.fill_slice(provider.get_store(), self.state.get_synced());
         let old_change_count = self.state.count_route_changes();
-        let mut output = RouteOutput { batch, unparked: Vec::new(), has_announced: false };
+        let mut output = RouteOutput { batch, unparked: Vec::new(), last_timing: None };
         while output.batch.has_capacity()
             && visit_count < MAX_VISIT_COUNT
             && let Some((id, is_sorted)) = self.listings.pop_track()
@@ -199,8 +199,8 @@ impl Responder {
                 self.cursors[entry].announced_extent =
                     if track.is_ended { AnnouncedExtent::End } else { AnnouncedExtent::Unknown };
                 let mut announce = track.to_announce(context.now, scope, state, next_seq);
-                if std::mem::replace(&mut output.has_announced, true) {
-                    announce.time_ms = None;
+                if std::mem::replace(&mut output.last_timing, announce.timing) == announce.timing {
+                    announce.timing = None;
                 }
                 output.batch.write_message(TrackMessage::Announce(announce));
                 context.statistics.increment(Counter::RoutesAnnounced);

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use crate::Timestamp;
-use crate::wire::{Announce, Chunk, SessionMessage};
+use crate::time::to_micros;
+use crate::wire::{AgeTiming, Announce, Chunk, SessionMessage};
 
 /// The lowest offset is kept for one to two of these, so that it follows clock drift and a longer route.
 const BASE_INTERVAL: Duration = Duration::from_secs(60);
 /// An idle session sends `CLOCK` this often, so that the lowest offset is current when records start.
 const IDLE_CLOCK_INTERVAL: Duration = Duration::from_secs(60);
 /// Rounding, and a drift of 100 ppm for two of [`BASE_INTERVAL`]. An age must never be too great (D7).
-const MAX_DRIFT_MS: i64 = 14;
+const MAX_DRIFT_MS: u64 = 14;
 
 /// Delays are in [`Chunk::DELAY_UNIT`].
 #[derive(Debug, Default)]
@@ -25,8 +26,8 @@ pub(crate) struct LinkDelay {
     /// The record bytes sent and the delay reported as of the last `CLOCK`.
     reported: (u64, u8),
     idle_clock_at: Timestamp,
-    /// The last `time_ms` received in an `ANNOUNCE`.
-    announce_time_ms: Option<u64>,
+    /// The last one received in an `ANNOUNCE`.
+    age_timing: Option<AgeTiming>,
 }
 
 fn compute_offset(now: Timestamp, time_ms: u64) -> i64 {
@@ -34,15 +35,19 @@ fn compute_offset(now: Timestamp, time_ms: u64) -> i64 {
 }
 
 impl LinkDelay {
-    /// Adds to the ages in `announce` the time for which it has waited in the link's buffers.
-    pub fn correct_ages(&mut self, now: Timestamp, announce: &mut Announce) {
-        self.announce_time_ms = announce.time_ms.or(self.announce_time_ms);
-        let min_offset = self.min_offsets_ms.into_iter().flatten().min();
-        let Some((time_ms, min_offset)) = self.announce_time_ms.zip(min_offset) else { return };
-        let delay_ms = compute_offset(now, time_ms).saturating_sub(min_offset.saturating_add(MAX_DRIFT_MS));
-        let delay = Duration::from_millis(delay_ms.clamp(0, u32::MAX.into()) as u64);
-        announce.age += delay;
-        announce.join_age += delay;
+    /// Adds to the ages in `announce` the time for which it has waited in the link's buffers. The rest of its transit time
+    /// is unknown, but below `round_trip`.
+    pub fn correct_ages(&mut self, now: Timestamp, round_trip: Duration, announce: &mut Announce) {
+        self.age_timing = announce.timing.or(self.age_timing);
+        let Some(AgeTiming { time_ms, max_error_ms }) = self.age_timing else { return };
+        let offset = compute_offset(now, time_ms);
+        let min_offset = self.min_offsets_ms.into_iter().flatten().fold(offset, i64::min);
+        let wait_ms = offset.abs_diff(min_offset).min(u32::MAX.into());
+        let margin_ms = wait_ms.min(MAX_DRIFT_MS);
+        announce.age += Duration::from_millis(wait_ms - margin_ms);
+        announce.join_age += Duration::from_millis(wait_ms - margin_ms);
+        let error_ms = u64::from(max_error_ms) + margin_ms + to_micros(round_trip).div_ceil(1000);
+        announce.timing = Some(AgeTiming { time_ms, max_error_ms: error_ms.try_into().unwrap_or(u16::MAX) });
     }
 
     pub fn handle_clock(&mut self, now: Timestamp, time_ms: u64, outbound_delay: u8) {

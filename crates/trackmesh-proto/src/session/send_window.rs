@@ -69,6 +69,11 @@ impl Limit {
 }
 
 impl SendWindow {
+    /// Returns zero before the first `ACK`.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
+    }
+
     pub fn is_limited(&self) -> bool {
         self.limit.is_some()
     }

@@ -173,6 +173,7 @@ impl TrackStore {
         let track = &mut self.tracks[id.index()];
         // Transit delay only ever shortens a reported age, so the earliest start is the best estimate.
         track.start_micros = track.start_micros.min(track::compute_start_micros(now, announce.age));
+        track.max_start_error_ms = track.max_start_error_ms.min(announce.get_max_error_ms());
         track.is_ended |= announce.is_ended;
         // The live stream of a running track brings these records anyway, so no reader need wait for them.
         if announce.scope.has_records() && (announce.is_ended || announce.state <= RouteState::Stalled) {

@@ -4,6 +4,7 @@ use crate::Scope;
 use crate::Source;
 use crate::rate::{Rate, RateSource};
 use crate::scope::Share;
+use crate::wire::AgeTiming;
 use crate::wire::Announce;
 use crate::wire::QueryBody;
 use crate::wire::RouteState;
@@ -55,6 +56,8 @@ pub(crate) struct Track {
     pub start_offset: u64,
     /// When the publication began, in microseconds on the local clock; negative if before its zero.
     pub start_micros: i64,
+    /// How late `start_micros` may be.
+    pub max_start_error_ms: u16,
     pub join: JoinPoint,
     /// See [`Self::get_join_time`]. It wraps after 49 days.
     join_time_ms: u32,
@@ -118,6 +121,7 @@ impl Track {
             metadata,
             start_offset: announce.start_offset,
             start_micros: compute_start_micros(now, announce.age),
+            max_start_error_ms: announce.get_max_error_ms(),
             join,
             join_time_ms: to_wrapping_millis(now.saturating_sub(announce.age)),
             is_ended,
@@ -150,7 +154,7 @@ impl Track {
             state,
             is_ended,
             start_offset,
-            time_ms: Some(now.as_millis()),
+            timing: Some(AgeTiming { time_ms: now.as_millis(), max_error_ms: self.max_start_error_ms }),
             age,
             join,
             join_age: join_age.min(age),

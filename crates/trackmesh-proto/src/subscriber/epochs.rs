@@ -68,15 +68,17 @@ pub(super) struct EpochStart {
     publisher_micros: u64,
     local_micros: i64,
     source_id: u64,
+    /// How late `local_micros` may be.
+    max_error_ms: u16,
 }
 
 impl EpochStart {
-    /// Returns whether this is certain to be before `other`. Clocks that differ by more than the delay of a usable path are skewed.
-    pub fn precedes(self, other: Self, timers: &Timers) -> bool {
+    /// Returns whether this is before `other`. Two publishers' clocks decide only if transit time explains their difference.
+    pub fn precedes(self, other: Self) -> bool {
         let get_offset = |start: Self| i128::from(start.publisher_micros) - i128::from(start.local_micros);
-        if self.source_id != other.source_id
-            && get_offset(self).abs_diff(get_offset(other)) > timers.unusable_timeout.as_micros()
-        {
+        let skew_ms = (get_offset(self) - get_offset(other)) / 1000;
+        let is_skewed = !(-i128::from(self.max_error_ms)..=other.max_error_ms.into()).contains(&skew_ms);
+        if self.source_id != other.source_id && is_skewed {
             self.local_micros < other.local_micros
         } else {
             self.publisher_micros < other.publisher_micros
@@ -136,6 +138,7 @@ impl Subscription {
             publisher_micros: track.get_start_time(),
             local_micros: track.start_micros,
             source_id: track.metadata.source.id,
+            max_error_ms: track.max_start_error_ms,
         }
     }
 

@@ -8,7 +8,7 @@ use crate::limits::{MAX_PARAMETER_BYTES, MAX_SEQ};
 use crate::{Alias, Epoch, Path, Scope, Seq, Source};
 
 const IS_ENDED: u8 = 1;
-const HAS_TIME: u8 = 2;
+const HAS_TIMING: u8 = 2;
 
 const PREDECESSOR: u8 = 0;
 
@@ -23,9 +23,8 @@ pub struct Announce {
     pub is_ended: bool,
     /// When the epoch began, in microseconds after the `start_time` of its source. It differs for each epoch (S1).
     pub start_offset: u64,
-    /// The sender's clock, as in `CLOCK`, when it measured `age` and `join_age`. Without one, that of the session's
-    /// previous `ANNOUNCE` applies.
-    pub time_ms: Option<u64>,
+    /// Without one, that of the session's previous `ANNOUNCE` applies.
+    pub timing: Option<AgeTiming>,
     pub age: Duration,
     pub join: JoinPoint,
     /// The time since the record at `join` was published.
@@ -35,6 +34,15 @@ pub struct Announce {
     /// Every record below this exists.
     pub end_seq: Seq,
     pub metadata: TrackMetadata,
+}
+
+/// When and how accurately `age` and `join_age` were measured (L6).
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct AgeTiming {
+    /// The sender's clock, as in `CLOCK`.
+    pub time_ms: u64,
+    /// The most by which `age` can be too low, because of its unmeasured time on earlier links.
+    pub max_error_ms: u16,
 }
 
 /// The constant facts of a track. Most tracks of one source have the same.
@@ -98,7 +106,7 @@ impl Announce {
             state: RouteState::Live,
             is_ended,
             start_offset,
-            time_ms: None,
+            timing: None,
             age,
             join,
             join_age,
@@ -106,6 +114,10 @@ impl Announce {
             end_seq,
             metadata,
         }
+    }
+
+    pub(crate) fn get_max_error_ms(&self) -> u16 {
+        self.timing.map_or(0, |timing| timing.max_error_ms)
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) {
@@ -116,10 +128,13 @@ impl Announce {
         body.write_u64(self.epoch.0);
         body.extend([
             self.state as u8,
-            (IS_ENDED * u8::from(self.is_ended)) | (HAS_TIME * u8::from(self.time_ms.is_some())),
+            (IS_ENDED * u8::from(self.is_ended)) | (HAS_TIMING * u8::from(self.timing.is_some())),
         ]);
         body.write_varint(self.start_offset);
-        self.time_ms.into_iter().for_each(|time_ms| body.write_varint(time_ms));
+        if let Some(AgeTiming { time_ms, max_error_ms }) = self.timing {
+            body.write_varint(time_ms);
+            body.write_varint(max_error_ms.into());
+        }
         body.write_duration(self.age);
         body.write_join_point(self.join);
         body.write_duration(self.join_age);
@@ -139,7 +154,7 @@ impl Announce {
         let (scope, alias) = (reader.read_scope()?, Alias(reader.read_bounded("alias", MAX_SEQ - 1)?));
         let (path, epoch, state) =
             (reader.read_path()?, Epoch(reader.read_u64()?), RouteState::decode(reader)?);
-        let flags = reader.read_enum("flags", |flags| (flags <= (IS_ENDED | HAS_TIME)).then_some(flags))?;
+        let flags = reader.read_enum("flags", |flags| (flags <= (IS_ENDED | HAS_TIMING)).then_some(flags))?;
         Ok(Self {
             scope,
             alias,
@@ -148,7 +163,7 @@ impl Announce {
             state,
             is_ended: flags & IS_ENDED != 0,
             start_offset: reader.read_bounded("start_offset", MAX_SEQ)?,
-            time_ms: (flags & HAS_TIME != 0).then(|| reader.read_varint()).transpose()?,
+            timing: (flags & HAS_TIMING != 0).then(|| read_timing(reader)).transpose()?,
             age: reader.read_duration("age")?,
             join: reader.read_join_point()?,
             join_age: reader.read_duration("join_age")?,
@@ -157,6 +172,13 @@ impl Announce {
             metadata: read_metadata(reader)?,
         })
     }
+}
+
+fn read_timing(reader: &mut Reader<'_>) -> Result<AgeTiming, WireError> {
+    Ok(AgeTiming {
+        time_ms: reader.read_varint()?,
+        max_error_ms: reader.read_bounded("max_error_ms", u16::MAX.into())? as u16,
+    })
 }
 
 fn read_metadata(reader: &mut Reader<'_>) -> Result<TrackMetadata, WireError> {

@@ -11,7 +11,7 @@ mod parameters;
 mod query;
 mod record;
 
-pub use announce::{Announce, Predecessor, RouteState, TrackMetadata};
+pub use announce::{AgeTiming, Announce, Predecessor, RouteState, TrackMetadata};
 pub use chunk::Chunk;
 pub use codec::{Reader, WireError, Writer};
 pub use hello::Hello;

@@ -190,8 +190,11 @@ fn track_that_expires_before_its_announcement_is_named() -> Result<()> {
 
 #[test]
 fn short_epoch_of_a_source_with_a_slow_clock_is_delivered() {
-    let cases =
-        iproduct!([0, 1_500, 3_000, 8_000].map(millis), [20, 200, 1_000].map(millis), [0, 100].map(millis));
+    let cases = iproduct!(
+        [0, 100, 300, 700, 1_500, 3_000, 8_000].map(millis),
+        [20, 200, 1_000].map(millis),
+        [0, 100].map(millis)
+    );
     run_cases(cases, |simulation, &(skew, interval, duration)| {
         let chain = Chain::start(simulation, Encoder { skew, ..Encoder::DEFAULT }, &["/league"])?;
         let second = Encoder::DEFAULT.add_publisher(&mut simulation.world, "second", chain.relays[0]);

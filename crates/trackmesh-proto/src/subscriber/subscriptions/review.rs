@@ -75,7 +75,7 @@ impl Subscriber {
         // It was selected again only because its end or its publisher's crash was not yet known.
         if subscription.has_stopped(&feed[id])
             && matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.is_idle_since_reselection())
-            && self.precedes_started_epoch(context, feed, id)
+            && self.precedes_started_epoch(feed, id)
         {
             self.end_delivery(feed, id, EndReason::Superseded);
         }
@@ -213,7 +213,7 @@ impl Subscriber {
     /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
     fn is_passed_over(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
         let subscription = &self.subscriptions[&id];
-        (!subscription.is_running(&feed[id]) && self.precedes_started_epoch(context, feed, id))
+        (!subscription.is_running(&feed[id]) && self.precedes_started_epoch(feed, id))
             || (subscription.state == Availability::Held
                 && self.check_overlap(context, feed, id, subscription.state_changed_at))
     }
@@ -310,10 +310,9 @@ impl Subscriber {
         self.get_epochs(feed, id).find_latest_start().max(self.tombstones.get_latest_start(&feed[id].path))
     }
 
-    fn precedes_started_epoch(&self, context: &Context, feed: &Feed, id: TrackId) -> bool {
-        self.find_latest_start(feed, id).is_some_and(|start| {
-            self.subscriptions[&id].get_start(&feed[id]).precedes(start, &context.timers)
-        })
+    fn precedes_started_epoch(&self, feed: &Feed, id: TrackId) -> bool {
+        self.find_latest_start(feed, id)
+            .is_some_and(|start| self.subscriptions[&id].get_start(&feed[id]).precedes(start))
     }
 
     /// Returns false if the start has to wait.
@@ -333,7 +332,7 @@ impl Subscriber {
             _ => None,
         };
         if let Some(deadline) = deadline
-            && self.precedes_started_epoch(context, feed, id)
+            && self.precedes_started_epoch(feed, id)
             && !check_deadline(context, id, deadline)
         {
             return false;
