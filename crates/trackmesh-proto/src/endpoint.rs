@@ -83,6 +83,8 @@ pub struct SessionOptions {
     pub link_cost: Option<u32>,
     /// The lag at which the peer should skip to the newest group (D11).
     pub max_lag: Option<Duration>,
+    /// On a client, the index of the dialled relay in its list (L8).
+    pub relay_index: usize,
 }
 
 /// What the transport has proved about a peer.

@@ -2,8 +2,14 @@
 //!
 //! The driver redials after `SessionEvent::Closed`. Every method of a client also works while there is no session.
 
+mod lag;
+mod overloads;
+mod selection;
 mod token;
 
+pub(crate) use self::lag::{LagState, LagTrend, MIN_OVERLOAD_LAG};
+pub(crate) use self::overloads::Overload;
+use self::overloads::Overloads;
 use self::token::Renewal;
 pub use self::token::TokenSizeError;
 pub(crate) use self::token::check_token;
@@ -15,25 +21,28 @@ use crate::Timestamp;
 use crate::context::Context;
 use crate::node::Node;
 use crate::slot::Slot;
-use crate::statistics::Counter;
-use crate::timer::Timer;
 use crate::wire::Hello;
 use crate::wire::SessionMessage;
 use crate::wire::Token;
 
 pub(crate) struct Client {
+    kind: PeerKind,
     config: ClientConfig,
     /// The active sessions come first, in the order of their activation.
     links: Vec<Link>,
     primary: Option<Slot>,
     renewal: Renewal,
     has_changed: bool,
+    overloads: Overloads,
+    sampled_at: Timestamp,
 }
 
 #[derive(Debug)]
 struct Link {
     slot: Slot,
-    is_active: bool,
+    /// The index of its relay in the client's list.
+    relay_index: usize,
+    activated_at: Option<Timestamp>,
     /// Whether its relay cannot confirm a flush, so that another is needed beside it.
     is_degraded: bool,
     is_draining: bool,
@@ -41,6 +50,18 @@ struct Link {
     partition_lost_at: Option<Timestamp>,
     /// When it is activated or closed, unless the partitions change again.
     change_at: Option<Timestamp>,
+    /// The lag of the session itself.
+    lag: LagTrend,
+    /// The bytes that both ends had read at the last sample.
+    byte_count: u64,
+    /// In bytes per second, between the last two samples.
+    throughput: f64,
+}
+
+impl Link {
+    fn is_active(&self) -> bool {
+        self.activated_at.is_some()
+    }
 }
 
 fn close_unused_session(node: &mut Node, slot: Slot, detail: &str) {
@@ -49,8 +70,17 @@ fn close_unused_session(node: &mut Node, slot: Slot, detail: &str) {
 }
 
 impl Client {
-    pub fn new(config: ClientConfig) -> Self {
-        Self { config, links: Vec::new(), primary: None, renewal: Renewal::Done, has_changed: false }
+    pub fn new(kind: PeerKind, config: ClientConfig) -> Self {
+        Self {
+            kind,
+            config,
+            links: Vec::new(),
+            primary: None,
+            renewal: Renewal::Done,
+            has_changed: false,
+            overloads: Overloads::default(),
+            sampled_at: Timestamp::ZERO,
+        }
     }
 
     pub fn build_node(&self, now: Timestamp) -> Node {
@@ -70,32 +100,36 @@ impl Client {
     }
 
     pub fn iter_active_slots(&self) -> impl Iterator<Item = Slot> + Clone {
-        self.links.iter().filter(|link| link.is_active).map(|link| link.slot)
+        self.links.iter().filter(|link| link.is_active()).map(|link| link.slot)
     }
 
     /// Returns whether a standby session is in another partition than the active ones.
     pub fn has_pending_activation(&self) -> bool {
-        self.links.iter().any(|link| !link.is_active && link.change_at.is_some())
+        self.links.iter().any(|link| !link.is_active() && link.change_at.is_some())
     }
 
     pub fn wake_sessions(&self, context: &mut Context) {
         self.iter_active_slots().for_each(|slot| context.urgent.push(slot));
     }
 
-    pub fn build_hello(&self, kind: PeerKind) -> Hello {
+    pub fn build_hello(&self) -> Hello {
         let ClientConfig { name, token, max_lag, .. } = &self.config;
-        Hello { max_lag: *max_lag, token: Token(token.clone()), ..Hello::new(kind, name) }
+        Hello { max_lag: *max_lag, token: Token(token.clone()), ..Hello::new(self.kind, name) }
     }
 
     pub fn handle_opened(&mut self, node: &mut Node, slot: Slot) {
         node.sessions[slot].is_standby = true;
         self.links.push(Link {
             slot,
-            is_active: false,
+            relay_index: node.sessions[slot].options.relay_index,
+            activated_at: None,
             is_degraded: false,
             is_draining: false,
             partition_lost_at: None,
             change_at: None,
+            lag: LagTrend::default(),
+            byte_count: 0,
+            throughput: 0.0,
         });
         self.has_changed = true;
     }
@@ -109,18 +143,59 @@ impl Client {
         self.has_changed = true;
     }
 
-    /// Follows a session's establishment, a change of its usability, and [`Timer::Standby`].
+    /// Follows a session's establishment, a change of its usability, and [`crate::timer::Timer::Standby`].
     pub fn mark_changed(&mut self) {
         self.has_changed = true;
     }
 
     pub fn set_degraded(&mut self, slot: Slot, is_degraded: bool) {
         self.get_link(slot).is_degraded = is_degraded;
+        self.has_changed = true;
     }
 
     fn get_link(&mut self, slot: Slot) -> &mut Link {
-        self.has_changed = true;
         self.links.iter_mut().find(|link| link.slot == slot).expect("each open session has a link")
+    }
+
+    /// Updates the lag of the session in `slot` itself, if that is active. `add_sample` also gets its activation time.
+    pub fn sample_session_lag(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        add_sample: impl FnOnce(&mut LagTrend, Timestamp) -> Option<LagState>,
+    ) {
+        let link = self.get_link(slot);
+        if let Some(state) = link.activated_at.and_then(|time| add_sample(&mut link.lag, time)) {
+            self.report_overload(now, slot, Overload::Session, state);
+        }
+    }
+
+    /// Records `overload` on the session in `slot`. Only one that grows causes another trial of a relay (L8).
+    pub fn report_overload(&mut self, now: Timestamp, slot: Slot, overload: Overload, state: LagState) {
+        let Link { relay_index, throughput, change_at, activated_at, .. } = *self.get_link(slot);
+        // Around a move, a session has the backlog of the other one, or shares a bottleneck with it.
+        if activated_at.is_none_or(|time| now < time + lag::MIN_OVERLOAD_DURATION)
+            || change_at.is_some()
+            || (state == LagState::Remaining && !self.overloads.contains(relay_index, overload))
+        {
+            return;
+        }
+        self.has_changed |= self.overloads.insert(now, relay_index, overload, throughput);
+        for link in self.links.iter().filter(|link| state == LagState::Growing && !link.is_active()) {
+            self.has_changed |= self.overloads.expire_standby(now, link.relay_index);
+        }
+    }
+
+    /// Returns whether the session in `slot` is itself overloaded.
+    pub fn is_slow(&self, slot: Slot) -> bool {
+        self.links
+            .iter()
+            .any(|link| link.slot == slot && self.overloads.contains(link.relay_index, Overload::Session))
+    }
+
+    /// Returns whether the session in `slot` is redundant, and about to be closed.
+    pub fn is_closing(&self, slot: Slot) -> bool {
+        self.links.iter().any(|link| link.slot == slot && link.is_active() && link.change_at.is_some())
     }
 
     pub fn handle_message(
@@ -129,6 +204,7 @@ impl Client {
         slot: Slot,
         message: SessionMessage<'_>,
     ) -> Result<(), CloseReason> {
+        self.has_changed = true;
         let link = self.get_link(slot);
         match message {
             SessionMessage::GoAway { .. } => link.is_draining = true,
@@ -139,69 +215,5 @@ impl Client {
             message => return Err(CloseReason::unexpected_message(&message)),
         }
         Ok(())
-    }
-
-    /// Activates and closes sessions. Returns whether anything has changed since the last call.
-    #[inline]
-    pub fn select_sessions(&mut self, node: &mut Node) -> bool {
-        let has_changed = std::mem::take(&mut self.has_changed);
-        if has_changed {
-            (0..self.links.len()).for_each(|index| self.review_link(node, index));
-            let deadline = self.links.iter().filter_map(|link| link.change_at).min();
-            node.context.timer_table.set(Timer::Standby, deadline.unwrap_or(Timestamp::MAX));
-            self.primary = match self.renewal {
-                Renewal::Sent { slot, .. } => Some(slot),
-                _ => self.iter_active_slots().min_by_key(|slot| !node.sessions[*slot].is_working()),
-            };
-            self.wake_sessions(&mut node.context);
-        }
-        has_changed
-    }
-
-    fn review_link(&mut self, node: &mut Node, index: usize) {
-        let (now, link) = (node.now(), &self.links[index]);
-        let is_working = |link: &Link| node.sessions[link.slot].is_working();
-        let get_partition = |link: &Link| node.sessions[link.slot].get_peer().partition;
-        // The working active sessions that are preferable to this one.
-        let others = self.links.iter().enumerate().filter(|(other_index, other)| {
-            other.is_active
-                && is_working(other)
-                && !other.is_degraded
-                && (other.is_draining, *other_index) < (link.is_draining, index)
-        });
-        let is_redundant =
-            is_working(link) && others.clone().any(|(_, other)| get_partition(other) == get_partition(link));
-        // Partitions differ briefly while routing converges, and a new session needs as long for its listings.
-        let settled_at = link.change_at.unwrap_or(now + node.timers().unusable_timeout);
-        let change_at = match link.is_active {
-            true => is_redundant.then_some(settled_at),
-            false if !self.links[0].is_active && (is_working(link) || !self.links.iter().any(is_working)) => {
-                Some(now)
-            }
-            false if !is_working(link) || is_redundant => None,
-            false => {
-                // The publisher's fallback may have become an origin only after the same delay.
-                let get_deadline = |other: &Link| {
-                    other
-                        .partition_lost_at
-                        .filter(|time| now < *time + node.timers().retention)
-                        .map_or(settled_at, |time| settled_at.min(time + node.timers().unusable_timeout))
-                };
-                Some(others.map(|(_, other)| get_deadline(other)).fold(now, Ord::max))
-            }
-        };
-        let link = &mut self.links[index];
-        link.change_at = change_at.filter(|time| *time > now);
-        if change_at == link.change_at {
-            return;
-        }
-        if std::mem::replace(&mut link.is_active, true) {
-            return close_unused_session(node, link.slot, "another session reaches the same relays");
-        }
-        node.sessions[link.slot].is_standby = false;
-        node.context
-            .statistics
-            .add(Counter::StandbySessionsActivated, node.sessions[link.slot].peer.is_some().into());
-        self.links.sort_by_key(|link| !link.is_active);
     }
 }

@@ -73,7 +73,12 @@ impl<R: Role> Engine<R> {
 
     fn report_link_delays(&mut self, slot: Slot, ack_delay: u8) {
         let delay = &self.node.sessions[slot].link_delay;
-        self.role.handle_link_delays(slot, delay.inbound.saturating_add(ack_delay), delay.outbound);
+        self.role.handle_link_delays(
+            self.node.now(),
+            slot,
+            delay.inbound.saturating_add(ack_delay),
+            delay.outbound,
+        );
     }
 
     fn decode_with_backlog(&mut self, id: SessionId, input: &[u8]) -> Result<(), Close> {

@@ -72,7 +72,7 @@ implement_endpoint!(PublisherCore);
 impl PublisherCore {
     /// `seed` must be random for each instance: it determines the epochs.
     pub fn new(now: Timestamp, config: ClientConfig, seed: u64) -> Self {
-        let client = Client::new(config);
+        let client = Client::new(crate::PeerKind::Publisher, config);
         let node = client.build_node(now);
         let publisher = Publisher::new(&node.context, client, seed);
         Self(Engine::new(node, publisher))

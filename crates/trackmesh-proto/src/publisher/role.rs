@@ -3,16 +3,17 @@
 use super::confirmations::{Checkpoint, Confirmations};
 use super::tracks::{PublishedTracks, SessionTracks};
 use crate::CloseReason;
+use crate::Epoch;
 use crate::GapReason;
 use crate::Path;
-use crate::PeerKind;
 use crate::Scope;
 use crate::Seq;
 use crate::SessionId;
 use crate::Timestamp;
 use crate::TrackOptions;
 use crate::batch::Batch;
-use crate::client::Client;
+use crate::client::{Client, LagState, Overload};
+use crate::collections::HashMap;
 use crate::context::Context;
 use crate::engine::Role;
 use crate::limits::MAX_FRAGMENT_BYTES;
@@ -72,6 +73,8 @@ pub(super) struct PublisherSession {
     pub confirmations: Confirmations,
     /// A standby session announces no track (L5).
     pub activated_at: Option<Timestamp>,
+    /// The cursors of the slow session that it replaces, until its own routes are announced (L8).
+    start_seqs: HashMap<Epoch, Seq>,
 }
 
 impl PublisherSession {
@@ -221,6 +224,30 @@ impl Publisher {
         }
     }
 
+    fn activate_session(&mut self, node: &mut Node, slot: Slot) {
+        let store = self.tracks.get_store();
+        let iter_tracks = || store.get_index().iter_range(Scope::ANY, Path::root().to_range());
+        // `acknowledged` does not advance while a session has a backlog, and a replay from there would add to it.
+        let slow_slot = self.client.iter_active_slots().find(|other| {
+            *other != slot && self.client.is_slow(*other) && node.sessions[*other].is_working()
+        });
+        let mut start_seqs = HashMap::default();
+        if let Some(PublisherSession { responder, .. }) = slow_slot.map(|slot| &self.sessions[&slot]) {
+            start_seqs
+                .extend(iter_tracks().filter_map(|id| {
+                    Some((store[id].epoch, responder[responder.find_cursor(id)?].next_seq))
+                }));
+        }
+        // Its live streams pass over the records that have been evicted.
+        self.has_lost_records |= start_seqs.is_empty()
+            && self.acknowledged.write_count < self.written.write_count
+            && store.has_evicted_since(self.acknowledged.time);
+        let session = get_session(&mut self.sessions, slot);
+        (session.activated_at, session.start_seqs) = (Some(node.now()), start_seqs);
+        iter_tracks()
+            .for_each(|id| session.announce_track(&mut node.context, store, &self.stall_detector, id));
+    }
+
     pub fn count_unsent_bytes(&self, node: &Node) -> usize {
         let count_since_idle = |slot| {
             node.sessions[slot].detector.count_sent_bytes() - self.sessions[&slot].confirmations.idle_offset
@@ -240,12 +267,17 @@ impl Role for Publisher {
         self.client.handle_opened(node, slot);
         self.sessions.insert(
             slot,
-            PublisherSession { responder: Responder::new(slot), confirmations, activated_at: None },
+            PublisherSession {
+                responder: Responder::new(slot),
+                confirmations,
+                activated_at: None,
+                start_seqs: HashMap::default(),
+            },
         );
     }
 
     fn build_hello(&self, _session: &Session) -> Hello {
-        self.client.build_hello(PeerKind::Publisher)
+        self.client.build_hello()
     }
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
@@ -305,6 +337,9 @@ impl Role for Publisher {
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());
             }
             SessionMessage::Query(mut query) => {
+                if let QueryBody::Overload { relay, .. } = query.body {
+                    self.client.report_overload(node.now(), slot, Overload::Relay(relay), LagState::Growing);
+                }
                 if let QueryBody::Seek { path, epoch, target } = &query.body
                     && let Some(id) = store.find(path, *epoch)
                 {
@@ -325,6 +360,14 @@ impl Role for Publisher {
         }
     }
 
+    fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, _inbound_delay: u8, outbound_delay: u8) {
+        let responder = &mut get_session(&mut self.sessions, slot).responder;
+        responder.set_link_delay(outbound_delay);
+        let lag = responder.estimate_lag(now, self.tracks.get_store());
+        self.client
+            .sample_session_lag(now, slot, |trend, activated_at| trend.add_sample(now, lag, activated_at));
+    }
+
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
         get_session(&mut self.sessions, slot).responder.advance_cut(context, self.tracks.get_store())
     }
@@ -336,22 +379,15 @@ impl Role for Publisher {
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
         while self.client.select_sessions(node) {
-            for slot in self.client.iter_active_slots() {
-                let (session, store) = (get_session(&mut self.sessions, slot), self.tracks.get_store());
-                if session.activated_at.is_none() {
-                    session.activated_at = Some(node.now());
-                    store.get_index().iter_range(Scope::ANY, Path::root().to_range()).for_each(|id| {
-                        session.announce_track(&mut node.context, store, &self.stall_detector, id)
-                    });
-                    // Its live streams pass over the records that have been evicted.
-                    self.has_lost_records |= self.acknowledged.write_count < self.written.write_count
-                        && store.has_evicted_since(self.acknowledged.time);
+            for slot in Vec::from_iter(self.client.iter_active_slots()) {
+                if self.sessions[&slot].activated_at.is_none() {
+                    self.activate_session(node, slot);
                     self.send_tombstones(&mut node.context, slot, 0);
                 }
             }
             self.check_flush(node);
         }
-        for PublisherSession { responder, .. } in self.sessions.values_mut() {
+        for (slot, PublisherSession { responder, .. }) in &mut self.sessions {
             while let Some(event) = responder.poll_event() {
                 match event {
                     // A publisher has no upstream to wait for.
@@ -359,6 +395,10 @@ impl Role for Publisher {
                         responder.allow_synced(&mut node.context, scope, prefix, &[])
                     }
                     ResponderEvent::RecordsSkipped(reason) => {
+                        let now = node.now();
+                        self.client.sample_session_lag(now, *slot, |trend, activated_at| {
+                            trend.add_skip(now, activated_at)
+                        });
                         self.has_lost_records |= reason == GapReason::Overload
                             || self.tracks.get_store().has_evicted_unread_records()
                     }
@@ -371,14 +411,19 @@ impl Role for Publisher {
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
         let (slot, context) = (Slot::from(session), &mut node.context);
         self.client.write_token(slot, batch);
-        let PublisherSession { responder, confirmations, activated_at } =
+        let PublisherSession { responder, confirmations, activated_at, start_seqs } =
             get_session(&mut self.sessions, slot);
         responder.write_cancellations(context, batch);
+        // Its records would compete with those of the session that replaces it (L8).
+        if self.client.is_closing(slot) && self.client.is_slow(slot) {
+            return !batch.has_capacity();
+        }
         let tracks = SessionTracks {
             stall_detector: &self.stall_detector,
             tracks: &self.tracks,
             is_active: activated_at.is_some(),
             acknowledged_at: self.acknowledged.time,
+            start_seqs,
         };
         let (was_synced, old_cursor_count) =
             (!responder.get_state().get_synced().is_empty(), responder.count_cursors());
@@ -388,6 +433,7 @@ impl Role for Publisher {
         self.has_lost_records |=
             has_listed && self.tracks.get_store().has_evicted_since(self.acknowledged.time);
         if !has_more && tracks.is_active && !responder.get_state().get_synced().is_empty() {
+            *start_seqs = HashMap::default();
             self.sent = Checkpoint { time: context.now, ..self.written };
             confirmations
                 .handle_idle(node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64, self.sent);

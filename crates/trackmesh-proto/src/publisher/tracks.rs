@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::cache::MAX_SEGMENT_BYTES;
+use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::responder::{MissingRecords, TrackProvider};
@@ -44,6 +45,8 @@ pub(super) struct SessionTracks<'a> {
     pub is_active: bool,
     /// Some relay has read the records that were written before this time.
     pub acknowledged_at: Timestamp,
+    /// Where these tracks start instead.
+    pub start_seqs: &'a HashMap<Epoch, Seq>,
 }
 
 impl PublishedTracks {
@@ -171,6 +174,9 @@ impl TrackProvider for SessionTracks<'_> {
     }
 
     fn get_start_seq(&self, _context: &Context, track: &Track, _scope: Scope) -> Seq {
+        if let Some(seq) = self.start_seqs.get(&track.epoch) {
+            return if track.is_ended { track.join.seq.min(*seq) } else { *seq };
+        }
         let replay_seq = track.log.find_first_written(self.acknowledged_at);
         replay_seq.map_or(track.join.seq, |seq| seq.min(track.join.seq))
     }

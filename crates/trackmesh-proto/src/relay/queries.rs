@@ -193,6 +193,13 @@ impl Relay {
                 }
                 return Ok(());
             }
+            (QueryBody::Overload { path, epoch, .. }, PeerKind::Relay) => {
+                supply.store.find(path, *epoch).and_then(|id| {
+                    let route = supply.iter_accepted_routes(id, &[query.scope]).next()?;
+                    query.scope = route.scope;
+                    Some(route.slot)
+                })
+            }
             (QueryBody::Position { path, .. }, PeerKind::Publisher)
                 if !supply.fan_in[slot].may_publish(path) =>
             {

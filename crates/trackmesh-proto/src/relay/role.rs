@@ -332,7 +332,7 @@ impl Role for Relay {
         }
     }
 
-    fn handle_link_delays(&mut self, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
+    fn handle_link_delays(&mut self, _now: Timestamp, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
         self.forwarder.get_requester_mut(slot).set_link_delay(inbound_delay);
         self.forwarder.get_responder_mut(slot).set_link_delay(outbound_delay);
     }

@@ -38,7 +38,7 @@ pub(crate) enum PrefetchStage {
 impl Requester {
     /// Returns the track that has an active route with the peer's `alias`.
     #[inline]
-    fn resolve_alias(&self, alias: Alias) -> Result<(TrackId, EntryId), CloseReason> {
+    pub fn resolve_alias(&self, alias: Alias) -> Result<(TrackId, EntryId), CloseReason> {
         match self.aliases.get(&alias) {
             Some(&(id, entry)) if self.tracks[entry].routes.has_active() => Ok((id, entry)),
             _ => Err(CloseReason::violation(format!("no active route has `alias` {alias}"))),
@@ -62,9 +62,7 @@ impl Requester {
                 )));
             }
         }
-        if !self.fetches.is_repairing() {
-            store.set_queue_delay(id, chunk.queue_delay.saturating_add(self.link_delay));
-        }
+        store.set_queue_delay(id, chunk.queue_delay.saturating_add(self.link_delay));
         self.state.totals.header_bytes += encoded_bytes as u64;
         Ok(entry)
     }

@@ -1,11 +1,11 @@
 //! One track's position and routes on one session, and their expiry (E6).
 
 use super::scheduler::Class;
-use super::{Responder, ResponderEvent};
+use super::{Responder, ResponderEvent, TrackProvider};
 use crate::context::Context;
 use crate::interest::{RouteKey, Routes};
 use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId};
-use crate::wire::RouteState;
+use crate::wire::{Chunk, RouteState};
 use crate::{Scope, Seq, Timestamp};
 
 /// It outlives its routes by `park_duration`, so that an edit that crosses a withdrawal causes no
@@ -78,6 +78,18 @@ impl Cursor {
         self.has_fetches || (self.next_seq < end && self.routes.has_live_stream())
     }
 
+    /// Returns the `queue_delay` of a chunk, if the next live record arrived at `arrival`.
+    #[inline]
+    pub(super) fn get_queue_delay<P: TrackProvider>(
+        &self,
+        now: Timestamp,
+        track: &Track,
+        arrival: Timestamp,
+    ) -> u8 {
+        let wait = Chunk::encode_delay(now.duration_since(arrival.max(self.changed_at)));
+        if P::REPORTS_DELAY { track.queue_delay.saturating_add(wait) } else { 0 }
+    }
+
     /// Returns the class of records that have become available, by a repair if `is_repair`.
     #[inline]
     pub(super) fn get_send_class(&self, is_repair: bool) -> Class {
@@ -114,19 +126,20 @@ impl Responder {
         state: Option<RouteState>,
     ) {
         let cursor = &mut self.cursors[entry];
-        // The lag of a reader counts from the start of its live stream, whatever is announced meanwhile (D11).
-        let states = [cursor.routes.get(scope), state];
-        if states[0] != states[1]
-            && !states.iter().all(|state| state.is_some_and(RouteState::has_live_records))
-        {
-            cursor.changed_at = now;
-        }
+        let had_live_stream = cursor.routes.has_live_stream();
+        let has_changed = cursor.routes.get(scope) != state;
         cursor.schedule_rate();
         self.state.set_route(
             &mut cursor.routes,
             RouteKey { scope, alias: track.alias, epoch: track.epoch },
             state,
         );
+        // The lag of a reader counts from the start of its live stream, whatever is announced meanwhile (D11).
+        if has_changed
+            && (state == Some(RouteState::Parked) || !(had_live_stream && cursor.routes.has_live_stream()))
+        {
+            cursor.changed_at = now;
+        }
         self.report_cursor(entry);
     }
 

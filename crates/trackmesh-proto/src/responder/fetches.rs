@@ -110,10 +110,10 @@ impl Responder {
         }
     }
 
-    fn write_repair(
+    fn write_repair<P: TrackProvider>(
         &mut self,
         context: &mut Context,
-        provider: &impl TrackProvider,
+        provider: &P,
         entry: EntryId,
         job: &mut FetchRange,
         batch: &mut Batch<'_>,
@@ -125,10 +125,14 @@ impl Responder {
                 let run = record.get_run(job.seqs.end - job.seqs.start, batch.count_free_bytes());
                 let seqs = job.seqs.start..job.seqs.start + run.record_count;
                 job.seqs.start = seqs.end;
+                let cursor = &self.cursors[entry];
+                let live_record = track.log.get(cursor.next_seq).filter(|_| cursor.routes.has_live_stream());
+                let arrival = live_record.map_or(context.now, |record| record.get_arrival());
+                let queue_delay = cursor.get_queue_delay::<P>(context.now, track, arrival);
                 batch.write_message(TrackMessage::Repair { fetch_id, alias: track.alias, seqs });
                 count_run(
                     &run,
-                    batch.write_chunk(&run.to_chunk(track.alias, 0)),
+                    batch.write_chunk(&run.to_chunk(track.alias, queue_delay)),
                     &mut self.state,
                     &mut context.statistics,
                 );

@@ -85,6 +85,10 @@ impl Responder {
                 };
                 gap
             };
+            // A full link has not been idle during the wait for this gap, so the reader keeps its lag (D11).
+            if self.link_delay > 0 && self.cursors[entry].announced_extent == AnnouncedExtent::Hole {
+                self.cursors[entry].announced_extent = AnnouncedExtent::Unknown;
+            }
             self.events.push_back(ResponderEvent::RecordsSkipped(gap.reason));
             self.cursors[entry].next_seq = self.write_gap(context, (entry, track), None, gap, batch);
             self.cursors[entry].state = CursorState::RateDue;
@@ -123,9 +127,7 @@ impl Responder {
     ) {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
-        let wait = context.now.duration_since(first_record.get_arrival().max(cursor.changed_at));
-        let queue_delay =
-            if P::REPORTS_DELAY { track.queue_delay.saturating_add(Chunk::encode_delay(wait)) } else { 0 };
+        let queue_delay = cursor.get_queue_delay::<P>(context.now, track, first_record.get_arrival());
         if cursor.state != CursorState::Live && self.policy.names_origins && track.is_rate_reported() {
             batch.write_session_message(SessionMessage::Rate { alias: track.alias, rate: track.rate });
         }

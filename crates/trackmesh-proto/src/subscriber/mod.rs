@@ -86,9 +86,10 @@ impl SubscriberCore {
     }
 
     /// Tells the state machine that the driver has stopped reading the socket because the
-    /// application is slow, so that silence is not blamed on the relay.
+    /// application is slow, so that silence and lag are not blamed on the relay.
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
         self.0.set_input_paused(now, is_paused);
+        self.0.role.get_consumer_and_feed().1.input_resumed_at = now;
     }
 
     pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {

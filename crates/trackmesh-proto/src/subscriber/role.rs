@@ -2,7 +2,7 @@
 
 use crate::InterestClass;
 use crate::Scope;
-use crate::wire::Chunk;
+use crate::wire::{Chunk, QueryBody};
 use std::collections::BTreeSet;
 
 use super::feed::{Feed, FeedEvent};
@@ -10,7 +10,7 @@ use super::interest::{Interest, Request};
 use super::recalls::Recalls;
 use crate::batch::Batch;
 use crate::budget::Work;
-use crate::client::Client;
+use crate::client::{Client, LagState, Overload};
 use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::node::Node;
@@ -90,7 +90,7 @@ pub(super) struct Receiver<C> {
 
 impl<C: Consumer> Receiver<C> {
     pub fn build_engine(now: Timestamp, config: ClientConfig) -> Engine<Self> {
-        let client = Client::new(config);
+        let client = Client::new(PeerKind::Subscriber, config);
         let node = client.build_node(now);
         let max_lag = client
             .get_config()
@@ -184,7 +184,7 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn build_hello(&self, _session: &Session) -> Hello {
-        self.client.build_hello(PeerKind::Subscriber)
+        self.client.build_hello()
     }
 
     fn handle_established(&mut self, _node: &mut Node, _session: SessionId) -> Result<(), CloseReason> {
@@ -246,6 +246,13 @@ impl<C: Consumer> Role for Receiver<C> {
         message: SessionMessage<'_>,
     ) -> Result<(), CloseReason> {
         self.finish_cut(&mut node.context);
+        if let SessionMessage::Query(query) = &message
+            && let QueryBody::Overload { path, epoch, .. } = &query.body
+            && let Some(id) = self.feed.get_store().find(path, *epoch)
+        {
+            let overload = Overload::Source(self.feed[id].metadata.source.id);
+            self.client.report_overload(node.now(), session.into(), overload, LagState::Growing);
+        }
         match message {
             SessionMessage::Grant(grant) => {
                 self.client.handle_grant(node, session)?;
@@ -269,6 +276,17 @@ impl<C: Consumer> Role for Receiver<C> {
             message => self.client.handle_message(node, session.into(), message)?,
         }
         Ok(())
+    }
+
+    fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, inbound_delay: u8, _outbound_delay: u8) {
+        self.feed.set_link_delay(slot, inbound_delay);
+        self.client.sample_session_lag(now, slot, |trend, activated_at| {
+            trend.add_sample(
+                now,
+                Chunk::decode_delay(inbound_delay),
+                activated_at.max(self.feed.input_resumed_at),
+            )
+        });
     }
 
     fn finish_input(&mut self, context: &mut Context, _slot: Slot) {
@@ -297,6 +315,13 @@ impl<C: Consumer> Role for Receiver<C> {
                 FeedEvent::TrackChanged(id) => {
                     context.budget.spend(Work::Change, 1);
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
+                }
+                FeedEvent::TrackOverloaded(slot, id, state) => {
+                    let overload = match self.feed.get_requester(slot).map_or(0, Requester::get_link_delay) {
+                        0 => Overload::Source(self.feed[id].metadata.source.id),
+                        _ => Overload::Session,
+                    };
+                    self.client.report_overload(context.now, slot, overload, state);
                 }
                 FeedEvent::EditApplied(slot) => {
                     // The application learns of the edit before the client visits the tracks that it uncovers.

@@ -99,6 +99,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         | MessageType::Position
         | MessageType::Recall
         | MessageType::Tombstones
+        | MessageType::Overload
         | MessageType::Absence => {
             Message::Session(SessionMessage::Query(Query::decode(message_type, reader)?.into()))
         }

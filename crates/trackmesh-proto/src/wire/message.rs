@@ -49,6 +49,7 @@ pub(super) enum MessageType {
     Tombstones = 0x45,
     PrefixGap = 0x46,
     Absence = 0x47,
+    Overload = 0x4c,
     Clock = 0x48,
     Rate = 0x49,
     OriginStop = 0x4d,

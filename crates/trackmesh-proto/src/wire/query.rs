@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::message::MessageType;
 use super::{JoinPoint, Reader, WireError, Writer};
 use crate::limits::{MAX_QUERY_HOPS, MAX_SEQ};
-use crate::{Epoch, Path, Prefix, Scope, Seq, SessionId};
+use crate::{Epoch, OriginId, Path, Prefix, Scope, Seq, SessionId};
 
 /// Relays keep no state for one, and may drop it. Its sender repeats it until it is answered.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -31,6 +31,8 @@ pub enum QueryBody {
     Recall { prefix: Prefix, max_age: Duration, cursor: u64 },
     /// Tells the origin that a relay with interest within `prefix` has lost its link or, without one, has returned (D9).
     Absence { relay_id: String, prefix: Option<Prefix> },
+    /// Tells the track's publisher that `relay` has subscribers for it, and only full paths (L8).
+    Overload { path: Path, epoch: Epoch, relay: OriginId },
     /// Answers `Recall`. `next_cursor` is 0 on the last page. Tombstones older than `complete_age` have been dropped.
     Tombstones { entries: Vec<Tombstone>, next_cursor: u64, complete_age: Duration },
 }
@@ -67,7 +69,7 @@ impl Query {
 
     /// Returns whether it travels toward the origin.
     pub(crate) fn is_question(&self) -> bool {
-        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. } | QueryBody::Absence { .. })
+        !matches!(self.body, QueryBody::Position { .. } | QueryBody::Tombstones { .. })
     }
 
     /// Returns whether its sender repeats it until it is answered, so that it may wait or be dropped.
@@ -96,6 +98,11 @@ impl Query {
                 body.push((*is_retained).into());
                 body.write_varint(end_seq.0);
                 MessageType::Position
+            }
+            QueryBody::Overload { path, epoch, relay } => {
+                write_track(body, path, *epoch);
+                body.write_u64(relay.0);
+                MessageType::Overload
             }
             QueryBody::Absence { relay_id, prefix } => {
                 body.write_text(relay_id);
@@ -142,6 +149,11 @@ impl Query {
                 start: reader.read_join_point()?,
                 is_retained: reader.read_bool("is_retained")?,
                 end_seq: reader.read_seq("end_seq")?,
+            },
+            MessageType::Overload => QueryBody::Overload {
+                path: reader.read_path()?,
+                epoch: Epoch(reader.read_u64()?),
+                relay: OriginId(reader.read_u64()?),
             },
             MessageType::Absence => QueryBody::Absence {
                 relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),

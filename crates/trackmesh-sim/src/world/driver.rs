@@ -82,6 +82,9 @@ impl World {
             credential: Credential::Trusted,
             link_cost: config.cost,
             max_lag: config.max_lag,
+            relay_index: self.nodes[node.0]
+                .links
+                .partition_point(|link| *link < self.connections[socket.connection as usize].link),
         };
         let clock = self.read_clock(node);
         let process = self.get_process_mut(node);

@@ -26,6 +26,7 @@ mod isolation;
 mod large_unpark;
 mod late_starts;
 mod lifecycle;
+mod load_clients;
 mod load_fixtures;
 mod load_priorities;
 mod load_routing;

@@ -38,7 +38,7 @@ impl SessionSet {
     }
 
     pub fn open_session<R: Role>(&mut self, shared: &Shared<R>, target: usize, stream: Stream) {
-        let options = SessionOptions { is_dialler: true, ..SessionOptions::default() };
+        let options = SessionOptions { is_dialler: true, relay_index: target, ..SessionOptions::default() };
         let id = shared.update(|state, now| state.role.get_endpoint().open_session(now, options));
         self.sessions.push(Session::new(id, target, stream));
     }

@@ -8,6 +8,7 @@ use super::sample::Measurement;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::supply::Supply;
+use crate::requester::{InboundTrack, Requester};
 use crate::scope::Share;
 use crate::slot::Slot;
 use crate::wire::RouteState;
@@ -29,11 +30,17 @@ pub(super) struct Load {
 /// The shares of each origin that go to each other session.
 pub(super) type Moves = BTreeMap<(OriginId, SessionId), Vec<Share>>;
 
+/// Returns evenly spaced tracks of `requester`, and how many tracks each stands for.
+pub(super) fn iter_sampled_tracks(requester: &Requester) -> (impl Iterator<Item = &InboundTrack>, usize) {
+    let stride = requester.count_tracks().div_ceil(MAX_VISITED_TRACKS) | 1;
+    (requester.iter_tracks().step_by(stride), stride)
+}
+
 impl Load {
     pub fn measure(context: &mut Context, supply: &Supply, slot: Slot, measurement: &Measurement) -> Self {
         let (requester, mut demands) = (&supply.fan_in[slot], BTreeMap::<_, [i64; Share::COUNT]>::new());
-        let stride = requester.count_tracks().div_ceil(MAX_VISITED_TRACKS) | 1;
-        for inbound in requester.iter_tracks().step_by(stride) {
+        let (tracks, stride) = iter_sampled_tracks(requester);
+        for inbound in tracks {
             context.budget.spend(Work::Visit, 1);
             let track = &supply.store[inbound.id];
             // A route whose interest has left stays active until the marker, which waits behind the queue.

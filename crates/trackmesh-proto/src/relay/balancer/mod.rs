@@ -2,6 +2,7 @@
 
 mod capacities;
 mod load;
+mod reports;
 mod sample;
 
 use std::collections::BTreeMap;
@@ -152,10 +153,8 @@ impl Relay {
             self.forwarder.get_samples_mut().finish_sample(now, slot, link_delay),
             self.balancer.overloads.remove(&session),
         );
-        // With one neighbour there is no other path, and a failed session is replaced anyway.
-        let Some(mut measurement) =
-            measurement.filter(|_| self.neighbours.len() > 1 && node.sessions[slot].is_usable)
-        else {
+        // A failed session is replaced anyway.
+        let Some(mut measurement) = measurement.filter(|_| node.sessions[slot].is_usable) else {
             return;
         };
         if self.balancer.is_reviewed(now, session) {
@@ -178,6 +177,9 @@ impl Relay {
             });
         let (sample_count, confirmed_at) =
             previous.map_or((1, None), |previous| (previous.sample_count + 1, previous.confirmed_at));
+        if confirmed_at.is_some_and(|time| now >= time + PENALTY_DELAY) {
+            self.report_overload(&mut node.context, slot, &load);
+        }
         let confirmed_at = confirmed_at.or(is_confirmed.then_some(now));
         self.balancer.overloads.insert(session, Overload { load, sample_count, confirmed_at });
     }
@@ -241,6 +243,9 @@ impl Relay {
 
     /// Makes more paths to the largest origins of `overload` feasible.
     fn search_paths(&mut self, node: &mut Node, load: &Load, confirmed_at: Timestamp) {
+        if self.neighbours.len() == 1 {
+            return;
+        }
         for origin in load.list_origins().into_iter().take(MAX_SEARCHED_ORIGINS) {
             self.router.request_feasible_paths(origin);
             let get_min_lag =

@@ -2,6 +2,7 @@
 
 use super::{Feed, FeedEvent, find_requester};
 use crate::CloseReason;
+use crate::GapReason;
 use crate::PrefixSet;
 use crate::Scope;
 use crate::Timestamp;
@@ -78,11 +79,13 @@ impl Feed {
             is_repair |= received.is_repair;
             has_ended |= received.is_new && matches!(record.kind, RecordKind::End { .. });
         }
-        self.events.push_back(FeedEvent::TrackReadable(requester[entry].id));
-        self.events.extend(has_ended.then_some(FeedEvent::TrackChanged(requester[entry].id)));
+        let id = requester[entry].id;
+        self.events.push_back(FeedEvent::TrackReadable(id));
+        self.events.extend(has_ended.then_some(FeedEvent::TrackChanged(id)));
         if is_repair {
             self.handle_requester_events(context.now, slot);
         }
+        self.sample_lag(context.now, slot, id);
         Ok(())
     }
 
@@ -92,6 +95,12 @@ impl Feed {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
+        if let TrackMessage::Gap { fetch_id: None, alias, gap } = &message
+            && matches!(gap.reason, GapReason::Overload | GapReason::Expired)
+        {
+            let (id, _) = find_requester(&mut self.links, slot)?.resolve_alias(*alias)?;
+            self.update_lag(slot, id, |trend, min_start| trend.add_skip(context.now, min_start));
+        }
         let result = find_requester(&mut self.links, slot)?.handle_message(context, &mut self.store, message);
         self.handle_requester_events(context.now, slot);
         result

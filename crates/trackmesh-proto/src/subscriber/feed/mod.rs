@@ -1,12 +1,15 @@
 //! The tracks that a subscriber or watcher has received, and their routes on its active sessions (E7, D5).
 
 mod input;
+mod lag;
 
 use crate::CloseReason;
 use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
+use crate::Timestamp;
 use crate::batch::Batch;
+use crate::client::LagState;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::Requester;
@@ -35,6 +38,9 @@ pub(super) struct Feed {
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
     is_reconnecting: bool,
     events: VecDeque<FeedEvent>,
+    lags: lag::TrackLags,
+    /// When the application last delayed the input. Earlier lag is no overload (L8).
+    pub input_resumed_at: Timestamp,
 }
 
 /// An active session.
@@ -54,6 +60,8 @@ pub(super) enum FeedEvent {
     TrackChanged(TrackId),
     /// A record or gap of the track arrived, or a fetch for it ended.
     TrackReadable(TrackId),
+    /// The track's path through this session is overloaded (L8).
+    TrackOverloaded(Slot, TrackId, LagState),
 }
 
 impl Feed {
@@ -64,6 +72,8 @@ impl Feed {
             links: Vec::new(),
             is_reconnecting: false,
             events: VecDeque::new(),
+            lags: Default::default(),
+            input_resumed_at: Timestamp::ZERO,
         }
     }
 
@@ -159,6 +169,12 @@ impl Feed {
         }
     }
 
+    pub fn set_link_delay(&mut self, slot: Slot, link_delay: u8) {
+        if let Ok(requester) = find_requester(&mut self.links, slot) {
+            requester.set_link_delay(link_delay);
+        }
+    }
+
     pub fn remove_link(&mut self, context: &mut Context, slot: Slot) {
         let Some(index) = self.links.iter().position(|link| link.slot == slot) else { return };
         self.update_link(context, slot, false);
@@ -249,6 +265,7 @@ impl Feed {
     }
 
     pub fn advance_sweep(&mut self, context: &mut Context, consumer: &impl Consumer) {
+        self.lags.retain(|_, trend| !trend.has_ended(context.now, context.timers.retention));
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
             if !consumer.needs_records(id) {

@@ -94,7 +94,10 @@ impl Subscriber {
             QueryBody::Tombstones { entries, .. } => {
                 entries.into_iter().for_each(|entry| self.handle_tombstone(context, feed, entry))
             }
-            QueryBody::Seek { .. } | QueryBody::Recall { .. } | QueryBody::Absence { .. } => {}
+            QueryBody::Seek { .. }
+            | QueryBody::Recall { .. }
+            | QueryBody::Absence { .. }
+            | QueryBody::Overload { .. } => {}
         }
     }
 

@@ -1,0 +1,75 @@
+//! Whether a queue keeps growing, from its lag alone (L8).
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::Timestamp;
+
+/// A keyframe on a link that is not full waits for less.
+pub(crate) const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
+/// The lag of a join or a failover stops growing sooner.
+pub(super) const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(2);
+/// A skip empties a queue. If that is overloaded, it lags again within this time.
+const SKIP_INTERVAL: Duration = Duration::from_secs(4);
+
+/// The latest period in which one queue has not been empty.
+#[derive(Debug, Default)]
+pub(crate) struct LagTrend {
+    started_at: Timestamp,
+    /// The period lasts at least until this time.
+    ends_at: Timestamp,
+    /// The highest since the last skip.
+    max_lag: Duration,
+    skipped_at: Option<Timestamp>,
+    is_overloaded: bool,
+}
+
+/// The state of an overloaded queue.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum LagState {
+    Growing,
+    /// It still lags, but may be draining.
+    Remaining,
+}
+
+impl LagTrend {
+    /// Returns the queue's state if it is overloaded. Time before `min_start` does not count.
+    pub fn add_sample(&mut self, now: Timestamp, lag: Duration, min_start: Timestamp) -> Option<LagState> {
+        if lag < MIN_OVERLOAD_LAG {
+            if now >= self.ends_at {
+                *self = Self::default();
+            }
+            return None;
+        }
+        self.extend_period(now.saturating_sub(lag)..now);
+        let is_growing = lag > self.max_lag;
+        self.max_lag = self.max_lag.max(lag);
+        self.update_state(now, is_growing, min_start)
+    }
+
+    /// Like [`Self::add_sample`], for groups that were skipped or have expired. A second skip counts as growth.
+    pub fn add_skip(&mut self, now: Timestamp, min_start: Timestamp) -> Option<LagState> {
+        self.extend_period(now.saturating_sub(self.max_lag)..now + SKIP_INTERVAL);
+        self.max_lag = Duration::ZERO;
+        let is_growing = self.skipped_at.replace(now) > Some(min_start);
+        self.update_state(now, is_growing, min_start)
+    }
+
+    fn extend_period(&mut self, span: Range<Timestamp>) {
+        if span.start > self.ends_at {
+            *self = Self { started_at: span.start, ..Self::default() };
+        }
+        self.ends_at = self.ends_at.max(span.end);
+    }
+
+    fn update_state(&mut self, now: Timestamp, is_growing: bool, min_start: Timestamp) -> Option<LagState> {
+        let is_growing = is_growing && now >= self.started_at.max(min_start) + MIN_OVERLOAD_DURATION;
+        self.is_overloaded |= is_growing;
+        self.is_overloaded.then_some(if is_growing { LagState::Growing } else { LagState::Remaining })
+    }
+
+    /// Returns whether no sample with a lag of up to `max_lag` can continue the period.
+    pub fn has_ended(&self, now: Timestamp, max_lag: Duration) -> bool {
+        now > self.ends_at + max_lag
+    }
+}

@@ -1,0 +1,154 @@
+//! Which of a client's sessions are active (L5, L8).
+
+use std::time::Duration;
+
+use super::token::Renewal;
+use super::{Client, Link, close_unused_session};
+use crate::node::Node;
+use crate::statistics::Counter;
+use crate::timer::Timer;
+use crate::{PeerKind, Timestamp};
+
+/// The shortest time between two samples of throughput. Heartbeats cause them, so they need no timer.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(750);
+
+impl Client {
+    /// Activates and closes sessions. Returns whether anything has changed since the last call.
+    #[inline]
+    pub fn select_sessions(&mut self, node: &mut Node) -> bool {
+        if node.now() >= self.sampled_at + SAMPLE_INTERVAL {
+            self.sample_sessions(node);
+        }
+        let has_changed = self.has_changed;
+        while std::mem::take(&mut self.has_changed) {
+            (0..self.links.len()).for_each(|index| self.review_link(node, index));
+            let deadline = self.links.iter().filter_map(|link| link.change_at).min();
+            node.context.timer_table.set(Timer::Standby, deadline.unwrap_or(Timestamp::MAX));
+            self.primary = match self.renewal {
+                Renewal::Sent { slot, .. } => Some(slot),
+                _ => self.iter_active_slots().min_by_key(|slot| !node.sessions[*slot].is_working()),
+            };
+            self.wake_sessions(&mut node.context);
+        }
+        has_changed
+    }
+
+    /// Measures each session's throughput, expires overloads, and returns to the first relay when that is due.
+    fn sample_sessions(&mut self, node: &mut Node) {
+        let now = node.now();
+        let duration = now.duration_since(std::mem::replace(&mut self.sampled_at, now));
+        for link in &mut self.links {
+            let session = &node.sessions[link.slot];
+            let byte_count = session.bytes_read + session.detector.count_acknowledged_bytes();
+            link.throughput = (byte_count - link.byte_count) as f64 / duration.as_secs_f64();
+            link.byte_count = byte_count;
+            if let Some(activated_at) = link.activated_at {
+                // The reports may expire, or the client may have earned a move.
+                self.has_changed |= self.overloads.has_reports(link.relay_index);
+                self.overloads.expire_active(now, link.relay_index, activated_at);
+            }
+        }
+
+        let candidates = self
+            .links
+            .iter()
+            .enumerate()
+            .filter(|(_, link)| node.sessions[link.slot].is_working() && !link.is_draining);
+        if self.overloads.take_return(now)
+            && let Some((index, _)) = candidates.min_by_key(|(_, link)| link.relay_index)
+        {
+            // As the oldest active session, it makes the others redundant.
+            self.links[..=index].rotate_right(1);
+            self.activate_link(node, 0);
+            self.has_changed = true;
+        }
+    }
+
+    /// Returns whether the link at `index` makes the one at `other_index` redundant, if they are in one partition.
+    fn is_preferable(&self, node: &Node, index: usize, other_index: usize) -> bool {
+        let (link, other) = (&self.links[index], &self.links[other_index]);
+        let session = &node.sessions[link.slot];
+        !session.is_standby
+            && session.is_working()
+            && !link.is_degraded
+            && match link.is_draining == other.is_draining {
+                true if !other.is_active() && !self.overloads.may_move(node.now(), other.relay_index) => true,
+                true => self
+                    .overloads
+                    .is_better(link.relay_index, other.relay_index)
+                    .unwrap_or(index < other_index),
+                false => other.is_draining,
+            }
+    }
+
+    fn review_link(&mut self, node: &mut Node, index: usize) {
+        let (now, link) = (node.now(), &self.links[index]);
+        let is_working = |link: &Link| node.sessions[link.slot].is_working();
+        let indices = (0..self.links.len()).filter(|other| self.is_preferable(node, *other, index));
+        let others = indices.map(|other| &self.links[other]);
+        let is_redundant = others.clone().any(|other| is_in_same_partition(node, link, other));
+        // Partitions differ briefly while routing converges, and a new session needs as long for its listings.
+        let settled_at = link.change_at.unwrap_or(now + node.timers().unusable_timeout);
+        let change_at = match link.is_active() {
+            // Only a close stops the records that would compete with those of the new session.
+            true if self.kind == PeerKind::Subscriber && self.is_slow(link.slot) => {
+                is_redundant.then_some(now)
+            }
+            true => is_redundant.then_some(settled_at),
+            false
+                if !self.links[0].is_active() && (is_working(link) || !self.links.iter().any(is_working)) =>
+            {
+                Some(now)
+            }
+            false if !is_working(link) || is_redundant => None,
+            false => {
+                // The publisher's fallback may have become an origin only after the same delay.
+                let get_deadline = |other: &Link| {
+                    other
+                        .partition_lost_at
+                        .filter(|time| now < *time + node.timers().retention)
+                        .map_or(settled_at, |time| settled_at.min(time + node.timers().unusable_timeout))
+                };
+                Some(others.map(get_deadline).fold(now, Ord::max))
+            }
+        };
+        let link = &mut self.links[index];
+        link.change_at = change_at.filter(|time| *time > now);
+        if change_at == link.change_at {
+            return;
+        }
+        match link.is_active() {
+            true => close_unused_session(node, link.slot, "another session reaches the same relays"),
+            false => self.activate_link(node, index),
+        }
+    }
+
+    fn activate_link(&mut self, node: &mut Node, index: usize) {
+        let is_overloaded = self.links.iter().any(|link| {
+            link.is_active()
+                && self.overloads.has_reports(link.relay_index)
+                && is_in_same_partition(node, link, &self.links[index])
+        });
+        let link = &mut self.links[index];
+        if !link.is_active() {
+            if is_overloaded {
+                self.overloads.count_move(node.now());
+                node.context.statistics.increment(Counter::LoadMoves);
+            }
+            link.activated_at = Some(node.now());
+            let session = &mut node.sessions[link.slot];
+            session.is_standby = false;
+            node.context.statistics.add(Counter::StandbySessionsActivated, session.peer.is_some().into());
+
+            self.links.sort_by_key(|link| !link.is_active());
+        }
+        // The overloaded session may have become redundant.
+        self.has_changed |= is_overloaded;
+    }
+}
+
+/// Returns whether both sessions work, and their relays can reach each other.
+fn is_in_same_partition(node: &Node, link: &Link, other: &Link) -> bool {
+    let [session, other] = [link, other].map(|link| &node.sessions[link.slot]);
+    session.is_working() && other.is_working() && session.get_peer().partition == other.get_peer().partition
+}

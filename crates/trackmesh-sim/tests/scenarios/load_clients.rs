@@ -1,0 +1,311 @@
+//! A client leaves a relay through which its tracks lag, for a fallback that has room (L8).
+
+use std::time::Duration;
+
+use trackmesh_proto::{ClientConfig, Event, Timestamp};
+
+use crate::common::*;
+use crate::grid::*;
+use crate::load_fixtures::*;
+
+const CAMERA_RATE: usize = 3_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Bottleneck {
+    PublisherLink,
+    /// The origin reads slowly.
+    Origin,
+    OriginLink,
+    EdgeLink,
+    Edge,
+    SubscriberLink,
+}
+
+const BOTTLENECKS: [Bottleneck; 6] = [
+    Bottleneck::PublisherLink,
+    Bottleneck::Origin,
+    Bottleneck::OriginLink,
+    Bottleneck::EdgeLink,
+    Bottleneck::Edge,
+    Bottleneck::SubscriberLink,
+];
+
+/// A publisher with two origins and a subscriber with two edges, each of which has one link, to the hub.
+struct Star {
+    publisher: NodeId,
+    origins: [NodeId; 2],
+    hub: NodeId,
+    edges: [NodeId; 2],
+    subscriber: NodeId,
+}
+
+impl Star {
+    fn start(
+        simulation: &mut Simulation,
+        link: LinkConfig,
+        pattern: TrackPattern,
+        max_lag: Option<Duration>,
+    ) -> Result<Self> {
+        let world = &mut simulation.world;
+        let hub = world.add_relay("hub");
+        let [origins, edges] =
+            [["origin-0", "origin-1"], ["edge-0", "edge-1"]].map(|ids| ids.map(|id| world.add_relay(id)));
+        let publisher = world.add_publisher("encoder", &[]);
+        let config = ClientConfig { name: "viewer".into(), max_lag, ..ClientConfig::default() };
+        let subscriber = world.add_node(NodeConfig::Subscriber(config));
+        for (client, relays) in [(publisher, origins), (subscriber, edges)] {
+            for relay in relays {
+                world.add_link(relay, hub, link);
+                world.add_link(client, relay, link);
+            }
+        }
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        simulation.publish_track(publisher, "/league/camera", pattern);
+        simulation.run_for(seconds(5))?;
+        Ok(Self { publisher, origins, hub, edges, subscriber })
+    }
+
+    /// Limits `bottleneck` at the relay with `index` in its client's list.
+    fn set_limit(
+        &self,
+        simulation: &mut Simulation,
+        bottleneck: Bottleneck,
+        index: usize,
+        kilobit_rate: Option<usize>,
+    ) {
+        let (origin, edge) = (self.origins[index], self.edges[index]);
+        let byte_rate = kilobit_rate.map(|rate| rate as u64 * 125);
+        simulation.begin_faults();
+        match bottleneck {
+            Bottleneck::PublisherLink => limit_link(simulation, [self.publisher, origin], kilobit_rate),
+            Bottleneck::Origin => simulation.world.set_read_rate(origin, byte_rate),
+            Bottleneck::OriginLink => limit_link(simulation, [origin, self.hub], kilobit_rate),
+            Bottleneck::EdgeLink => limit_link(simulation, [edge, self.hub], kilobit_rate),
+            Bottleneck::Edge => simulation.world.set_read_rate(edge, byte_rate),
+            Bottleneck::SubscriberLink => limit_link(simulation, [self.subscriber, edge], kilobit_rate),
+        }
+    }
+
+    /// Returns the most moves that overload has caused for one of the two clients.
+    fn count_moves(&self, world: &World) -> u64 {
+        let get_move_count = |client| world.get_metrics(client).counters["load_moves"];
+        get_move_count(self.publisher).max(get_move_count(self.subscriber))
+    }
+
+    /// Returns the bytes that the publisher has sent to, and the subscriber been sent by, their relays at `index`.
+    fn count_client_bytes(&self, world: &World, index: usize) -> u64 {
+        world.get_written_bytes(self.publisher, self.origins[index])
+            + world.get_written_bytes(self.edges[index], self.subscriber)
+    }
+}
+
+fn count_frames(simulation: &Simulation, start: Timestamp) -> usize {
+    let observations = simulation.observations.iter().filter(|entry| entry.0 >= start);
+    observations.filter(|entry| matches!(entry.2, Observation::Subscriber(Event::Frame(_)))).count()
+}
+
+#[test]
+fn client_leaves_a_slow_relay_for_an_idle_fallback() {
+    let cases = iproduct!(BOTTLENECKS, [10, 50, 80], BUFFER_SIZES, ENCODINGS, [2, 40]);
+    let results =
+        run_cases(cases, |simulation, &(bottleneck, percentage, buffer_bytes, encoding, delay_ms)| {
+            let star = Star::start(
+                simulation,
+                build_link(delay_ms, buffer_bytes),
+                encoding.build_pattern(CAMERA_RATE),
+                None,
+            )?;
+            star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE * percentage / 100));
+            let start = simulation.world.now();
+            simulation.run_for(seconds(15))?;
+            check_recovery(simulation, start, SETTLING_TIME)
+        });
+    print_maximum("time above the settled lag", results);
+}
+
+/// The fallback could not carry both sessions, and takes seconds for the backlog.
+#[test]
+fn client_stays_with_a_fallback_that_has_little_room() {
+    run_cases(
+        iproduct!(BOTTLENECKS, BUFFER_SIZES, ENCODINGS),
+        |simulation, &(bottleneck, buffer_bytes, encoding)| {
+            let star = Star::start(
+                simulation,
+                build_link(10, buffer_bytes),
+                encoding.build_pattern(CAMERA_RATE),
+                None,
+            )?;
+            star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE / 2));
+            star.set_limit(simulation, bottleneck, 1, Some(CAMERA_RATE * 13 / 10));
+            let start = simulation.world.now();
+            simulation.run_for(seconds(40))?;
+            check_settled(simulation, start + seconds(25))
+        },
+    );
+}
+
+#[test]
+fn subscriber_that_skips_leaves_a_slow_relay() {
+    run_cases(
+        iproduct!(BOTTLENECKS, [150, 500, 2_000], ENCODINGS),
+        |simulation, &(bottleneck, max_lag_ms, encoding)| {
+            let link = build_link(10, BUFFER_SIZES[0]);
+            let star =
+                Star::start(simulation, link, encoding.build_pattern(CAMERA_RATE), Some(millis(max_lag_ms)))?;
+            simulation.oracle.conditions.allows_loss = true;
+            star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE / 2));
+            simulation.run_for(seconds(8))?;
+            let start = simulation.world.now();
+            simulation.run_for(seconds(10))?;
+            check_at_most("missing frames", 250usize.saturating_sub(count_frames(simulation, start)), 1)
+        },
+    );
+}
+
+#[test]
+fn client_returns_to_its_first_relay_once_that_has_room() {
+    run_cases(BOTTLENECKS, |simulation, &bottleneck| {
+        let star = Star::start(
+            simulation,
+            build_link(10, BUFFER_SIZES[0]),
+            Encoding::Constant.build_pattern(500),
+            None,
+        )?;
+        star.set_limit(simulation, bottleneck, 0, Some(250));
+        simulation.run_for(seconds(10))?;
+        let move_count = star.count_moves(&simulation.world);
+        simulation.run_for(seconds(600))?;
+        check_at_most("moves in 10 minutes", star.count_moves(&simulation.world) - move_count, 10)?;
+
+        star.set_limit(simulation, bottleneck, 0, None);
+        simulation.run_for(RETURN_TIME)?;
+        let (start, byte_count) = (simulation.world.now(), star.count_client_bytes(&simulation.world, 1));
+        simulation.run_for(seconds(10))?;
+        check_at_most("fallback bytes", star.count_client_bytes(&simulation.world, 1) - byte_count, 1_000)?;
+        check_settled(simulation, start)
+    });
+}
+
+/// With equal limits, the two sessions of a client must not carry more than one shared access link could.
+#[test]
+fn client_whose_relays_are_all_slow_uses_the_fastest_alone() {
+    let cases = iproduct!(BOTTLENECKS, [[300, 300], [300, 100], [100, 300]]);
+    let results = run_cases(cases, |simulation, &(bottleneck, rates)| {
+        let star = Star::start(
+            simulation,
+            build_link(10, BUFFER_SIZES[0]),
+            Encoding::Constant.build_pattern(500),
+            None,
+        )?;
+        simulation.oracle.conditions.allows_loss = true;
+        (0..2).for_each(|index| star.set_limit(simulation, bottleneck, index, Some(rates[index])));
+        simulation.run_for(seconds(120))?;
+        let count_bytes =
+            |world: &World| star.count_client_bytes(world, 0) + star.count_client_bytes(world, 1);
+        let world = &simulation.world;
+        let (start, move_count, byte_count) = (world.now(), star.count_moves(world), count_bytes(world));
+        simulation.run_for(seconds(600))?;
+        check_at_most("moves in 10 minutes", star.count_moves(&simulation.world) - move_count, 10)?;
+        let is_upload_limited = matches!(bottleneck, Bottleneck::PublisherLink | Bottleneck::Origin);
+        let max_rate = if is_upload_limited { 300 + 300 } else { 500 + 300 };
+        check_at_most(
+            "kbit/s",
+            (count_bytes(&simulation.world) - byte_count) / 125 / 600,
+            max_rate * 11 / 10,
+        )?;
+        // A frame has 20 kbit. A publisher cannot compare two full paths beyond its relays.
+        let best_rate = if bottleneck == Bottleneck::OriginLink { rates[0] } else { rates[0].max(rates[1]) };
+        // Each trial of a slower relay costs frames.
+        let max_percentage = if rates[0] == rates[1] { 5 } else { 10 };
+        let expected_count = best_rate * 600 / 20;
+        check_at_most(
+            "missing frames",
+            expected_count.saturating_sub(count_frames(simulation, start)),
+            expected_count * max_percentage / 100,
+        )
+    });
+    print_maximum("frames of 9,000 that trials cost", results);
+}
+
+/// Two relays share a slow link. One client lists both, and has a counterpart on each.
+#[test]
+fn client_uses_both_relays_while_each_has_tracks_that_lag_through_the_other() {
+    run_cases(
+        iproduct!([false, true], [10, 50], ENCODINGS),
+        |simulation, &(is_publisher, percentage, encoding)| {
+            let relays: [NodeId; 2] = add_chain(&mut simulation.world, build_link(10, BUFFER_SIZES[0]));
+            let (both, each) = (vec![&relays[..]], vec![&relays[..1], &relays[1..]]);
+            let (publisher_lists, subscriber_lists) = if is_publisher { (both, each) } else { (each, both) };
+            for (index, list) in subscriber_lists.into_iter().enumerate() {
+                let subscriber = simulation.world.add_subscriber(&format!("viewer-{index}"), list);
+                simulation.set_interest(subscriber, &["/league"]);
+            }
+            for (index, list) in publisher_lists.into_iter().enumerate() {
+                let publisher = simulation.world.add_publisher(&format!("encoder-{index}"), list);
+                simulation.publish_track(
+                    publisher,
+                    &format!("/league/camera-{index}"),
+                    encoding.build_pattern(CAMERA_RATE),
+                );
+            }
+            simulation.run_for(seconds(5))?;
+            limit_link(simulation, relays, Some(CAMERA_RATE * percentage / 100));
+            let start = simulation.world.now();
+            simulation.run_for(seconds(60))?;
+            check_settled(simulation, start + seconds(8))?;
+
+            limit_link(simulation, relays, None);
+            simulation.run_for(seconds(12))?;
+            let count_duplicates = |world: &World| -> u64 {
+                world
+                    .iter_nodes()
+                    .map(|node| world.get_metrics(node).counters["duplicate_bytes_received"])
+                    .sum()
+            };
+            let byte_count = count_duplicates(&simulation.world);
+            simulation.run_for(seconds(5))?;
+            check_at_most("duplicate bytes", count_duplicates(&simulation.world) - byte_count, 0)
+        },
+    );
+}
+
+#[test]
+fn joins_and_keyframes_on_a_link_with_room_cause_no_move() {
+    run_cases(
+        iproduct!(BOTTLENECKS, BUFFER_SIZES, ENCODINGS),
+        |simulation, &(bottleneck, buffer_bytes, encoding)| {
+            let star = Star::start(
+                simulation,
+                build_link(10, buffer_bytes),
+                encoding.build_pattern(CAMERA_RATE),
+                None,
+            )?;
+            star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE * 4 / 3));
+            for _ in 0..7 {
+                simulation.set_interest(star.subscriber, &[]);
+                simulation.run_for(millis(4_300))?;
+                simulation.set_interest(star.subscriber, &["/league"]);
+                simulation.run_for(seconds(12))?;
+            }
+            check_at_most("moves", star.count_moves(&simulation.world), 0)
+        },
+    );
+}
+
+#[test]
+fn slow_application_causes_no_move() {
+    run_cases([100, 500, 1_500], |simulation, &pause_ms| {
+        let link = LinkConfig { window_bytes: 64 << 10, ..build_link(10, BUFFER_SIZES[0]) };
+        let star = Star::start(simulation, link, Encoding::Constant.build_pattern(CAMERA_RATE), None)?;
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        for _ in 0..30_000 / pause_ms {
+            simulation.world.set_read_rate(star.subscriber, Some(0));
+            simulation.run_for(millis(pause_ms))?;
+            simulation.world.set_read_rate(star.subscriber, Some(500_000));
+            simulation.run_for(millis(pause_ms / 2))?;
+        }
+        check_at_most("moves", star.count_moves(&simulation.world), 0)
+    });
+}
