@@ -14,9 +14,6 @@ enum Excuse {
     Retention,
     CacheBudget,
     Capacity,
-    /// Not a physical limit: a chain had capacity, but not through every relay of the two clients, and a client does not
-    /// leave a session that works.
-    SlowClientRelay,
     MaxLag,
     MaxGroupBytes,
     HolderStopped,
@@ -106,10 +103,6 @@ impl Track<'_> {
             (
                 Excuse::Capacity,
                 has_slow_link && !self.get_paths().has_spare_capacity(frame.written_at..context.now),
-            ),
-            (
-                Excuse::SlowClientRelay,
-                has_slow_link && !self.get_paths().can_avoid_slow_links(frame.written_at..context.now),
             ),
         ];
         excuses.into_iter().find(|(_, is_applicable)| *is_applicable).map(|(excuse, _)| excuse)

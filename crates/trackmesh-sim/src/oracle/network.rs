@@ -212,7 +212,7 @@ impl Paths<'_> {
             }
             if self.has_slow_link(start..end) {
                 end = end + REROUTING_TIME;
-                return end <= span.end && self.can_avoid_slow_links(start..end);
+                return end <= span.end && self.has_spare_capacity(start..end);
             }
             end <= span.end && self.is_connected(start..end)
         })
@@ -276,21 +276,6 @@ impl Paths<'_> {
     /// Like [`Self::is_connected`], for a chain without a slow link.
     pub fn has_spare_capacity(&self, span: Period) -> bool {
         self.has_chain(|link| self.network.is_usable(link, &span) && !link.slow.overlaps(span.clone()))
-    }
-
-    /// Returns whether a chain without a slow link was usable throughout `span`, whichever relays the clients used.
-    pub fn can_avoid_slow_links(&self, span: Period) -> bool {
-        let [sources, targets] = self.ends.map(|end| {
-            let links = self.iter_links().filter(|link| !link.is_between_relays && link.nodes[0] == end);
-            let relays = Vec::from_iter(
-                links.filter(|link| link.working.overlaps(span.clone())).map(|link| link.nodes[1]),
-            );
-            if relays.is_empty() { vec![end] } else { relays }
-        });
-        let has_capacity = |ends| self.network.get_paths(ends).has_spare_capacity(span.clone());
-        has_capacity(self.ends)
-            && self.iter_links().all(|link| link.is_between_relays || !link.slow.overlaps(span.clone()))
-            && sources.iter().all(|source| targets.iter().all(|target| has_capacity([*source, *target])))
     }
 
     fn has_chain(&self, is_selected: impl Fn(&LinkHistory) -> bool) -> bool {
