@@ -1,11 +1,16 @@
 //! The physical limits of P1: whether a frame could have reached a subscriber.
 
+use std::time::Duration;
+
 use trackmesh_proto::{GapReason, Timestamp};
 
 use super::delivery::Track;
 use super::network::{FAILOVER_TIME, Period, subtract_duration};
 use super::{Position, WrittenFrame};
-use crate::{NodeConfig, NodeId};
+use crate::{NodeConfig, NodeId, millis};
+
+/// To keep a lag within `max_lag`, a frame that has yet to cross a slow link is skipped this much earlier.
+const SKIP_MARGIN: Duration = millis(150);
 
 /// Why a group could not be delivered.
 #[derive(Clone, Copy, Debug, strum::IntoStaticStr)]
@@ -115,9 +120,11 @@ impl Track<'_> {
         };
         let max_lag = config.max_lag.into_iter().chain(self.get_paths().get_min_max_lag()).min();
         let first_frame = self.publication.find_frame(loss.start);
-        first_frame
-            .zip(max_lag)
-            .is_some_and(|(frame, max_lag)| frame.written_at + max_lag <= self.context.now)
+        first_frame.zip(max_lag).is_some_and(|(frame, max_lag)| {
+            let (now, deadline) = (self.context.now, frame.written_at + max_lag);
+            deadline <= now
+                || deadline <= now + SKIP_MARGIN && self.get_paths().has_slow_link(frame.written_at..now)
+        })
     }
 
     /// Returns whether `frame` starts the group that the subscriber joins, and that exceeds a `max_group_bytes`.

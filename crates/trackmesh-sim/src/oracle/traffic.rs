@@ -35,8 +35,8 @@ pub(super) struct TrafficMonitor {
     /// The prefixes that healthy sessions requested in the last sample.
     requested_prefixes: BTreeSet<String>,
     relays: BTreeMap<NodeId, RelaySample>,
-    /// The session on which each publisher, by name, last had routes: the relay, the id and the relay's start.
-    origin_sessions: BTreeMap<String, (NodeId, u64, Timestamp)>,
+    /// The sessions on which each publisher, by name, last had routes: the relay, the id and the relay's start.
+    origin_sessions: BTreeMap<String, Vec<(NodeId, u64, Timestamp)>>,
     /// When a publisher last had routes on another session than before.
     origin_changed_at: Option<Timestamp>,
     /// The cached bytes of each unselected backup, on each relay that its publisher does not dial.
@@ -62,18 +62,20 @@ impl TrafficMonitor {
     /// Records the sessions on which publishers have routes.
     pub fn record_origins(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) {
         let Context { network, now, .. } = *context;
+        let mut origin_sessions = BTreeMap::<_, Vec<_>>::new();
         for (relay, session) in sessions {
             if session.kind == "client" && session.inbound.route_count > 0 {
                 let started_at =
                     network.iter_lifetimes(*relay, now..now).next().map_or(now, |lifetime| lifetime.start);
-                let key = (*relay, session.id, started_at);
-                if self
-                    .origin_sessions
-                    .insert(session.peer.clone(), key)
-                    .is_some_and(|old_key| old_key != key)
-                {
-                    self.origin_changed_at = Some(now);
-                }
+                origin_sessions
+                    .entry(session.peer.clone())
+                    .or_default()
+                    .push((*relay, session.id, started_at));
+            }
+        }
+        for (publisher, keys) in origin_sessions {
+            if self.origin_sessions.insert(publisher, keys.clone()).is_some_and(|old_keys| old_keys != keys) {
+                self.origin_changed_at = Some(now);
             }
         }
     }
