@@ -134,6 +134,8 @@ impl Relay {
                     });
                 let is_dropped = match route {
                     Some(route) => !context.has_query_capacity(route.slot, &query),
+                    // A probe asks whether the publisher is alive.
+                    None if *target == SeekTarget::Age(Duration::ZERO) => true,
                     // Between two upstreams, the cache does not show what is retained.
                     None => !supply.is_local(id) && supply.local_tracks.get_state(id) == LocalState::Absent,
                 };

@@ -110,8 +110,15 @@ pub(super) struct Subscription {
     pub overlapped_at: Option<Timestamp>,
     /// When a resumed delivery reports its start without a record, if not at once.
     pub idle_start_at: Option<Timestamp>,
-    /// Whether it was stalled while another epoch ran. If it had a publisher and a lower rank, it would have been held.
-    pub was_stalled_beside_running: bool,
+    /// Whether its publisher has been shown to be alive in `state`.
+    pub probe: Probe,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Probe {
+    Unsent,
+    Sent { retry_at: Timestamp },
+    Answered,
 }
 
 impl Subscription {
@@ -129,7 +136,7 @@ impl Subscription {
             preempted_at: None,
             overlapped_at: None,
             idle_start_at: None,
-            was_stalled_beside_running: false,
+            probe: Probe::Unsent,
         }
     }
 
@@ -179,17 +186,13 @@ impl Subscription {
             _ => self.expires_at.filter(|_| state <= Availability::Pending),
         };
         if state != Availability::Pending && state != self.state {
-            (self.state, self.state_changed_at) = (state, now);
+            (self.state, self.state_changed_at, self.probe) = (state, now, Probe::Unsent);
         }
     }
 
-    /// Returns when an epoch without a route is given up. One that may be live behind a break awaits its tombstone (D12).
+    /// Returns when an epoch without a route is given up.
     pub fn get_skip_deadline(&self, timers: &Timers, track: &Track) -> Timestamp {
-        match self.expires_at {
-            _ if track.is_ended => self.state_changed_at + timers.retention,
-            Some(time) => time,
-            None => self.state_changed_at + timers.tombstone_duration,
-        }
+        self.expires_at.filter(|_| !track.is_ended).unwrap_or(self.state_changed_at + timers.retention)
     }
 
     /// Returns when its publisher stops retaining the records before the join point.

@@ -32,10 +32,11 @@ impl Recalls {
         let (absence, last_round_trip) =
             (self.sessions.remove(&session.id.into()), session.detector.get_last_round_trip());
         if absence.is_some() || !session.is_standby {
-            // No message marks the last answer to a `RECALL`, so a recent absence still counts.
-            let absence = absence
-                .flatten()
-                .filter(|absence| last_round_trip < absence.end + context.timers.retention / 2);
+            let absence = absence.flatten().filter(|Range { start, end }| {
+                // The relay answers at once. After a long absence the origins may add a gap, and no message marks the last.
+                let timeout = context.timers.retention / 2;
+                last_round_trip <= if *start + timeout < *end { *end + timeout } else { *end }
+            });
             self.record_absence(absence.map_or(last_round_trip, |absence| absence.start));
         }
     }

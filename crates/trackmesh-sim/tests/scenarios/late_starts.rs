@@ -109,6 +109,82 @@ fn position_that_overtakes_the_end_of_its_track_starts_no_unwritten_group() {
     assert_eq!(script.list_start_groups(), [60]);
 }
 
+#[test]
+fn stalled_successor_keeps_the_groups_that_it_begins_during_the_tail() {
+    let mut script = ScriptedSession::start();
+    let announce = |index: u64, group, state| {
+        TrackMessage::Announce(Announce {
+            epoch: Epoch(index),
+            start_offset: index,
+            state,
+            ..build_announce(index, group)
+        })
+    };
+    script.send_messages([announce(0, 60, RouteState::Live), announce(1, 5, RouteState::Stalled)]);
+    script.send_messages([announce(0, 60, RouteState::Stalled)]);
+    script.run_for(millis(400));
+    script.send_messages([announce(0, 60, RouteState::Held), announce(1, 9, RouteState::Live)]);
+    script.run_for(seconds(1));
+    assert_eq!(script.list_start_groups(), [60, 5]);
+}
+
+/// The origin of the first epoch has yet to close the silent session when the second has been delivered.
+#[test]
+fn epoch_of_a_dead_publisher_does_not_start_at_its_last_group_after_a_later_one() {
+    run_cases((100..1_300).step_by(50).map(millis), |simulation, &duration| {
+        let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+        let [first, second] = [("first", origin), ("second", edge)]
+            .map(|(name, relay)| simulation.world.add_publisher(name, &[relay]));
+        let viewer = add_viewer(simulation, edge, "/league");
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+
+        simulation.world.cut_link(origin, edge);
+        let track = simulation.publish_track(first, CAMERA, SHORT_GROUPS);
+        simulation.run_for(millis(700))?;
+        simulation.world.power_off_node(first);
+        simulation.run_for(millis(500))?;
+        let successor = simulation.publish_track(second, CAMERA, SHORT_GROUPS);
+        simulation.run_for(millis(50))?;
+        simulation.world.heal_link(origin, edge);
+        simulation.run_for(duration)?;
+        simulation.end_track(successor);
+        simulation.end_faults(3 * RETENTION)?;
+        ensure!(!list_transitions(simulation, viewer, track).is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn epoch_that_is_skipped_in_a_break_is_delivered_when_its_path_returns() {
+    run_cases(BREAKS, |simulation, kind| {
+        let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+        let main = simulation.world.add_publisher("main", &[edge]);
+        let backup = Encoder { priority: 0, ..Encoder::DEFAULT }.add_publisher(
+            &mut simulation.world,
+            "backup",
+            origin,
+        );
+        let viewer = add_viewer(simulation, edge, "/league");
+        let main_track = simulation.publish_track(main, CAMERA, SHORT_GROUPS);
+        simulation.run_for(seconds(3))?;
+        let track = simulation.publish_track(backup, CAMERA, SHORT_GROUPS);
+        simulation.run_for(seconds(2))?;
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+
+        kind.inject(&mut simulation.world, [origin, edge]);
+        simulation.run_for(seconds(13))?;
+        ensure!(list_transitions(simulation, viewer, track) == ["skipped"]);
+        simulation.end_track(main_track);
+        simulation.run_for(seconds(2))?;
+        kind.repair(&mut simulation.world, [origin, edge]);
+        finish_tracks(simulation)?;
+        ensure!(list_transitions(simulation, viewer, track).ends_with(&["finished".into()]));
+        Ok(())
+    });
+}
+
 /// The fallback applies both edits, but is closed as redundant before it is ready to send `SYNCED`.
 #[test]
 fn narrowed_prefix_is_synced_by_a_late_listing_of_its_ancestor() {

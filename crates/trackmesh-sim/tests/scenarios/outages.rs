@@ -282,14 +282,10 @@ fn epoch_that_is_withdrawn_behind_a_running_epoch_is_reported() -> CheckResult {
     let withdrawn_track = simulation.publish_track(successor, TRACK, TrackPattern::VIDEO);
     simulation.run_for(millis(200))?;
     simulation.world.crash_node(origin);
-    // A skip is final, and the epoch may still be live behind a break. Its origin is forgotten after 60 s.
-    simulation.end_faults(seconds(60))?;
+    // The epoch may return within one retention.
+    simulation.end_faults(Timers::default().retention)?;
 
-    assert!(list_transitions(&simulation, subscriber, withdrawn_track).is_empty());
-    assert_eq!(
-        iter_events(&simulation, subscriber).filter(|event| matches!(event, Event::PrefixGap { .. })).count(),
-        1
-    );
+    assert_eq!(list_transitions(&simulation, subscriber, withdrawn_track), ["skipped"]);
     assert_eq!(list_transitions(&simulation, subscriber, running_track), ["started at 0"]);
     Ok(())
 }

@@ -10,8 +10,10 @@ use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
+use crate::slot::Slot;
 use crate::store::Track;
 use crate::store::TrackId;
+use crate::subscriber::epochs::Probe;
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::epochs::Subscription;
 use crate::subscriber::feed::Feed;
@@ -26,10 +28,34 @@ use std::time::Duration;
 
 const SEEK_RETRY_INTERVAL: Duration = Duration::from_millis(750);
 
+fn send_seek(context: &mut Context, slot: Slot, track: &Track, age: Duration) {
+    let body = QueryBody::Seek { path: track.path.clone(), epoch: track.epoch, target: SeekTarget::Age(age) };
+    // The send time gives the round trip, and identifies an answer for an earlier coverage of the path.
+    context.send_message(slot, Query::new(context.now.as_micros(), Scope::ANY, body).into());
+}
+
 impl Subscriber {
+    /// Returns whether the publisher of the stalled track `id` is alive. Otherwise it is asked.
+    pub(super) fn probe_publisher(&mut self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+        let probe = &mut self.get_subscription(id).probe;
+        let retry_at = match (*probe, feed.find_supplier(id)) {
+            (Probe::Answered, _) => return true,
+            (_, None) => return false,
+            (Probe::Sent { retry_at }, _) if context.now < retry_at => retry_at,
+            (_, Some(slot)) => {
+                send_seek(context, slot, &feed[id], Duration::ZERO);
+                context.now + SEEK_RETRY_INTERVAL
+            }
+        };
+        *probe = Probe::Sent { retry_at };
+        self.deferred_starts.insert(id);
+        context.timer_table.set_if_earlier(Timer::Track(id), retry_at);
+        false
+    }
+
     /// Asks for the group that was open when the coverage of a seeking epoch began.
     pub(super) fn advance_seek(&mut self, context: &mut Context, feed: &Feed, id: TrackId) {
-        let (Track { path, epoch, .. }, now) = (&feed[id], context.now);
+        let (Track { path, .. }, now) = (&feed[id], context.now);
         let Some(Subscription { progress: Progress::Seeking { retry_at }, .. }) =
             self.subscriptions.get_mut(&id)
         else {
@@ -41,14 +67,7 @@ impl Subscriber {
         if now >= *retry_at {
             *retry_at = now + SEEK_RETRY_INTERVAL;
             let margin = self.seek_margins.get(&id).map_or(Duration::ZERO, |margin| margin.get_duration(now));
-            let body = QueryBody::Seek {
-                path: path.clone(),
-                epoch: *epoch,
-                target: SeekTarget::Age(now.duration_since(covered_since) + self.rewind.0 + margin),
-            };
-            // The send time gives the round trip, and identifies an answer for an earlier coverage of the path.
-            let query = Query::new(now.as_micros(), Scope::ANY, body);
-            context.send_message(slot, query.into());
+            send_seek(context, slot, &feed[id], now.duration_since(covered_since) + self.rewind.0 + margin);
         }
         context.timer_table.set_if_earlier(Timer::Track(id), *retry_at);
     }
@@ -88,6 +107,13 @@ impl Subscriber {
                         // The first group that was due is unknown, so the gap names all that have expired.
                         false => Progress::Due(JoinPoint::default()),
                     };
+                    self.reconcile_epochs(context, feed, id);
+                } else if let Some(Subscription {
+                    probe: probe @ Probe::Sent { .. }, state_changed_at, ..
+                }) = self.subscriptions.get_mut(&id)
+                    && (state_changed_at.as_micros()..=context.now.as_micros()).contains(&answer.query_id)
+                {
+                    *probe = Probe::Answered;
                     self.reconcile_epochs(context, feed, id);
                 }
             }

@@ -263,11 +263,6 @@ impl Subscriber {
         let queued = epochs
             .find_first_queued()
             .filter(|_| successor.is_none() && self.subscriptions[&current].is_running(&feed[current]));
-        if let Some(stalled) = epochs.find_greatest_stalled()
-            && self.subscriptions[&current].is_running(&feed[current])
-        {
-            self.get_subscription(stalled).was_stalled_beside_running = true;
-        }
         let timeout = successor.map(|id| {
             self.subscriptions[&current].get_tail_timeout(
                 context,
@@ -292,11 +287,12 @@ impl Subscriber {
             }
             self.review_epoch(context, feed, current);
         } else if let Some(next) = successor
-            && let Subscription {
-                progress: progress @ Progress::Joinable { was_due: false },
-                state: Availability::Live,
-                ..
-            } = self.get_subscription(next)
+            && match self.subscriptions[&next].state {
+                Availability::Stalled => !self.precedes_started_epoch(feed, next),
+                state => state == Availability::Live,
+            }
+            && let progress @ Progress::Joinable { was_due: false } =
+                &mut self.get_subscription(next).progress
         {
             // The groups that it begins during the tail are not skipped.
             *progress = Progress::Due(feed[next].join);
@@ -317,25 +313,20 @@ impl Subscriber {
 
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        let Subscription {
-            progress, announced_at, state, state_changed_at, was_stalled_beside_running, ..
-        } = &self.subscriptions[&id];
-        let deadline = match (progress, state) {
-            // The end of an epoch that was announced too late may be in flight.
-            (Progress::Due(_), _) => Some(*announced_at + OVERLAP_TIMEOUT),
-            // An origin announces the epoch of a crashed publisher as stalled for at most this long.
-            (Progress::Joinable { .. } | Progress::Superseded(_), Availability::Stalled)
-                if *was_stalled_beside_running =>
-            {
-                Some(*state_changed_at + context.timers.grace_period)
+        if self.precedes_started_epoch(feed, id) {
+            let Subscription { progress, announced_at, state, .. } = &self.subscriptions[&id];
+            let may_start = match (progress, state) {
+                // The end of an epoch that was announced too late may be in flight.
+                (Progress::Due(_), _) => check_deadline(context, id, *announced_at + OVERLAP_TIMEOUT),
+                // An origin announces the epoch of a crashed publisher as stalled at first.
+                (Progress::Joinable { .. } | Progress::Superseded(_), Availability::Stalled) => {
+                    self.probe_publisher(context, feed, id)
+                }
+                _ => true,
+            };
+            if !may_start {
+                return false;
             }
-            _ => None,
-        };
-        if let Some(deadline) = deadline
-            && self.precedes_started_epoch(feed, id)
-            && !check_deadline(context, id, deadline)
-        {
-            return false;
         }
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
         let Subscription { progress, state, state_changed_at, idle_start_at, .. } =
