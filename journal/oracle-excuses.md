@@ -17,7 +17,7 @@ with the promises, narrowed, and run on 4,000 or 5,000 seeds.
 | Missed epoch | Any later source had started | It started before the epoch could arrive | 0 |
 | A stopped epoch appears live | Beside any slow link | Until a chain with capacity has carried the news | 0 |
 | Skip of a live epoch | After any impairment, and it named every epoch below the path | After one retention without a path, for that epoch | 0 |
-| Duplicates after a change of origin | At any later route change | For two retentions | 0 |
+| Duplicates after a change of origin | At any later route change | For two retentions, unless a held backup can keep the copy (seeds 25092 and 48188) | 0 |
 | Stall without a notice | Any slow link | See below | 0 |
 | `PrefixGap` | Any fault in the run | See below | 0 |
 
@@ -49,6 +49,7 @@ The event says that epochs *may* be missing, so the check asks whether that can 
 | 12876, 52518, 57861, 76397, 82917 | It learned of a reset from the close event, which follows the interruption, and excluded the last instant of a span |
 | 51961 | It sampled origins every 250 ms, and missed one that lost power after 55 ms. The duplicate followed a fault and a change of origin. |
 | 66928 | An epoch that began and ended in the instant after a live one began did not count as beside it |
+| 1065 | It demanded the full `max_lag` at the gap event, although a bound on lag needs the skip before the transfer. It now allows 150 ms beside a slow link. Seed 1682, 600 ms early, was a defect: the sender used a link delay that was measured before the link emptied. |
 | 71969 | A source that had written no frame counted as sending for 300 ms |
 
 A first form of the rule for unselected sources required a backup's groups from a break in which the main source had

@@ -181,11 +181,13 @@ impl TrafficMonitor {
         }
         for relay in duplicates {
             // A change of origin is a path change for every relay. It reaches one when that next activates a route,
-            // until the old origin has withdrawn its own and the relay has freed its copy.
-            let sample = &self.relays[&relay];
-            let origin_changed_at = self
-                .origin_changed_at
-                .map(|time| sample.routes_changed_at.clamp(time, time + 2 * context.conditions.retention));
+            // until it has freed its copy. The route of a held backup keeps that copy.
+            let (sample, history) = (&self.relays[&relay], context.history);
+            let has_backup = history.iter_paths().any(|path| history.iter_epochs(path).count() > 1);
+            let origin_changed_at = self.origin_changed_at.map(|time| {
+                let freed_at = if has_backup { now } else { time + 2 * context.conditions.retention };
+                sample.routes_changed_at.clamp(time, freed_at)
+            });
             let changed_at = sample.path_changed_at.max(origin_changed_at.unwrap_or_default());
             let is_justified = changed_at + settling_time >= self.sampled_at;
             ensure!(
