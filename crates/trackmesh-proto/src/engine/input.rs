@@ -72,12 +72,14 @@ impl<R: Role> Engine<R> {
     }
 
     fn report_link_delays(&mut self, slot: Slot, ack_delay: u8) {
-        let delay = &self.node.sessions[slot].link_delay;
+        let session = &self.node.sessions[slot];
+        let (delay, progress) = (&session.link_delay, session.get_progress(self.node.now()));
+        let outbound_delay = session.send_window.bound_delay(progress, Chunk::decode_delay(delay.outbound));
         self.role.handle_link_delays(
             self.node.now(),
             slot,
             delay.inbound.saturating_add(ack_delay),
-            delay.outbound,
+            Chunk::encode_delay(outbound_delay),
         );
     }
 

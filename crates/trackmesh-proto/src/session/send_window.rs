@@ -29,6 +29,8 @@ pub(crate) struct SendWindow {
     round_start: Progress,
     /// Whether the last round ended before the bytes that preceded it were acknowledged.
     had_queue: bool,
+    /// The throughput of the last round, in bytes per second.
+    throughput: f32,
     limit: Option<Box<Limit>>,
 }
 
@@ -121,6 +123,12 @@ impl SendWindow {
         is_due
     }
 
+    /// Returns `reported_delay`, or less if the bytes in flight cannot take that long. A report is as old as its delay.
+    pub fn bound_delay(&self, progress: Progress, reported_delay: Duration) -> Duration {
+        let seconds = (progress.sent_bytes - progress.acknowledged_bytes) as f32 / self.throughput;
+        Duration::try_from_secs_f32(seconds).map_or(reported_delay, |delay| delay.min(reported_delay))
+    }
+
     /// Handles an `ACK` that has waited for `inbound_delay` behind the peer's own output.
     pub fn handle_ack(&mut self, progress: Progress, inbound_delay: Duration) {
         let (now, start) = (progress.time, self.round_start);
@@ -140,6 +148,7 @@ impl SendWindow {
         }
         self.round_start = progress;
         let byte_count = progress.acknowledged_bytes - start.acknowledged_bytes;
+        self.throughput = byte_count as f32 / duration.as_secs_f32();
         let window_duration = round_trip + round_trip / 4 + TARGET_DELAY;
         let window_bytes =
             MIN_WINDOW_BYTES.max((byte_count as f64 * window_duration.div_duration_f64(duration)) as u64);

@@ -294,3 +294,28 @@ fn failover_to_a_nearly_full_link_loses_nothing() -> CheckResult {
     simulation.world.power_off_node(primary);
     simulation.end_faults(seconds(10))
 }
+
+/// The last `CLOCK` reports the delay behind a keyframe when the link is already empty.
+#[test]
+fn frames_behind_a_keyframe_are_not_skipped_within_max_lag() {
+    crate::grid::run_cases((50_000..=80_000).step_by(2_000), |simulation, &keyframe_bytes| {
+        let link = LinkConfig::with_delay(millis(30));
+        let [origin, edge] = add_chain(&mut simulation.world, link);
+        let publisher = simulation.world.add_publisher("publisher", &[origin]);
+        let subscriber = add_linked_subscriber(&mut simulation.world, edge, link, Some(seconds(2)));
+        simulation.set_interest(subscriber, &["/"]);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        simulation.world.set_read_rate(edge, Some(50_000));
+        let pattern = TrackPattern {
+            frame_interval: millis(100),
+            max_frame_count: 12,
+            keyframe_bytes,
+            ..TrackPattern::with_frame_bytes(3_000)
+        };
+        let track = simulation.publish_track(publisher, "/league/cam", pattern);
+        simulation.run_for(millis(1_150))?;
+        simulation.write_frame(track, true, 3_000);
+        Ok(simulation.run_for(seconds(3))?)
+    });
+}
