@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::session::{Session, SessionTable};
 use crate::slot::Slot;
 use crate::wire::{Query, QueryBody};
-use crate::{Scope, Timestamp};
+use crate::{PrefixSet, Scope, Timestamp};
 
 /// The previous relay may have been in a break that its subscribers could not see, so every session that follows
 /// or joins another sends one `RECALL`.
@@ -17,11 +17,18 @@ use crate::{Scope, Timestamp};
 pub(super) struct Recalls {
     /// Since when no relay has been known to serve the interest, unless a session has recalled since.
     absent_since: Option<Timestamp>,
+    /// Since when the interest set has not been empty.
+    interested_since: Option<Timestamp>,
     /// The active sessions that need no further `RECALL`, each with the absence that its own has covered.
     sessions: BTreeMap<Slot, Option<Range<Timestamp>>>,
 }
 
 impl Recalls {
+    /// `interest` is the set after the request.
+    pub fn handle_applied(&mut self, requested_at: Timestamp, interest: &PrefixSet) {
+        self.interested_since = (!interest.is_empty()).then(|| self.interested_since.unwrap_or(requested_at));
+    }
+
     pub fn record_absence(&mut self, since: Timestamp) {
         if self.sessions.is_empty() {
             self.absent_since = Some(self.absent_since.map_or(since, |time| time.min(since)));
@@ -61,6 +68,7 @@ impl Recalls {
             let round_trips =
                 self.sessions.keys().map(|other| sessions[*other].detector.get_last_round_trip());
             let absent_since = self.absent_since.take().or(round_trips.max());
+            let absent_since = absent_since.and(absent_since.max(self.interested_since));
             self.sessions.insert(slot, absent_since.map(|time| time..context.now));
             if let Some(time) = absent_since {
                 let body = QueryBody::Recall { prefix, max_age: context.now.duration_since(time), cursor: 0 };

@@ -155,6 +155,7 @@ impl<C: Consumer> Receiver<C> {
 
     fn start_cut(&mut self, context: &mut Context, request: Request) {
         self.consumer.handle_applied(context, &mut self.feed, &request, &self.interest.applied);
+        self.recalls.handle_applied(request.requested_at, &self.interest.applied);
         self.unfinished_cut = Some(request);
         context.schedule_work(Timer::Cut);
     }

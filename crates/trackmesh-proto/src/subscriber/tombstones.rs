@@ -48,9 +48,12 @@ impl Tombstones {
         if let Some(start) = start.filter(|_| start > self.get_latest_start(path)) {
             self.latest_starts.insert(path.clone(), (epoch, start));
         }
-        // A publisher, and then its origin, each announce an ended track for one retention.
-        let min_lifetime =
-            context.timers.tombstone_duration.saturating_add(context.timers.retention.saturating_mul(3));
+        // A publisher, and then its origin, each announce an ended track for one retention, and each keep a tombstone.
+        let min_lifetime = context
+            .timers
+            .tombstone_duration
+            .saturating_mul(2)
+            .saturating_add(context.timers.retention.saturating_mul(3));
         while self.by_age.len() > MAX_OLD_TOMBSTONES
             && let Some(oldest) =
                 self.by_age.first_entry().filter(|entry| now >= entry.key().0 + min_lifetime)

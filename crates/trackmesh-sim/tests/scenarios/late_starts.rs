@@ -99,6 +99,19 @@ fn track_that_is_withdrawn_before_it_starts_returns_at_the_requested_group() {
     assert_eq!(script.list_start_groups(), [60]);
 }
 
+#[test]
+fn track_that_ended_before_it_was_listed_does_not_start_when_it_returns() {
+    let mut script = ScriptedSession::start();
+    let announce = |alias| TrackMessage::Announce(Announce { is_ended: true, ..build_announce(alias, 60) });
+    script.run_for(millis(100));
+    script.send_messages([announce(0)]);
+    script.send_messages([TrackMessage::Withdraw { scope: Scope::ANY, alias: Alias(0) }]);
+    script.run_for(seconds(4));
+    script.send_messages([announce(1)]);
+    script.send_position(59);
+    assert_eq!(script.list_start_groups(), [0; 0]);
+}
+
 /// The track ended with 63 groups before the request, which its relay has yet to learn.
 #[test]
 fn position_that_overtakes_the_end_of_its_track_starts_no_unwritten_group() {

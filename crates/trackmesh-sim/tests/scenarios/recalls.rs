@@ -255,3 +255,22 @@ fn held_epoch_that_expires_while_its_subscriber_does_not_read_is_named() {
         Ok(())
     });
 }
+
+/// Its break is shorter than retention, counted from its first request.
+#[test]
+fn subscriber_of_a_restarted_relay_gets_no_prefix_gap_if_nothing_can_have_expired() {
+    run_cases([0, 20].map(seconds), |simulation, &request_delay| {
+        let world = &mut simulation.world;
+        let relay = world.add_relay("relay");
+        let subscriber = world.add_subscriber("subscriber", &[relay]);
+        world.run_for(seconds(5));
+        world.crash_node(relay);
+        world.run_for(request_delay);
+        request_interest(world, subscriber, &["/league"]);
+        world.run_for(seconds(7));
+        world.restart_node(relay);
+        let observations = collect_observations(world, RECOVERY_TIME);
+        ensure!(count_events(&observations, subscriber, is_prefix_gap) == 0, "a needless `PrefixGap`");
+        Ok(())
+    });
+}

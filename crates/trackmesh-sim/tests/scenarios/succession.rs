@@ -327,7 +327,7 @@ fn gap_of_a_crashed_publisher_names_no_delivered_single_frame_group() {
 
 /// The origin stays cut off, and the publisher's fallback is paused until the clip has expired.
 #[test]
-fn clip_that_expires_on_an_isolated_origin_causes_a_prefix_gap() {
+fn clip_that_expires_on_an_isolated_origin_is_named_before_the_prefix_gap() {
     let delays = run_cases([seconds(13)], |simulation, &pause_after_clip| {
         let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
         let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
@@ -347,6 +347,8 @@ fn clip_that_expires_on_an_isolated_origin_causes_a_prefix_gap() {
         simulation.run_for(pause_after_clip)?;
         simulation.world.resume_node(edge);
         let resume_time = simulation.world.now();
+        simulation.run_for(RECOVERY_TIME)?;
+        Reception::new(simulation, viewer, clip)?.check_transitions(&["skipped"])?;
         simulation.run_for(seconds(400))?;
 
         let mut events = iter_timed_events(simulation, viewer);

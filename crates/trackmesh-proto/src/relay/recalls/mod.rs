@@ -76,6 +76,10 @@ fn iter_record_scopes(supply: &Supply, origin: OriginId) -> impl Iterator<Item =
 
 /// Returns a prefix that contains all the demand for the records of `origin`.
 fn find_demand_ancestor(supply: &Supply, origin: OriginId) -> Option<Prefix> {
+    // Clients' prefixes are not expanded into demand for the local origin.
+    if origin == supply.local_origin {
+        return Some(Prefix::root());
+    }
     let prefixes = iter_record_scopes(supply, origin)
         .filter_map(|scope| supply.demand.get(scope).find_common_ancestor());
     prefixes.reduce(|left, right| left.find_common_ancestor(&right))
@@ -194,7 +198,9 @@ impl Recalls {
         ];
         let limit = limits
             .into_iter()
-            .filter(|(age, _)| absence > age.saturating_add(context.timers.retention / 2))
+            .filter(|(age, _)| {
+                absence > age.saturating_add(context.timers.retention / 2).max(context.timers.retention)
+            })
             .min_by_key(|limit| limit.0);
         let gap =
             limit.map(|(age, reason)| Gap { prefixes: vec![prefix.clone()], time: context.now, age, reason });

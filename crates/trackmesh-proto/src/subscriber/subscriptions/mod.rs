@@ -198,13 +198,7 @@ impl Subscriber {
         let is_late =
             now > covered_since + context.timers.unusable_timeout && availability != Availability::Held;
         let has_publisher = !track.is_ended && availability >= Availability::Stalled;
-        let progress = self.tombstones.remove(&track.path, track.epoch, covered_since);
-        // No other epoch has been delivered in its place.
-        let is_outdated = |progress: &Progress| {
-            matches!(progress, Progress::Joinable { was_due: false })
-                && self.find_latest_start(feed, id).is_none()
-        };
-        let progress = match progress.filter(|progress| !is_outdated(progress)) {
+        let progress = match self.tombstones.remove(&track.path, track.epoch, covered_since) {
             Some(progress) => progress,
             None if now.duration_since(covered_since) >= track.get_age(now) => {
                 Progress::Due(JoinPoint::default())
@@ -231,7 +225,11 @@ impl Subscriber {
         self.resolve_deferred_start(context, id);
         self.selector.update_track(feed, id, None);
         let (track, start, progress) = (&feed[id], subscription.get_start(&feed[id]), subscription.progress);
-        if is_covered || progress.is_final() {
+        // It was withdrawn before it could start, and no other epoch has been delivered in its place.
+        let returns_as_new = matches!(progress, Progress::Joinable { was_due: false })
+            && !track.is_ended
+            && self.find_latest_start(feed, id).is_none();
+        if (is_covered && !returns_as_new) || progress.is_final() {
             let start = progress.has_started().then_some(start);
             self.tombstones.insert(
                 context,
