@@ -22,6 +22,17 @@ pub fn build_slow_cheapest_path(slow_link: usize, cut_period: Option<Range<Secon
     plan
 }
 
+/// Relay 0 is the hub of two origins (links 0 and 1) and two edges (links 2 and 3). The publisher lists both origins
+/// (links 4 and 5), and the subscriber both edges (links 6 and 7). Link `slow_link` carries half of a 3 Mbit/s track.
+pub fn build_slow_first_relay(slow_link: usize) -> Plan {
+    let mut plan = create_mesh(5, (1..5).map(|relay| (relay, 0)));
+    add_camera(&mut plan, &[1, 2], 0.0..25.0, create_format(3e6));
+    plan.publications[0].on_time_from = Some(SETTLING_TIME);
+    plan.add_subscriber(&[3, 4], &["/league"]);
+    plan.links[slow_link].bit_rate = Some(1.5e6);
+    plan
+}
+
 /// One origin has 20 matches, and each path of a diamond can carry 60% of them.
 pub fn build_two_partial_paths() -> Plan {
     let mut plan = create_diamond();
