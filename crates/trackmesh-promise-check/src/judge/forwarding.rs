@@ -2,6 +2,7 @@
 //! the last 2 s, and receives nothing twice.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use super::{CONVERGENCE_TIMEOUT, Evidence, Rule, Violation};
 use crate::history::{Counters, Sample};
@@ -74,12 +75,47 @@ fn list_cursors(sample: &Sample, receiver: Node) -> impl Iterator<Item = ((&str,
     })
 }
 
+/// Lists the periods around each time at which a relay loses the routes of a publisher that another relay has. A period
+/// lasts while the first relay sends its backlog: it sends frames, and receives none.
+fn list_origin_changes(evidence: &Evidence) -> Vec<Range<Seconds>> {
+    let has_routes = |sample: &Sample, publisher| {
+        sample.find_session(Node::Publisher(publisher)).is_some_and(|session| session.inbound.route_count > 0)
+    };
+    let count_sent_frames =
+        |sample: &Sample| -> u64 { sample.sessions.iter().map(|session| session.outbound.frame_count).sum() };
+    let mut periods = Vec::new();
+    for samples in &evidence.history.samples {
+        for (index, [before, after]) in samples.array_windows().enumerate() {
+            let next_samples =
+                evidence.history.samples.iter().filter_map(|others| {
+                    others.iter().find(|other| other.period.start >= after.period.start)
+                });
+            let has_moved = |publisher| {
+                has_routes(before, publisher)
+                    && !has_routes(after, publisher)
+                    && next_samples.clone().any(|other| has_routes(other, publisher))
+            };
+            if (0..evidence.plan.publishers.len()).any(has_moved) {
+                let backlog_samples = samples[index + 1..].array_windows().take_while(|[first, second]| {
+                    first.counters.payload_bytes_received == second.counters.payload_bytes_received
+                        && count_sent_frames(first) < count_sent_frames(second)
+                });
+                let last = backlog_samples.last().map_or(after, |[_, second]| second);
+                periods
+                    .push(before.period.start - PATH_CHANGE_DURATION..last.period.end + PATH_CHANGE_DURATION);
+            }
+        }
+    }
+    periods
+}
+
 /// Checks each pair of consecutive samples that is not near a fault or a path change.
 pub fn check_duplicate_traffic(evidence: &Evidence, violations: &mut Vec<Violation>) {
     let (plan, history) = (evidence.plan, evidence.history);
     let path_changes = (history.samples.iter().flat_map(|samples| samples.array_windows()))
         .filter(|[before, after]| before.counters.upstream_changes != after.counters.upstream_changes)
-        .map(|[before, after]| before.period.start..after.period.end + PATH_CHANGE_DURATION);
+        .map(|[before, after]| before.period.start..after.period.end + PATH_CHANGE_DURATION)
+        .chain(list_origin_changes(evidence));
     let excused_times = evidence.compute_disrupted_times().union(&path_changes.collect());
     let publications = plan.publications.iter().zip(&history.publications);
     let published_bytes: usize = publications

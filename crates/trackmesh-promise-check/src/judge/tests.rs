@@ -481,6 +481,25 @@ fn excuses_duplicate_traffic_only_at_path_change() {
     }
 }
 
+/// The publisher leaves relay 0 at 10 s, which sends its backlog until 12 s.
+#[test]
+fn excuses_duplicate_traffic_only_while_previous_origin_sends_its_backlog() {
+    for (has_moved, duplicate_time, is_excused) in
+        [(true, 12.0, true), (true, 14.0, false), (true, 8.0, false), (false, 12.0, false)]
+    {
+        let mut fixture = Fixture::new(|_| {});
+        fixture.add_samples(|relay, time, sample| {
+            let mut session = Session { peer: Node::Publisher(0).to_string(), ..Session::default() };
+            session.inbound.route_count =
+                u64::from(if relay == 0 { time < 10.0 } else { has_moved && time > 9.0 });
+            sample.sessions[0].outbound.frame_count = (4.0 * time.min(12.0)) as u64 * u64::from(relay == 0);
+            sample.sessions.push(session);
+            sample.counters.duplicate_bytes_received = u64::from(time > duplicate_time);
+        });
+        fixture.assert_violations(if is_excused { &[] } else { &[("P6", Rule::DuplicateTraffic)] });
+    }
+}
+
 #[test]
 fn rejects_duplicate_traffic_that_relay_does_not_count() {
     let mut fixture = Fixture::new(|_| {});

@@ -7,10 +7,14 @@ use crate::Timestamp;
 
 /// A keyframe on a link that is not full waits for less.
 pub(crate) const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
+/// A queue with less lag counts as empty. A send window (L7) allows half of this.
+pub(crate) const MIN_QUEUE_LAG: Duration = Duration::from_millis(200);
 /// The lag of a join or a failover stops growing sooner.
 pub(super) const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 /// A skip empties a queue. If that is overloaded, it lags again within this time.
 const SKIP_INTERVAL: Duration = Duration::from_secs(4);
+/// The same for a relay that catches up between stalls.
+const STALL_INTERVAL: Duration = Duration::from_millis(1100);
 
 /// The latest period in which one queue has not been empty.
 #[derive(Debug, Default)]
@@ -20,7 +24,7 @@ pub(crate) struct LagTrend {
     ends_at: Timestamp,
     /// The highest since the last skip.
     max_lag: Duration,
-    skipped_at: Option<Timestamp>,
+    emptied_at: Option<Timestamp>,
     is_overloaded: bool,
 }
 
@@ -35,23 +39,37 @@ pub(crate) enum LagState {
 impl LagTrend {
     /// Returns the queue's state if it is overloaded. Time before `min_start` does not count.
     pub fn add_sample(&mut self, now: Timestamp, lag: Duration, min_start: Timestamp) -> Option<LagState> {
-        if lag < MIN_OVERLOAD_LAG {
+        if lag < MIN_QUEUE_LAG {
             if now >= self.ends_at {
                 *self = Self::default();
             }
             return None;
         }
         self.extend_period(now.saturating_sub(lag)..now);
-        let is_growing = lag > self.max_lag;
+        let is_growing = lag > self.max_lag && lag >= MIN_OVERLOAD_LAG;
         self.max_lag = self.max_lag.max(lag);
         self.update_state(now, is_growing, min_start)
     }
 
     /// Like [`Self::add_sample`], for groups that were skipped or have expired. A second skip counts as growth.
     pub fn add_skip(&mut self, now: Timestamp, min_start: Timestamp) -> Option<LagState> {
-        self.extend_period(now.saturating_sub(self.max_lag)..now + SKIP_INTERVAL);
+        self.empty_queue(now, SKIP_INTERVAL, min_start)
+    }
+
+    /// Like [`Self::add_skip`], for input from a relay that has missed a heartbeat.
+    pub fn add_stall(&mut self, now: Timestamp, min_start: Timestamp) -> Option<LagState> {
+        self.empty_queue(now, STALL_INTERVAL, min_start)
+    }
+
+    fn empty_queue(
+        &mut self,
+        now: Timestamp,
+        max_interval: Duration,
+        min_start: Timestamp,
+    ) -> Option<LagState> {
+        self.extend_period(now.saturating_sub(self.max_lag)..now + max_interval);
         self.max_lag = Duration::ZERO;
-        let is_growing = self.skipped_at.replace(now) > Some(min_start);
+        let is_growing = self.emptied_at.replace(now) > Some(min_start);
         self.update_state(now, is_growing, min_start)
     }
 

@@ -7,7 +7,7 @@ mod overloads;
 mod selection;
 mod token;
 
-pub(crate) use self::lag::{LagState, LagTrend, MIN_OVERLOAD_LAG};
+pub(crate) use self::lag::{LagState, LagTrend, MIN_OVERLOAD_LAG, MIN_QUEUE_LAG};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 use self::token::Renewal;

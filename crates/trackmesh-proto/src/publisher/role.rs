@@ -360,6 +360,13 @@ impl Role for Publisher {
         }
     }
 
+    fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
+        let now = node.now();
+        self.client.sample_session_lag(now, session.into(), |trend, activated_at| {
+            trend.add_stall(now, activated_at)
+        });
+    }
+
     fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, _inbound_delay: u8, outbound_delay: u8) {
         let responder = &mut get_session(&mut self.sessions, slot).responder;
         responder.set_link_delay(outbound_delay);

@@ -279,6 +279,13 @@ impl<C: Consumer> Role for Receiver<C> {
         Ok(())
     }
 
+    fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
+        let now = node.now();
+        self.client.sample_session_lag(now, session.into(), |trend, activated_at| {
+            trend.add_stall(now, activated_at.max(self.feed.input_resumed_at))
+        });
+    }
+
     fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, inbound_delay: u8, _outbound_delay: u8) {
         self.feed.set_link_delay(slot, inbound_delay);
         self.client.sample_session_lag(now, slot, |trend, activated_at| {

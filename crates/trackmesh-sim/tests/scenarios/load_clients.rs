@@ -37,6 +37,7 @@ struct Star {
     hub: NodeId,
     edges: [NodeId; 2],
     subscriber: NodeId,
+    track: TrackId,
 }
 
 impl Star {
@@ -61,9 +62,9 @@ impl Star {
         }
         simulation.set_interest(subscriber, &["/league"]);
         simulation.run_for(seconds(3))?;
-        simulation.publish_track(publisher, "/league/camera", pattern);
+        let track = simulation.publish_track(publisher, "/league/camera", pattern);
         simulation.run_for(seconds(5))?;
-        Ok(Self { publisher, origins, hub, edges, subscriber })
+        Ok(Self { publisher, origins, hub, edges, subscriber, track })
     }
 
     /// Limits `bottleneck` at the relay with `index` in its client's list.
@@ -122,6 +123,111 @@ fn client_leaves_a_slow_relay_for_an_idle_fallback() {
             check_recovery(simulation, start, SETTLING_TIME)
         });
     print_maximum("time above the settled lag", results);
+}
+
+/// The relay catches up whenever it runs.
+#[test]
+fn client_leaves_a_relay_that_keeps_stalling() {
+    run_cases(
+        iproduct!([false, true], [560, 600, 680], ENCODINGS),
+        |simulation, &(is_origin, stall_ms, encoding)| {
+            let star = Star::start(
+                simulation,
+                build_link(10, BUFFER_SIZES[0]),
+                encoding.build_pattern(CAMERA_RATE),
+                None,
+            )?;
+            let (relay, start) =
+                (if is_origin { star.origins[0] } else { star.edges[0] }, simulation.world.now());
+            simulation.begin_faults();
+            for _ in 0..15 {
+                simulation.world.pause_node(relay);
+                simulation.run_for(millis(stall_ms))?;
+                simulation.world.resume_node(relay);
+                simulation.run_for(millis(40))?;
+            }
+            check_recovery(simulation, start, SETTLING_TIME)
+        },
+    );
+}
+
+/// Each origin has a link to each edge, and only one of the four has room.
+#[test]
+fn two_clients_find_the_one_pair_of_relays_that_has_room() {
+    let cases = iproduct!(0..2, 0..2, [10, 50], ENCODINGS);
+    let results = run_cases(cases, |simulation, &(origin_index, edge_index, percentage, encoding)| {
+        let world = &mut simulation.world;
+        let [origins, edges] =
+            [["origin-0", "origin-1"], ["edge-0", "edge-1"]].map(|ids| ids.map(|id| world.add_relay(id)));
+        iproduct!(origins, edges)
+            .for_each(|(origin, edge)| world.add_link(edge, origin, build_link(10, BUFFER_SIZES[0])));
+        let (publisher, subscriber) =
+            (world.add_publisher("encoder", &origins), world.add_subscriber("viewer", &edges));
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.publish_track(publisher, "/league/camera", encoding.build_pattern(CAMERA_RATE));
+        simulation.run_for(seconds(5))?;
+        for ends in
+            iproduct!(origins, edges).filter(|ends| *ends != (origins[origin_index], edges[edge_index]))
+        {
+            limit_link(simulation, ends.into(), Some(CAMERA_RATE * percentage / 100));
+        }
+        let start = simulation.world.now();
+        simulation.run_for(seconds(40))?;
+        check_recovery(simulation, start, seconds(20))
+    });
+    print_maximum("time above the settled lag", results);
+}
+
+#[test]
+fn publisher_that_moves_for_a_slow_edge_delays_no_other_subscriber() {
+    let results = run_cases(iproduct!([10, 40], ENCODINGS), |simulation, &(delay_ms, encoding)| {
+        let star = Star::start(
+            simulation,
+            build_link(delay_ms, BUFFER_SIZES[0]),
+            encoding.build_pattern(500),
+            None,
+        )?;
+        let subscriber = simulation.world.add_subscriber("other-viewer", &[star.hub]);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.oracle.conditions.allows_loss = true;
+        (0..2).for_each(|index| star.set_limit(simulation, Bottleneck::EdgeLink, index, Some(250)));
+        simulation.run_for(seconds(400))?;
+        let frames = simulation.observations.iter().filter(|entry| {
+            entry.1 == subscriber && matches!(entry.2, Observation::Subscriber(Event::Frame(_)))
+        });
+        let times = frames.map(|entry| entry.0).chain([simulation.world.now()]);
+        let interval = times.tuple_windows().map(|(first, second)| second.duration_since(first)).max();
+        check_at_most("frame interval", interval.context("no frame has arrived")?, millis(100))
+    });
+    print_maximum("frame interval", results);
+}
+
+#[test]
+fn publisher_that_finishes_during_a_move_loses_nothing() {
+    let cases = iproduct!(&BOTTLENECKS[..3], BUFFER_SIZES, (1_000..5_000).step_by(250));
+    run_cases(cases, |simulation, &(&bottleneck, buffer_bytes, delay_ms)| {
+        let star = Star::start(
+            simulation,
+            build_link(10, buffer_bytes),
+            Encoding::Keyframes.build_pattern(CAMERA_RATE),
+            None,
+        )?;
+        star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE / 10));
+        simulation.run_for(millis(delay_ms))?;
+        simulation.end_track(star.track);
+        simulation.world.flush_publisher(star.publisher, seconds(15));
+        simulation.run_for(seconds(40))?;
+        let observations = simulation.observations.iter().map(|entry| &entry.2);
+        ensure!(
+            observations.clone().any(|entry| matches!(entry, Observation::Flushed(_))),
+            "the flush has failed"
+        );
+        check_at_most(
+            "missing frames",
+            (125 + delay_ms as usize / 40).saturating_sub(count_frames(simulation, Timestamp::ZERO)),
+            0,
+        )
+    });
 }
 
 /// The fallback could not carry both sessions, and takes seconds for the backlog.

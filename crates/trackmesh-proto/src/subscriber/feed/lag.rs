@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Feed, FeedEvent};
 use crate::Timestamp;
-use crate::client::{LagState, LagTrend, MIN_OVERLOAD_LAG};
+use crate::client::{LagState, LagTrend, MIN_QUEUE_LAG};
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::Chunk;
@@ -17,7 +17,7 @@ impl Feed {
     #[inline]
     pub(super) fn sample_lag(&mut self, now: Timestamp, slot: Slot, id: TrackId) {
         let lag = Chunk::decode_delay(self.store[id].queue_delay);
-        if lag >= MIN_OVERLOAD_LAG || self.lags.contains_key(&(slot, id)) {
+        if lag >= MIN_QUEUE_LAG || self.lags.contains_key(&(slot, id)) {
             self.update_lag(slot, id, |trend, min_start| trend.add_sample(now, lag, min_start));
         }
     }
