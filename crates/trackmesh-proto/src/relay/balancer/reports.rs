@@ -23,9 +23,9 @@ impl Relay {
         for inbound in iter_sampled_tracks(&supply.fan_in[slot]).0 {
             context.budget.spend(Work::Visit, 1);
             let track = &supply.store[inbound.id];
-            // If another origin is ahead, `queue_delay` is that of its path.
-            let is_late = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG
-                || inbound.next_seq < track.head_seq;
+            // If another origin is ahead, `queue_delay` is that of its path, which is the one that subscribers get.
+            let is_behind = inbound.next_seq < track.head_seq;
+            let is_late = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG || is_behind;
             let scopes = Vec::from_iter(
                 inbound
                     .routes
@@ -48,7 +48,7 @@ impl Relay {
                 if fan_out[subscriber].find_cursor(inbound.id).is_none() {
                     continue;
                 }
-                if subscribers.insert((subscriber, source_id)) {
+                if !is_behind && subscribers.insert((subscriber, source_id)) {
                     context.try_send_message(subscriber, Query::new(0, Scope::ANY, body.clone()).into());
                 }
                 for scope in &scopes {
