@@ -42,11 +42,12 @@ impl Track<'_> {
         if !self.may_be_unselected() {
             return Some(position);
         }
-        // A subscriber without a path cannot change its selection.
+        // A break or a slow link delays a change of selection.
         let frame = self.publication.iter_group_remainders(position).find(|frame| {
             let time = subtract_duration(frame.written_at, self.context.conditions.propagation_bound);
             frame.position.index == 0
                 && self.get_paths().is_connected(time..frame.written_at)
+                && !self.get_paths().has_slow_link(time..frame.written_at)
                 && !self.may_be_unselected_since(time)
         });
         frame.map(|frame| frame.position)

@@ -148,6 +148,15 @@ impl TrafficMonitor {
     fn check_duplicates(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) -> CheckResult {
         let Context { world, network, now, .. } = *context;
         let settling_time = FAILOVER_TIME + context.conditions.propagation_bound;
+        // A former origin forwards its backlog for as long as that takes.
+        if let Some(time) = self.origin_changed_at.as_mut().filter(|time| **time + settling_time >= now)
+            && context
+                .history
+                .iter_publications()
+                .any(|epoch| network.was_slow([epoch.publisher; 2], self.sampled_at..now))
+        {
+            *time = now;
+        }
         let mut duplicates = Vec::new();
         for relay in world.iter_relays() {
             let (metrics, sample) = (world.get_metrics(relay), self.relays.entry(relay).or_default());
