@@ -61,7 +61,7 @@ impl TrafficMonitor {
 
     /// Records the sessions on which publishers have routes.
     pub fn record_origins(&mut self, context: &Context, sessions: &[(NodeId, SessionStatus)]) {
-        let Context { network, now, .. } = *context;
+        let Context { world, network, now, .. } = *context;
         let mut origin_sessions = BTreeMap::<_, Vec<_>>::new();
         for (relay, session) in sessions {
             if session.kind == "client" && session.inbound.route_count > 0 {
@@ -74,7 +74,12 @@ impl TrafficMonitor {
             }
         }
         for (publisher, keys) in origin_sessions {
-            if self.origin_sessions.insert(publisher, keys.clone()).is_some_and(|old_keys| old_keys != keys) {
+            // During a fault of one of its relays, a publisher may use two, or may have left one since the last sample.
+            let mut nodes = world.iter_nodes().filter(|node| world.get_name(*node) == publisher);
+            let may_be_moving = (keys.len() > 1 || !self.origin_sessions.contains_key(&publisher))
+                && nodes.any(|node| network.was_impaired([node; 2], self.sampled_at..now));
+            let old_keys = self.origin_sessions.insert(publisher.clone(), keys.clone());
+            if may_be_moving || old_keys.is_some_and(|old_keys| old_keys != keys) {
                 self.origin_changed_at = Some(now);
             }
         }
