@@ -57,8 +57,6 @@ pub(super) struct Delivery {
     has_cache_miss: bool,
     /// The `seq` at which a running track was joined. No later group may be skipped for its size (D1).
     join_seq: Option<Seq>,
-    /// The cursor at which a superseded track was selected again.
-    reselected_seq: Option<Seq>,
     /// The first group that has neither begun nor been reported as lost.
     next_group: u64,
     /// The index of the next frame of group `next_group - 1`, or `None` until a group starts.
@@ -91,14 +89,6 @@ impl Delivery {
             hole_policy: HolePolicy::Wait,
             ..self
         }
-    }
-
-    pub fn mark_reselected(self) -> Self {
-        Self { reselected_seq: Some(self.cursor), ..self }
-    }
-
-    pub fn is_idle_since_reselection(&self) -> bool {
-        self.reselected_seq == Some(self.cursor)
     }
 
     /// Precedes each event of `group`.

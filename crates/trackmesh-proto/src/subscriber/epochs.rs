@@ -108,8 +108,6 @@ pub(super) struct Subscription {
     pub preempted_at: Option<Timestamp>,
     /// When the delivered epoch was first seen to have a record from well after this waiting one's announcement.
     pub overlapped_at: Option<Timestamp>,
-    /// When a resumed delivery reports its start without a record, if not at once.
-    pub idle_start_at: Option<Timestamp>,
     /// Whether its publisher has been shown to be alive in `state`.
     pub probe: Probe,
 }
@@ -135,7 +133,6 @@ impl Subscription {
             interrupted_at: None,
             preempted_at: None,
             overlapped_at: None,
-            idle_start_at: None,
             probe: Probe::Unsent,
         }
     }
@@ -149,7 +146,7 @@ impl Subscription {
         }
     }
 
-    pub fn has_cache_miss(&self) -> bool {
+    fn has_cache_miss(&self) -> bool {
         matches!(&self.progress, Progress::Delivering(delivery) if delivery.has_cache_miss())
     }
 
@@ -176,6 +173,17 @@ impl Subscription {
     /// Returns whether it has ended, or has no publisher or no route.
     pub fn has_stopped(&self, track: &Track) -> bool {
         track.is_ended || self.state <= Availability::Detached
+    }
+
+    /// An origin announces the epoch of a crashed publisher as stalled at first. The end of a live one may be in flight,
+    /// unless its origin has released it since its announcement and its last delivered record.
+    pub fn may_have_stopped_unnoticed(&self) -> bool {
+        let last_seen_at = match &self.progress {
+            Progress::Seeking { .. } => return false,
+            Progress::Lost(delivery) | Progress::Superseded(delivery) => delivery.get_last_progress(),
+            _ => self.announced_at,
+        };
+        self.state == Availability::Stalled || self.state_changed_at <= last_seen_at
     }
 
     pub fn set_state(&mut self, context: &Context, state: Availability) {

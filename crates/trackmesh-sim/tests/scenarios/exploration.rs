@@ -348,6 +348,15 @@ fn skip_is_not_final_if_its_publisher_may_return() {
 }
 
 #[test]
+fn withdrawal_in_a_short_break_declares_no_tail_lost() {
+    use Action::*;
+    explore_orders(&[
+        vec![Start(0), Start(1), Cut, End(1), Crash, Start(0), Heal],
+        vec![Start(1), End(1), Start(0), Cut, Crash, Start(0), Heal],
+    ]);
+}
+
+#[test]
 #[ignore = "full size"]
 fn every_order_keeps_the_promises_on_the_full_grid() {
     explore_orders(&list_orders(&[Action::Start(1), Action::End(1)]));

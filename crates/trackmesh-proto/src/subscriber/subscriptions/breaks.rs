@@ -35,7 +35,7 @@ fn send_seek(context: &mut Context, slot: Slot, track: &Track, age: Duration) {
 }
 
 impl Subscriber {
-    /// Returns whether the publisher of the stalled track `id` is alive. Otherwise it is asked.
+    /// Returns whether the publisher of track `id` is alive. Otherwise it is asked.
     pub(super) fn probe_publisher(&mut self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
         let probe = &mut self.get_subscription(id).probe;
         let retry_at = match (*probe, feed.find_supplier(id)) {

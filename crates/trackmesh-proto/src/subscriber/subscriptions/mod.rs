@@ -49,7 +49,7 @@ pub(super) struct Subscriber {
     new_tracks: Vec<TrackId>,
     /// Changed tracks whose paths have several epochs. One choice for each path follows the run of changes.
     changed_epochs: BTreeSet<TrackId>,
-    /// Includes every track that has been selected again, and whose `TrackStarted` is deferred (D7).
+    /// Includes every track whose start waits for the answer to a probe (D7).
     deferred_starts: BTreeSet<TrackId>,
     /// The listed prefixes whose `Synced` waits for one of `deferred_starts`.
     deferred_syncs: Vec<Prefix>,
@@ -280,14 +280,7 @@ impl Subscriber {
         if delivery.has_pending_gap() {
             self.gap_tracks.insert(id);
         } else if !is_blocked && delivery.is_start_due() {
-            match subscription.idle_start_at {
-                Some(time) if context.now < time => {
-                    self.deferred_starts.insert(id);
-                    context.timer_table.set_if_earlier(Timer::Track(id), time)
-                }
-                Some(_) if subscription.state <= Availability::Detached => {}
-                _ => delivery.report_idle_start(&feed[id], &mut self.queue),
-            }
+            delivery.report_idle_start(&feed[id], &mut self.queue);
         }
         let may_be_interrupted = (is_blocked && subscription.blocked_at.is_none())
             || (has_advanced && subscription.state <= Availability::Detached);

@@ -72,13 +72,6 @@ impl Subscriber {
         {
             subscription.progress = Progress::Seeking { retry_at: context.now };
         }
-        // It was selected again only because its end or its publisher's crash was not yet known.
-        if subscription.has_stopped(&feed[id])
-            && matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.is_idle_since_reselection())
-            && self.precedes_started_epoch(feed, id)
-        {
-            self.end_delivery(feed, id, EndReason::Superseded);
-        }
         self.advance_delivery(context, feed, id);
         if feed[id].is_denied && availability.to_announced_state().is_none() {
             self.end_delivery(feed, id, EndReason::Denied);
@@ -279,7 +272,7 @@ impl Subscriber {
             // A gap would declare records lost that their publisher may still have.
             let is_unselected = successor
                 .is_some_and(|next| feed[next].metadata.source != feed[current].metadata.source)
-                && self.subscriptions[&current].has_cache_miss()
+                && feed[current].is_ended
                 && context.now < self.subscriptions[&current].get_tail_expiry(context, &feed[current]);
             match is_unselected {
                 true => self.end_delivery(feed, current, EndReason::Superseded),
@@ -313,37 +306,21 @@ impl Subscriber {
 
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        if self.precedes_started_epoch(feed, id) {
-            let Subscription { progress, announced_at, state, .. } = &self.subscriptions[&id];
-            let may_start = match (progress, state) {
-                // The end of an epoch that was announced too late may be in flight.
-                (Progress::Due(_), _) => check_deadline(context, id, *announced_at + OVERLAP_TIMEOUT),
-                // An origin announces the epoch of a crashed publisher as stalled at first.
-                (Progress::Joinable { .. } | Progress::Superseded(_), Availability::Stalled) => {
-                    self.probe_publisher(context, feed, id)
-                }
-                _ => true,
-            };
-            if !may_start {
-                return false;
-            }
+        if self.subscriptions[&id].may_have_stopped_unnoticed()
+            && self.precedes_started_epoch(feed, id)
+            && !self.probe_publisher(context, feed, id)
+        {
+            return false;
         }
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
-        let Subscription { progress, state, state_changed_at, idle_start_at, .. } =
-            self.subscriptions.get_mut(&id).expect("it was selected");
-        *idle_start_at = None;
+        let progress = &mut self.subscriptions.get_mut(&id).expect("it was selected").progress;
         *progress = Progress::Delivering(match progress {
             Progress::Seeking { .. } => return false,
             Progress::Due(start) => Delivery::start(now, track, *start, queue),
             Progress::Lost(delivery) => std::mem::take(delivery).resume(now),
             Progress::Superseded(delivery) if delivery.has_passed(track.join) => {
-                // A route that was never held may be behind a silent link, and a stalled one may have no publisher.
-                let is_unconfirmed =
-                    *state == Availability::Stalled || *state_changed_at <= delivery.get_last_progress();
-                *idle_start_at = is_unconfirmed.then(|| now + context.timers.grace_period);
-                std::mem::take(delivery).resume(now).mark_reselected()
+                std::mem::take(delivery).resume(now)
             }
-            Progress::Superseded(_) => Delivery::join(now, track, queue).mark_reselected(),
             _ => Delivery::join(now, track, queue),
         });
         self.review_epoch(context, feed, id);
