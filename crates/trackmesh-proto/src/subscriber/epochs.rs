@@ -62,8 +62,8 @@ impl Progress {
     }
 }
 
-/// When an epoch began. The publisher's clock orders epochs.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+/// When an epoch began, on its publisher's clock and on the local one.
+#[derive(Clone, Copy, Debug)]
 pub(super) struct EpochStart {
     publisher_micros: u64,
     local_micros: i64,

@@ -25,6 +25,8 @@ enum List {
     Queued,
     /// By start time: it has been started.
     Started,
+    /// The same by age, which skew does not affect.
+    StartedByAge,
 }
 
 type Keys = SmallVec<[(List, Rank); 4]>;
@@ -59,6 +61,7 @@ impl SourceSelector {
 fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
     let (track, progress, availability) = (&feed[id], &subscription.progress, feed.get_availability(id));
     let (by_rank, by_start) = (track.get_rank(), (Source::default(), track.get_start_time()));
+    let by_age = (Source::default(), track.start_micros.abs_diff(i64::MIN));
     let may_join = !track.is_ended && !subscription.is_delivering() && !progress.is_final();
     let has_records = match availability {
         Availability::Gone | Availability::Pending => track.is_cached_whole(),
@@ -73,6 +76,7 @@ fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
         (may_join && availability == Availability::Stalled, List::Stalled, by_rank),
         (progress.is_waiting() && has_records, List::Queued, by_start),
         (progress.has_started(), List::Started, by_start),
+        (progress.has_started(), List::StartedByAge, by_age),
     ];
     lists.into_iter().filter(|entry| entry.0).map(|(_, list, key)| (list, key)).collect()
 }
@@ -117,8 +121,10 @@ impl<'a> PathEpochs<'a> {
         self.iter_list(List::Delivering).next()
     }
 
-    pub fn find_latest_start(&self) -> Option<EpochStart> {
-        self.iter_list(List::Started).next_back().map(|id| self.subscriptions[&id].get_start(&self.feed[id]))
+    /// Iterates over the latest started epoch by the publishers' clocks, and the one by age.
+    pub fn iter_latest_starts(&self) -> impl Iterator<Item = EpochStart> {
+        let ids = [List::Started, List::StartedByAge].map(|list| self.iter_list(list).next_back());
+        ids.into_iter().flatten().map(|id| self.subscriptions[&id].get_start(&self.feed[id]))
     }
 
     /// Returns the earliest epoch that waits with records.

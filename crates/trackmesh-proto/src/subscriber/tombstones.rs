@@ -45,7 +45,9 @@ impl Tombstones {
             self.by_age.remove(&(created_at, epoch));
         }
         self.by_age.insert((now, epoch), path.clone());
-        if let Some(start) = start.filter(|_| start > self.get_latest_start(path)) {
+        if let Some(start) =
+            start.filter(|start| self.get_latest_start(path).is_none_or(|latest| latest.precedes(*start)))
+        {
             self.latest_starts.insert(path.clone(), (epoch, start));
         }
         // A publisher, and then its origin, each announce an ended track for one retention, and each keep a tombstone.

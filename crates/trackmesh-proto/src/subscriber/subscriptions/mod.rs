@@ -228,7 +228,7 @@ impl Subscriber {
         // It was withdrawn before it could start, and no other epoch has been delivered in its place.
         let returns_as_new = matches!(progress, Progress::Joinable { was_due: false })
             && !track.is_ended
-            && self.find_latest_start(feed, id).is_none();
+            && !self.has_started_epoch(feed, id, |_| true);
         if (is_covered && !returns_as_new) || progress.is_final() {
             let start = progress.has_started().then_some(start);
             self.tombstones.insert(

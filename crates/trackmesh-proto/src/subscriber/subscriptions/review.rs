@@ -294,14 +294,19 @@ impl Subscriber {
         is_superseded || queued.is_some_and(|id| self.pass_over_concurrent_epoch(context, feed, id))
     }
 
-    /// Returns the start of the latest epoch that has been started on the path of track `id`.
-    pub(super) fn find_latest_start(&self, feed: &Feed, id: TrackId) -> Option<EpochStart> {
-        self.get_epochs(feed, id).find_latest_start().max(self.tombstones.get_latest_start(&feed[id].path))
+    /// Returns whether the start of a latest started epoch on the path of track `id` satisfies `is_match`.
+    pub(super) fn has_started_epoch(
+        &self,
+        feed: &Feed,
+        id: TrackId,
+        is_match: impl Fn(EpochStart) -> bool,
+    ) -> bool {
+        let epochs = self.get_epochs(feed, id);
+        epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&feed[id].path)).any(is_match)
     }
 
     fn precedes_started_epoch(&self, feed: &Feed, id: TrackId) -> bool {
-        self.find_latest_start(feed, id)
-            .is_some_and(|start| self.subscriptions[&id].get_start(&feed[id]).precedes(start))
+        self.has_started_epoch(feed, id, |start| self.subscriptions[&id].get_start(&feed[id]).precedes(start))
     }
 
     /// Returns false if the start has to wait.
