@@ -29,8 +29,12 @@ These were rejected on paper:
 `EXPIRY` costs nothing in a connected mesh: each relay derives the entries from its router, and sends them only on a link
 that joins two partitions. It is conservative, since an old origin may have had no tombstone.
 
-Two cases have no notice. An origin appears and dies within a break of under 5 min, together with its publisher. Or every
-relay on the subscriber's side restarts in the last 5 min of a longer partition.
+The same message covers an origin that appears and fails inside a partition. Keeping an entry for each at every relay
+cost 17 B for each restart and neighbour, against a bound of 4, so only a relay with an absent neighbour does. An isolated relay reports a gap every 5 min
+instead of once at the end, because a restart may be what ends the isolation.
+
+Two cases have no notice. Several relays are cut off together, and all restart in the last 5 min of a longer partition. Or
+a known origin gains another claim during a break, and dies in it together with the publisher: the gap names its old claims.
 
 ## Needless gaps
 

@@ -119,8 +119,14 @@ fn encodes_session_messages() {
         ),
         (SessionMessage::OriginStop { origin: OriginId(9), age: AGE }, b"\x4d\x09\x09\0\0\0\0\0\0\0\x64"),
         (
-            SessionMessage::Expiry { origin: OriginId(9), prefix: path.clone(), age: AGE, is_missed: true },
-            b"\x4e\x0d\x09\0\0\0\0\0\0\0\x02/a\x64\x01",
+            SessionMessage::Expiry(trackmesh_proto::wire::Expiry {
+                origin: OriginId(9),
+                prefix: path.clone(),
+                age: AGE,
+                is_missed: true,
+                lifetime: Some(AGE),
+            }),
+            b"\x4e\x0e\x09\0\0\0\0\0\0\0\x02/a\x64\x01\x64",
         ),
         (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
         (SessionMessage::Clock { time_ms: 300, delay: 255 }, b"\x48\x03\xac\x02\xff"),

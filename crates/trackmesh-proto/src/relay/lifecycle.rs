@@ -82,16 +82,18 @@ impl Relay {
         if !self.iter_neighbours(node).any(|session| session.is_usable) {
             self.isolated_at.get_or_insert(node.now());
             self.schedule_isolation(&mut node.context);
-        } else if let Some(time) = self.isolated_at.take() {
+        } else if self.isolated_at.take().is_some() {
             node.context.start_timer(Timer::Tombstones, node.context.timers.retention);
-            let duration = node.now().duration_since(time);
-            self.recalls.handle_isolation_end(&mut node.context, duration);
         }
     }
 
     /// Sets a timer, so that the clock of an idle relay passes the isolation deadline.
     pub fn schedule_isolation(&self, context: &mut Context) {
         context.timer_table.set(Timer::Isolation, self.get_isolation_deadline());
+        if let Some(time) = self.isolated_at.filter(|_| !self.is_standalone()) {
+            let deadline = context.now.max(time + context.timers.tombstone_duration);
+            context.timer_table.set_if_earlier(Timer::Recall, deadline);
+        }
     }
 
     fn get_isolation_deadline(&self) -> Timestamp {

@@ -133,7 +133,13 @@ impl Relay {
             if origin != self.origin {
                 self.forwarder.follow_router(&mut node.context, &self.router, origin, has_new_claims);
             }
-            self.recalls.follow_router(&mut node.context, &self.router, self.forwarder.get_supply(), origin);
+            self.recalls.follow_router(
+                &mut node.context,
+                &self.router,
+                self.forwarder.get_supply(),
+                origin,
+                self.neighbours.len(),
+            );
         }
         self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
@@ -267,9 +273,7 @@ impl Role for Relay {
             (SessionMessage::OriginStop { origin, age }, true) => {
                 self.recalls.handle_origin_stop(node, &self.router, Some(id), origin, age)
             }
-            (SessionMessage::Expiry { origin, prefix, age, is_missed }, true) => {
-                self.recalls.handle_expiry(node, id, origin, prefix, age, is_missed)
-            }
+            (SessionMessage::Expiry(expiry), true) => self.recalls.handle_expiry(node, id, expiry),
             (SessionMessage::GoAway { .. }, true) => self.recalls.handle_goaway(id),
             (SessionMessage::Deny { path, epoch, is_denied }, true) => {
                 self.forwarder.observe_denial(&path, epoch, is_denied)
@@ -433,7 +437,10 @@ impl Role for Relay {
                 self.origin_tracks.tombstones.expire(context, &mut self.router);
                 self.apply_routing_events(node);
             }
-            Timer::Recall => self.recalls.advance(node, &self.forwarder, &self.router, &self.origin_tracks),
+            Timer::Recall => {
+                self.recalls.report_isolation(context, self.isolated_at.filter(|_| !self.is_standalone()));
+                self.recalls.advance(node, &self.forwarder, &self.router, &self.origin_tracks)
+            }
             Timer::Balance => self.balance_load(node),
             Timer::Split(origin) => self.forwarder.advance_split(context, &self.router, origin),
             Timer::Isolation => {}

@@ -112,12 +112,13 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             origin: OriginId(reader.read_u64()?),
             age: reader.read_duration("age")?,
         }),
-        MessageType::Expiry => Message::Session(SessionMessage::Expiry {
+        MessageType::Expiry => Message::Session(SessionMessage::Expiry(super::Expiry {
             origin: OriginId(reader.read_u64()?),
             prefix: reader.read_path()?,
             age: reader.read_duration("age")?,
             is_missed: reader.read_bool("is_missed")?,
-        }),
+            lifetime: (!reader.is_empty()).then(|| reader.read_duration("lifetime")).transpose()?,
+        })),
         MessageType::Ack => Message::Session(SessionMessage::Ack { bytes_read: reader.read_varint()? }),
         MessageType::Ping => Message::Session(SessionMessage::Ping),
         MessageType::Token => Message::Session(SessionMessage::Token(read_token(reader)?)),

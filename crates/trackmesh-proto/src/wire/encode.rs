@@ -124,11 +124,12 @@ impl SessionMessage<'_> {
                 body.write_duration(*age);
                 MessageType::OriginStop
             }
-            Self::Expiry { origin, prefix, age, is_missed } => {
+            Self::Expiry(super::Expiry { origin, prefix, age, is_missed, lifetime }) => {
                 body.write_u64(origin.0);
                 body.write_text(prefix.as_str());
                 body.write_duration(*age);
                 body.push((*is_missed).into());
+                lifetime.iter().for_each(|lifetime| body.write_duration(*lifetime));
                 MessageType::Expiry
             }
             Self::Unknown { message_type, body: bytes } => {

@@ -132,19 +132,26 @@ pub enum SessionMessage<'a> {
         origin: OriginId,
         age: Duration,
     },
-    /// Tombstones of `origin` within `prefix` may have expired until `age` ago. It `is_missed` if the sender could not
-    /// reach the origin while they were kept (D12).
-    Expiry {
-        origin: OriginId,
-        prefix: Prefix,
-        age: Duration,
-        is_missed: bool,
-    },
+    Expiry(Expiry),
     /// An optional message of a later version.
     Unknown {
         message_type: u8,
         body: &'a [u8],
     },
+}
+
+/// Tombstones of an origin may be gone, which a relay that never knew it must report (D12).
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Expiry {
+    pub origin: OriginId,
+    /// Contains all their paths.
+    pub prefix: Prefix,
+    /// The time since the last was dropped.
+    pub age: Duration,
+    /// Whether the sender has reported a gap for them.
+    pub is_missed: bool,
+    /// Set if they were lost with the origin: for how long that had been known.
+    pub lifetime: Option<Duration>,
 }
 
 /// A client credential. `Debug` omits the text.

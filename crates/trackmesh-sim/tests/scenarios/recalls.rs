@@ -274,3 +274,47 @@ fn subscriber_of_a_restarted_relay_gets_no_prefix_gap_if_nothing_can_have_expire
         Ok(())
     });
 }
+
+/// Returns a chain and its clients, after the origin has made its first claim behind the cut link `cut_index`.
+fn hide_first_clip(world: &mut World, cut_index: usize) -> ([NodeId; 4], [NodeId; 2]) {
+    let relays: [NodeId; 4] = add_chain(world, LinkConfig::default());
+    let publisher = world.add_publisher("publisher", &relays[..1]);
+    let subscriber = world.add_subscriber("subscriber", &relays[3..]);
+    request_interest(world, subscriber, &["/league"]);
+    world.run_for(seconds(5));
+    world.cut_link(relays[cut_index], relays[cut_index + 1]);
+    world.run_for(seconds(3));
+    publish_clip(world, publisher, CLIP);
+    (relays, [publisher, subscriber])
+}
+
+#[test]
+fn prefix_gap_covers_an_origin_that_appears_and_dies_in_a_partition() {
+    run_cases(iproduct!([1, 2], [15, 100].map(seconds)), |simulation, &(cut_index, duration)| {
+        let world = &mut simulation.world;
+        let (relays, [publisher, subscriber]) = hide_first_clip(world, cut_index);
+        world.run_for(seconds(2));
+        world.crash_node(publisher);
+        world.crash_node(relays[0]);
+        world.run_for(duration);
+        world.heal_link(relays[cut_index], relays[cut_index + 1]);
+        world.run_for(RECOVERY_TIME);
+        world.restart_node(relays[2]);
+        let gap_count = count_events(&collect_observations(world, RECOVERY_TIME), subscriber, is_prefix_gap);
+        ensure!(gap_count == 1, "`gap_count` is {gap_count}");
+        Ok(())
+    });
+}
+
+#[test]
+fn clip_has_a_notice_if_the_restart_of_the_edge_ends_a_long_isolation() {
+    run_cases([290, 330, 700].map(seconds), |simulation, &duration| {
+        let world = &mut simulation.world;
+        let ([.., hub, edge], [_, subscriber]) = hide_first_clip(world, 2);
+        world.run_for(duration);
+        world.restart_node(edge);
+        world.heal_link(hub, edge);
+        ensure!(count_events(&collect_observations(world, RECOVERY_TIME), subscriber, is_clip_notice) > 0);
+        Ok(())
+    });
+}

@@ -1,11 +1,12 @@
 //! Which origins may have dropped tombstones, so that the other side of a long partition learns of it (D12).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::limits::MAX_SEQ;
-use crate::wire::SessionMessage;
+use crate::wire::{Expiry, SessionMessage};
 use crate::{OriginId, Prefix, Timestamp};
 
 /// Bounds the entries of origins that the router no longer has.
@@ -19,8 +20,10 @@ fn get_time(context: &Context) -> Timestamp {
 #[derive(Debug, Default)]
 pub(super) struct Expiries {
     entries: BTreeMap<OriginId, Entry>,
-    /// In the order in which they were forgotten. Some may have returned.
-    forgotten_origins: VecDeque<OriginId>,
+    /// In the order in which they were forgotten. Some may have returned, and some have no entry.
+    forgotten_origins: VecDeque<(OriginId, Timestamp)>,
+    /// The latest time that has left `forgotten_origins`. A neighbour may still have that entry.
+    evicted_until: Timestamp,
 }
 
 #[derive(Debug)]
@@ -35,6 +38,8 @@ struct Entry {
     accounted_until: Timestamp,
     /// The latest possible expiry, apart from those since `known_since`.
     last_expiry: Option<Timestamp>,
+    /// When the origin was reachable, if it then failed with claims and has not returned.
+    loss: Option<Range<Timestamp>>,
 }
 
 impl Entry {
@@ -52,7 +57,8 @@ impl Expiries {
             prefix: prefix.clone(),
             known_since: None,
             unreachable_at: Timestamp::ZERO,
-            accounted_until: Timestamp::ZERO,
+            accounted_until: self.evicted_until,
+            loss: None,
             last_expiry: None,
         });
         if !entry.prefix.contains(prefix) {
@@ -66,6 +72,7 @@ impl Expiries {
         if let Some((first, last)) = claims.iter().min().zip(claims.iter().max()) {
             self.extend_entry(origin, first);
             let entry = self.extend_entry(origin, last);
+            entry.loss = None;
             (entry.known_since, entry.unreachable_at) =
                 (entry.known_since.or(Some(get_time(context))), Timestamp::MAX);
         }
@@ -77,40 +84,47 @@ impl Expiries {
             .and_modify(|entry| entry.unreachable_at = entry.unreachable_at.min(get_time(context)));
     }
 
-    pub fn mark_forgotten(&mut self, context: &Context, origin: OriginId) {
-        self.mark_unreachable(context, origin);
-        let Some(entry) = self.entries.get_mut(&origin) else { return };
-        entry.last_expiry = entry.find_last_expiry(context);
-        let Some(known_since) = entry.known_since.take() else { return };
-        entry.accounted_until = entry.accounted_until.max(entry.unreachable_at);
-        // Another relay may have known the origin for somewhat longer.
-        if entry.last_expiry.is_some()
-            || known_since + context.timers.tombstone_duration / 2 <= entry.unreachable_at
-        {
-            self.push_forgotten_origin(origin);
-        } else {
-            self.entries.remove(&origin);
+    /// Follows [`Self::mark_unreachable`] if the origin still had claims.
+    pub fn mark_lost(&mut self, origin: OriginId) {
+        if let Some(entry) = self.entries.get_mut(&origin) {
+            entry.loss = entry.known_since.map(|start| start..entry.unreachable_at);
         }
     }
 
-    fn push_forgotten_origin(&mut self, origin: OriginId) {
-        self.forgotten_origins.push_back(origin);
-        if self.forgotten_origins.len() > MAX_FORGOTTEN_ORIGINS
-            && let Some(oldest) = self.forgotten_origins.pop_front()
-            && self.entries.get(&oldest).is_some_and(|entry| entry.known_since.is_none())
+    /// Only a relay that `has_absent_neighbour` can border a partition, so another keeps just the id of a brief origin.
+    pub fn mark_forgotten(&mut self, context: &Context, origin: OriginId, has_absent_neighbour: bool) {
+        self.mark_unreachable(context, origin);
+        let Some(entry) = self.entries.get_mut(&origin) else { return };
+        entry.last_expiry = entry.find_last_expiry(context);
+        entry.accounted_until = entry.accounted_until.max(entry.unreachable_at);
+        let Some(known_since) = entry.known_since.take() else { return };
+        // Another relay may have known the origin for somewhat longer.
+        let is_brief = entry.last_expiry.is_none()
+            && entry.unreachable_at < known_since + context.timers.tombstone_duration / 2;
+        if is_brief && !has_absent_neighbour {
+            self.entries.remove(&origin);
+        }
+        self.push_forgotten_origin(origin, get_time(context));
+    }
+
+    fn push_forgotten_origin(&mut self, origin: OriginId, time: Timestamp) {
+        self.forgotten_origins.push_back((origin, time));
+        if self.forgotten_origins.len() >= MAX_FORGOTTEN_ORIGINS
+            && let Some((oldest, time)) = self.forgotten_origins.pop_front()
+            && self.entries.get(&oldest).is_none_or(|entry| entry.known_since.is_none())
         {
             self.entries.remove(&oldest);
+            self.evicted_until = self.evicted_until.max(time);
         }
     }
 
     pub fn iter_messages(&self, context: &Context) -> impl Iterator<Item = SessionMessage<'static>> {
-        self.entries.iter().filter_map(|(origin, entry)| {
-            let age = get_time(context).duration_since(entry.find_last_expiry(context)?);
-            Some(SessionMessage::Expiry {
-                origin: *origin,
-                prefix: entry.prefix.clone(),
-                age,
-                is_missed: false,
+        self.entries.iter().flat_map(move |(&origin, entry)| {
+            let loss = entry.loss.as_ref().map(|span| (span.end, Some(span.end.duration_since(span.start))));
+            let expiry = entry.find_last_expiry(context).map(|time| (time, None));
+            loss.into_iter().chain(expiry).map(move |(time, lifetime)| {
+                let (prefix, age) = (entry.prefix.clone(), get_time(context).duration_since(time));
+                SessionMessage::Expiry(Expiry { origin, prefix, age, is_missed: false, lifetime })
             })
         })
     }
@@ -119,14 +133,22 @@ impl Expiries {
     pub fn insert(
         &mut self,
         context: &Context,
-        origin: OriginId,
-        prefix: &Prefix,
-        age: Duration,
+        &Expiry { origin, ref prefix, age, lifetime, .. }: &Expiry,
     ) -> Knowledge {
         // Transit shortens an age by less than this.
         let (time, max_error) = (get_time(context).saturating_sub(age), context.timers.retention);
         let is_new = !self.entries.contains_key(&origin);
+        let is_known = if is_new { time <= self.evicted_until + max_error } else { lifetime.is_some() };
+        if is_known || lifetime.is_some() && self.forgotten_origins.iter().any(|(other, _)| *other == origin)
+        {
+            return Knowledge::Current;
+        }
         let entry = self.extend_entry(origin, prefix);
+        if let Some(lifetime) = lifetime {
+            (entry.loss, entry.accounted_until) = (Some(time.saturating_sub(lifetime)..time), time);
+            self.push_forgotten_origin(origin, time);
+            return Knowledge::Unobserved;
+        }
         if entry.find_last_expiry(context).is_some_and(|last| time <= last + max_error) {
             return Knowledge::Current;
         }
@@ -134,7 +156,7 @@ impl Expiries {
             || time <= entry.accounted_until + context.timers.tombstone_duration;
         (entry.last_expiry, entry.accounted_until) = (Some(time), entry.accounted_until.max(time));
         if is_new {
-            self.push_forgotten_origin(origin);
+            self.push_forgotten_origin(origin, time);
         }
         if is_observed { Knowledge::Observed } else { Knowledge::Unobserved }
     }

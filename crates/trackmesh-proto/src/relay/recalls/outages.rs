@@ -14,6 +14,7 @@ use crate::relay::supply::Supply;
 use crate::routing::Router;
 use crate::routing::Upstream;
 use crate::timer::Timer;
+use crate::wire::Expiry;
 use crate::wire::SessionMessage;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
@@ -36,6 +37,7 @@ pub(super) struct Outages {
     /// Oldest first. They are repeated for the subscribers that were absent at their `time`.
     gaps: VecDeque<Gap>,
     unsent_gaps: Vec<Gap>,
+    isolation_reported_at: Timestamp,
 }
 
 #[derive(Debug)]
@@ -141,11 +143,16 @@ impl Recalls {
         router: &Router,
         supply: &Supply,
         origin: OriginId,
+        neighbour_count: usize,
     ) {
         let (now, outages) = (context.now, &mut self.outages);
         match (router.get_upstream(origin), router.get_claims(origin)) {
             (_, None) | (Upstream::Local, Some([])) => {
-                outages.expiries.mark_forgotten(context, origin);
+                outages.expiries.mark_forgotten(
+                    context,
+                    origin,
+                    outages.incarnations.len() > neighbour_count,
+                );
                 outages.stop_times.remove(&origin);
                 if let Some(Outage { claims: prefixes, .. }) = outages.absent_origins.remove(&origin) {
                     outages.push_gap(context, prefixes, Duration::ZERO, PrefixGapReason::OriginLost);
@@ -155,6 +162,7 @@ impl Recalls {
             (Upstream::Unreachable, Some(claims)) => {
                 outages.expiries.mark_unreachable(context, origin);
                 if !router.has_dropped_claims(origin) {
+                    outages.expiries.mark_lost(origin);
                     outages
                         .absent_origins
                         .entry(origin)
@@ -254,34 +262,39 @@ impl Recalls {
     }
 
     /// Handles `EXPIRY`, and passes it on if it is new.
-    pub fn handle_expiry(
-        &mut self,
-        node: &mut Node,
-        sender: SessionId,
-        origin: OriginId,
-        prefix: Prefix,
-        age: Duration,
-        is_missed: bool,
-    ) {
-        let context = &mut node.context;
-        let gap_age = age.saturating_add(context.timers.tombstone_duration);
-        let is_missed = match self.outages.expiries.insert(context, origin, &prefix, age) {
+    pub fn handle_expiry(&mut self, node: &mut Node, sender: SessionId, expiry: Expiry) {
+        let (context, Expiry { age, lifetime, .. }) = (&mut node.context, &expiry);
+        let (gap_age, reason) = match lifetime {
+            Some(_) => (*age, PrefixGapReason::OriginLost),
+            None => (age.saturating_add(context.timers.tombstone_duration), PrefixGapReason::Expired),
+        };
+        // Until then, its publishers still announce every track.
+        let may_hide_tracks = lifetime.is_none_or(|lifetime| *age + lifetime >= context.timers.retention);
+        let is_missed = match self.outages.expiries.insert(context, &expiry) {
             Knowledge::Current => return,
             Knowledge::Observed => false,
             // A process that has started since shares the partition of the sender.
-            Knowledge::Unobserved => is_missed || self.started_at + gap_age < context.now,
+            Knowledge::Unobserved => {
+                may_hide_tracks && (expiry.is_missed || self.started_at + gap_age < context.now)
+            }
         };
         if is_missed {
-            self.outages.push_gap(context, vec![prefix.clone()], gap_age, PrefixGapReason::Expired);
+            self.outages.push_gap(context, vec![expiry.prefix.clone()], gap_age, reason);
         }
-        flood_message(node, Some(sender), &SessionMessage::Expiry { origin, prefix, age, is_missed });
+        flood_message(node, Some(sender), &SessionMessage::Expiry(Expiry { is_missed, ..expiry }));
     }
 
-    /// Follows the first link after `duration` without one. Its other end may have restarted, and so lack an `EXPIRY`.
-    pub fn handle_isolation_end(&mut self, context: &mut Context, duration: Duration) {
-        let age = context.timers.tombstone_duration;
-        if duration > age {
-            self.outages.push_gap(context, vec![Prefix::root()], age, PrefixGapReason::Expired);
+    /// Reports a gap whenever the isolation has lasted another `tombstone_duration`. A restart may end it, and the
+    /// next process would not know of it.
+    pub fn report_isolation(&mut self, context: &mut Context, isolated_at: Option<Timestamp>) {
+        let (Some(isolated_at), outages) = (isolated_at, &mut self.outages) else { return };
+        let interval = context.timers.tombstone_duration.max(context.timers.retention);
+        if context.now >= isolated_at.max(outages.isolation_reported_at) + interval {
+            outages.isolation_reported_at = context.now;
+            outages.push_gap(context, vec![Prefix::root()], Duration::ZERO, PrefixGapReason::Expired);
         }
+        context
+            .timer_table
+            .set_if_earlier(Timer::Recall, isolated_at.max(outages.isolation_reported_at) + interval);
     }
 }
