@@ -18,6 +18,7 @@ with the promises, narrowed, and run on 4,000 or 5,000 seeds.
 | A stopped epoch appears live | Beside any slow link | Until a chain with capacity has carried the news | 0 |
 | Skip of a live epoch | After any impairment, and it named every epoch below the path | After one retention without a path, for that epoch | 0 |
 | Duplicates after a change of origin | At any later route change | For two retentions, unless a held backup can keep the copy (seeds 25092 and 48188) | 0 |
+| Duplicates while a publisher has two origins | Always, by accident | Only after a change of its origins | 3 of 100,000: a publisher kept sending to a draining relay as well (69184) |
 | Stall without a notice | Any slow link | See below | 0 |
 | `PrefixGap` | Any fault in the run | See below | 0 |
 

@@ -141,9 +141,9 @@ impl Client {
             node.context.statistics.add(Counter::StandbySessionsActivated, session.peer.is_some().into());
 
             self.links.sort_by_key(|link| !link.is_active());
+            // An overloaded or draining session may have become redundant.
+            self.has_changed = true;
         }
-        // The overloaded session may have become redundant.
-        self.has_changed |= is_overloaded;
     }
 }
 

@@ -74,12 +74,14 @@ impl TrafficMonitor {
             }
         }
         for (publisher, keys) in origin_sessions {
-            // During a fault of one of its relays, a publisher may use two, or may have left one since the last sample.
-            let mut nodes = world.iter_nodes().filter(|node| world.get_name(*node) == publisher);
-            let may_be_moving = (keys.len() > 1 || !self.origin_sessions.contains_key(&publisher))
-                && nodes.any(|node| network.was_impaired([node; 2], self.sampled_at..now));
-            let old_keys = self.origin_sessions.insert(publisher.clone(), keys.clone());
-            if may_be_moving || old_keys.is_some_and(|old_keys| old_keys != keys) {
+            let has_changed = match self.origin_sessions.insert(publisher.clone(), keys.clone()) {
+                Some(old_keys) => old_keys != keys,
+                // Its first origin may have stopped before any sample.
+                None => world.iter_nodes().any(|node| {
+                    world.get_name(node) == publisher && network.was_impaired([node; 2], self.sampled_at..now)
+                }),
+            };
+            if has_changed {
                 self.origin_changed_at = Some(now);
             }
         }

@@ -1,4 +1,4 @@
-//! Cases that fewer than one random seed in 1,000 reaches. Each detects a deliberate bug of `journal/simulator.md`.
+//! Cases that fewer than one random seed in 1,000 reaches. They detect the deliberate bugs of `journal/simulator.md`.
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -212,5 +212,24 @@ fn short_epoch_of_a_source_with_a_slow_clock_is_delivered() {
         tracks
             .into_iter()
             .try_for_each(|track| Reception::new(simulation, chain.subscriber, track)?.check_complete())
+    });
+}
+
+#[test]
+fn publisher_that_connects_to_a_draining_relay_leaves_it_for_its_fallback() {
+    run_cases([2, 5, 10, 20].map(millis), |simulation, &fallback_delay| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        // A detached track keeps the relay from finishing its drain.
+        simulation.publish_track(chain.publisher, "/league/match-17/catalog", SINGLE_FRAME);
+        simulation.run_for(seconds(1))?;
+        simulation.world.crash_node(chain.publisher);
+        simulation.world.drain_relay(chain.relays[0], seconds(20));
+        simulation.run_for(millis(500))?;
+        let publisher = Encoder::DEFAULT.add_publisher(&mut simulation.world, "camera", chain.relays[0]);
+        simulation.world.add_link(publisher, chain.relays[1], LinkConfig::with_delay(fallback_delay));
+        simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        let route_count = get_session(&simulation.world, chain.relays[0], publisher).inbound.route_count;
+        check_at_most("route count at the draining relay", route_count, 0)
     });
 }
