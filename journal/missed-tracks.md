@@ -10,6 +10,7 @@ tombstones for the subscribers that they had at that moment, and patched each ho
 | The subscriber is away when its edge's break ends, even for 3 s | It recalled only after 5 s of absence, and only for that time. It cannot see its edge's break. | Every later session recalls everything. The 5 s threshold and the relay's recall 10 s after its start are gone. |
 | The origin stays cut off, and the publisher reaches its fallback late | Only the origin had the tombstone, so the first notice was a `PrefixGap` after 60 s. | The publisher keeps tombstones too, and the clip is named at once. |
 | A partition outlasts the tombstone and the claim | Nothing remained of either. A camera that kept the claim did not help, because a new claim's recall assumed that nothing had expired. | `EXPIRY` |
+| Seeds 6929, 42210 | Only a closed session counted as an absence, so a first listing that came after 20 s had no recall. | The absence starts at the request. |
 | Seed 32156 | A tombstone that arrived while a closed session's routes were pending was ignored, and never repeated. | That of an ended track counts at once. Without one, a skip follows after one retention instead of 5 min. |
 
 Recalling everything could multiply the load after an edge's restart, so a relay combines all waiting requests for an

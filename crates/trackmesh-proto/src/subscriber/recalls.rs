@@ -12,7 +12,7 @@ use crate::wire::{Query, QueryBody};
 use crate::{PrefixSet, Scope, Timestamp};
 
 /// The previous relay may have been in a break that its subscribers could not see, so every session that follows
-/// or joins another sends one `RECALL`.
+/// or joins another sends one `RECALL`, as does the first if its listing is late.
 #[derive(Debug, Default)]
 pub(super) struct Recalls {
     /// Since when no relay has been known to serve the interest, unless a session has recalled since.
@@ -29,22 +29,16 @@ impl Recalls {
         self.interested_since = (!interest.is_empty()).then(|| self.interested_since.unwrap_or(requested_at));
     }
 
-    pub fn record_absence(&mut self, since: Timestamp) {
-        if self.sessions.is_empty() {
-            self.absent_since = Some(self.absent_since.map_or(since, |time| time.min(since)));
-        }
-    }
-
     pub fn handle_closed(&mut self, context: &Context, session: &Session) {
         let (absence, last_round_trip) =
             (self.sessions.remove(&session.id.into()), session.detector.get_last_round_trip());
-        if absence.is_some() || !session.is_standby {
+        if absence.is_some() && self.sessions.is_empty() {
             let absence = absence.flatten().filter(|Range { start, end }| {
                 // The relay answers at once. After a long absence the origins may add a gap, and no message marks the last.
                 let timeout = context.timers.retention / 2;
                 last_round_trip <= if *start + timeout < *end { *end + timeout } else { *end }
             });
-            self.record_absence(absence.map_or(last_round_trip, |absence| absence.start));
+            self.absent_since = Some(absence.map_or(last_round_trip, |absence| absence.start));
         }
     }
 
@@ -68,7 +62,13 @@ impl Recalls {
             let round_trips =
                 self.sessions.keys().map(|other| sessions[*other].detector.get_last_round_trip());
             let absent_since = self.absent_since.take().or(round_trips.max());
-            let absent_since = absent_since.and(absent_since.max(self.interested_since));
+            let absent_since = match absent_since {
+                Some(_) => absent_since.max(self.interested_since),
+                // This is the first listing. A track stays announced for one retention after its end.
+                None => {
+                    self.interested_since.filter(|time| context.now >= *time + context.timers.retention / 2)
+                }
+            };
             self.sessions.insert(slot, absent_since.map(|time| time..context.now));
             if let Some(time) = absent_since {
                 let body = QueryBody::Recall { prefix, max_age: context.now.duration_since(time), cursor: 0 };

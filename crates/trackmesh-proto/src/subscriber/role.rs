@@ -140,7 +140,6 @@ impl<C: Consumer> Receiver<C> {
     fn advance_requests(&mut self, context: &mut Context) {
         if self.client.get_primary().is_none() {
             while let Some(request) = self.interest.apply_oldest_request() {
-                self.recalls.record_absence(request.requested_at);
                 self.start_cut(context, request);
                 self.finish_cut(context);
             }

@@ -318,3 +318,21 @@ fn clip_has_a_notice_if_the_restart_of_the_edge_ends_a_long_isolation() {
         Ok(())
     });
 }
+
+/// The session that has the request is still open when the fallback lists the prefix.
+#[test]
+fn clip_is_named_if_it_expires_before_any_session_has_listed_its_prefix() {
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::default());
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let subscriber = world.add_subscriber("subscriber", &[edge, origin]);
+    world.run_for(seconds(5));
+    world.set_read_rate(subscriber, Some(0));
+    world.power_off_node(edge);
+    request_interest(world, subscriber, &["/league"]);
+    world.run_for(seconds(1));
+    publish_clip(world, publisher, CLIP);
+    world.run_for(seconds(20));
+    world.set_read_rate(subscriber, None);
+    assert_eq!(count_events(&collect_observations(world, RECOVERY_TIME), subscriber, is_clip_notice), 1);
+}
