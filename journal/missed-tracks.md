@@ -35,7 +35,8 @@ cost 17 B for each restart and neighbour, against a bound of 4, so only a relay 
 instead of once at the end, because a restart may be what ends the isolation.
 
 Two cases have no notice. Several relays are cut off together, and all restart in the last 5 min of a longer partition. Or
-a known origin gains another claim during a break, and dies in it together with the publisher: the gap names its old claims.
+a known origin gains a claim between its others, and dies with its publisher in the first 5 s of a break: an entry has only
+the common ancestor of the claims, so the gap names the old ones.
 
 ## Needless gaps
 

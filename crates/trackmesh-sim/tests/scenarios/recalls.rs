@@ -336,3 +336,31 @@ fn clip_is_named_if_it_expires_before_any_session_has_listed_its_prefix() {
     world.set_read_rate(subscriber, None);
     assert_eq!(count_events(&collect_observations(world, RECOVERY_TIME), subscriber, is_clip_notice), 1);
 }
+
+#[test]
+fn prefix_gap_covers_a_claim_that_a_known_origin_makes_before_it_dies_in_a_partition() {
+    run_cases(
+        iproduct!([1, 15].map(seconds), [15, 100].map(seconds)),
+        |simulation, &(lifetime, duration)| {
+            let world = &mut simulation.world;
+            let [origin, near, far, edge] = add_chain(world, LinkConfig::default());
+            let publisher = world.add_publisher("publisher", &[origin]);
+            let subscriber = world.add_subscriber("subscriber", &[edge]);
+            request_interest(world, subscriber, &["/league"]);
+            create_idle_tracks(world, publisher, "/other", 1);
+            world.run_for(seconds(5));
+            world.cut_link(near, far);
+            world.run_for(seconds(1));
+            publish_clip(world, publisher, CLIP);
+            world.run_for(lifetime);
+            world.crash_node(publisher);
+            world.crash_node(origin);
+            world.run_for(duration);
+            world.heal_link(near, far);
+            let gap_count =
+                count_events(&collect_observations(world, RECOVERY_TIME), subscriber, is_prefix_gap);
+            ensure!(gap_count == 1, "`gap_count` is {gap_count}");
+            Ok(())
+        },
+    );
+}

@@ -133,14 +133,31 @@ impl Expiries {
     pub fn insert(
         &mut self,
         context: &Context,
-        &Expiry { origin, ref prefix, age, lifetime, .. }: &Expiry,
+        &Expiry { origin, ref prefix, age, is_missed, lifetime }: &Expiry,
     ) -> Knowledge {
         // Transit shortens an age by less than this.
         let (time, max_error) = (get_time(context).saturating_sub(age), context.timers.retention);
         let is_new = !self.entries.contains_key(&origin);
-        let is_known = if is_new { time <= self.evicted_until + max_error } else { lifetime.is_some() };
-        if is_known || lifetime.is_some() && self.forgotten_origins.iter().any(|(other, _)| *other == origin)
-        {
+        let is_known = match self.entries.get(&origin) {
+            // The sender could still reach the origin after this relay had lost it, and so may know further claims.
+            Some(entry) => {
+                lifetime.is_some()
+                    && entry.loss.as_ref().is_none_or(|loss| {
+                        time <= if entry.prefix.contains(prefix) {
+                            loss.end + max_error / 2
+                        } else {
+                            loss.end
+                        }
+                    })
+            }
+            None if time <= self.evicted_until + max_error => true,
+            None => {
+                lifetime.is_some()
+                    && !is_missed
+                    && self.forgotten_origins.iter().any(|(other, _)| *other == origin)
+            }
+        };
+        if is_known {
             return Knowledge::Current;
         }
         let entry = self.extend_entry(origin, prefix);
