@@ -14,7 +14,7 @@ use crate::scenario::{Action, ActionKind, Scenario};
 use crate::{CheckResult, Observation, Simulation, Violation};
 
 /// How many seeds a report lists for each kind of failure.
-const LISTED_SEED_COUNT: usize = 6;
+const LISTED_SEED_COUNT: usize = 12;
 
 /// Totals by category and name, such as `("fault", "crash")` or `("relay", "edits_sent")`.
 pub type Counters = BTreeMap<(&'static str, &'static str), u64>;

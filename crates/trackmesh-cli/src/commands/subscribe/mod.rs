@@ -38,9 +38,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
-    let mut options = args.client.build_options("sub")?;
+    let mut options = args.client.build_options("sub")?.with_rewind(args.rewind);
     options.max_lag = args.max_lag;
-    options.rewind = args.rewind;
     run_client(async {
         let mut subscriber =
             Subscriber::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
