@@ -166,6 +166,11 @@ pub struct ConfigError {
 }
 
 impl Timers {
+    /// Returns how long a route stays pending after a change of upstream (E7).
+    pub(crate) fn get_pending_timeout(&self) -> Duration {
+        self.unusable_timeout.saturating_mul(2)
+    }
+
     /// A lagging session skips whole groups before their records expire (D11).
     pub(crate) fn get_default_max_lag(&self) -> Duration {
         self.retention / 10 * 9

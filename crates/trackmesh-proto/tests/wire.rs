@@ -130,6 +130,7 @@ fn encodes_session_messages() {
         ),
         (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
         (SessionMessage::Clock { time_ms: 300, delay: 255 }, b"\x48\x03\xac\x02\xff"),
+        (SessionMessage::Lag { scope: Scope(7), delay: 9 }, b"\x4a\x09\x07\0\0\0\0\0\0\0\x09"),
         (SessionMessage::Rate { alias: Alias(4), rate: Rate(100) }, b"\x49\x02\x04\x64"),
         (SessionMessage::Unknown { message_type: 0x60, body: b"" }, b"\x60\0"),
         (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),
@@ -241,7 +242,10 @@ fn encodes_track_messages() {
             TrackMessage::Synced { scope: Scope::ANY.with_class(InterestClass::MAX), prefix: path.clone() },
             b"\x22\x0b\0\0\0\0\0\0\0\xff\x02/a",
         ),
-        (TrackMessage::Resume { path, epoch, seq: Seq(61) }, b"\x23\x0c\x02/a\x05\0\0\0\0\0\0\0\x3d"),
+        (
+            TrackMessage::Resume(Resume { path, epoch, seq: Seq(61), is_required: true }),
+            b"\x23\x0d\x02/a\x05\0\0\0\0\0\0\0\x3d\x01",
+        ),
         (
             TrackMessage::Unpark { scope, state: RouteState::Live, runs: runs.into() },
             b"\x25\x10\x09\0\0\0\0\0\0\x02\x04\x02\x05\x03\x01\0\x3c\x02",

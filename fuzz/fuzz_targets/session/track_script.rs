@@ -14,7 +14,7 @@ pub enum ScriptedTrackMessage {
     Edit { is_last: bool, remove: Option<ScriptedPath>, add: Option<u8>, parameters: u8 },
     Marker,
     Synced,
-    Resume { seq: Number },
+    Resume { seq: Number, is_required: bool },
     Announce(ScriptedAnnounce),
     Unpark { state: u8, alias: Number, count: Number, join: Option<[Number; 2]> },
     Withdraw { alias: Number },
@@ -91,7 +91,9 @@ impl ScriptedTrackMessage {
                 TrackMessage::Marker { edit_id: ids.marker }
             }
             Self::Synced => TrackMessage::Synced { scope, prefix: path },
-            Self::Resume { seq } => TrackMessage::Resume { path, epoch, seq: Seq(seq.to_u64()) },
+            Self::Resume { seq, is_required } => {
+                TrackMessage::Resume(Resume { path, epoch, seq: Seq(seq.to_u64()), is_required })
+            }
             Self::Announce(announce) => {
                 TrackMessage::Announce(announce.build(Subject { scope, path, epoch }))
             }

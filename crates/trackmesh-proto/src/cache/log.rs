@@ -12,6 +12,8 @@ const RATE_DURATION: Duration = Duration::from_secs(6);
 const MAX_RATE_SEGMENTS: usize = 64;
 /// The first records are a keyframe or a backlog, so a bit rate omits those that arrive within this time.
 const BURST_DURATION: Duration = Duration::from_millis(20);
+/// Until a second keyframe is due, the first is spread over this time, and adds at most a quarter to the rate.
+const GROUP_DURATION: Duration = Duration::from_secs(2);
 
 /// Disjoint segments in ascending order of `seq`. Holes are filled by repairs (D5).
 #[derive(Debug, Default)]
@@ -120,8 +122,16 @@ impl Log {
         let segments = self
             .segments
             .range(old_count.saturating_sub(1).max(self.segments.len().saturating_sub(MAX_RATE_SEGMENTS))..);
-        let start = segments.clone().next().map_or(now, Segment::first_arrival) + BURST_DURATION;
-        (segments.map(|segment| segment.count_bytes_since(start) as u64).sum(), now.duration_since(start))
+        let start = segments.clone().next().map_or(now, Segment::first_arrival);
+        let count_bytes =
+            |time| segments.clone().map(|segment| segment.count_bytes_since(time) as u64).sum::<u64>();
+        let (mut byte_count, duration) = (count_bytes(start + BURST_DURATION), now.duration_since(start));
+        if duration < GROUP_DURATION {
+            let burst_bytes =
+                (count_bytes(start) - byte_count) as f64 * duration.div_duration_f64(GROUP_DURATION);
+            byte_count += (burst_bytes as u64).min(byte_count / 4);
+        }
+        (byte_count, duration)
     }
 
     /// Returns how many records of the size of the newest ones take `byte_count`.

@@ -50,6 +50,11 @@ impl<R: Role> Engine<R> {
         // A full batch may end inside a buffered record.
         let is_inside_record = has_more
             && self.role.get_responder(slot).is_some_and(|responder| responder.count_buffered_bytes() > 0);
+        let session = &mut self.node.sessions[slot];
+        let record_bytes = session.count_record_bytes() + (batch.len() - batch.count_control_bytes()) as u64;
+        if !is_inside_record && session.link_delay.is_after_burst(record_bytes) && session.has_relay_peer() {
+            batch.write_session_message(session.link_delay.build_clock(now, record_bytes));
+        }
         if !is_inside_record && self.node.sessions[slot].send_window.handle_batch(progress, batch.len()) {
             batch.write_session_message(SessionMessage::Ping);
         }
@@ -88,7 +93,7 @@ impl<R: Role> Engine<R> {
         }
         if batch.has_capacity() && std::mem::take(&mut session.is_ack_due) {
             batch.write_session_message(SessionMessage::Ack { bytes_read: session.bytes_read });
-            let record_bytes = session.detector.count_sent_bytes() - session.control_bytes_sent;
+            let record_bytes = session.count_record_bytes();
             session
                 .link_delay
                 .take_clock(self.node.context.now, record_bytes)

@@ -81,6 +81,9 @@ impl Relay {
         self.neighbours.insert(origin, id);
         let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
         self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
+        if self.hold_down_deadlines.get(&origin).is_some_and(|deadline| now < *deadline) {
+            self.router.mark_neighbour_stalled(id);
+        }
         self.report_return(&mut node.context, &peer.name);
         self.recalls.handle_neighbour(node, &self.router, id, origin);
         self.update_isolation(node);

@@ -42,7 +42,7 @@ pub(super) struct Relay {
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
     /// Until when the link to each neighbour whose session has timed out counts as intermittent.
-    hold_down_deadlines: BTreeMap<OriginId, Timestamp>,
+    pub hold_down_deadlines: BTreeMap<OriginId, Timestamp>,
     /// For each session, the `GRANT` or `LINK_COST` that is still to be sent.
     pub unsent_messages: BTreeMap<SessionId, SessionMessage<'static>>,
     pub forwarder: Forwarder,
@@ -141,7 +141,7 @@ impl Relay {
                 self.neighbours.len(),
             );
         }
-        self.forwarder.check_assignments(&mut node.context, &self.router);
+        self.forwarder.check_assignments(&mut node.context, &mut self.router);
         let partition = self.router.get_partition();
         if std::mem::replace(&mut self.partition, partition) != partition {
             for session in node.sessions.iter().filter(|session| self.admission.is_client(session.id)) {
@@ -269,6 +269,9 @@ impl Role for Relay {
             (SessionMessage::Rate { alias, rate }, true) => {
                 return self.forwarder.handle_rate(id.into(), alias, rate);
             }
+            (SessionMessage::Lag { scope, delay }, true) => {
+                self.forwarder.handle_lag(&mut node.context, id.into(), scope, delay)
+            }
             (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
             (SessionMessage::OriginStop { origin, age }, true) => {
                 self.recalls.handle_origin_stop(node, &self.router, Some(id), origin, age)
@@ -350,6 +353,7 @@ impl Role for Relay {
     }
 
     fn finish_input(&mut self, context: &mut Context, slot: Slot) {
+        self.forwarder.check_link_delay(context, slot);
         self.forwarder.expand_changes(context, &self.router, slot);
         self.forwarder.enforce_cache_limit(context);
     }

@@ -12,17 +12,20 @@ use crate::limits::{MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
 use crate::path::PathRanges;
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore};
-use crate::wire::{Edit, TrackMessage};
+use crate::wire::{Edit, Resume, TrackMessage};
 use crate::{EditId, Path, Scope, Timestamp};
 
 /// Bounds the edits that await markers.
 const MAX_SENT_EDITS: usize = 65_536;
+const MAX_FORWARDED_CURSORS: usize = 4096;
 /// A part of an edit is closed at this size, which leaves capacity for one more prefix and the fields.
 const EDIT_PART_BYTES: usize = MAX_MESSAGE_BYTES - 2 * MAX_PATH_BYTES;
 
 #[derive(Debug, Default)]
 pub(super) struct EditQueue {
     unsent_edits: VecDeque<Edit>,
+    /// The resume cursors of other sessions, which precede the next edit.
+    forwarded_cursors: Vec<Resume>,
     outgoing: Option<OutgoingEdit>,
     /// The paths whose resume cursors an earlier edit in `unsent_edits` has carried.
     resumed_paths: PathRanges,
@@ -79,6 +82,15 @@ impl OutgoingEdit {
     }
 }
 
+impl super::Requester {
+    /// Sends `cursor` before the next edit, unless too many are waiting.
+    pub fn forward_resume_cursor(&mut self, cursor: Resume) {
+        if self.edits.forwarded_cursors.len() < MAX_FORWARDED_CURSORS {
+            self.edits.forwarded_cursors.push(cursor);
+        }
+    }
+}
+
 impl EditQueue {
     pub fn push_edit(&mut self, mut edit: Edit) {
         self.prefix_count += edit.count_prefixes();
@@ -105,14 +117,14 @@ impl EditQueue {
         self.sent_edits.pop_front().inspect(|(edit, _)| self.prefix_count -= edit.count_prefixes())
     }
 
-    /// `is_resumed` selects the newly covered tracks that get a resume cursor. Returns whether every
+    /// `build_cursor` returns the resume cursor of a newly covered track, if it needs one. Returns whether every
     /// edit is written, and both `batch` and the work budget have capacity for another.
     pub fn write<'a>(
         &mut self,
         context: &mut Context,
         slot: Slot,
         store: &TrackStore,
-        is_resumed: Option<impl Fn(TrackId) -> bool>,
+        build_cursor: Option<impl Fn(TrackId) -> Option<Resume>>,
         list_shared_paths: impl Fn(Scope) -> &'a [Range<Path>],
         batch: &mut Batch<'_>,
     ) -> bool {
@@ -125,18 +137,18 @@ impl EditQueue {
                 break;
             }
             let Some(outgoing) = &mut self.outgoing else { return self.unsent_edits.is_empty() };
-            if let Some(id) = outgoing.resumed_tracks.pop() {
-                if let Some(track) = store.get(id) {
-                    let (path, epoch, seq) = (track.path.clone(), track.epoch, track.head_seq);
-                    batch.write_message(TrackMessage::Resume { path, epoch, seq });
-                    context.statistics.increment(Counter::ResumeCursorsSent);
+            if let Some(cursor) = self.forwarded_cursors.pop() {
+                write_cursor(context, batch, cursor);
+            } else if let Some((id, build_cursor)) = outgoing.resumed_tracks.pop().zip(build_cursor.as_ref())
+            {
+                if let Some(cursor) = store.get(id).and_then(|_| build_cursor(id)) {
+                    write_cursor(context, batch, cursor);
                 }
-            } else if let Some(is_resumed) = &is_resumed
-                && let Some((_, mut ids)) = store.get_index().take_slice(&mut outgoing.unvisited_paths)
+            } else if build_cursor.is_some()
+                && let Some((_, ids)) = store.get_index().take_slice(&mut outgoing.unvisited_paths)
             {
                 context.budget.spend(Work::Read, ids.len());
                 store.prefetch_tracks(&ids);
-                ids.retain(|id| is_resumed(*id));
                 outgoing.resumed_tracks = ids;
             } else if let Some(ranges) = outgoing.take_new_paths() {
                 context.budget.spend(Work::Visit, 1 + ranges.len());
@@ -158,6 +170,7 @@ impl EditQueue {
             } else {
                 if self.unsent_edits.is_empty() {
                     self.resumed_paths.clear();
+                    self.forwarded_cursors.shrink_to_fit();
                 }
                 let ((edit, is_last), edit_id) = (outgoing.take_part(), self.last_sent_id + 1);
                 batch.write_message(TrackMessage::Edit { edit_id, is_last, edit });
@@ -176,4 +189,9 @@ impl EditQueue {
         let (searched_count, unvisited_paths, resumed_tracks, written_count) = Default::default();
         Some(OutgoingEdit { edit, searched_count, unvisited_paths, resumed_tracks, written_count })
     }
+}
+
+fn write_cursor(context: &mut Context, batch: &mut Batch<'_>, cursor: Resume) {
+    batch.write_message(TrackMessage::Resume(cursor));
+    context.statistics.increment(Counter::ResumeCursorsSent);
 }

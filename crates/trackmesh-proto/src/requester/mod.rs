@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::interest::DirectionState;
 use crate::path::PathRanges;
 use crate::store::{EntryId, Gaps, Readers, TrackId, TrackMap, TrackStore};
-use crate::wire::{Edit, TrackMessage};
+use crate::wire::{Edit, Resume, TrackMessage};
 use crate::{Alias, CloseReason, Limits, Path, Prefix, PrefixSet, Scope, Seq};
 
 /// Bounds a fetch while the cache is over budget.
@@ -253,7 +253,7 @@ impl Requester {
                 self.advance_fetch(fetch_id, Seq::MAX);
                 Ok(())
             }
-            TrackMessage::Edit { .. } | TrackMessage::Resume { .. } | TrackMessage::Fetch(_) => {
+            TrackMessage::Edit { .. } | TrackMessage::Resume(_) | TrackMessage::Fetch(_) => {
                 Err(CloseReason::unexpected_message(&message))
             }
         }
@@ -262,23 +262,27 @@ impl Requester {
     /// Writes unsent edits, each after its resume cursors (D4). Once none is queued, it calls `build_edit`
     /// with the number of unanswered prefixes for more, and skips those that are empty. Within the paths that
     /// `list_shared_paths` returns for an edit's scope, the tracks of other origins get resume cursors too.
+    /// `is_awaited` selects the tracks for which a reader needs every later record.
     pub fn write_edits<'a>(
         &mut self,
         context: &mut Context,
         store: &TrackStore,
         batch: &mut Batch<'_>,
+        is_awaited: impl Fn(TrackId) -> bool,
         list_shared_paths: impl Fn(Scope) -> &'a [Range<Path>],
         mut build_edit: impl FnMut(&mut Context, usize) -> Option<smallvec::SmallVec<[Edit; 1]>>,
     ) {
-        // An ended track starts at its end record, which is smaller than a resume cursor.
-        let is_resumed = |id: TrackId| {
-            let track = &store[id];
-            !track.has_end_record()
-                && track.head_seq > Seq::ZERO
-                && self.tracks.get(id).is_none_or(|inbound| track.head_seq > inbound.next_seq)
+        let build_cursor = |id: TrackId| {
+            let (track, is_required) = (&store[id], is_awaited(id));
+            let (epoch, seq) = (track.epoch, track.head_seq);
+            // An ended track starts at its end record, which is smaller than a resume cursor.
+            let is_useful = !track.has_end_record()
+                && seq > Seq::ZERO
+                && (is_required || self.tracks.get(id).is_none_or(|inbound| seq > inbound.next_seq));
+            is_useful.then(|| Resume { path: track.path.clone(), epoch, seq, is_required })
         };
-        let is_resumed = (!self.policy.omits_resume_cursors).then_some(is_resumed);
-        while self.edits.write(context, self.slot, store, is_resumed, &list_shared_paths, batch)
+        let build_cursor = (!self.policy.omits_resume_cursors).then_some(build_cursor);
+        while self.edits.write(context, self.slot, store, build_cursor, &list_shared_paths, batch)
             && let Some(edits) = build_edit(context, self.edits.count_prefixes())
         {
             for edit in edits.into_iter().filter(|edit| edit.count_prefixes() > 0) {

@@ -14,7 +14,7 @@ use crate::limits::MAX_SEQ;
 use crate::statistics::Counter;
 use crate::store::{EntryId, PREFETCH_LENGTH, TrackId, TrackStore};
 use crate::wire::{GapRange, Reader, Record};
-use crate::{Alias, CloseReason, FetchId, Seq};
+use crate::{Alias, CloseReason, FetchId, Seq, Timestamp};
 
 /// Where a received record belongs.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +49,7 @@ impl Requester {
     #[inline]
     pub fn start_chunk(
         &mut self,
+        now: Timestamp,
         store: &mut TrackStore,
         chunk: &Chunk<'_>,
         encoded_bytes: usize,
@@ -62,9 +63,20 @@ impl Requester {
                 )));
             }
         }
-        store.set_queue_delay(id, chunk.queue_delay.saturating_add(self.link_delay));
+        // The rest of a previous upstream's queue says nothing about the records that are passed on.
+        if self.fetches.is_repairing()
+            || self.tracks[entry].next_seq + chunk.record_count.into() > store[id].head_seq
+        {
+            store.set_queue_delay(now, id, self.get_lag(chunk));
+        }
         self.state.totals.header_bytes += encoded_bytes as u64;
         Ok(entry)
+    }
+
+    /// Returns how long `chunk` has waited at relays and on links, in [`Chunk::DELAY_UNIT`].
+    #[inline]
+    pub fn get_lag(&self, chunk: &Chunk<'_>) -> u8 {
+        chunk.queue_delay.saturating_add(self.link_delay)
     }
 
     pub fn handle_rate(&self, store: &mut TrackStore, alias: Alias, rate: Rate) -> Result<(), CloseReason> {

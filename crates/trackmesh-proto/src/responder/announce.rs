@@ -4,6 +4,7 @@ use crate::wire::RouteState;
 use smallvec::SmallVec;
 
 use super::cursor::{AnnouncedExtent, CursorState, QueueState};
+use super::resume_cursors::ResumeCursor;
 use super::scheduler::Class;
 use super::{Cursor, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
@@ -259,7 +260,8 @@ impl Responder {
         entry: EntryId,
         scope: Scope,
     ) -> Option<UnparkRun> {
-        let resume_seq = self.resume_cursors.remove(track).unwrap_or_default();
+        let ResumeCursor { seq: resume_seq, required_until } =
+            self.resume_cursors.remove(track).unwrap_or_default();
         let cursor = &mut self.cursors[entry];
         let (old_seq, join) = (cursor.next_seq, track.join);
         if !cursor.routes.has_live_stream() {
@@ -269,6 +271,8 @@ impl Responder {
                 && provider.get_availability(cursor.track, scope) == Availability::Detached;
             let start_seq = old_seq.max(if is_copy {
                 track.known_end
+            } else if context.now < required_until {
+                resume_seq
             } else if matches!(cursor.routes.get(scope), None | Some(RouteState::Held)) {
                 provider.get_start_seq(context, track, scope)
             } else {

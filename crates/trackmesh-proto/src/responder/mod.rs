@@ -294,9 +294,9 @@ impl Responder {
                 self.handle_edit(context, store, edit_id, is_last, edit)
             }
             TrackMessage::Fetch(fetch) => self.handle_fetch(context, store, fetch),
-            TrackMessage::Resume { path, epoch, seq } => {
-                if self.policy.subscribe.covers(&path) {
-                    self.resume_cursors.insert(context, (epoch, path), seq, self.policy.max_resume_bytes);
+            TrackMessage::Resume(resume) => {
+                if self.policy.subscribe.covers(&resume.path) {
+                    self.resume_cursors.insert(context, resume, self.policy.max_resume_bytes);
                 }
                 Ok(())
             }

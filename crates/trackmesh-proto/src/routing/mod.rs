@@ -177,6 +177,7 @@ impl Router {
         self.neighbours[neighbour].is_usable = is_usable;
         if is_usable {
             self.neighbours[neighbour].usable_since = now;
+            self.neighbours[neighbour].has_stalled = true;
             self.check_neighbour_id(now, neighbour);
         }
         self.reselect_paths_of(now, neighbour, !is_usable);
@@ -184,6 +185,13 @@ impl Router {
             self.update_claims_request(origin, neighbour);
         }
         self.update_synced_neighbours();
+    }
+
+    /// Records that the previous session with the neighbour of the new `session` has timed out (R7).
+    pub fn mark_neighbour_stalled(&mut self, session: SessionId) {
+        if let Some(neighbour) = self.neighbours.find(session) {
+            self.neighbours[neighbour].has_stalled = true;
+        }
     }
 
     /// Changes the cost of the link. A `link_cost` of 0 counts as 1 (R1).

@@ -51,6 +51,8 @@ pub struct Neighbour {
     pub link_cost: u32,
     pub is_usable: bool,
     pub usable_since: Timestamp,
+    /// Whether the same process has been unusable before.
+    pub has_stalled: bool,
     pub has_received_table: bool,
     /// The nonces of the `PING` and `PONG` to send, and of the last `PONG` received.
     pub due_ping: Option<u64>,
@@ -76,6 +78,7 @@ impl Neighbour {
             link_cost,
             is_usable: true,
             usable_since: now,
+            has_stalled: false,
             has_received_table: false,
             due_ping: None,
             due_pong: None,

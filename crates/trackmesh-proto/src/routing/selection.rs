@@ -173,14 +173,15 @@ impl Router {
     ) -> Option<(Candidate, Timestamp)> {
         let state = &self.origins[origin];
         let current = self.get_candidate(origin, state.next_hop?)?;
-        let deadline =
-            self.compute_min_uptime_end(best.neighbour) + self.compute_batch_delay(origin, best.neighbour);
+        let deadline = self.compute_return_time(origin, best.neighbour)
+            + self.compute_batch_delay(origin, best.neighbour);
         let is_stable = current.distance <= state.distance
             && current.path.cost < MIN_DRAINING_COST
-            && self
-                .compute_min_uptime_end(current.neighbour)
-                .max(state.reachable_since + MIN_NEIGHBOUR_UPTIME)
-                <= now;
+            && (self.neighbours[best.neighbour].has_stalled
+                || self
+                    .compute_min_uptime_end(current.neighbour)
+                    .max(state.reachable_since + MIN_NEIGHBOUR_UPTIME)
+                    <= now);
         (is_stable && best.distance <= current.path.cost && now < deadline).then_some((current, deadline))
     }
 

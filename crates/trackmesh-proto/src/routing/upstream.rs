@@ -13,6 +13,9 @@ use crate::{OriginId, Timestamp};
 pub const SETTLE_DELAY: Duration = Duration::from_millis(40);
 /// How long a neighbour must have been usable before it takes interest from a working upstream.
 pub const MIN_NEIGHBOUR_UPTIME: Duration = Duration::from_secs(3);
+/// A neighbour that has stalled may have been overloaded, and works again because its load has left. The origins
+/// return to it over the second such period, so that it lags before it has them all.
+pub const STALL_RETURN_DELAY: Duration = Duration::from_secs(60);
 /// How long an equal-cost upstream is kept after an outage. A move interrupts the backlog, and starts it
 /// again with a small congestion window (`journal/catch-up.md`).
 pub const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
@@ -124,6 +127,15 @@ impl Router {
         self.neighbours[neighbour].usable_since + MIN_NEIGHBOUR_UPTIME
     }
 
+    /// Returns when `neighbour` has been usable for long enough to take the interest in `origin`.
+    pub(super) fn compute_return_time(&self, origin: OriginIndex, neighbour: NeighbourIndex) -> Timestamp {
+        if !self.neighbours[neighbour].has_stalled {
+            return self.compute_min_uptime_end(neighbour);
+        }
+        let fraction = self.compute_tie_hash(origin, neighbour) as u16 as f64 / f64::from(u16::MAX);
+        self.neighbours[neighbour].usable_since + STALL_RETURN_DELAY.mul_f64(1.0 + fraction)
+    }
+
     pub(super) fn compute_batch_delay(&self, origin: OriginIndex, next_hop: NeighbourIndex) -> Duration {
         REBALANCE_BATCH_INTERVAL * (self.compute_tie_hash(origin, next_hop) % REBALANCE_BATCH_COUNT) as u32
     }
@@ -131,7 +143,7 @@ impl Router {
     /// Returns the time from which `next_hop` may take interest in `origin` from a working upstream.
     fn compute_stable_time(&self, origin: OriginIndex, next_hop: NeighbourIndex) -> Timestamp {
         let state = &self.origins[origin];
-        let stable_time = self.compute_min_uptime_end(next_hop);
+        let stable_time = self.compute_return_time(origin, next_hop);
         // After a restart or a publisher's failover, the backlog of one origin arrives from another.
         let may_have_backlog =
             self.last_outage_at.is_some_and(|time| state.reachable_since < time + self.timers.retention);

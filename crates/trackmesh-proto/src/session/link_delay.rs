@@ -12,6 +12,7 @@ const BASE_INTERVAL: Duration = Duration::from_secs(60);
 const IDLE_CLOCK_INTERVAL: Duration = Duration::from_secs(60);
 /// Rounding, and a drift of 100 ppm for two of [`BASE_INTERVAL`]. An age must never be too great (D7).
 const MAX_DRIFT_MS: u64 = 14;
+const BURST_BYTES: u64 = 8 * 1024;
 
 /// Delays are in [`Chunk::DELAY_UNIT`].
 #[derive(Debug, Default)]
@@ -21,6 +22,7 @@ pub(crate) struct LinkDelay {
     interval_end: Timestamp,
     /// That of the last `CLOCK` received.
     pub inbound: u8,
+    pub measured_at: Timestamp,
     /// As the peer last reported it.
     pub outbound: u8,
     /// The record bytes sent and the delay reported as of the last `CLOCK`.
@@ -58,15 +60,25 @@ impl LinkDelay {
         let [current, previous] = self.min_offsets_ms.map(|min| min.unwrap_or(offset).min(offset));
         self.min_offsets_ms[0] = Some(current);
         self.inbound = Chunk::encode_delay(Duration::from_millis(offset.abs_diff(current.min(previous))));
-        self.outbound = outbound_delay;
+        (self.outbound, self.measured_at) = (outbound_delay, now);
     }
 
     /// Returns the `CLOCK` that follows an `ACK`, unless the session has had no record and no delay since the last.
     pub fn take_clock(&mut self, now: Timestamp, record_bytes_sent: u64) -> Option<SessionMessage<'static>> {
-        let report = (record_bytes_sent, self.inbound);
-        (self.reported != report || self.outbound > 0 || now >= self.idle_clock_at).then(|| {
-            (self.reported, self.idle_clock_at) = (report, now + IDLE_CLOCK_INTERVAL);
-            SessionMessage::Clock { time_ms: now.as_millis(), delay: self.inbound }
-        })
+        let is_due = self.reported != (record_bytes_sent, self.inbound)
+            || self.outbound > 0
+            || now >= self.idle_clock_at;
+        is_due.then(|| self.build_clock(now, record_bytes_sent))
+    }
+
+    /// Returns whether a `CLOCK` is to end the batch. One that follows a heartbeat misses the peak delay of a keyframe.
+    #[inline]
+    pub fn is_after_burst(&self, record_bytes_sent: u64) -> bool {
+        record_bytes_sent >= self.reported.0 + BURST_BYTES
+    }
+
+    pub fn build_clock(&mut self, now: Timestamp, record_bytes_sent: u64) -> SessionMessage<'static> {
+        (self.reported, self.idle_clock_at) = ((record_bytes_sent, self.inbound), now + IDLE_CLOCK_INTERVAL);
+        SessionMessage::Clock { time_ms: now.as_millis(), delay: self.inbound }
     }
 }

@@ -108,8 +108,17 @@ impl Session {
     /// longer than the last `CLOCK` (L6).
     #[inline]
     pub fn get_ack_delay(&self, now: Timestamp, timers: &Timers) -> u8 {
-        let delay = self.detector.get_ack_delay(now, self.get_heartbeat_interval(timers));
+        let interval = self.get_heartbeat_interval(timers);
+        let delay = self
+            .detector
+            .get_ack_delay(now, interval)
+            .min(now.duration_since(self.link_delay.measured_at + interval));
         if delay.is_zero() || self.peer.is_none() { 0 } else { Chunk::encode_delay(delay) }
+    }
+
+    /// Returns the bytes of the chunks that have been sent.
+    pub fn count_record_bytes(&self) -> u64 {
+        self.detector.count_sent_bytes() - self.control_bytes_sent
     }
 
     /// Returns whether it is established and usable.

@@ -157,6 +157,10 @@ impl SendWindow {
         match &mut self.limit {
             Some(limit) if now >= limit.full_at + IDLE_TIMEOUT => self.limit = None,
             Some(limit) => {
+                // A drain leaves the link idle for a round trip, so it takes place between bursts if it can.
+                if limit.full_at < start.time && now + DRAIN_INTERVAL / 2 >= limit.drain_at {
+                    limit.drain_at = now;
+                }
                 // Throughput shows the capacity only if the window was full.
                 let min_bytes = limit.window_bytes / if limit.full_at >= start.time { 2 } else { 1 };
                 limit.window_bytes = window_bytes.max(min_bytes);

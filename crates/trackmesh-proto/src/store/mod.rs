@@ -38,6 +38,8 @@ use crate::context::Context;
 use crate::wire::{Announce, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
+/// Chunks of one track that arrive at most this far apart form a burst.
+const BURST_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
 /// One record follows several dependent pointers, each a cache miss. Taking one step for this many
 /// records at a time lets the processor overlap those misses.
 pub(crate) const PREFETCH_LENGTH: usize = 32;
@@ -242,8 +244,14 @@ impl TrackStore {
     }
 
     #[inline]
-    pub fn set_queue_delay(&mut self, id: TrackId, queue_delay: u8) {
-        self.tracks[id.index()].queue_delay = queue_delay;
+    pub fn set_queue_delay(&mut self, now: Timestamp, id: TrackId, queue_delay: u8) {
+        let track = &mut self.tracks[id.index()];
+        // The chunks of a burst are passed on together, and its last has hardly waited.
+        if queue_delay >= track.queue_delay
+            || track.log.get_last_write().is_none_or(|time| now > time + BURST_INTERVAL)
+        {
+            track.queue_delay = queue_delay;
+        }
     }
 
     /// Keeps the gaps of a withdrawn route, without which readers could not reach the records after them.

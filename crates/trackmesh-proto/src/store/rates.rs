@@ -14,7 +14,7 @@ impl TrackStore {
         }
     }
 
-    /// Precedes a chunk from a publisher.
+    /// Follows a chunk from a publisher.
     #[inline]
     pub fn measure_published_rate(&mut self, now: Timestamp, id: TrackId) {
         // A new track can overload a path before the first sweep.

@@ -72,7 +72,7 @@ pub(crate) struct Track {
     pub(super) is_carried: bool,
     /// Whether a relay has sent `DENY`, and no route has been activated since.
     pub is_denied: bool,
-    /// That of the latest live chunk.
+    /// That of the latest chunk, or the highest of the latest burst.
     pub queue_delay: u8,
     pub share: Share,
     /// That at which it is published (R9).

@@ -14,8 +14,8 @@ use super::chunk::CHUNK_FLAG;
 use super::encode::MAX_DETAIL_BYTES;
 use super::message::MessageType;
 use super::{
-    Announce, Edit, Fetch, FetchRange, GapRange, Hello, Message, Reader, SessionMessage, Token, TrackMessage,
-    UnparkRun, WireError,
+    Announce, Edit, Fetch, FetchRange, GapRange, Hello, Message, Reader, Resume, SessionMessage, Token,
+    TrackMessage, UnparkRun, WireError,
 };
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, Seq};
@@ -81,6 +81,9 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             alias: Alias(reader.read_varint()?),
             rate: Rate(reader.read_varint()?.min(Rate::MAX.0.into()) as u16),
         }),
+        MessageType::Lag => {
+            Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
+        }
         MessageType::Clock => Message::Session(SessionMessage::Clock {
             time_ms: reader.read_varint()?,
             delay: reader.read_u8()?,
@@ -141,11 +144,12 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Synced => {
             Message::Track(TrackMessage::Synced { scope: reader.read_scope()?, prefix: reader.read_path()? })
         }
-        MessageType::Resume => Message::Track(TrackMessage::Resume {
+        MessageType::Resume => Message::Track(TrackMessage::Resume(Resume {
             path: reader.read_path()?,
             epoch: Epoch(reader.read_u64()?),
             seq: reader.read_seq("seq")?,
-        }),
+            is_required: reader.read_bool("is_required")?,
+        })),
         MessageType::Announce => Message::Track(TrackMessage::Announce(Announce::decode(reader)?)),
         MessageType::Unpark => Message::Track(TrackMessage::Unpark {
             scope: reader.read_scope()?,

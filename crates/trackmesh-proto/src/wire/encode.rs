@@ -5,7 +5,7 @@ use crate::GapReason;
 use std::ops::Range;
 
 use super::message::MessageType;
-use super::{Edit, Message, SessionMessage, TrackMessage, UnparkRun, Writer};
+use super::{Edit, Message, Resume, SessionMessage, TrackMessage, UnparkRun, Writer};
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_TOKEN_BYTES};
 use crate::{Alias, Prefix, Seq};
 
@@ -107,6 +107,11 @@ impl SessionMessage<'_> {
                 body.write_varint(rate.0.into());
                 MessageType::Rate
             }
+            Self::Lag { scope, delay } => {
+                body.write_u64(scope.0);
+                body.push(*delay);
+                MessageType::Lag
+            }
             Self::Clock { time_ms, delay } => {
                 body.write_varint(*time_ms);
                 body.push(*delay);
@@ -177,10 +182,11 @@ impl TrackMessage {
                 body.write_text(prefix.as_str());
                 MessageType::Synced
             }
-            Self::Resume { path, epoch, seq } => {
+            Self::Resume(Resume { path, epoch, seq, is_required }) => {
                 body.write_text(path.as_str());
                 body.write_u64(epoch.0);
                 body.write_varint(seq.0);
+                body.push((*is_required).into());
                 MessageType::Resume
             }
             Self::Announce(announce) => {

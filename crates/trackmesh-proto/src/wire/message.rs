@@ -54,6 +54,7 @@ pub(super) enum MessageType {
     Rate = 0x49,
     OriginStop = 0x4d,
     Expiry = 0x4e,
+    Lag = 0x4a,
     Deny = 0x50,
 }
 
@@ -115,6 +116,11 @@ pub enum SessionMessage<'a> {
     Rate {
         alias: Alias,
         rate: Rate,
+    },
+    /// The records of `scope` reach the sender `delay` late, in [`Chunk::DELAY_UNIT`] (R9). Only between relays.
+    Lag {
+        scope: Scope,
+        delay: u8,
     },
     /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
     Clock {
@@ -182,11 +188,7 @@ pub enum TrackMessage {
         prefix: Prefix,
     },
     /// The requester needs no live record below `seq` (D4).
-    Resume {
-        path: Path,
-        epoch: Epoch,
-        seq: Seq,
-    },
+    Resume(Resume),
     Announce(Announce),
     /// Reactivates parked routes, in ascending order of alias (E6).
     Unpark {
@@ -222,7 +224,7 @@ pub enum TrackMessage {
 impl TrackMessage {
     /// Returns whether a requester sends it. Otherwise a responder does.
     pub(crate) fn is_request(&self) -> bool {
-        matches!(self, Self::Edit { .. } | Self::Resume { .. } | Self::Fetch(_))
+        matches!(self, Self::Edit { .. } | Self::Resume(_) | Self::Fetch(_))
     }
 }
 
@@ -308,4 +310,14 @@ pub struct GapRange {
     /// The group of the last record.
     pub last_group: u64,
     pub reason: GapReason,
+}
+
+/// The first record of a track that the requester lacks (D4).
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Resume {
+    pub path: Path,
+    pub epoch: Epoch,
+    pub seq: Seq,
+    /// Whether a reader waits at `seq`, so that the live stream is not to skip to the join point.
+    pub is_required: bool,
 }

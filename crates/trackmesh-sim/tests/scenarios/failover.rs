@@ -274,7 +274,7 @@ fn traffic_leaves_a_link_that_is_silent_in_either_direction() -> CheckResult {
 
     for [near, far] in [[primary, edge], [origin, primary]] {
         for directions in [&[[near, far], [far, near]][..], &[[near, far]], &[[far, near]]] {
-            simulation.run_for(seconds(20))?;
+            simulation.run_for(crate::load_fixtures::RETURN_TIME)?;
             assert_eq!(get_session(&simulation.world, far, near).inbound.route_count, 1);
             simulation.observations.clear();
             directions

@@ -8,7 +8,7 @@ pub use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 use trackmesh_sim::Simulation;
 
-const MAX_REPORTED_FAILURES: usize = 16;
+const MAX_REPORTED_FAILURES: usize = 40;
 
 /// Runs `script` for each case, in a new simulation whose seed is the case's index, and returns the results.
 /// If the environment variable `CASE` has an index, only that case runs, with a log.

@@ -131,22 +131,29 @@ pub fn get_duplicate_ratio(world: &World) -> f64 {
         / world.sum_relay_counter("payload_bytes_received") as f64
 }
 
-/// Checks that the frames since `start` that lag by more than [`MAX_SETTLED_LAG`] arrive within `max_duration`
-/// of the time at which the first of them did so. Returns that duration.
+/// Checks that the last frame that lags by more than [`MAX_SETTLED_LAG`] arrives within `max_duration` of `start`, and
+/// that no frame is missing. Returns that duration.
 pub fn check_recovery(
     simulation: &mut Simulation,
     start: Timestamp,
     max_duration: Duration,
 ) -> Result<Duration> {
-    let late_frames = list_arrivals(simulation, "/")
-        .into_iter()
-        .filter(|(arrival, lag)| *arrival >= start && *lag > MAX_SETTLED_LAG);
-    let times = late_frames.flat_map(|(arrival, lag)| {
-        let time = arrival.duration_since(Timestamp::ZERO);
-        [time - lag + MAX_SETTLED_LAG, time]
-    });
-    let (first, last) = times.minmax().into_option().unwrap_or_default();
-    check_at_most("time above the settled lag", last - first, max_duration)?;
-    check_settled(simulation, start.max(Timestamp::ZERO + last + millis(1)))?;
-    Ok(last - first)
+    let late_frames = list_arrivals(simulation, "/").into_iter().filter(|(_, lag)| *lag > MAX_SETTLED_LAG);
+    let recovered_at = late_frames.map(|(arrival, _)| arrival).fold(start, Timestamp::max);
+    let duration = check_at_most("recovery time", recovered_at.duration_since(start), max_duration)?;
+    check_settled(simulation, recovered_at + millis(1))?;
+    Ok(duration)
+}
+
+/// Like [`check_recovery`], but counts from when a frame that arrives after `start` first exceeded [`MAX_SETTLED_LAG`].
+pub fn check_lag_duration(
+    simulation: &mut Simulation,
+    start: Timestamp,
+    max_duration: Duration,
+) -> Result<Duration> {
+    let arrivals = list_arrivals(simulation, "/").into_iter();
+    let late_times = arrivals.filter(|(arrival, lag)| *arrival >= start && *lag > MAX_SETTLED_LAG).map(
+        |(arrival, lag)| Timestamp::ZERO + (arrival.duration_since(Timestamp::ZERO) - lag + MAX_SETTLED_LAG),
+    );
+    check_recovery(simulation, late_times.min().unwrap_or(start), max_duration)
 }

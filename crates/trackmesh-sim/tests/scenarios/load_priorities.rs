@@ -198,9 +198,10 @@ fn lag_continues_when_a_track_ends_or_stalls() {
     run_cases(iproduct!([None, Some(seconds(2))], [true, false]), |simulation, &(max_lag, ends_tracks)| {
         let chain = OverloadedChain::start(simulation, (1, BUFFER_SIZES[0]), DEFAULT_PRIORITY, max_lag)?;
         let [publisher, origin, ..] = chain.nodes;
-        simulation.run_for(seconds(18))?;
-        simulation.stop_writing(publisher, ends_tracks);
+        simulation.run_for(seconds(16))?;
         let start = simulation.world.now();
+        simulation.run_for(seconds(2))?;
+        simulation.stop_writing(publisher, ends_tracks);
         simulation.run_for(seconds(12))?;
         let count_fetches = |node| simulation.world.get_metrics(node).counters["fetches_sent"];
         check_at_most("fetches of the origin", count_fetches(origin), 0)?;

@@ -52,7 +52,7 @@ fn track_leaves_a_slow_path_for_an_idle_one() {
             check_recovery(simulation, start, SETTLING_TIME)
         },
     );
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 /// The hub catches up whenever it runs, so its throughput equals the demand.
@@ -76,7 +76,7 @@ fn track_leaves_a_hub_that_keeps_stalling() {
             check_recovery(simulation, start, SETTLING_TIME)
         },
     );
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn track_takes_an_idle_path_that_branches_off_further_away() {
         simulation.run_for(seconds(12))?;
         check_recovery(simulation, start, SETTLING_TIME)
     });
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 /// 20 tracks of 200 kbit/s at one origin.
@@ -175,7 +175,7 @@ fn excess_of_an_origin_moves_to_an_idle_path() {
         simulation.run_for(seconds(20))?;
         check_recovery(simulation, start, SETTLING_TIME)
     });
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 #[test]
@@ -193,10 +193,9 @@ fn origin_is_split_between_paths_that_each_carry_a_part() {
             let change_count = count_load_changes(&simulation.world);
             simulation.run_for(seconds(30))?;
             check_at_most("later changes", count_load_changes(&simulation.world) - change_count, 0)?;
-            // With three paths, a backlog of several seconds drains at a sixth of the capacity.
-            check_recovery(simulation, start, seconds(if costs.len() == 2 { 20 } else { 50 }))
+            check_recovery(simulation, start, seconds(20))
         });
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 #[test]
@@ -294,7 +293,7 @@ fn cost_changes_during_a_split_form_no_loop() {
             }
             simulation.run_for(millis(40) * rng.u32(..20))?;
         }
-        simulation.run_for(seconds(30))?;
+        simulation.run_for(seconds(10))?;
         let start = simulation.world.now();
         simulation.run_for(seconds(5))?;
         check_settled(simulation, start)?;

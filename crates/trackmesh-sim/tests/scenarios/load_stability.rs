@@ -26,10 +26,6 @@ fn nothing_moves_on_paths_that_are_80_percent_full() {
         ENCODINGS,
         [0, 600, 1_400]
     );
-    // Keyframes keep a send window on large buffers, which limits throughput for a second when the round trip grows.
-    let cases = cases.filter(
-        |case| !matches!(case, (LongerRoute, _, size, Encoding::Keyframes, _) if *size == BUFFER_SIZES[1]),
-    );
     run_cases(cases, |simulation, &(disturbance, track_count, buffer_bytes, encoding, phase_ms)| {
         let mesh = ParallelPaths::start(simulation, &[10, 12, 14], build_link(10, buffer_bytes), "/league")?;
         for ends in iproduct!([mesh.origin, mesh.edge], mesh.hubs.clone()) {
@@ -149,7 +145,7 @@ fn edges_leave_a_hub_that_slows_to_a_tenth_during_a_surge() {
         check_at_most("changes in the last 10 s", change_counts[9] - change_counts[4], 0)?;
         check_recovery(simulation, start, seconds(10))
     });
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 /// Three regions have a preferred and a backup hub each, and eight edges. Six edges publish a match, whose popularity is
@@ -203,14 +199,10 @@ fn match_night_loses_nothing_while_the_backup_hubs_have_room() {
             let start = simulation.world.now();
             simulation.run_for(seconds(40))?;
             check_at_most("duplicate ratio", get_duplicate_ratio(&simulation.world), 0.01)?;
-            let end = simulation.world.now();
-            simulation.oracle.conditions.stable_since = Some(start);
-            simulation.run_for(seconds(0))?;
-            // One keyframe takes 400 ms on a link that its track nearly fills.
-            check_at_most("final lag", measure_lag(simulation, "/", start + seconds(20)..end), seconds(1))
+            check_recovery(simulation, start, seconds(15))
         },
     );
-    print_maximum("final lag", results);
+    print_maximum("recovery time", results);
 }
 
 fn add_edge(world: &mut World, index: usize, transit_cost: u32) -> NodeId {

@@ -27,6 +27,7 @@ mod large_unpark;
 mod late_starts;
 mod lifecycle;
 mod load_clients;
+mod load_detection;
 mod load_fixtures;
 mod load_priorities;
 mod load_routing;

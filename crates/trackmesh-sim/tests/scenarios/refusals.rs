@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use trackmesh_proto::CloseCode::*;
 use trackmesh_proto::limits::*;
+use trackmesh_proto::wire::Resume;
 use trackmesh_proto::wire::*;
 use trackmesh_proto::*;
 
@@ -281,7 +282,12 @@ fn resume_cursors_of_a_client_are_bounded_inside_its_grant_and_ignored_outside()
     for (prefix, expected_bytes) in [("/league", 1 << 20..3 << 20), ("/cup", 0..16 << 10)] {
         let encode_resume = |index| {
             let path = parse_path(&format_track_path(prefix, index));
-            encode_data(TrackMessage::Resume { path, epoch: Epoch(index as u64), seq: Seq(1) })
+            encode_data(TrackMessage::Resume(Resume {
+                path,
+                epoch: Epoch(index as u64),
+                seq: Seq(1),
+                is_required: false,
+            }))
         };
         let mut input = encode_hello(PeerKind::Subscriber);
         input.extend((0..200_000).flat_map(encode_resume));

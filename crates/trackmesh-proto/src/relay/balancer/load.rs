@@ -1,6 +1,6 @@
 //! Which shares leave an upstream session that lags (R9).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::capacities::Request;
@@ -11,60 +11,100 @@ use crate::relay::supply::Supply;
 use crate::requester::{InboundTrack, Requester};
 use crate::scope::Share;
 use crate::slot::Slot;
+use crate::store::{Track, TrackId};
 use crate::wire::RouteState;
-use crate::{OriginId, SessionId};
+use crate::{OriginId, Scope, SessionId, Timestamp};
 
 /// Bounds the work for one sample. Of more tracks, evenly spaced ones stand for the others.
 const MAX_VISITED_TRACKS: usize = 2048;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The traffic of the origins that lag on one session. Rates are in bytes per second.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Load {
     pub capacity: i64,
     /// The rate at which the requested tracks of each share are published.
     demands: BTreeMap<OriginId, [i64; Share::COUNT]>,
+    /// The origins of which the session has only some shares.
+    split_origins: BTreeSet<OriginId>,
     pub lag: Duration,
 }
 
 /// The shares of each origin that go to each other session.
 pub(super) type Moves = BTreeMap<(OriginId, SessionId), Vec<Share>>;
 
-/// Returns evenly spaced tracks of `requester`, and how many tracks each stands for.
+/// Returns evenly spaced tracks of `requester`, and how many each stands for.
 pub(super) fn iter_sampled_tracks(requester: &Requester) -> (impl Iterator<Item = &InboundTrack>, usize) {
     let stride = requester.count_tracks().div_ceil(MAX_VISITED_TRACKS) | 1;
     (requester.iter_tracks().step_by(stride), stride)
 }
 
+/// Returns the origin in `measurement` from which the session in `slot` is to bring records of track `id`.
+///
+/// It follows the requested interest, because markers and announcements wait behind the queue.
+pub(super) fn find_sending_origin(
+    now: Timestamp,
+    supply: &Supply,
+    slot: Slot,
+    id: TrackId,
+    measurement: &Measurement,
+) -> Option<OriginId> {
+    let (requester, track) = (&supply.fan_in[slot], &supply.store[id]);
+    let inbound = requester.get_track(id);
+    // A rate is reported only with records, so that of an idle track is stale.
+    let is_idle = track.is_ended
+        || track.log.get_last_write().is_some_and(|time| now > time + measurement.lag + IDLE_TIMEOUT);
+    if is_idle && !inbound.is_some_and(|inbound| has_backlog(requester, inbound, track)) {
+        return None;
+    }
+    let is_requested = |scope| {
+        supply.upstreams.get_slot(scope) == Some(slot)
+            && inbound.and_then(|inbound| inbound.routes.get(scope)) != Some(RouteState::Held)
+            && supply.demand.get(scope).find_outermost(&track.path).is_some()
+    };
+    track.origins.iter().copied().filter(|origin| measurement.origins.contains(origin)).find(|origin| {
+        let mut classes = supply.upstreams.iter_classes();
+        classes.any(|class| {
+            class.has_records() && class.includes(track.share) && is_requested(Scope::new(*origin, class))
+        })
+    })
+}
+
+/// Returns whether `requester` awaits records of `track` that are known to exist.
+pub(super) fn has_backlog(requester: &Requester, inbound: &InboundTrack, track: &Track) -> bool {
+    inbound.routes.has_live_stream() && inbound.next_seq < track.known_end
+        || requester.is_fetching(inbound.id)
+}
+
 impl Load {
-    pub fn measure(context: &mut Context, supply: &Supply, slot: Slot, measurement: &Measurement) -> Self {
-        let (requester, mut demands) = (&supply.fan_in[slot], BTreeMap::<_, [i64; Share::COUNT]>::new());
-        let (tracks, stride) = iter_sampled_tracks(requester);
-        for inbound in tracks {
-            context.budget.spend(Work::Visit, 1);
-            let track = &supply.store[inbound.id];
-            // A route whose interest has left stays active until the marker, which waits behind the queue.
-            let mut routes = inbound.routes.iter_active().filter(|&(scope, state)| {
-                state == RouteState::Live
-                    && scope.has_records()
-                    && supply.upstreams.get_slot(scope) == Some(slot)
-                    && supply.demand.get(scope).find_outermost(&track.path).is_some()
-            });
-            let origin = routes.find_map(|(scope, _)| scope.get_origin());
-            // A rate is reported only with records, so that of an idle track is stale.
-            let is_idle = track.is_ended
-                || track
-                    .log
-                    .get_last_write()
-                    .is_none_or(|time| context.now > time + measurement.lag + IDLE_TIMEOUT);
-            if let Some(origin) = origin.filter(|origin| !is_idle && measurement.origins.contains(origin)) {
-                // A rate that is measured behind the bottleneck is too low.
-                let rate =
-                    track.rate.to_bytes_per_second() * if track.is_rate_reported() { 4 } else { 5 } / 4;
-                demands.entry(origin).or_default()[track.share.index()] += rate * stride as i64;
+    /// Measures the demand on the session in `slot`. That in `source_slot` has the tracks that have just moved to it.
+    pub fn measure(
+        context: &mut Context,
+        supply: &Supply,
+        slot: Slot,
+        source_slot: Option<Slot>,
+        measurement: &Measurement,
+    ) -> Self {
+        let mut demands = BTreeMap::<_, [i64; Share::COUNT]>::new();
+        for listing_slot in [slot].into_iter().chain(source_slot) {
+            let (tracks, stride) = iter_sampled_tracks(&supply.fan_in[listing_slot]);
+            let ids = tracks.map(|inbound| inbound.id);
+            for id in ids.filter(|id| listing_slot == slot || supply.fan_in[slot].get_track(*id).is_none()) {
+                context.budget.spend(Work::Visit, 1);
+                if let Some(origin) = find_sending_origin(context.now, supply, slot, id, measurement) {
+                    let track = &supply.store[id];
+                    // A rate that is measured behind the bottleneck is too low.
+                    let rate =
+                        track.rate.to_bytes_per_second() * if track.is_rate_reported() { 4 } else { 5 } / 4;
+                    demands.entry(origin).or_default()[track.share.index()] += rate * stride as i64;
+                }
             }
         }
-        Self { capacity: measurement.capacity, demands, lag: measurement.lag }
+        let is_split = |origin: &OriginId| {
+            supply.upstreams.iter_classes().any(|class| supply.demand.is_split(Scope::new(*origin, class)))
+        };
+        let split_origins = demands.keys().copied().filter(is_split).collect();
+        Self { capacity: measurement.capacity, demands, split_origins, lag: measurement.lag }
     }
 
     /// Returns the capacity that the demand leaves, which is negative if it exceeds that.
@@ -102,10 +142,12 @@ impl Load {
             reserve_rate(Request { origin, rate, lag, spare_rate: drain_rate - excess })
         };
         let (tolerance, mut moves) = (self.capacity / 20, Moves::new());
+        let max_overshoot = if self.demands.len() > 1 { self.capacity / 2 } else { 2 * tolerance };
         // A split multiplies an origin's prefixes, so it must keep a useful part.
         self.demands.retain(|origin, rates| {
             let rate = rates.iter().sum();
-            let fits = excess > tolerance && rate <= excess + (excess / 4).max(2 * tolerance);
+            let fits = utilisation == 0.0
+                || (excess > tolerance && rate <= excess + (excess / 4).max(max_overshoot));
             let Some(target) = fits.then(|| find_target(*origin, rate, excess)).flatten() else {
                 return true;
             };
@@ -123,10 +165,11 @@ impl Load {
                     return true;
                 };
                 let rates = self.demands.get_mut(&origin).expect("`shares` lists `demands`");
-                // New tracks in the other shares must not add to the load.
+                // New tracks in the other shares must not add to the load. After the first move, those may be elsewhere.
                 let list_idle_shares =
                     || Share::iter_all().filter(|share| rates[share.index()] == 0).collect();
-                let is_first = moves.keys().all(|key| key.0 != origin);
+                let is_first =
+                    !self.split_origins.contains(&origin) && moves.keys().all(|key| key.0 != origin);
                 let idle_shares = if is_first { list_idle_shares() } else { Vec::new() };
                 moves.entry((origin, target)).or_insert(idle_shares).push(share);
                 excess -= std::mem::take(&mut rates[share.index()]);

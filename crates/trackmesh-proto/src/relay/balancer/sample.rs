@@ -1,18 +1,25 @@
 //! Measuring the throughput of an upstream session for as long as it lags (R9).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::requester::InboundTrack;
+use crate::requester::{InboundTrack, Requester};
 use crate::slot::Slot;
 use crate::timer::Timer;
 use crate::wire::Chunk;
 use crate::{OriginId, Timestamp};
 
-/// A chunk with this lag, in [`Chunk::DELAY_UNIT`], starts a sample.
+/// This lag, in [`Chunk::DELAY_UNIT`], starts a sample.
 const MIN_SAMPLED_LAG: u8 = 2;
-const SAMPLE_DURATION: Duration = Duration::from_millis(500);
+pub(super) const SAMPLE_DURATION: Duration = Duration::from_millis(250);
+/// These span a group of video, whose keyframe shows the capacity.
+const MAX_RESULT_COUNT: usize = 10;
+/// Two consecutive samples with this lag show a queue.
+const MIN_QUEUE_LAG: u8 = 4;
+/// This many consecutive samples with that lag show a standing queue.
+const SATURATED_COUNT: usize = 5;
+const MIN_SATURATED_LAG: u8 = 6;
 
 /// It has an entry only for the sessions that lag, so other chunks cost two comparisons.
 #[derive(Debug, Default)]
@@ -20,31 +27,51 @@ pub(in crate::relay) struct Samples(BTreeMap<Slot, Sample>);
 
 #[derive(Debug, Default)]
 struct Sample {
-    started_at: Timestamp,
     deadline: Timestamp,
     origins: BTreeMap<OriginId, Traffic>,
-    /// Those of the preceding samples.
-    throughputs: [i64; 2],
+    /// The start and the bytes of the previous sample that had any, and of this one.
+    periods: [(Timestamp, u64); 2],
+    /// For the latest samples, newest first: the throughput over `periods`, and the lag.
+    results: VecDeque<(i64, u8)>,
+    /// The highest in the sample.
+    link_delay: u8,
     is_stalling: bool,
 }
 
 #[derive(Debug, Default)]
 struct Traffic {
     byte_count: u64,
-    last_chunk_at: Timestamp,
-    /// The highest in the second half of the sample, or else that of the last chunk.
+    reported_at: Timestamp,
+    /// The highest in the sample, or else in the last one that had a report.
     lag: u8,
 }
 
 /// The origins that lag on one session. Others may not cross the bottleneck, so they do not count.
 #[derive(Debug)]
-pub(super) struct Measurement {
+pub(in crate::relay) struct Measurement {
     pub origins: BTreeSet<OriginId>,
-    /// The highest throughput of the last three samples, in bytes per second.
+    /// In bytes per second: the median recent throughput under a standing queue, and otherwise the highest.
     pub capacity: i64,
+    /// Whether there is a standing queue.
+    pub is_saturated: bool,
+    /// Without a queue, `capacity` is only a lower bound.
+    pub has_queue: bool,
     pub lag: Duration,
     /// Whether the peer keeps stalling and catching up, as when it is short of CPU time. All origins then count.
     pub is_stalling: bool,
+    /// Whether the link itself lags, or several origins do and no other has traffic.
+    pub affects_all_origins: bool,
+}
+
+impl Sample {
+    /// Returns the median throughput under a standing queue. A burst from a cache downstream of the bottleneck exceeds it.
+    fn find_saturated_capacity(&self) -> Option<i64> {
+        let results =
+            self.results.iter().take(SATURATED_COUNT).take_while(|(_, lag)| *lag >= MIN_SATURATED_LAG);
+        let mut throughputs = Vec::from_iter(results.map(|(throughput, _)| *throughput));
+        throughputs.sort_unstable();
+        (throughputs.len() >= SATURATED_COUNT).then(|| throughputs[SATURATED_COUNT / 2])
+    }
 }
 
 impl Samples {
@@ -58,31 +85,41 @@ impl Samples {
         lag: u8,
         byte_count: usize,
     ) {
-        if lag >= MIN_SAMPLED_LAG || self.is_lagging(slot) {
-            self.add_sampled_chunk(context, slot, inbound, lag, byte_count);
+        if (lag >= MIN_SAMPLED_LAG || self.is_lagging(slot))
+            && let Some(origin) = inbound.routes.iter_active().find_map(|(scope, _)| scope.get_origin())
+        {
+            self.add_report(context, slot, origin, lag, byte_count);
         }
     }
 
-    fn add_sampled_chunk(
+    /// Records the `lag` of `origin`, as a chunk of `byte_count` or a `LAG` message reports it.
+    pub fn add_report(
         &mut self,
         context: &mut Context,
         slot: Slot,
-        inbound: &InboundTrack,
+        origin: OriginId,
         lag: u8,
         byte_count: usize,
     ) {
-        let Some(origin) = inbound.routes.iter_active().find_map(|(scope, _)| scope.get_origin()) else {
-            return;
-        };
         let sample = self.start_sample(context, slot);
         let traffic = sample.origins.entry(origin).or_default();
         // The chunk that starts a sample was transmitted before it.
-        if context.now > sample.started_at {
+        if context.now > sample.periods[0].0 {
             traffic.byte_count += byte_count as u64;
         }
-        let is_second_half = traffic.last_chunk_at + SAMPLE_DURATION / 2 >= sample.deadline;
-        (traffic.last_chunk_at, traffic.lag) =
-            (context.now, if is_second_half { lag.max(traffic.lag) } else { lag });
+        let has_report = traffic.reported_at + SAMPLE_DURATION >= sample.deadline;
+        (traffic.reported_at, traffic.lag) =
+            (context.now, if has_report { lag.max(traffic.lag) } else { lag });
+    }
+
+    /// Starts a sample if the link of `requester` lags. On a very slow one, a chunk takes seconds.
+    #[inline]
+    pub fn check_link_delay(&mut self, context: &mut Context, slot: Slot, requester: &Requester) {
+        if requester.get_link_delay() >= MIN_SAMPLED_LAG && iter_requested_origins(requester).next().is_some()
+        {
+            let sample = self.start_sample(context, slot);
+            sample.link_delay = sample.link_delay.max(requester.get_link_delay());
+        }
     }
 
     /// Returns the session's sample, which starts now unless it has one.
@@ -90,7 +127,7 @@ impl Samples {
         self.0.entry(slot).or_insert_with(|| {
             let deadline = context.now + SAMPLE_DURATION;
             context.timer_table.set_if_earlier(Timer::Balance, deadline);
-            Sample { started_at: context.now, deadline, ..Sample::default() }
+            Sample { periods: [(context.now, 0); 2], deadline, ..Sample::default() }
         })
     }
 
@@ -111,37 +148,57 @@ impl Samples {
         self.0.iter().map(|(slot, sample)| (sample.deadline, *slot))
     }
 
-    /// Ends the sample of a session whose own link has `link_delay`. If it still lags, starts the next one.
-    pub(super) fn finish_sample(
+    /// Ends the sample of the session that has `requester`. If it still lags, starts the next one.
+    pub fn finish_sample(
         &mut self,
         now: Timestamp,
         slot: Slot,
-        link_delay: u8,
+        requester: &Requester,
     ) -> Option<Measurement> {
         let mut sample = self.0.remove(&slot)?;
-        let is_stalling = std::mem::take(&mut sample.is_stalling);
+        let (is_stalling, link_delay) = (
+            std::mem::take(&mut sample.is_stalling),
+            std::mem::take(&mut sample.link_delay).max(requester.get_link_delay()),
+        );
+        if link_delay >= MIN_SAMPLED_LAG {
+            iter_requested_origins(requester)
+                .for_each(|origin| _ = sample.origins.entry(origin).or_default());
+        }
+        let origin_count = sample.origins.len();
         sample.origins.retain(|_, traffic| {
             // Silence that lasts longer than the lag shows an empty queue.
-            let is_idle = now > traffic.last_chunk_at + Chunk::decode_delay(traffic.lag);
+            let is_idle = now > traffic.reported_at + Chunk::decode_delay(traffic.lag);
             traffic.lag = if is_idle { link_delay } else { link_delay.max(traffic.lag) };
             traffic.lag >= MIN_SAMPLED_LAG || is_stalling
         });
         let lag = sample.origins.values().map(|traffic| traffic.lag).max()?;
-        let byte_count =
-            sample.origins.values_mut().map(|traffic| std::mem::take(&mut traffic.byte_count)).sum::<u64>();
-        let throughput = (byte_count as f64 / now.duration_since(sample.started_at).as_secs_f64()) as i64;
+        let [previous, mut current] = sample.periods;
+        current.1 = sample.origins.values_mut().map(|traffic| std::mem::take(&mut traffic.byte_count)).sum();
+        let throughput = (previous.1 + current.1) as f64 / now.duration_since(previous.0).as_secs_f64();
+        sample.results.truncate(MAX_RESULT_COUNT - 1);
+        sample.results.push_front((throughput as i64, lag));
+        let saturated_capacity = sample.find_saturated_capacity();
+        // On a very slow link, one chunk takes longer than a sample.
+        if current.1 > 0 {
+            sample.periods = [current, (now, 0)];
+        }
         let measurement = Measurement {
             origins: sample.origins.keys().copied().collect(),
-            capacity: sample.throughputs.into_iter().fold(throughput, i64::max),
+            capacity: saturated_capacity.or(sample.results.iter().map(|result| result.0).max())?.max(1),
+            has_queue: sample.results.get(1).is_some_and(|result| result.1.min(lag) >= MIN_QUEUE_LAG),
+            is_saturated: saturated_capacity.is_some(),
             lag: Chunk::decode_delay(lag),
             is_stalling,
+            affects_all_origins: is_stalling
+                || link_delay >= MIN_SAMPLED_LAG
+                || sample.origins.len() >= origin_count.max(2),
         };
-        // On a very slow link, one chunk takes longer than a sample.
-        if byte_count > 0 {
-            sample.started_at = now;
-        }
-        let throughputs = [throughput, sample.throughputs[0]];
-        self.0.insert(slot, Sample { deadline: now + SAMPLE_DURATION, throughputs, ..sample });
+        self.0.insert(slot, Sample { deadline: now + SAMPLE_DURATION, ..sample });
         Some(measurement)
     }
+}
+
+fn iter_requested_origins(requester: &Requester) -> impl Iterator<Item = OriginId> {
+    let scopes = requester.get_state().get_interest().iter().map(|(scope, _)| scope);
+    scopes.filter(|scope| scope.has_records()).filter_map(|scope| scope.get_origin())
 }

@@ -77,6 +77,9 @@ impl Forwarder {
                     self.edit_parameters.extend(parameters.map(|parameters| {
                         (ListingKey { prefix: prefix.clone(), slot, scope }, parameters.clone())
                     }));
+
+                    self.forward_resume_cursors(context, slot, scope);
+
                     self.fan_out.index_prefix(slot, scope, prefix.clone());
                     self.change_interest(context, ListingKey { prefix, slot, scope }, Change::Add);
                 }

@@ -71,7 +71,7 @@ impl Forwarder {
                         // Further changes do not postpone it, so paths that fail in turn still cause a notice (P4).
                         context.timer_table.set_if_earlier(
                             Timer::Failover(scope),
-                            context.now + context.timers.unusable_timeout.saturating_mul(2),
+                            context.now + context.timers.get_pending_timeout(),
                         );
                     }
                 }

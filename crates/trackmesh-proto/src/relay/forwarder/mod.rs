@@ -18,7 +18,7 @@ mod upstream;
 use crate::InterestClass;
 use crate::Path;
 use crate::Prefix;
-use crate::relay::balancer::Samples;
+use crate::relay::balancer::{Measurement, Samples};
 use crate::relay::forwarder::shares::Assignment;
 use crate::wire::Parameters;
 use std::collections::{BTreeMap, VecDeque};
@@ -41,7 +41,7 @@ use crate::responder::{Responder, TrackProvider};
 use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
 use crate::wire::TrackMessage;
-use crate::{CloseReason, OriginId, PrefixSet, Scope};
+use crate::{CloseReason, OriginId, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Forwarder {
     supply: Supply,
@@ -138,8 +138,16 @@ impl Forwarder {
         &self.supply
     }
 
+    pub fn get_samples(&self) -> &Samples {
+        &self.samples
+    }
+
     pub fn get_samples_mut(&mut self) -> &mut Samples {
         &mut self.samples
+    }
+
+    pub fn finish_sample(&mut self, now: Timestamp, slot: Slot) -> Option<Measurement> {
+        self.samples.finish_sample(now, slot, &self.supply.fan_in[slot])
     }
 
     pub fn get_fan_out(&self) -> &FanOut {

@@ -12,13 +12,18 @@ use crate::scope::Share;
 use crate::statistics::Counter;
 use crate::timer::Timer;
 
-/// The secondary upstream of each share of one origin. At least one share has one.
+/// The secondary upstream of each share of one origin.
 #[derive(Debug, Default)]
-pub(super) struct Assignment([Option<SessionId>; Share::COUNT]);
+pub(super) struct Assignment {
+    /// At least one share has one.
+    selected: [Option<SessionId>; Share::COUNT],
+    /// Those of `selected` that are loop-free, and differ from the upstream.
+    active: [Option<SessionId>; Share::COUNT],
+}
 
 impl Assignment {
     fn is_split(&self) -> bool {
-        self.0.iter().any(|session| *session != self.0[0])
+        self.active.iter().any(|session| *session != self.active[0])
     }
 }
 
@@ -33,13 +38,13 @@ impl Forwarder {
         let secondary =
             match (self.assignments.get(&origin).filter(|_| class.has_records()), class.get_share()) {
                 (None, _) => None,
-                (Some(assignment), Some(share)) => assignment.0[share.index()],
+                (Some(assignment), Some(share)) => assignment.active[share.index()],
                 (Some(assignment), None)
                     if assignment.is_split() && self.supply.demand.is_split(Scope::new(origin, class)) =>
                 {
                     return Upstream::Pending;
                 }
-                (Some(assignment), None) => assignment.0[0].filter(|_| !assignment.is_split()),
+                (Some(assignment), None) => assignment.active[0].filter(|_| !assignment.is_split()),
             };
         secondary.map_or(router.get_upstream(origin), Upstream::Session)
     }
@@ -50,6 +55,13 @@ impl Forwarder {
             .upstreams
             .iter_classes()
             .filter(move |class| class.has_records() && self.fan_out.has_interest(Scope::new(origin, *class)))
+    }
+
+    /// Returns whether any session requests records of `origin`.
+    pub fn has_demand(&self, origin: OriginId) -> bool {
+        let mut classes = self.supply.upstreams.iter_classes();
+        classes
+            .any(|class| class.has_records() && self.supply.demand.get(Scope::new(origin, class)).len() > 0)
     }
 
     /// Moves those of `shares` that come from `source` to `target`. Returns whether there are any.
@@ -63,33 +75,35 @@ impl Forwarder {
         target: SessionId,
     ) -> bool {
         let primary = router.get_upstream(origin);
-        self.change_assignment(context, router, origin, |assignment| {
-            for share in shares {
-                let session = &mut assignment.0[share.index()];
-                if session.map_or(primary, Upstream::Session) == Upstream::Session(source) {
-                    *session = Some(target);
+        router.is_loop_free(origin, target)
+            && self.change_assignment(context, router, origin, |assignment| {
+                for index in shares.iter().map(|share| share.index()) {
+                    if assignment.active[index].map_or(primary, Upstream::Session)
+                        == Upstream::Session(source)
+                    {
+                        assignment.selected[index] = Some(target);
+                    }
                 }
-            }
-        })
+            })
     }
 
     /// Returns one share of a split origin to its next hop, or all of another. Returns whether there was any.
     pub fn return_share(&mut self, context: &mut Context, router: &Router, origin: OriginId) -> bool {
         self.change_assignment(context, router, origin, |assignment| {
             let share_count = if assignment.is_split() { 1 } else { Share::COUNT };
-            assignment
-                .0
-                .iter_mut()
-                .filter(|session| session.is_some())
-                .take(share_count)
-                .for_each(|session| *session = None);
+            assignment.selected = assignment.active;
+            let sessions = assignment.selected.iter_mut().filter(|session| session.is_some());
+            sessions.take(share_count).for_each(|session| *session = None);
         })
     }
 
-    /// Drops the secondary upstreams that could form a loop. It must follow each change of the router.
-    pub fn check_assignments(&mut self, context: &mut Context, router: &Router) {
+    /// Suspends the secondary upstreams that could form a loop, and restores those that no longer can. It must follow
+    /// each change of the router.
+    pub fn check_assignments(&mut self, context: &mut Context, router: &mut Router) {
         for origin in Vec::from_iter(self.assignments.keys().copied()) {
-            self.change_assignment(context, router, origin, |_| {});
+            if self.change_assignment(context, router, origin, |_| {}) {
+                router.request_feasible_paths(origin);
+            }
         }
     }
 
@@ -100,22 +114,25 @@ impl Forwarder {
         origin: OriginId,
         change: impl FnOnce(&mut Assignment),
     ) -> bool {
-        let old_sessions = self.assignments.get(&origin).map_or([None; _], |assignment| assignment.0);
-        let mut assignment = Assignment(old_sessions);
+        let mut assignment = self.assignments.remove(&origin).unwrap_or_default();
         change(&mut assignment);
-        for run in assignment.0.chunk_by_mut(|left, right| left == right) {
-            run.fill(run[0].filter(|session| {
-                router.get_upstream(origin) != Upstream::Session(*session)
-                    && router.is_loop_free(origin, *session)
-            }));
+        let retain_sessions = |sessions: &mut [Option<SessionId>], is_kept: &dyn Fn(SessionId) -> bool| {
+            for run in sessions.chunk_by_mut(|left, right| left == right) {
+                run.fill(run[0].filter(|session| is_kept(*session)));
+            }
+        };
+        retain_sessions(&mut assignment.selected, &|session| router.has_path_through(origin, session));
+        let old_sessions = std::mem::replace(&mut assignment.active, assignment.selected);
+        retain_sessions(&mut assignment.active, &|session| {
+            router.get_upstream(origin) != Upstream::Session(session) && router.is_loop_free(origin, session)
+        });
+        let has_changed = assignment.active != old_sessions;
+        if assignment.selected != [None; _] {
+            self.assignments.insert(origin, assignment);
         }
-        if assignment.0 == old_sessions {
+        if !has_changed {
             return false;
         }
-        match assignment.0 == [None; _] {
-            true => self.assignments.remove(&origin),
-            false => self.assignments.insert(origin, assignment),
-        };
         context.statistics.increment(Counter::UpstreamChanges);
         self.advance_split(context, router, origin);
         true

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use super::Forwarder;
 use crate::batch::Batch;
+use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::scans::Scan;
 use crate::relay::supply::Supply;
@@ -36,7 +37,12 @@ impl Forwarder {
         chunk: &Chunk<'_>,
         encoded_bytes: usize,
     ) -> Result<(), CloseReason> {
-        let entry = self.supply.fan_in[slot].start_chunk(&mut self.supply.store, chunk, encoded_bytes)?;
+        let entry = self.supply.fan_in[slot].start_chunk(
+            context.now,
+            &mut self.supply.store,
+            chunk,
+            encoded_bytes,
+        )?;
         let (inbound, is_publisher) =
             (&self.supply.fan_in[slot][entry], self.supply.fan_in.is_publisher(slot));
         if is_publisher {
@@ -46,13 +52,12 @@ impl Forwarder {
                 let detail = format!("track {} is outside the renewed publish grant", track.path);
                 return Err(CloseReason::new(crate::CloseCode::Unauthorized, detail));
             }
-            self.supply.store.measure_published_rate(context.now, inbound.id);
         } else {
             self.samples.add_chunk(
                 context,
                 slot,
                 inbound,
-                self.supply.store[inbound.id].queue_delay,
+                self.supply.fan_in[slot].get_lag(chunk),
                 encoded_bytes,
             );
         }
@@ -71,6 +76,9 @@ impl Forwarder {
             new_count += u8::from(is_new);
             has_live_record |= !is_repair;
             has_ended |= is_new && matches!(record.kind, RecordKind::End { .. });
+        }
+        if is_publisher {
+            self.supply.store.measure_published_rate(context.now, id);
         }
         if new_count > 0 && self.fan_out.has_cursors(id) {
             records.encode_chunk(
@@ -93,6 +101,20 @@ impl Forwarder {
 
     pub fn handle_rate(&mut self, slot: Slot, alias: Alias, rate: Rate) -> Result<(), CloseReason> {
         self.supply.fan_in[slot].handle_rate(&mut self.supply.store, alias, rate)
+    }
+
+    /// Handles `LAG`, which may have crossed the edit that removed `scope`.
+    pub fn handle_lag(&mut self, context: &mut Context, slot: Slot, scope: Scope, delay: u8) {
+        if let Some(origin) =
+            scope.get_origin().filter(|_| self.supply.upstreams.get_slot(scope) == Some(slot))
+        {
+            self.samples.add_report(context, slot, origin, delay, 0);
+        }
+    }
+
+    #[inline]
+    pub fn check_link_delay(&mut self, context: &mut Context, slot: Slot) {
+        self.samples.check_link_delay(context, slot, &self.supply.fan_in[slot]);
     }
 
     pub(super) fn handle_response(
@@ -184,10 +206,38 @@ impl Forwarder {
         let Supply { store, fan_in, demand, upstreams, .. } = &mut self.supply;
         let (now, shared_claims) = (context.now, &self.shared_claims);
         let list_shared_paths = |scope| shared_claims.get_paths(now, scope);
-        fan_in[slot].write_edits(context, store, batch, list_shared_paths, |context, unanswered_count| {
-            let edit = upstreams.build_edit(context, demand, slot, unanswered_count)?;
-            Some(attach_parameters(edit, &self.edit_parameters))
-        });
+        // A longer backlog would expire before a path that is also slow has carried it.
+        let max_lag = context.timers.get_default_max_lag() / 2;
+        let is_awaited = |id| {
+            let mut cursors = self.fan_out.iter_readers(id).map(|(_, cursor)| cursor);
+            cursors.any(|cursor| cursor.routes.has_live_stream() && cursor.next_seq <= store[id].head_seq)
+                && Chunk::decode_delay(store[id].queue_delay) < max_lag
+        };
+        fan_in[slot].write_edits(
+            context,
+            store,
+            batch,
+            is_awaited,
+            list_shared_paths,
+            |context, unanswered_count| {
+                let edit = upstreams.build_edit(context, demand, slot, unanswered_count)?;
+                Some(attach_parameters(edit, &self.edit_parameters))
+            },
+        );
+    }
+
+    /// Passes on the resume cursors that precede an edit of the neighbour in `slot`, for the tracks that only it
+    /// requests. The upstream would otherwise send each open group from its start (D4).
+    pub(super) fn forward_resume_cursors(&mut self, context: &mut Context, slot: Slot, scope: Scope) {
+        self.add_class(context, scope.get_class());
+        let cursors = self.fan_out[slot].take_new_resume_cursors();
+        let Some(upstream) = self.supply.upstreams.get_slot(scope) else { return };
+        context.budget.spend(Work::Read, cursors.len());
+        for cursor in cursors {
+            if self.supply.demand.get(scope).find_outermost(&cursor.path).is_none() {
+                self.supply.fan_in[upstream].forward_resume_cursor(cursor);
+            }
+        }
     }
 
     /// Writes unsent fetches and cancellations.

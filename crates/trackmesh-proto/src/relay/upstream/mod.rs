@@ -21,7 +21,7 @@ use crate::slot::{Slot, SlotTable};
 use crate::statistics::Counter;
 use crate::timer::Timer;
 use crate::wire::Edit;
-use crate::{Prefix, Scope};
+use crate::{Prefix, Scope, SessionId};
 
 /// Exceeds the longest expected round trip. An upstream that is slower may be failing silently.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(300);
@@ -104,6 +104,14 @@ impl UpstreamSelector {
         };
         let has_changed = old_upstream.unwrap_or(Upstream::Unreachable) != upstream;
         context.statistics.add(Counter::UpstreamChanges, has_changed.into());
+    }
+
+    /// Lists the origins whose next hop is `session`, in order.
+    pub fn list_origins_through(&self, session: SessionId) -> Vec<OriginId> {
+        let entries = self.next_hops.iter().filter(|(_, upstream)| **upstream == Upstream::Session(session));
+        let mut origins = Vec::from_iter(entries.map(|(origin, _)| *origin));
+        origins.sort_unstable();
+        origins
     }
 
     /// Returns whether `class` is new.

@@ -11,7 +11,7 @@ use super::{from_millis, get_metric};
 use crate::routing::Router;
 use crate::routing::cover::EXPIRY_INTERVAL;
 use crate::routing::metrics::Counter;
-use crate::routing::upstream::FORGET_DELAY;
+use crate::routing::upstream::{FORGET_DELAY, STALL_RETURN_DELAY};
 use crate::{SessionId, Timestamp};
 
 struct Run {
@@ -88,14 +88,17 @@ impl Run {
         (0..self.network.nodes.len())
             .for_each(|node| self.network.update_router(node, Router::enable_transit));
         self.network.run_for(EXPIRY_INTERVAL * 2 + from_millis(5_000));
-        self.network.assert_converged();
-        // L1: a stalled session resumes or closes before an origin is forgotten.
+        // L1: a stalled session does not resume after an origin has been forgotten.
+        let mut stalled_links = Vec::new();
         for index in 0..self.network.links.len() {
             match self.network.links[index].is_usable || self.rng.bool() {
                 true => self.network.set_link_usable(SessionId(index as u64), true),
-                false => self.network.close_link(SessionId(index as u64)),
+                false => stalled_links.push(SessionId(index as u64)),
             }
         }
+        self.network.run_for(STALL_RETURN_DELAY * 2 + from_millis(5_000));
+        self.network.assert_converged();
+        stalled_links.into_iter().for_each(|link| self.network.close_link(link));
     }
 
     fn check_state_is_freed(&mut self) {

@@ -2,7 +2,9 @@
 
 use super::from_millis;
 use super::network::Network;
-use crate::routing::upstream::{CATCH_UP_DURATION, FORGET_DELAY, MIN_NEIGHBOUR_UPTIME, SETTLE_DELAY};
+use crate::routing::upstream::{
+    CATCH_UP_DURATION, FORGET_DELAY, MIN_NEIGHBOUR_UPTIME, SETTLE_DELAY, STALL_RETURN_DELAY,
+};
 use crate::routing::{RoutingEvent, Upstream};
 use crate::{SessionId, Timers, Timestamp};
 
@@ -51,7 +53,7 @@ fn settles_after_a_remote_failure() {
 }
 
 #[test]
-fn leaves_an_unusable_neighbour_at_once_and_returns_after_its_minimum_uptime() {
+fn leaves_an_unusable_neighbour_at_once_and_returns_after_one_to_two_minutes() {
     // The two costlier backups need a seqno request.
     for (backup_link_cost, delay_millis) in [(11, 0), (20, 4), (100, 6)] {
         let mut network = build_diamond(backup_link_cost);
@@ -59,9 +61,9 @@ fn leaves_an_unusable_neighbour_at_once_and_returns_after_its_minimum_uptime() {
         assert_eq!(record_changes(&mut network), [(delay_millis, Upstream::Session(BACKUP))]);
 
         network.set_link_usable(PRIMARY, true);
-        network.run_for(MIN_NEIGHBOUR_UPTIME - from_millis(1));
+        network.run_for(STALL_RETURN_DELAY - from_millis(1));
         assert_eq!(network.get_upstream(3, 0), Upstream::Session(BACKUP));
-        network.run_for(from_millis(1_000));
+        network.run_for(STALL_RETURN_DELAY + from_millis(1_000));
         assert_eq!(network.get_upstream(3, 0), Upstream::Session(PRIMARY));
     }
 }

@@ -73,7 +73,7 @@ impl Feed {
     ) -> Result<(), CloseReason> {
         let requester = find_requester(&mut self.links, slot)?;
         let (entry, mut is_repair, mut has_ended) =
-            (requester.start_chunk(&mut self.store, chunk, encoded_bytes)?, false, false);
+            (requester.start_chunk(context.now, &mut self.store, chunk, encoded_bytes)?, false, false);
         for record in chunk.iter_records() {
             let received = requester.handle_record(context, &mut self.store, entry, &record)?;
             is_repair |= received.is_repair;

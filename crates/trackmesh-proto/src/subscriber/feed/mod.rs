@@ -212,7 +212,7 @@ impl Feed {
 
     pub fn write_requests(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
         if let Ok(requester) = find_requester(&mut self.links, slot) {
-            requester.write_edits(context, &self.store, batch, |_| &[], |_, _| None);
+            requester.write_edits(context, &self.store, batch, |_| false, |_| &[], |_, _| None);
             requester.write_fetches(context, &self.store, batch);
         }
     }

@@ -1,0 +1,42 @@
+//! Telling the relays downstream about a lag that no chunk carries to them (R9).
+
+use std::collections::BTreeSet;
+
+use super::load::{find_sending_origin, has_backlog, iter_sampled_tracks};
+use super::sample::{Measurement, SAMPLE_DURATION};
+use crate::budget::Work;
+use crate::context::Context;
+use crate::relay::role::Relay;
+use crate::slot::Slot;
+use crate::wire::{Chunk, SessionMessage};
+
+impl Relay {
+    /// Sends `LAG` to the relays that read a track for which the session in `slot` may have brought them nothing.
+    pub(super) fn report_lag(&self, context: &mut Context, slot: Slot, measurement: &Measurement) {
+        let (supply, fan_out) = (self.forwarder.get_supply(), self.forwarder.get_fan_out());
+        let (requester, mut readers) = (&supply.fan_in[slot], BTreeSet::new());
+        for inbound in iter_sampled_tracks(requester).0 {
+            let track = &supply.store[inbound.id];
+            let is_silent =
+                track.log.get_last_write().is_none_or(|time| context.now > time + SAMPLE_DURATION);
+            if (is_silent || has_backlog(requester, inbound, track))
+                && let origin @ Some(_) =
+                    find_sending_origin(context.now, supply, slot, inbound.id, measurement)
+            {
+                for (reader, cursor) in fan_out.iter_readers(inbound.id) {
+                    context.budget.spend(Work::Read, 1);
+                    let scopes = cursor.routes.iter_active().map(|(scope, _)| scope);
+                    readers.extend(
+                        scopes
+                            .filter(|scope| scope.has_records() && scope.get_origin() == origin)
+                            .map(|scope| (reader, scope)),
+                    );
+                }
+            }
+        }
+        let delay = Chunk::encode_delay(measurement.lag);
+        for (reader, scope) in readers {
+            context.try_send_message(reader, SessionMessage::Lag { scope, delay });
+        }
+    }
+}
