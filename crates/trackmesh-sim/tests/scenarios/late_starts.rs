@@ -245,3 +245,22 @@ fn record_that_one_origin_lacks_is_fetched_once_another_is_reachable() {
         Reception::new(simulation, subscriber, track)?.check_delivered(..)
     });
 }
+
+#[test]
+fn backup_whose_end_record_overtakes_its_announcement_is_not_selected() {
+    let mut script = ScriptedSession::start();
+    let mut main = Announce { end_seq: Seq(0), ..build_announce(0, 0) };
+    main.metadata.source.priority = 200;
+    let backup = Announce { epoch: Epoch(2), start_offset: 1, next_seq: Seq(4), ..build_announce(1, 3) };
+    script.send_messages([main.clone(), backup].map(TrackMessage::Announce));
+
+    let mut input = encode_data(TrackMessage::Announce(Announce { state: RouteState::Stalled, ..main }));
+    let mut record = Vec::new();
+    Record { kind: RecordKind::End { group_count: 4 }, has_more_fragments: false, payload: &[] }
+        .encode(&mut record);
+    Chunk::new(Alias(1), 1, &record).encode(&mut input);
+    script.send_bytes(&input);
+    script.run_for(RETENTION);
+
+    assert_eq!(script.list_start_groups(), [0]);
+}

@@ -126,6 +126,10 @@ impl Consumer for Subscriber {
     #[inline]
     fn handle_track_readable(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
         self.fetches.handle_track_readable(context, feed, id, &mut self.queue.events);
+        // A deferred choice must not select a track whose end record has just arrived.
+        if !self.changed_epochs.is_empty() {
+            self.selector.update_track(feed, id, self.subscriptions.get(&id));
+        }
         self.start_new_tracks(context, feed);
         if self.advance_delivery(context, feed, id) {
             self.reconcile_epochs(context, feed, id);
