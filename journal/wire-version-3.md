@@ -8,19 +8,35 @@ seeds (`simulator.md`). Nearly all came from one end guessing, from a timer, wha
 A rule counts here if a duration decides *what happened*. Retention, the failure detector, the grace period and other
 limits on waiting only decide when to give up.
 
-| Version 2 (13) | Version 3 (6) |
+| Version 2 (13) | The fact in version 3 |
 |---|---|
-| Order from age; the 50 ms tie rule | Rank and start time on the wire |
-| Five tail timeouts | The end and `end_seq` overtake the backlog. **500 ms** remain for an epoch that is still live. |
-| The 500 ms start delay | An earlier epoch simply starts first. |
-| 5 s until a waiting epoch is skipped | **5 s**, or the fact that it is held |
-| Each viewer's silence test | **One test at the origin**, for the whole source |
+| Order from age; the 50 ms tie rule | Rank and start time, and an age with a measured bound on its error |
+| Five tail timeouts | The end and `end_seq` overtake the backlog, and `NOT_CACHED` says that no cache has the tail. |
+| The 500 ms start delay | An earlier epoch starts first. After a later one, it starts once its publisher answers a probe. |
+| 5 s until a waiting epoch is skipped | In part, that it is held |
+| Each viewer's silence test | The origin's state |
 | 2 s until an origin declares records lost | `NOT_CACHED`, for one reader |
-| The publisher's 2 s waits, with the 100 ms resend and the backfill by session age | `FLUSH` and `CONFIRM`. **750 ms** remain for a new claim to draw interest. |
-| The client's alternating close timeouts | Standby sessions, and **750 ms** for two relays to agree on their partition |
-| | New: a track announced **750 ms** after its edit is sought, and an earlier one is joined. |
+| The publisher's 2 s waits, with the 100 ms resend and the backfill by session age | `FLUSH` and `CONFIRM` |
+| The client's alternating close timeouts | Standby sessions, and `PARTITION` |
 
-The protocol has fewer such rules, but it is not shorter: sources, confirmations and tombstones are new duties.
+This page first counted 6 rules in version 3, from the design. A count from the code gave 16, which is more than version 2
+had. Five have since been replaced by facts (`epoch-selection.md`), and these 11 remain:
+
+| | Duration | What it decides |
+|---|---|---|
+| 1 | 500 ms beside a greater epoch | A live or stalled epoch is concurrent, and its end is not in flight. |
+| 2 | A record of the delivered epoch from 500 ms later, or 5 s | A waiting or held epoch is concurrent. |
+| 3 | 500 ms after an epoch's withdrawal | Its successor is not about to be withdrawn too. |
+| 4 | 500 ms without progress in an expired tail | No cache has the rest. |
+| 5 | 450 ms and three intervals of silence; 0.8 to 2.5 s of records | A source has stalled; it has recovered. |
+| 6 | Three probes, 1 s apart | A source without a history has stalled. |
+| 7 | 1 s before a track that has been live for 500 ms is held | Its subscribers have switched. |
+| 8 | 750 ms from an edit to an announcement | The join point may be too late, so the start is sought. |
+| 9 | 750 ms or 1.5 s before `CONFIRM` | A claim has drawn all its interest. |
+| 10 | 750 ms before a client changes its sessions | Two relays agree on their partition, or disagree. |
+| 11 | 1.5 s from a relay's start | Its neighbours have redialled, so its listings are complete. |
+
+The protocol has slightly fewer such rules, but it is not shorter: sources, confirmations and tombstones are new duties.
 
 ## Where the design changed
 
