@@ -129,6 +129,11 @@ impl StallDetector {
         self.sources.get(&(slot, track.metadata.source.id)).is_some_and(|source| !source.state.is_sending())
     }
 
+    /// Returns whether the source has a running track on the session in `slot`.
+    pub fn has_source(&self, slot: Slot, source_id: u64) -> bool {
+        self.sources.contains_key(&(slot, source_id))
+    }
+
     /// Returns since when the source of `track` has been sending on the session in `slot`.
     pub fn find_sending_start(&self, slot: Slot, track: &Track) -> Option<Timestamp> {
         let State::Sending { since } = self.sources.get(&(slot, track.metadata.source.id))?.state else {

@@ -160,9 +160,9 @@ fn encodes_queries() {
         ),
         (QueryBody::Recall { prefix: path.clone(), max_age: AGE, cursor: 3 }, b"\x44\x17", b"\x02/a\x64\x03"),
         (
-            QueryBody::Overload { path: path.clone(), epoch, relay: OriginId(7) },
-            b"\x4c\x25",
-            b"\x02/a\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0",
+            QueryBody::Overload { source_id: 5, relay: OriginId(7) },
+            b"\x4c\x22",
+            b"\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0",
         ),
         (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
         (

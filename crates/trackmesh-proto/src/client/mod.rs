@@ -16,6 +16,7 @@ pub(crate) use self::token::check_token;
 use crate::ClientConfig;
 use crate::CloseCode;
 use crate::CloseReason;
+use crate::OriginId;
 use crate::PeerKind;
 use crate::Timestamp;
 use crate::context::Context;
@@ -186,6 +187,16 @@ impl Client {
         }
     }
 
+    /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`.
+    pub fn handle_remote_overload(&mut self, node: &Node, origin: Option<OriginId>, relay: OriginId) {
+        let get_origin = |link: &Link| node.sessions[link.slot].peer.as_ref().and_then(|peer| peer.origin);
+        // A standby session with that relay needs no path, so it is tried first.
+        self.links.sort_by_key(|link| (!link.is_active()).then(|| get_origin(link) != Some(relay)));
+        if let Some(link) = self.links.iter().find(|link| link.is_active() && get_origin(link) == origin) {
+            self.report_overload(node.now(), link.slot, Overload::Relay(relay), LagState::Growing);
+        }
+    }
+
     /// Returns whether the session in `slot` is itself overloaded.
     pub fn is_slow(&self, slot: Slot) -> bool {
         self.links
@@ -193,9 +204,16 @@ impl Client {
             .any(|link| link.slot == slot && self.overloads.contains(link.relay_index, Overload::Session))
     }
 
-    /// Returns whether the session in `slot` is redundant, and about to be closed.
-    pub fn is_closing(&self, slot: Slot) -> bool {
-        self.links.iter().any(|link| link.slot == slot && link.is_active() && link.change_at.is_some())
+    /// Returns whether a publisher sends on the session in `slot`. A redundant one gets half of its remaining time, in which
+    /// interest reaches the new origin. It gets none if its records would compete with those of the new session.
+    pub fn may_send_records(&self, now: Timestamp, slot: Slot) -> bool {
+        let close_time = self
+            .links
+            .iter()
+            .find(|link| link.slot == slot && link.is_active())
+            .and_then(|link| link.change_at);
+        close_time
+            .is_none_or(|time| now + self.config.timers.unusable_timeout / 2 < time && !self.is_slow(slot))
     }
 
     pub fn handle_message(

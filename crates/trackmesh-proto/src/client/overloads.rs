@@ -44,7 +44,7 @@ pub(super) struct Overloads {
 
 #[derive(Debug, Default)]
 struct RelayOverloads {
-    /// When each overload was last reported. It is not empty.
+    /// When each overload was last reported.
     reports: BTreeMap<Overload, Timestamp>,
     last_report_at: Timestamp,
     /// That of the session, in bytes per second. It is a decaying maximum, so that one low sample causes no move.
@@ -81,11 +81,7 @@ impl Overloads {
 
     fn expire_reports(&mut self, now: Timestamp, relay: usize, lifetime: Duration) -> bool {
         let Some(RelayOverloads { reports, .. }) = self.relays.get_mut(&relay) else { return false };
-        let expired_count = reports.extract_if(.., |_, time| now >= *time + lifetime).count();
-        if reports.is_empty() {
-            self.relays.remove(&relay);
-        }
-        expired_count > 0
+        reports.extract_if(.., |_, time| now >= *time + lifetime).count() > 0
     }
 
     fn has_moves(&self, now: Timestamp, move_count: u32) -> bool {
@@ -103,7 +99,7 @@ impl Overloads {
     }
 
     pub fn has_reports(&self, relay: usize) -> bool {
-        self.relays.contains_key(&relay)
+        self.relays.get(&relay).is_some_and(|entry| !entry.reports.is_empty())
     }
 
     /// Returns true once, when the client is due to return to its first relay and could leave that again.
@@ -118,7 +114,8 @@ impl Overloads {
 
     /// Returns whether `relay` makes `other_relay` redundant, unless nothing lags through either.
     pub fn is_better(&self, relay: usize, other_relay: usize) -> Option<bool> {
-        let entries = [relay, other_relay].map(|relay| self.relays.get(&relay));
+        let entries =
+            [relay, other_relay].map(|relay| self.relays.get(&relay).filter(|_| self.has_reports(relay)));
         let [entry, other] = match entries {
             [Some(entry), Some(other)] if relay != other_relay => [entry, other],
             [None, Some(_)] => return Some(true),

@@ -33,6 +33,11 @@ impl Confirmations {
         self.idle_offset = offset;
     }
 
+    /// Returns the time of the oldest checkpoint that the relay has not read.
+    pub fn get_oldest_unread_time(&self) -> Option<Timestamp> {
+        self.checkpoints.front().map(|entry| entry.1.time)
+    }
+
     /// Returns the newest checkpoint within `bytes_read` that no earlier call has returned.
     pub fn handle_ack(&mut self, bytes_read: u64) -> Option<Checkpoint> {
         std::iter::from_fn(|| self.checkpoints.pop_front_if(|first| first.0 <= bytes_read))

@@ -12,7 +12,7 @@ use crate::SessionId;
 use crate::Timestamp;
 use crate::TrackOptions;
 use crate::batch::Batch;
-use crate::client::{Client, LagState, Overload};
+use crate::client::Client;
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::engine::Role;
@@ -337,8 +337,10 @@ impl Role for Publisher {
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());
             }
             SessionMessage::Query(mut query) => {
-                if let QueryBody::Overload { relay, .. } = query.body {
-                    self.client.report_overload(node.now(), slot, Overload::Relay(relay), LagState::Growing);
+                if let QueryBody::Overload { source_id, relay } = query.body
+                    && self.stall_detector.has_source(Slot::LOCAL, source_id)
+                {
+                    self.client.handle_remote_overload(node, query.scope.get_origin(), relay);
                 }
                 if let QueryBody::Seek { path, epoch, target } = &query.body
                     && let Some(id) = store.find(path, *epoch)
@@ -368,9 +370,13 @@ impl Role for Publisher {
     }
 
     fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, _inbound_delay: u8, outbound_delay: u8) {
-        let responder = &mut get_session(&mut self.sessions, slot).responder;
+        let PublisherSession { responder, confirmations, .. } = get_session(&mut self.sessions, slot);
         responder.set_link_delay(outbound_delay);
-        let lag = responder.estimate_lag(now, self.tracks.get_store());
+        // A `CLOCK` shows a queue only once it has passed through it.
+        let unread_time = confirmations
+            .get_oldest_unread_time()
+            .map(|time| now.duration_since(time + self.client.get_config().timers.unusable_timeout));
+        let lag = responder.estimate_lag(now, self.tracks.get_store()).max(unread_time.unwrap_or_default());
         self.client
             .sample_session_lag(now, slot, |trend, activated_at| trend.add_sample(now, lag, activated_at));
     }
@@ -421,8 +427,7 @@ impl Role for Publisher {
         let PublisherSession { responder, confirmations, activated_at, start_seqs } =
             get_session(&mut self.sessions, slot);
         responder.write_cancellations(context, batch);
-        // Its records would compete with those of the session that replaces it (L8).
-        if self.client.is_closing(slot) && self.client.is_slow(slot) {
+        if !self.client.may_send_records(context.now, slot) {
             return !batch.has_capacity();
         }
         let tracks = SessionTracks {

@@ -33,6 +33,10 @@ impl FanIn {
         self.publishers.contains(&slot)
     }
 
+    pub fn iter_publishers(&self) -> impl Iterator<Item = Slot> {
+        self.publishers.iter().copied()
+    }
+
     pub fn set_usable(&mut self, slot: Slot, is_usable: bool) {
         if is_usable {
             self.unusable_slots.remove(&slot);

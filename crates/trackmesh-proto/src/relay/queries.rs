@@ -17,6 +17,7 @@ use crate::relay::role::Relay;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::Track;
+use crate::wire::Chunk;
 use crate::wire::Query;
 use crate::wire::QueryBody;
 use crate::wire::SeekTarget;
@@ -195,13 +196,22 @@ impl Relay {
                 }
                 return Ok(());
             }
-            (QueryBody::Overload { path, epoch, .. }, PeerKind::Relay) => {
-                supply.store.find(path, *epoch).and_then(|id| {
-                    let route = supply.iter_accepted_routes(id, &[query.scope]).next()?;
-                    query.scope = route.scope;
-                    Some(route.slot)
-                })
+            // It has waited for so long that the overload may have ended.
+            (QueryBody::Overload { .. }, PeerKind::Relay)
+                if Chunk::decode_delay(supply.fan_in[slot].get_link_delay())
+                    >= context.timers.close_timeout =>
+            {
+                None
             }
+            (QueryBody::Overload { source_id, .. }, PeerKind::Relay)
+                if query.scope.get_origin() == Some(self.origin) =>
+            {
+                supply
+                    .fan_in
+                    .iter_publishers()
+                    .find(|slot| supply.stall_detector.has_source(*slot, *source_id))
+            }
+            (QueryBody::Overload { .. }, PeerKind::Relay) => supply.find_upstream_slot(query.scope),
             (QueryBody::Position { path, .. }, PeerKind::Publisher)
                 if !supply.fan_in[slot].may_publish(path) =>
             {

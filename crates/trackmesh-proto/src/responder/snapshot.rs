@@ -15,8 +15,9 @@ impl Responder {
     pub fn estimate_lag(&self, now: Timestamp, store: &TrackStore) -> Duration {
         let waits = self.scheduler.iter_oldest(SAMPLE_LENGTH).filter_map(|entry| {
             let cursor = &self.cursors[entry];
+            let log = cursor.routes.has_live_stream().then(|| &store[cursor.track].log)?;
             let record =
-                store[cursor.track].log.get(cursor.next_seq).filter(|_| cursor.routes.has_live_stream())?;
+                log.get(cursor.next_seq).or_else(|| log.get(log.find_next_cached(cursor.next_seq)?))?;
             Some(now.duration_since(record.get_arrival().max(cursor.changed_at)))
         });
         waits.max().unwrap_or_default() + Chunk::decode_delay(self.link_delay)

@@ -152,6 +152,15 @@ impl<C: Consumer> Receiver<C> {
         }
     }
 
+    /// Reports the added prefixes within `ancestor` whose listings are complete.
+    fn report_synced(&mut self, context: &mut Context, ancestor: &Prefix) {
+        for prefix in Vec::from_iter(
+            self.unsynced.extract_if(ancestor.to_range(), |prefix| self.feed.is_synced(prefix)),
+        ) {
+            self.consumer.handle_synced(context, &mut self.feed, prefix);
+        }
+    }
+
     fn start_cut(&mut self, context: &mut Context, request: Request) {
         self.consumer.handle_applied(context, &mut self.feed, &request, &self.interest.applied);
         self.recalls.handle_applied(request.requested_at, &self.interest.applied);
@@ -169,6 +178,14 @@ impl<C: Consumer> Receiver<C> {
             self.unsynced.remove(prefix);
         }
         for prefix in edit.add {
+            // Another session may still cover the prefix, and so count as synced without announcing these tracks again.
+            if self.client.iter_active_slots().nth(1).is_some() {
+                for id in Vec::from_iter(
+                    self.feed.get_store().get_index().iter_range(Scope::ANY, prefix.to_range()),
+                ) {
+                    self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
+                }
+            }
             if self.feed.is_synced(&prefix) {
                 self.consumer.handle_synced(context, &mut self.feed, prefix);
             } else {
@@ -247,10 +264,9 @@ impl<C: Consumer> Role for Receiver<C> {
     ) -> Result<(), CloseReason> {
         self.finish_cut(&mut node.context);
         if let SessionMessage::Query(query) = &message
-            && let QueryBody::Overload { path, epoch, .. } = &query.body
-            && let Some(id) = self.feed.get_store().find(path, *epoch)
+            && let QueryBody::Overload { source_id, .. } = query.body
         {
-            let overload = Overload::Source(self.feed[id].metadata.source.id);
+            let overload = Overload::Source(source_id);
             self.client.report_overload(node.now(), session.into(), overload, LagState::Growing);
         }
         match message {
@@ -341,9 +357,7 @@ impl<C: Consumer> Role for Receiver<C> {
                 }
                 FeedEvent::Synced(prefix) => {
                     // A session that lags behind the primary one may list an ancestor of the applied prefixes.
-                    for prefix in self.unsynced.extract_if(prefix.to_range(), |_| true) {
-                        self.consumer.handle_synced(context, &mut self.feed, prefix);
-                    }
+                    self.report_synced(context, &prefix);
                     self.recalls.send_recalls(context, &node.sessions, &self.client, &self.feed);
                 }
             }

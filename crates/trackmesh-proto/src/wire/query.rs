@@ -31,8 +31,8 @@ pub enum QueryBody {
     Recall { prefix: Prefix, max_age: Duration, cursor: u64 },
     /// Tells the origin that a relay with interest within `prefix` has lost its link or, without one, has returned (D9).
     Absence { relay_id: String, prefix: Option<Prefix> },
-    /// Tells the track's publisher that `relay` has subscribers for it, and only full paths (L8).
-    Overload { path: Path, epoch: Epoch, relay: OriginId },
+    /// Tells a source's clients that `relay` has subscribers for it, and only full paths from the origin (L8).
+    Overload { source_id: u64, relay: OriginId },
     /// Answers `Recall`. `next_cursor` is 0 on the last page. Tombstones older than `complete_age` have been dropped.
     Tombstones { entries: Vec<Tombstone>, next_cursor: u64, complete_age: Duration },
 }
@@ -99,8 +99,8 @@ impl Query {
                 body.write_varint(end_seq.0);
                 MessageType::Position
             }
-            QueryBody::Overload { path, epoch, relay } => {
-                write_track(body, path, *epoch);
+            QueryBody::Overload { source_id, relay } => {
+                body.write_u64(*source_id);
                 body.write_u64(relay.0);
                 MessageType::Overload
             }
@@ -150,11 +150,9 @@ impl Query {
                 is_retained: reader.read_bool("is_retained")?,
                 end_seq: reader.read_seq("end_seq")?,
             },
-            MessageType::Overload => QueryBody::Overload {
-                path: reader.read_path()?,
-                epoch: Epoch(reader.read_u64()?),
-                relay: OriginId(reader.read_u64()?),
-            },
+            MessageType::Overload => {
+                QueryBody::Overload { source_id: reader.read_u64()?, relay: OriginId(reader.read_u64()?) }
+            }
             MessageType::Absence => QueryBody::Absence {
                 relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),
                 prefix: (!reader.is_empty()).then(|| reader.read_path()).transpose()?,

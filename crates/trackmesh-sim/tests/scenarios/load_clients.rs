@@ -230,6 +230,70 @@ fn publisher_that_finishes_during_a_move_loses_nothing() {
     });
 }
 
+/// One record takes 5.5 s on the slow link, and neither a chunk nor a `CLOCK` passes it meanwhile.
+#[test]
+fn client_leaves_a_link_that_one_keyframe_blocks() {
+    let results =
+        run_cases(iproduct!(BOTTLENECKS, BUFFER_SIZES), |simulation, &(bottleneck, buffer_bytes)| {
+            let pattern = TrackPattern {
+                frame_interval: millis(1_700),
+                group_frames: 2,
+                keyframe_bytes: 50_000,
+                ..TrackPattern::with_frame_bytes(100)
+            };
+            let star = Star::start(simulation, build_link(10, buffer_bytes), pattern, None)?;
+            // The next keyframe follows in 10 ms.
+            simulation.run_for(millis(1_790))?;
+            star.set_limit(simulation, bottleneck, 0, Some(24));
+            let start = simulation.world.now();
+            simulation.run_for(seconds(25))?;
+            check_recovery(simulation, start, SETTLING_TIME)
+        });
+    print_maximum("time above the settled lag", results);
+}
+
+#[test]
+fn subscriber_leaves_an_edge_whose_link_the_tracks_of_another_block() {
+    run_cases([Bottleneck::EdgeLink, Bottleneck::Edge], |simulation, &bottleneck| {
+        let star = Star::start(
+            simulation,
+            build_link(10, BUFFER_SIZES[1]),
+            TrackPattern::with_frame_bytes(20),
+            None,
+        )?;
+        let publisher = simulation.world.add_publisher("other-encoder", &[star.origins[0]]);
+        let subscriber = simulation.world.add_subscriber("other-viewer", &star.edges);
+        simulation.set_interest(subscriber, &["/cup"]);
+        simulation.publish_track(publisher, "/cup/camera", Encoding::Constant.build_pattern(CAMERA_RATE));
+        simulation.run_for(seconds(3))?;
+        star.set_limit(simulation, bottleneck, 0, Some(24));
+        let start = simulation.world.now();
+        simulation.run_for(seconds(25))?;
+        check_recovery(simulation, start, SETTLING_TIME)
+    });
+}
+
+/// The relay between the publisher's two reads slowly, so it delays fetches as well as records.
+#[test]
+fn subscriber_loses_nothing_when_its_publisher_leaves_their_common_relay() {
+    run_cases(iproduct!([100, 200, 1_000], [0, 1, 5]), |simulation, &(kilobit_rate, warmup)| {
+        let [first, middle, last] = add_chain(&mut simulation.world, build_link(2, BUFFER_SIZES[0]));
+        let publisher = simulation.world.add_publisher("encoder", &[first, last]);
+        for (name, relays) in [("viewer", &[first, last][..]), ("other-viewer", &[last])] {
+            let subscriber = simulation.world.add_subscriber(name, relays);
+            simulation.set_interest(subscriber, &["/league"]);
+        }
+        simulation.run_for(seconds(3))?;
+        simulation.publish_track(publisher, "/league/camera", Encoding::Constant.build_pattern(kilobit_rate));
+        simulation.run_for(seconds(warmup))?;
+        simulation.begin_faults();
+        simulation.world.set_read_rate(middle, Some(3_000));
+        let start = simulation.world.now();
+        simulation.run_for(seconds(25))?;
+        check_settled(simulation, start + seconds(15))
+    });
+}
+
 /// The fallback could not carry both sessions, and takes seconds for the backlog.
 #[test]
 fn client_stays_with_a_fallback_that_has_little_room() {
@@ -413,5 +477,20 @@ fn slow_application_causes_no_move() {
             simulation.run_for(millis(pause_ms / 2))?;
         }
         check_at_most("moves", star.count_moves(&simulation.world), 0)
+    });
+}
+
+#[test]
+fn publisher_feeds_a_draining_origin_only_until_interest_has_reached_the_new_one() {
+    run_cases([2, 40], |simulation, &delay_ms| {
+        let pattern = Encoding::Constant.build_pattern(CAMERA_RATE);
+        let star = Star::start(simulation, build_link(delay_ms, BUFFER_SIZES[0]), pattern, None)?;
+        let start = simulation.world.now();
+        simulation.begin_faults();
+        simulation.world.drain_relay(star.origins[0], seconds(5));
+        simulation.run_for(seconds(4))?;
+        let byte_count = simulation.world.sum_relay_counter("duplicate_bytes_received") as usize;
+        check_at_most("duplicate frames", byte_count / pattern.frame_bytes, 10)?;
+        check_at_most("lag", measure_lag(simulation, "/", start..Timestamp::MAX), millis(4 * delay_ms + 20))
     });
 }

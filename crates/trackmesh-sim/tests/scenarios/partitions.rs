@@ -133,3 +133,26 @@ fn relay_is_not_ready_while_it_has_lost_all_its_links() {
         check_unready_relays(&simulation.world, &[])
     });
 }
+
+/// The second session is faster, so it lists the prefix again before the first has applied its removal.
+#[test]
+fn synced_follows_the_tracks_that_a_second_session_has_announced_early() {
+    run_cases((5..60).step_by(5), |simulation, &interval_ms| {
+        let world = &mut simulation.world;
+        let subscriber = world.add_subscriber("viewer", &[]);
+        let relays = ["first", "second"].map(|id| world.add_relay(id));
+        for (relay, delay_ms) in relays.into_iter().zip([20, 13]) {
+            world.add_link(subscriber, relay, LinkConfig::with_delay(millis(delay_ms)));
+        }
+        let publisher = world.add_publisher("encoder", &relays[1..]);
+        simulation.publish_track(publisher, "/league/camera", TrackPattern::VIDEO);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.begin_faults();
+        simulation.end_faults(seconds(4))?;
+        simulation.run_for(seconds(4))?;
+        simulation.set_interest(subscriber, &[]);
+        simulation.run_for(millis(interval_ms))?;
+        simulation.set_interest(subscriber, &["/league"]);
+        Ok(simulation.run_for(seconds(4))?)
+    });
+}

@@ -17,7 +17,7 @@ use crate::{OriginId, Scope, SessionId, Timestamp};
 
 /// Bounds the work for one sample. Of more tracks, evenly spaced ones stand for the others.
 const MAX_VISITED_TRACKS: usize = 2048;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The traffic of the origins that lag on one session. Rates are in bytes per second.
 #[derive(Debug, Default)]

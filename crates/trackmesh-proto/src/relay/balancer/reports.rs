@@ -2,63 +2,124 @@
 
 use std::collections::BTreeSet;
 
-use super::load::{Load, iter_sampled_tracks};
-use crate::Scope;
-use crate::budget::Work;
+use super::load::{IDLE_TIMEOUT, Load, iter_sampled_tracks};
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::client::MIN_OVERLOAD_LAG;
 use crate::context::Context;
+use crate::interest::Availability;
 use crate::relay::role::Relay;
+use crate::responder::TrackProvider;
 use crate::slot::Slot;
-use crate::wire::{Chunk, Query, QueryBody};
+use crate::store::TrackId;
+use crate::wire::{Chunk, Query, QueryBody, RouteState};
+use crate::{OriginId, Scope};
 
-/// Bounds the `OVERLOAD` messages toward publishers for one sample.
-const MAX_REPORTED_SOURCES: usize = 64;
+/// Bounds the `OVERLOAD` messages that one sample sends upstream, and those that it sends to local publishers.
+const MAX_PUBLISHER_REPORTS: usize = 256;
+
+/// Who has been told of which source.
+#[derive(Default)]
+struct Reports {
+    subscribers: BTreeSet<(Slot, u64)>,
+    origins: BTreeSet<(Option<OriginId>, u64)>,
+    local_publisher_count: usize,
+}
 
 impl Relay {
-    /// Sends `OVERLOAD` for each source in `load` that lags on the session in `slot`, and has a subscriber here.
+    /// Reports each source in `load` that lags on the session in `slot`.
     pub(super) fn report_overload(&self, context: &mut Context, slot: Slot, load: &Load) {
-        let (supply, fan_out) = (self.forwarder.get_supply(), self.forwarder.get_fan_out());
-        let origins = BTreeSet::from_iter(load.list_origins());
-        let (mut publishers, mut subscribers) = (BTreeSet::new(), BTreeSet::new());
-        for inbound in iter_sampled_tracks(&supply.fan_in[slot]).0 {
+        let (supply, mut reports) = (self.forwarder.get_supply(), Reports::default());
+        let (requester, origins) = (&supply.fan_in[slot], BTreeSet::from_iter(load.list_origins()));
+        for inbound in iter_sampled_tracks(requester).0 {
             context.budget.spend(Work::Visit, 1);
             let track = &supply.store[inbound.id];
             // If another origin is ahead, `queue_delay` is that of its path, which is the one that subscribers get.
             let is_behind = inbound.next_seq < track.head_seq;
-            let is_late = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG || is_behind;
-            let scopes = Vec::from_iter(
-                inbound
-                    .routes
-                    .iter_active()
-                    .map(|(scope, _)| scope)
-                    .filter(|scope| is_late && scope.has_records()),
-            );
-            if !scopes.iter().filter_map(|scope| scope.get_origin()).any(|origin| origins.contains(&origin)) {
+            // No chunk reports the lag of a track that has been silent for about as long as the session has lagged.
+            let silence =
+                track.log.get_last_write().map_or(load.lag, |time| context.now.duration_since(time));
+            let is_silent = (MIN_OVERLOAD_LAG..load.lag + IDLE_TIMEOUT).contains(&silence);
+            let has_late_chunks = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG;
+            let iter_routes = || inbound.routes.iter_active().filter(|(scope, _)| scope.has_records());
+            let is_in_load =
+                |scope: Scope| scope.get_origin().is_some_and(|origin| origins.contains(&origin));
+            if !((is_behind || is_silent || has_late_chunks)
+                && iter_routes().any(|(scope, _)| is_in_load(scope)))
+            {
                 continue;
             }
-            let source_id = track.metadata.source.id;
-            let body =
-                QueryBody::Overload { path: track.path.clone(), epoch: track.epoch, relay: self.origin };
-            let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
-            for subscriber in classes
-                .flat_map(|class| fan_out.iter_covering_slots(Scope::ANY.with_class(class), &track.path))
-            {
-                context.budget.spend(Work::Visit, 1);
-                // A denied track has no cursor, and is not named to a client (D14).
-                if fan_out[subscriber].find_cursor(inbound.id).is_none() {
-                    continue;
-                }
-                if !is_behind && subscribers.insert((subscriber, source_id)) {
-                    context.try_send_message(subscriber, Query::new(0, Scope::ANY, body.clone()).into());
-                }
-                for scope in &scopes {
-                    if publishers.len() < MAX_REPORTED_SOURCES
-                        && publishers.insert((scope.get_origin(), source_id))
-                    {
-                        context.try_send_message(slot, Query::new(0, *scope, body.clone()).into());
-                    }
-                }
+            // A sample counts each chunk for only one of its track's origins.
+            let is_late = |scope| has_late_chunks || is_in_load(scope);
+            let is_supplied =
+                is_behind || iter_routes().any(|(scope, state)| state == RouteState::Live && !is_late(scope));
+            for (scope, _) in iter_routes().filter(|(scope, _)| is_late(*scope)) {
+                self.report_track(context, &mut reports, inbound.id, scope, is_supplied);
             }
         }
+    }
+
+    /// Reports the known tracks within the claims of an origin whose listing of `scope` is overdue (E7).
+    pub fn report_overdue_listing(&self, context: &mut Context, scope: Scope) {
+        let (supply, class, mut reports) =
+            (self.forwarder.get_supply(), scope.get_class(), Reports::default());
+        let origin =
+            scope.get_origin().filter(|_| scope.has_records() && supply.overdue_scopes.contains_key(&scope));
+        let claims = origin.and_then(|origin| self.router.get_claims(origin)).unwrap_or_default();
+        let ids =
+            claims.iter().flat_map(|claim| supply.store.get_index().iter_range(Scope::ANY, claim.to_range()));
+        for id in ids.take(SLICE_LENGTH) {
+            context.budget.spend(Work::Visit, 1);
+            if class.includes(supply.store[id].share) && !supply.store[id].has_end_record() {
+                let is_supplied =
+                    supply.get_availability(id, Scope::ANY.with_class(class)) >= Availability::Held;
+                self.report_track(context, &mut reports, id, scope, is_supplied);
+            }
+        }
+    }
+
+    /// If track `id` has subscribers, sends `OVERLOAD` toward its publisher, and to them unless it `is_supplied` otherwise.
+    fn report_track(
+        &self,
+        context: &mut Context,
+        reports: &mut Reports,
+        id: TrackId,
+        scope: Scope,
+        is_supplied: bool,
+    ) {
+        let supply = self.forwarder.get_supply();
+        let source_id = supply.store[id].metadata.source.id;
+        let build_message =
+            |scope| Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin }).into();
+        for slot in self.iter_subscribers(id).take_while(|_| !is_supplied) {
+            context.budget.spend(Work::Visit, 1);
+            if reports.subscribers.insert((slot, source_id)) {
+                context.try_send_message(slot, build_message(Scope::ANY));
+            }
+        }
+        if reports.origins.len() < MAX_PUBLISHER_REPORTS
+            && self.iter_subscribers(id).next().is_some()
+            && reports.origins.insert((scope.get_origin(), source_id))
+        {
+            // The publisher may have a session here, and the path to the origin may be full in both directions.
+            let publishers = supply
+                .fan_in
+                .iter_publishers()
+                .take(MAX_PUBLISHER_REPORTS - reports.local_publisher_count)
+                .inspect(|_| reports.local_publisher_count += 1);
+            for slot in publishers.chain(supply.find_upstream_slot(scope)) {
+                context.try_send_message(slot, build_message(scope));
+            }
+        }
+    }
+
+    /// Iterates over the clients that read the records of track `id`. A denied track has none (D14).
+    fn iter_subscribers(&self, id: TrackId) -> impl Iterator<Item = Slot> {
+        let (supply, fan_out) = (self.forwarder.get_supply(), self.forwarder.get_fan_out());
+        let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
+        classes
+            .flat_map(move |class| {
+                fan_out.iter_covering_slots(Scope::ANY.with_class(class), &supply.store[id].path)
+            })
+            .filter(move |slot| fan_out[*slot].find_cursor(id).is_some())
     }
 }

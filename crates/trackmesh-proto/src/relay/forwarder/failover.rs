@@ -55,6 +55,12 @@ impl Forwarder {
             {
                 self.expand_claims(context, scope);
             }
+            if has_new_claims
+                && class.has_records()
+                && !self.shared_claims.get_paths(context.now, scope).is_empty()
+            {
+                self.await_listing(context, scope);
+            }
             self.release_listings(context, scope, &Prefix::root());
         }
     }
@@ -68,11 +74,7 @@ impl Forwarder {
                         self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
                     }
                     if has_demand {
-                        // Further changes do not postpone it, so paths that fail in turn still cause a notice (P4).
-                        context.timer_table.set_if_earlier(
-                            Timer::Failover(scope),
-                            context.now + context.timers.get_pending_timeout(),
-                        );
+                        self.await_listing(context, scope);
                     }
                 }
                 UpstreamEvent::Released(scope) => {
@@ -80,6 +82,13 @@ impl Forwarder {
                 }
             }
         }
+    }
+
+    fn await_listing(&self, context: &mut Context, scope: Scope) {
+        // Further changes do not postpone it, so paths that fail in turn still cause a notice (P4).
+        context
+            .timer_table
+            .set_if_earlier(Timer::Failover(scope), context.now + context.timers.get_pending_timeout());
     }
 
     /// Handles [`Timer::Failover`].

@@ -1,6 +1,7 @@
 //! Which tracks keep falling behind on one session (L8).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::{Feed, FeedEvent};
 use crate::Timestamp;
@@ -8,6 +9,8 @@ use crate::client::{LagState, LagTrend, MIN_QUEUE_LAG};
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::Chunk;
+
+const MAX_RECORD_WAIT: Duration = Duration::from_secs(1);
 
 /// It has an entry only for the tracks that lag, so other chunks cost two comparisons.
 pub(super) type TrackLags = BTreeMap<(Slot, TrackId), LagTrend>;
@@ -19,6 +22,18 @@ impl Feed {
         let lag = Chunk::decode_delay(self.store[id].queue_delay);
         if lag >= MIN_QUEUE_LAG || self.lags.contains_key(&(slot, id)) {
             self.update_lag(slot, id, |trend, min_start| trend.add_sample(now, lag, min_start));
+        }
+    }
+
+    /// Counts each sweep at which records of track `id` are due and none arrives, because no chunk reports that lag.
+    pub(super) fn sample_wait(&mut self, now: Timestamp, id: TrackId) {
+        let track = &self.store[id];
+        if self.scope.has_records()
+            && track.log.get_last_write().is_none_or(|time| now >= time + MAX_RECORD_WAIT)
+            && let Some((link, (state, next_seq))) = self.iter_routes(id).max_by_key(|route| route.1)
+            && (link.requester.is_fetching(id) || (state.has_live_records() && next_seq < track.known_end))
+        {
+            self.update_lag(link.slot, id, |trend, min_start| trend.add_skip(now, min_start));
         }
     }
 

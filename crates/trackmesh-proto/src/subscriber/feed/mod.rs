@@ -139,9 +139,10 @@ impl Feed {
         self.links.iter().any(|link| !link.is_working)
     }
 
-    /// Returns whether some session has listed every live route within `prefix` (E5).
+    /// Returns whether some session, and each one that works, has listed every live route within `prefix` (E5).
     pub fn is_synced(&self, prefix: &Prefix) -> bool {
         self.links.iter().any(|link| self.is_link_synced(link, prefix))
+            && self.links.iter().all(|link| !link.is_working || self.is_link_synced(link, prefix))
     }
 
     fn is_link_synced(&self, link: &Link, prefix: &Prefix) -> bool {
@@ -166,6 +167,8 @@ impl Feed {
                     .set_if_earlier(Timer::Reconnect, context.now + context.timers.grace_period);
             }
             self.report_all_tracks();
+            // A listing may have waited only for this session.
+            self.events.extend((!is_working).then(|| FeedEvent::Synced(Prefix::root())));
         }
     }
 
@@ -268,6 +271,7 @@ impl Feed {
         self.lags.retain(|_, trend| !trend.has_ended(context.now, context.timers.retention));
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
+            self.sample_wait(context.now, id);
             if !consumer.needs_records(id) {
                 self.store.expire_records(context, &(), id);
             }
