@@ -3,7 +3,9 @@
 use arbitrary::Arbitrary;
 use trackmesh_proto::limits::{MAX_MESSAGE_BYTES, MAX_QUERY_HOPS, MAX_TOKEN_BYTES};
 use trackmesh_proto::wire::*;
-use trackmesh_proto::{Alias, PrefixGapReason, Rate, SessionId};
+use trackmesh_proto::{
+    Alias, CloseCode, CloseReason, OriginId, PrefixGapReason, Rate, Scope, Seq, SessionId,
+};
 use trackmesh_sim::world::take_message;
 
 use crate::values::*;
@@ -45,6 +47,18 @@ pub enum ScriptedSessionMessage {
         age: Number,
         reason: u8,
     },
+    Lag {
+        delay: u8,
+    },
+    OriginStop {
+        age: Number,
+    },
+    Expiry {
+        age: Number,
+        is_missed: bool,
+        lifetime: Option<Number>,
+    },
+    Shutdown,
     Query {
         query_id: Number,
         hop_count: u8,
@@ -62,7 +76,8 @@ pub enum ScriptedSessionMessage {
 pub enum ScriptedQueryBody {
     SeekAge(Number),
     SeekGroup(Number),
-    Position { start: [Number; 2], is_retained: bool },
+    Position { start: [Number; 2], is_retained: bool, end_seq: Number },
+    Overload,
     Recall { max_age: Number, cursor: Number },
     Tombstones { paths: u8, group_count: Number, ages: [Number; 2], next_cursor: Number },
     Absence { relay_id: u8, has_prefix: bool },
@@ -90,6 +105,18 @@ impl ScriptedSessionMessage {
             Self::Clock { time_ms, shift, delay } => {
                 SessionMessage::Clock { time_ms: time_ms >> (1 + shift % 63), delay }
             }
+            Self::Lag { delay } => SessionMessage::Lag { scope, delay },
+            Self::OriginStop { age } => {
+                SessionMessage::OriginStop { origin: get_origin(scope), age: age.to_duration() }
+            }
+            Self::Expiry { age, is_missed, lifetime } => SessionMessage::Expiry(Expiry {
+                origin: get_origin(scope),
+                prefix: path,
+                age: age.to_duration(),
+                is_missed,
+                lifetime: lifetime.map(Number::to_duration),
+            }),
+            Self::Shutdown => SessionMessage::Close(CloseReason::new(CloseCode::Shutdown, "")),
             Self::Refuse => SessionMessage::Refuse { scope, path },
             Self::PrefixGap { paths, age, reason } => SessionMessage::PrefixGap {
                 prefixes: expand_path(path, paths),
@@ -111,6 +138,10 @@ impl ScriptedSessionMessage {
     }
 }
 
+fn get_origin(scope: Scope) -> OriginId {
+    scope.get_origin().unwrap_or(OriginId(0))
+}
+
 fn find_last_query(mut input: &[u8]) -> Option<Query> {
     let queries = std::iter::from_fn(|| take_message(&mut input)).filter_map(|message| match message {
         Message::Session(SessionMessage::Query(query)) => Some(*query),
@@ -120,7 +151,7 @@ fn find_last_query(mut input: &[u8]) -> Option<Query> {
 }
 
 impl ScriptedQueryBody {
-    fn build(self, Subject { path, epoch, .. }: Subject) -> QueryBody {
+    fn build(self, Subject { path, epoch, scope, .. }: Subject) -> QueryBody {
         /// This many fit in one message with the longest return path.
         const MAX_TOMBSTONE_COUNT: usize = 23;
         match self {
@@ -128,10 +159,14 @@ impl ScriptedQueryBody {
             Self::SeekGroup(group) => {
                 QueryBody::Seek { path, epoch, target: SeekTarget::Group(group.to_u64()) }
             }
-            Self::Position { start, is_retained } => {
-                let start = build_join_point(start);
-                QueryBody::Position { path, epoch, start, is_retained, end_seq: start.seq }
-            }
+            Self::Position { start, is_retained, end_seq } => QueryBody::Position {
+                path,
+                epoch,
+                start: build_join_point(start),
+                is_retained,
+                end_seq: Seq(end_seq.to_u64()),
+            },
+            Self::Overload => QueryBody::Overload { path, epoch, relay: get_origin(scope) },
             Self::Recall { max_age, cursor } => {
                 QueryBody::Recall { prefix: path, max_age: max_age.to_duration(), cursor: cursor.to_u64() }
             }

@@ -45,7 +45,10 @@ impl ScriptedAnnounce {
             state: choose_item(&STATES, self.state),
             is_ended: self.is_ended,
             start_offset: self.start_offset.to_u64(),
-            timing: Some(AgeTiming { time_ms: self.seqs[1].to_u64(), max_error_ms: self.seqs[0].to_u64() as u16 }),
+            timing: Some(AgeTiming {
+                time_ms: self.seqs[1].to_u64(),
+                max_error_ms: self.seqs[0].to_u64() as u16,
+            }),
             age: self.ages[0].to_duration(),
             join: build_join_point(self.join),
             join_age: self.ages[1].to_duration(),
