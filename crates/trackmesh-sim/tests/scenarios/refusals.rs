@@ -429,7 +429,16 @@ fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
     simulation.begin_faults();
     simulation.world.drain_relay(first, seconds(5));
     simulation.run_for(seconds(2))?;
-    assert_eq!(list_close_codes(&simulation, client), [Shutdown]);
+    // The client closes its redundant session (L5), and the relay's exit closes the standby that replaces it.
+    let closes = simulation.observations.iter().filter_map(|(_, node, observation)| match observation {
+        Observation::Session(SessionEvent::Closed { reason, is_remote, is_standby, .. })
+            if *node == client =>
+        {
+            Some((reason.code, *is_remote && *is_standby))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(closes), [(Shutdown, false), (Shutdown, true)]);
     assert_eq!(simulation.world.list_sessions(client)[0].peer, "r1");
     assert_eq!(simulation.world.get_metrics(client).counters["standby_sessions_activated"], 1);
     assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Shutdown]);
