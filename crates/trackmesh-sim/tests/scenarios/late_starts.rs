@@ -264,3 +264,29 @@ fn backup_whose_end_record_overtakes_its_announcement_is_not_selected() {
 
     assert_eq!(script.list_start_groups(), [0]);
 }
+
+#[test]
+fn only_epoch_of_a_path_keeps_the_groups_of_its_hold() {
+    let mut script = ScriptedSession::start();
+    script.send_messages([TrackMessage::Announce(Announce {
+        state: RouteState::Held,
+        ..build_announce(0, 0)
+    })]);
+    script.run_for(seconds(3));
+    script.send_messages([TrackMessage::Announce(build_announce(0, 30))]);
+    script.send_position(0);
+
+    assert_eq!(script.list_start_groups(), [0]);
+}
+
+#[test]
+fn withdrawn_epoch_yields_only_to_a_successor_that_can_start() {
+    let mut script = ScriptedSession::start();
+    let later = Announce { epoch: Epoch(2), start_offset: 1, ..build_announce(1, 3) };
+    script.send_messages([build_announce(0, 7), later.clone()].map(TrackMessage::Announce));
+    script.send_messages([TrackMessage::Withdraw { scope: Scope::ANY, alias: later.alias }]);
+    script.run_for(seconds(1));
+
+    let mut events = std::iter::from_fn(|| script.subscriber.poll_event());
+    assert_eq!(events.find(|event| matches!(event, Event::TrackEnded { .. })), None);
+}

@@ -66,11 +66,21 @@ impl Subscriber {
         else {
             return;
         };
+        let was_held = subscription.state == Availability::Held;
         subscription.set_state(context, availability);
-        if matches!(subscription.progress, Progress::Skipped { is_final: false })
-            && availability >= Availability::Stalled
-        {
-            subscription.progress = Progress::Seeking { retry_at: context.now };
+        let needs_past_groups = match subscription.progress {
+            Progress::Skipped { is_final: false } => availability >= Availability::Stalled,
+            // No other epoch has been delivered during its hold.
+            Progress::Joinable { was_due: false } => {
+                was_held
+                    && matches!(availability, Availability::Stalled | Availability::Live)
+                    && feed[id].join.group > 0
+                    && !self.has_started_epoch(feed, id, |_| true)
+            }
+            _ => false,
+        };
+        if needs_past_groups {
+            self.get_subscription(id).progress = Progress::Seeking { retry_at: context.now };
         }
         self.advance_delivery(context, feed, id);
         if feed[id].is_denied && availability.to_announced_state().is_none() {
@@ -267,7 +277,8 @@ impl Subscriber {
         *preempted_at = timeout.and(preempted_at.or(Some(context.now)));
         let is_superseded = preempted_at
             .zip(timeout)
-            .is_some_and(|(time, timeout)| check_deadline(context, current, time + timeout));
+            .is_some_and(|(time, timeout)| check_deadline(context, current, time + timeout))
+            && successor.is_some_and(|next| self.check_publisher(context, feed, next));
         if is_superseded {
             // A gap would declare records lost that their publisher may still have.
             let is_unselected = successor
@@ -309,12 +320,15 @@ impl Subscriber {
         self.has_started_epoch(feed, id, |start| self.subscriptions[&id].get_start(&feed[id]).precedes(start))
     }
 
+    /// Returns false while an epoch that would follow a later one awaits the answer to a probe.
+    fn check_publisher(&mut self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+        !(self.subscriptions[&id].may_have_stopped_unnoticed() && self.precedes_started_epoch(feed, id))
+            || self.probe_publisher(context, feed, id)
+    }
+
     /// Returns false if the start has to wait.
     fn start_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
-        if self.subscriptions[&id].may_have_stopped_unnoticed()
-            && self.precedes_started_epoch(feed, id)
-            && !self.probe_publisher(context, feed, id)
-        {
+        if !self.check_publisher(context, feed, id) {
             return false;
         }
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
