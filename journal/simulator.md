@@ -187,8 +187,22 @@ numbers apply only to that build. Each named seed passes without its bug.
 | A track expires before its announcement | 0 | 18793 | epoch lost silently |
 | A skew of seconds skips an epoch | 0 | 23445, 24081; none below 20,000 | needless skip |
 
-The oracle detects all ten, but seven need more than the 1,000 seeds of `cargo test`. The 110 fastest scripted tests
-detect none of those seven either, so a change to source selection needs a run of at least 30,000 seeds.
+The oracle detected all ten, but seven needed more than the 1,000 seeds of `cargo test`, and the 110 fastest scripted tests
+detected none of those seven. Each bug therefore has a test in `rare_cases::`. They were written again from their
+descriptions into one build of `aef8ec5`, and each failed exactly its own test of that module.
+
+| Bug | Change | Of seeds 0 to 999 | Test |
+|---|---|---|---|
+| A dropped claim counts as a lost origin | `has_dropped_claims` is ignored | 736 | `drops_its_last_claim` |
+| An ended epoch waits behind an idle one | No `pass_over_concurrent_epoch` | 25 | `ends_behind_an_idle_one` |
+| A live backup is skipped after a break | Every skip is stored as final | 1 | `backup_that_never_started` |
+| A former origin forwards a stalled track | A stalled route is no other publisher, and a detached one starts at its join point | 0 | `former_origin` |
+| An old ended track starts late | `insert_subscription` ignores it | 0 | `ends_while_the_edit_is_in_flight` |
+| A frozen source counts as sending on a new session | A publisher announces no stall | 0 | `frozen_source_stays_stalled` |
+| A standby session keeps a removed prefix | It follows the applied set | 0 | `second_session_drops_a_prefix` |
+| A hold outlives its session | `needs_refresh` ignores other epochs | 1 | `hold_ends_with_the_session` |
+| A track expires before its announcement | The queued announcement is dropped | 0 | `expires_before_its_announcement` |
+| A skew of seconds skips an epoch | `precedes` trusts clocks within 10 s | 0 | `source_with_a_slow_clock` |
 
 Of the 23 bugs in "Deliberate bugs", seeds 0 to 99 detect 19. Fragments that survive a gap, and readers that are not
 woken, each fail 2 of 1,000 seeds. Ignored resume cursors fail two tests in `failover::`.
