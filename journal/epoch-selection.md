@@ -47,7 +47,7 @@ distant origin's listing. A new track is now held until that `SYNCED`: 0.10% ove
 origins of a claim, at most 500 ms, for the first tracks that an origin has in that claim. Holding only sources below the default
 priority would be free, but fails T5 when the main source has the raised priority. A track that changes origin is not held, so
 failover times are the same. This first broke seed 17137: a subscriber took every held epoch for a backup, and joined it at its
-newest group. It now seeks the start if no other epoch has been delivered.
+newest group. It now seeks the start if no other epoch was delivered during the hold.
 
 A held epoch did not hold lesser ones, so the second of two backups could play first. And a track counted as live since its
 start, so a new origin sent a held epoch for 1 s: 523 KB, against under 20 KB now.

@@ -18,6 +18,8 @@ pub(super) enum Progress {
     },
     /// Not started, and due from this group (D7).
     Due(JoinPoint),
+    /// Like `Joinable`, but no running epoch has been delivered in its place.
+    Candidate,
     /// Not started. It starts at its newest group. If it `was_due`, it is reported if it never starts.
     Joinable {
         was_due: bool,

@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum List {
     Delivering,
+    Candidates,
     /// By rank: it is live and has not ended.
     Live,
     /// By rank: it is stalled.
@@ -72,6 +73,7 @@ fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
     };
     let lists = [
         (subscription.is_delivering(), List::Delivering, by_rank),
+        (matches!(progress, Progress::Candidate) && !track.is_ended, List::Candidates, by_rank),
         (may_join && availability == Availability::Live, List::Live, by_rank),
         (may_join && availability == Availability::Stalled, List::Stalled, by_rank),
         (progress.is_waiting() && has_records, List::Queued, by_start),
@@ -119,6 +121,10 @@ impl<'a> PathEpochs<'a> {
     /// Returns the epoch that is being delivered.
     pub fn find_current(&self) -> Option<TrackId> {
         self.iter_list(List::Delivering).next()
+    }
+
+    pub fn list_candidates(&self) -> Vec<TrackId> {
+        self.iter_list(List::Candidates).collect()
     }
 
     /// Iterates over the latest started epoch by the publishers' clocks, and the one by age.

@@ -77,6 +77,13 @@ impl ScriptedSession {
     }
 }
 
+fn encode_end(alias: u64, group_count: u64) -> Vec<u8> {
+    let mut record = Vec::new();
+    Record { kind: RecordKind::End { group_count }, has_more_fragments: false, payload: &[] }
+        .encode(&mut record);
+    encode_message(Message::Chunk(Chunk::new(Alias(alias), 1, &record)))
+}
+
 /// Announces a track that is older than the request, and whose groups have one record.
 fn build_announce(alias: u64, group: u64) -> Announce {
     Announce {
@@ -254,20 +261,19 @@ fn backup_whose_end_record_overtakes_its_announcement_is_not_selected() {
     let backup = Announce { epoch: Epoch(2), start_offset: 1, next_seq: Seq(4), ..build_announce(1, 3) };
     script.send_messages([main.clone(), backup].map(TrackMessage::Announce));
 
-    let mut input = encode_data(TrackMessage::Announce(Announce { state: RouteState::Stalled, ..main }));
-    let mut record = Vec::new();
-    Record { kind: RecordKind::End { group_count: 4 }, has_more_fragments: false, payload: &[] }
-        .encode(&mut record);
-    Chunk::new(Alias(1), 1, &record).encode(&mut input);
-    script.send_bytes(&input);
+    let stall = encode_data(TrackMessage::Announce(Announce { state: RouteState::Stalled, ..main }));
+    script.send_bytes(&[stall, encode_end(1, 4)].concat());
     script.run_for(RETENTION);
 
     assert_eq!(script.list_start_groups(), [0]);
 }
 
 #[test]
-fn only_epoch_of_a_path_keeps_the_groups_of_its_hold() {
+fn only_running_epoch_of_a_path_keeps_the_groups_of_its_hold() {
     let mut script = ScriptedSession::start();
+    script.send_messages([TrackMessage::Announce(Announce { epoch: Epoch(2), ..build_announce(1, 0) })]);
+    script.send_bytes(&encode_end(1, 0));
+    assert_eq!(script.list_start_groups(), [0]);
     script.send_messages([TrackMessage::Announce(Announce {
         state: RouteState::Held,
         ..build_announce(0, 0)

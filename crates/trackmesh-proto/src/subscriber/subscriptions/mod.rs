@@ -214,7 +214,7 @@ impl Subscriber {
             // Its join point is the group that was open at the request. It may wait behind an epoch that is due.
             None if is_late && has_publisher && track.path_id.is_some() => Progress::Due(track.join),
             None if !track.is_ended && availability == Availability::Detached => return false,
-            None => Progress::Joinable { was_due: false },
+            None => Progress::Candidate,
         };
         self.uncovered_paths.clear();
         self.subscriptions.insert(id, Subscription::new(now, progress, availability));
@@ -229,10 +229,7 @@ impl Subscriber {
         self.resolve_deferred_start(context, id);
         self.selector.update_track(feed, id, None);
         let (track, start, progress) = (&feed[id], subscription.get_start(&feed[id]), subscription.progress);
-        // It was withdrawn before it could start, and no other epoch has been delivered in its place.
-        let returns_as_new = matches!(progress, Progress::Joinable { was_due: false })
-            && !track.is_ended
-            && !self.has_started_epoch(feed, id, |_| true);
+        let returns_as_new = matches!(progress, Progress::Candidate) && !track.is_ended;
         if (is_covered && !returns_as_new) || progress.is_final() {
             let start = progress.has_started().then_some(start);
             self.tombstones.insert(

@@ -12,7 +12,6 @@ use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackId;
 use crate::subscriber::delivery::Delivery;
 use crate::subscriber::delivery::HolePolicy;
-use crate::subscriber::epochs::EpochStart;
 use crate::subscriber::epochs::Progress;
 use crate::subscriber::epochs::Subscription;
 use crate::subscriber::feed::Feed;
@@ -70,12 +69,10 @@ impl Subscriber {
         subscription.set_state(context, availability);
         let needs_past_groups = match subscription.progress {
             Progress::Skipped { is_final: false } => availability >= Availability::Stalled,
-            // No other epoch has been delivered during its hold.
-            Progress::Joinable { was_due: false } => {
+            Progress::Candidate => {
                 was_held
                     && matches!(availability, Availability::Stalled | Availability::Live)
                     && feed[id].join.group > 0
-                    && !self.has_started_epoch(feed, id, |_| true)
             }
             _ => false,
         };
@@ -266,6 +263,10 @@ impl Subscriber {
         let queued = epochs
             .find_first_queued()
             .filter(|_| successor.is_none() && self.subscriptions[&current].is_running(&feed[current]));
+        for candidate in if feed[current].is_ended { Vec::new() } else { epochs.list_candidates() } {
+            self.get_subscription(candidate).progress = Progress::Joinable { was_due: false };
+            self.selector.update_track(feed, candidate, self.subscriptions.get(&candidate));
+        }
         let timeout = successor.map(|id| {
             self.subscriptions[&current].get_tail_timeout(
                 context,
@@ -295,7 +296,7 @@ impl Subscriber {
                 Availability::Stalled => !self.precedes_started_epoch(feed, next),
                 state => state == Availability::Live,
             }
-            && let progress @ Progress::Joinable { was_due: false } =
+            && let progress @ (Progress::Candidate | Progress::Joinable { was_due: false }) =
                 &mut self.get_subscription(next).progress
         {
             // The groups that it begins during the tail are not skipped.
@@ -305,19 +306,11 @@ impl Subscriber {
         is_superseded || queued.is_some_and(|id| self.pass_over_concurrent_epoch(context, feed, id))
     }
 
-    /// Returns whether the start of a latest started epoch on the path of track `id` satisfies `is_match`.
-    pub(super) fn has_started_epoch(
-        &self,
-        feed: &Feed,
-        id: TrackId,
-        is_match: impl Fn(EpochStart) -> bool,
-    ) -> bool {
-        let epochs = self.get_epochs(feed, id);
-        epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&feed[id].path)).any(is_match)
-    }
-
     fn precedes_started_epoch(&self, feed: &Feed, id: TrackId) -> bool {
-        self.has_started_epoch(feed, id, |start| self.subscriptions[&id].get_start(&feed[id]).precedes(start))
+        let (epochs, start) = (self.get_epochs(feed, id), self.subscriptions[&id].get_start(&feed[id]));
+        let mut latest_starts =
+            epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&feed[id].path));
+        latest_starts.any(|latest_start| start.precedes(latest_start))
     }
 
     /// Returns false while an epoch that would follow a later one awaits the answer to a probe.
