@@ -7,7 +7,7 @@ mod overloads;
 mod selection;
 mod token;
 
-pub(crate) use self::lag::{LagState, LagTrend, MIN_OVERLOAD_LAG, MIN_QUEUE_LAG};
+pub(crate) use self::lag::{Backlogs, LagState, LagTrend, MIN_OVERLOAD_LAG, MIN_QUEUE_LAG};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 use self::token::Renewal;
@@ -158,15 +158,15 @@ impl Client {
         self.links.iter_mut().find(|link| link.slot == slot).expect("each open session has a link")
     }
 
-    /// Updates the lag of the session in `slot` itself, if that is active. `add_sample` also gets its activation time.
+    /// Updates the lag of the session in `slot` itself, if that is active.
     pub fn sample_session_lag(
         &mut self,
         now: Timestamp,
         slot: Slot,
-        add_sample: impl FnOnce(&mut LagTrend, Timestamp) -> Option<LagState>,
+        add_sample: impl FnOnce(&mut LagTrend) -> Option<LagState>,
     ) {
         let link = self.get_link(slot);
-        if let Some(state) = link.activated_at.and_then(|time| add_sample(&mut link.lag, time)) {
+        if let Some(state) = link.activated_at.and_then(|_| add_sample(&mut link.lag)) {
             self.report_overload(now, slot, Overload::Session, state);
         }
     }
@@ -175,7 +175,7 @@ impl Client {
     pub fn report_overload(&mut self, now: Timestamp, slot: Slot, overload: Overload, state: LagState) {
         let Link { relay_index, throughput, change_at, activated_at, .. } = *self.get_link(slot);
         // Around a move, a session has the backlog of the other one, or shares a bottleneck with it.
-        if activated_at.is_none_or(|time| now < time + lag::MIN_OVERLOAD_DURATION)
+        if activated_at.is_none_or(|time| now < time + lag::BACKLOG_DURATION)
             || change_at.is_some()
             || (state == LagState::Remaining && !self.overloads.contains(relay_index, overload))
         {

@@ -12,7 +12,7 @@ use crate::SessionId;
 use crate::Timestamp;
 use crate::TrackOptions;
 use crate::batch::Batch;
-use crate::client::Client;
+use crate::client::{Backlogs, Client};
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::engine::Role;
@@ -364,9 +364,8 @@ impl Role for Publisher {
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
         let now = node.now();
-        self.client.sample_session_lag(now, session.into(), |trend, activated_at| {
-            trend.add_stall(now, activated_at)
-        });
+        self.client
+            .sample_session_lag(now, session.into(), |trend| trend.add_stall(now, Backlogs::default()));
     }
 
     fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, _inbound_delay: u8, outbound_delay: u8) {
@@ -377,8 +376,7 @@ impl Role for Publisher {
             .get_oldest_unread_time()
             .map(|time| now.duration_since(time + self.client.get_config().timers.unusable_timeout));
         let lag = responder.estimate_lag(now, self.tracks.get_store()).max(unread_time.unwrap_or_default());
-        self.client
-            .sample_session_lag(now, slot, |trend, activated_at| trend.add_sample(now, lag, activated_at));
+        self.client.sample_session_lag(now, slot, |trend| trend.add_sample(now, lag, Backlogs::default()));
     }
 
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
@@ -409,9 +407,8 @@ impl Role for Publisher {
                     }
                     ResponderEvent::RecordsSkipped(reason) => {
                         let now = node.now();
-                        self.client.sample_session_lag(now, *slot, |trend, activated_at| {
-                            trend.add_skip(now, activated_at)
-                        });
+                        self.client
+                            .sample_session_lag(now, *slot, |trend| trend.add_skip(now, Backlogs::default()));
                         self.has_lost_records |= reason == GapReason::Overload
                             || self.tracks.get_store().has_evicted_unread_records()
                     }

@@ -296,19 +296,13 @@ impl<C: Consumer> Role for Receiver<C> {
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
         let now = node.now();
-        self.client.sample_session_lag(now, session.into(), |trend, activated_at| {
-            trend.add_stall(now, activated_at.max(self.feed.input_resumed_at))
-        });
+        self.client.sample_session_lag(now, session.into(), |trend| trend.add_stall(now, self.feed.backlogs));
     }
 
     fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, inbound_delay: u8, _outbound_delay: u8) {
         self.feed.set_link_delay(slot, inbound_delay);
-        self.client.sample_session_lag(now, slot, |trend, activated_at| {
-            trend.add_sample(
-                now,
-                Chunk::decode_delay(inbound_delay),
-                activated_at.max(self.feed.input_resumed_at),
-            )
+        self.client.sample_session_lag(now, slot, |trend| {
+            trend.add_sample(now, Chunk::decode_delay(inbound_delay), self.feed.backlogs)
         });
     }
 

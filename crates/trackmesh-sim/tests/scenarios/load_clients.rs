@@ -120,9 +120,9 @@ fn client_leaves_a_slow_relay_for_an_idle_fallback() {
             star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE * percentage / 100));
             let start = simulation.world.now();
             simulation.run_for(seconds(15))?;
-            check_lag_duration(simulation, start, SETTLING_TIME)
+            check_recovery(simulation, start, SETTLING_TIME)
         });
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 /// The relay catches up whenever it runs.
@@ -146,7 +146,7 @@ fn client_leaves_a_relay_that_keeps_stalling() {
                 simulation.world.resume_node(relay);
                 simulation.run_for(millis(40))?;
             }
-            check_lag_duration(simulation, start, SETTLING_TIME)
+            check_recovery(simulation, start, SETTLING_TIME)
         },
     );
 }
@@ -173,9 +173,9 @@ fn two_clients_find_the_one_pair_of_relays_that_has_room() {
         }
         let start = simulation.world.now();
         simulation.run_for(seconds(40))?;
-        check_lag_duration(simulation, start, seconds(20))
+        check_recovery(simulation, start, seconds(20))
     });
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn client_leaves_a_link_that_one_keyframe_blocks() {
             simulation.run_for(seconds(25))?;
             check_recovery(simulation, start, SETTLING_TIME)
         });
-    print_maximum("time above the settled lag", results);
+    print_maximum("recovery time", results);
 }
 
 #[test]

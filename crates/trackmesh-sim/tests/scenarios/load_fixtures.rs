@@ -144,16 +144,3 @@ pub fn check_recovery(
     check_settled(simulation, recovered_at + millis(1))?;
     Ok(duration)
 }
-
-/// Like [`check_recovery`], but counts from when a frame that arrives after `start` first exceeded [`MAX_SETTLED_LAG`].
-pub fn check_lag_duration(
-    simulation: &mut Simulation,
-    start: Timestamp,
-    max_duration: Duration,
-) -> Result<Duration> {
-    let arrivals = list_arrivals(simulation, "/").into_iter();
-    let late_times = arrivals.filter(|(arrival, lag)| *arrival >= start && *lag > MAX_SETTLED_LAG).map(
-        |(arrival, lag)| Timestamp::ZERO + (arrival.duration_since(Timestamp::ZERO) - lag + MAX_SETTLED_LAG),
-    );
-    check_recovery(simulation, late_times.min().unwrap_or(start), max_duration)
-}

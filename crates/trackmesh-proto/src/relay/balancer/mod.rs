@@ -122,7 +122,8 @@ impl Relay {
             let started_at = previous
                 .filter(|relief| relief.condition == condition)
                 .map_or(now, |relief| relief.started_at);
-            if condition == Condition::Overloaded && now >= started_at + PENALTY_DELAY {
+            // By then a move to another neighbour would have ended it.
+            if condition == Condition::Overloaded && now >= started_at + PENALTY_DELAY / 2 {
                 self.report_overload(&mut node.context, slot, &load);
             }
             let affects_all_origins = measurement.affects_all_origins;

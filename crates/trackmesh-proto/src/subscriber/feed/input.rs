@@ -99,7 +99,7 @@ impl Feed {
             && matches!(gap.reason, GapReason::Overload | GapReason::Expired)
         {
             let (id, _) = find_requester(&mut self.links, slot)?.resolve_alias(*alias)?;
-            self.update_lag(slot, id, |trend, min_start| trend.add_skip(context.now, min_start));
+            self.update_lag(slot, id, |trend, backlogs| trend.add_skip(context.now, backlogs));
         }
         let result = find_requester(&mut self.links, slot)?.handle_message(context, &mut self.store, message);
         self.handle_requester_events(context.now, slot);
@@ -119,6 +119,7 @@ impl Feed {
                     self.events.push_back(FeedEvent::Synced(prefix));
                 }
                 RequesterEvent::RouteActivated { track, .. } => {
+                    self.backlogs.joined_at = now;
                     self.observe_predecessor(now, track);
                     self.events.push_back(FeedEvent::TrackChanged(track));
                 }

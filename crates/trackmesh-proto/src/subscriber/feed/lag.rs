@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Feed, FeedEvent};
 use crate::Timestamp;
-use crate::client::{LagState, LagTrend, MIN_QUEUE_LAG};
+use crate::client::{Backlogs, LagState, LagTrend, MIN_QUEUE_LAG};
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::Chunk;
@@ -21,7 +21,7 @@ impl Feed {
     pub(super) fn sample_lag(&mut self, now: Timestamp, slot: Slot, id: TrackId) {
         let lag = Chunk::decode_delay(self.store[id].queue_delay);
         if lag >= MIN_QUEUE_LAG || self.lags.contains_key(&(slot, id)) {
-            self.update_lag(slot, id, |trend, min_start| trend.add_sample(now, lag, min_start));
+            self.update_lag(slot, id, |trend, backlogs| trend.add_sample(now, lag, backlogs));
         }
     }
 
@@ -33,18 +33,17 @@ impl Feed {
             && let Some((link, (state, next_seq))) = self.iter_routes(id).max_by_key(|route| route.1)
             && (link.requester.is_fetching(id) || (state.has_live_records() && next_seq < track.known_end))
         {
-            self.update_lag(link.slot, id, |trend, min_start| trend.add_skip(now, min_start));
+            self.update_lag(link.slot, id, |trend, backlogs| trend.add_skip(now, backlogs));
         }
     }
 
-    /// `add_sample` also gets the time before which lag does not count.
     pub(super) fn update_lag(
         &mut self,
         slot: Slot,
         id: TrackId,
-        add_sample: impl FnOnce(&mut LagTrend, Timestamp) -> Option<LagState>,
+        add_sample: impl FnOnce(&mut LagTrend, Backlogs) -> Option<LagState>,
     ) {
-        let state = add_sample(self.lags.entry((slot, id)).or_default(), self.input_resumed_at);
+        let state = add_sample(self.lags.entry((slot, id)).or_default(), self.backlogs);
         self.events.extend(state.map(|state| FeedEvent::TrackOverloaded(slot, id, state)));
     }
 }

@@ -7,9 +7,8 @@ use crate::CloseReason;
 use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
-use crate::Timestamp;
 use crate::batch::Batch;
-use crate::client::LagState;
+use crate::client::{Backlogs, LagState};
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::Requester;
@@ -39,8 +38,7 @@ pub(super) struct Feed {
     is_reconnecting: bool,
     events: VecDeque<FeedEvent>,
     lags: lag::TrackLags,
-    /// When the application last delayed the input. Earlier lag is no overload (L8).
-    pub input_resumed_at: Timestamp,
+    pub backlogs: Backlogs,
 }
 
 /// An active session.
@@ -73,7 +71,7 @@ impl Feed {
             is_reconnecting: false,
             events: VecDeque::new(),
             lags: Default::default(),
-            input_resumed_at: Timestamp::ZERO,
+            backlogs: Backlogs::default(),
         }
     }
 
