@@ -77,7 +77,7 @@ pub enum ScriptedQueryBody {
     SeekAge(Number),
     SeekGroup(Number),
     Position { start: [Number; 2], is_retained: bool, end_seq: Number },
-    Overload,
+    Overload { source_id: Number },
     Recall { max_age: Number, cursor: Number },
     Tombstones { paths: u8, group_count: Number, ages: [Number; 2], next_cursor: Number },
     Absence { relay_id: u8, has_prefix: bool },
@@ -166,7 +166,9 @@ impl ScriptedQueryBody {
                 is_retained,
                 end_seq: Seq(end_seq.to_u64()),
             },
-            Self::Overload => QueryBody::Overload { path, epoch, relay: get_origin(scope) },
+            Self::Overload { source_id } => {
+                QueryBody::Overload { source_id: source_id.to_u64(), relay: get_origin(scope) }
+            }
             Self::Recall { max_age, cursor } => {
                 QueryBody::Recall { prefix: path, max_age: max_age.to_duration(), cursor: cursor.to_u64() }
             }
