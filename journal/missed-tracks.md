@@ -34,9 +34,12 @@ The same message covers an origin that appears and fails inside a partition. Kee
 cost 17 B for each restart and neighbour, against a bound of 4, so only a relay with an absent neighbour does. An isolated relay reports a gap every 5 min
 instead of once at the end, because a restart may be what ends the isolation.
 
-Two cases have no notice. Several relays are cut off together, and all restart in the last 5 min of a longer partition. Or
-a known origin gains a claim between its others, and dies with its publisher in the first 5 s of a break: an entry has only
-the common ancestor of the claims, so the gap names the old ones.
+An entry has only the common ancestor of an origin's claims, which hid a new claim between two old ones. It now has their version too.
+
+One case has no notice: several relays are cut off together, and all restart in the last 5 min of a longer partition.
+
+A publisher's tombstone starts a new lifetime at its next origin. Doubling the subscriber's memory of delivered tracks to match
+failed the soak test (48 MB against 39). A tombstone that is older than that memory now gives a `PrefixGap`, not a skip.
 
 ## Needless gaps
 

@@ -122,6 +122,7 @@ fn encodes_session_messages() {
             SessionMessage::Expiry(trackmesh_proto::wire::Expiry {
                 origin: OriginId(9),
                 prefix: path.clone(),
+                claims_version: 7,
                 age: AGE,
                 is_missed: true,
                 lifetime: Some(AGE),

@@ -112,6 +112,7 @@ impl ScriptedSessionMessage {
             Self::Expiry { age, is_missed, lifetime } => SessionMessage::Expiry(Expiry {
                 origin: get_origin(scope),
                 prefix: path,
+                claims_version: is_missed.into(),
                 age: age.to_duration(),
                 is_missed,
                 lifetime: lifetime.map(Number::to_duration),

@@ -261,6 +261,11 @@ impl Router {
         }
     }
 
+    /// Returns 0 for an unknown origin.
+    pub fn get_claims_version(&self, origin: OriginId) -> u64 {
+        self.origins.find(origin).map_or(0, |origin| self.origins[origin].claims.get_version())
+    }
+
     /// Returns the lowest reachable origin. Two relays that can reach each other converge on the same one (L5).
     pub fn get_partition(&self) -> Option<OriginId> {
         let local = &self.origins[OriginIndex::LOCAL];

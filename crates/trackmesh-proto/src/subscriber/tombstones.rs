@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::subscriber::epochs::EpochStart;
 use std::collections::BTreeMap;
 
-/// Beyond this many tombstones, those that no origin can still name are dropped.
+/// Beyond this many tombstones, those that have outlived the first origin's are dropped.
 const MAX_OLD_TOMBSTONES: usize = 16_384;
 
 /// Keeps a track that returns from being delivered or reported twice (D7).
@@ -18,6 +18,8 @@ pub(super) struct Tombstones {
     by_age: BTreeMap<(Timestamp, Epoch), Path>,
     /// For each path: the latest of its started epochs that have a tombstone.
     latest_starts: BTreeMap<Path, (Epoch, EpochStart)>,
+    /// When the newest dropped tombstone was created.
+    dropped_until: Option<Timestamp>,
 }
 
 #[derive(Debug)]
@@ -50,17 +52,15 @@ impl Tombstones {
         {
             self.latest_starts.insert(path.clone(), (epoch, start));
         }
-        // A publisher, and then its origin, each announce an ended track for one retention, and each keep a tombstone.
-        let min_lifetime = context
-            .timers
-            .tombstone_duration
-            .saturating_mul(2)
-            .saturating_add(context.timers.retention.saturating_mul(3));
+        // A publisher, and then its origin, each announce an ended track for one retention.
+        let min_lifetime =
+            context.timers.tombstone_duration.saturating_add(context.timers.retention.saturating_mul(3));
         while self.by_age.len() > MAX_OLD_TOMBSTONES
             && let Some(oldest) =
                 self.by_age.first_entry().filter(|entry| now >= entry.key().0 + min_lifetime)
         {
-            let ((_, epoch), path) = oldest.remove_entry();
+            let ((created_at, epoch), path) = oldest.remove_entry();
+            self.dropped_until = Some(created_at);
             if self.latest_starts.get(&path).is_some_and(|latest| latest.0 == epoch) {
                 self.latest_starts.remove(&path);
             }
@@ -71,6 +71,11 @@ impl Tombstones {
     /// Returns whether the application has had an event for the track.
     pub fn is_reported(&self, path: &Path, epoch: Epoch) -> bool {
         self.by_track.get(&(epoch, path.clone())).is_some_and(|entry| !entry.progress.is_unreported())
+    }
+
+    /// Returns whether a track that ended at `end_time` may have had a tombstone that is now dropped.
+    pub fn may_have_dropped(&self, end_time: Timestamp) -> bool {
+        Some(end_time) <= self.dropped_until
     }
 
     pub fn get_latest_start(&self, path: &Path) -> Option<EpochStart> {

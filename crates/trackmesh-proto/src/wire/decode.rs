@@ -118,6 +118,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Expiry => Message::Session(SessionMessage::Expiry(super::Expiry {
             origin: OriginId(reader.read_u64()?),
             prefix: reader.read_path()?,
+            claims_version: reader.read_varint()?,
             age: reader.read_duration("age")?,
             is_missed: reader.read_bool("is_missed")?,
             lifetime: (!reader.is_empty()).then(|| reader.read_duration("lifetime")).transpose()?,

@@ -129,9 +129,10 @@ impl SessionMessage<'_> {
                 body.write_duration(*age);
                 MessageType::OriginStop
             }
-            Self::Expiry(super::Expiry { origin, prefix, age, is_missed, lifetime }) => {
+            Self::Expiry(super::Expiry { origin, prefix, claims_version, age, is_missed, lifetime }) => {
                 body.write_u64(origin.0);
                 body.write_text(prefix.as_str());
+                body.write_varint(*claims_version);
                 body.write_duration(*age);
                 body.push((*is_missed).into());
                 lifetime.iter().for_each(|lifetime| body.write_duration(*lifetime));

@@ -152,6 +152,7 @@ pub struct Expiry {
     pub origin: OriginId,
     /// Contains all their paths.
     pub prefix: Prefix,
+    pub claims_version: u64,
     /// The time since the last was dropped.
     pub age: Duration,
     /// Whether the sender has reported a gap for them.

@@ -340,14 +340,14 @@ fn clip_is_named_if_it_expires_before_any_session_has_listed_its_prefix() {
 #[test]
 fn prefix_gap_covers_a_claim_that_a_known_origin_makes_before_it_dies_in_a_partition() {
     run_cases(
-        iproduct!([1, 15].map(seconds), [15, 100].map(seconds)),
-        |simulation, &(lifetime, duration)| {
+        iproduct!([1, 15].map(seconds), [15, 100].map(seconds), [&["/other"][..], &["/cup", "/other"]]),
+        |simulation, &(lifetime, duration, old_prefixes)| {
             let world = &mut simulation.world;
             let [origin, near, far, edge] = add_chain(world, LinkConfig::default());
             let publisher = world.add_publisher("publisher", &[origin]);
             let subscriber = world.add_subscriber("subscriber", &[edge]);
             request_interest(world, subscriber, &["/league"]);
-            create_idle_tracks(world, publisher, "/other", 1);
+            old_prefixes.iter().for_each(|prefix| _ = create_idle_tracks(world, publisher, prefix, 1));
             world.run_for(seconds(5));
             world.cut_link(near, far);
             world.run_for(seconds(1));

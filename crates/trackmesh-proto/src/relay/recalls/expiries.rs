@@ -30,6 +30,8 @@ pub(super) struct Expiries {
 struct Entry {
     /// Contains every claim that the origin has had.
     prefix: Prefix,
+    /// The highest version of its claims (R5).
+    claims_version: u64,
     /// Since when the router has had the origin.
     known_since: Option<Timestamp>,
     /// It is [`Timestamp::MAX`] while the origin is reachable.
@@ -55,6 +57,7 @@ impl Expiries {
     fn extend_entry(&mut self, origin: OriginId, prefix: &Prefix) -> &mut Entry {
         let entry = self.entries.entry(origin).or_insert_with(|| Entry {
             prefix: prefix.clone(),
+            claims_version: 0,
             known_since: None,
             unreachable_at: Timestamp::ZERO,
             accounted_until: self.evicted_until,
@@ -67,12 +70,18 @@ impl Expiries {
         entry
     }
 
-    pub fn mark_reachable(&mut self, context: &Context, origin: OriginId, claims: &[Prefix]) {
+    pub fn mark_reachable(
+        &mut self,
+        context: &Context,
+        origin: OriginId,
+        claims: &[Prefix],
+        claims_version: u64,
+    ) {
         // In sorted order, the others lie between these two.
         if let Some((first, last)) = claims.iter().min().zip(claims.iter().max()) {
             self.extend_entry(origin, first);
             let entry = self.extend_entry(origin, last);
-            entry.loss = None;
+            (entry.loss, entry.claims_version) = (None, claims_version);
             (entry.known_since, entry.unreachable_at) =
                 (entry.known_since.or(Some(get_time(context))), Timestamp::MAX);
         }
@@ -124,7 +133,15 @@ impl Expiries {
             let expiry = entry.find_last_expiry(context).map(|time| (time, None));
             loss.into_iter().chain(expiry).map(move |(time, lifetime)| {
                 let (prefix, age) = (entry.prefix.clone(), get_time(context).duration_since(time));
-                SessionMessage::Expiry(Expiry { origin, prefix, age, is_missed: false, lifetime })
+                let claims_version = entry.claims_version;
+                SessionMessage::Expiry(Expiry {
+                    origin,
+                    prefix,
+                    claims_version,
+                    age,
+                    is_missed: false,
+                    lifetime,
+                })
             })
         })
     }
@@ -133,28 +150,27 @@ impl Expiries {
     pub fn insert(
         &mut self,
         context: &Context,
-        &Expiry { origin, ref prefix, age, is_missed, lifetime }: &Expiry,
+        &Expiry { origin, ref prefix, claims_version, age, is_missed, lifetime }: &Expiry,
     ) -> Knowledge {
         // Transit shortens an age by less than this.
         let (time, max_error) = (get_time(context).saturating_sub(age), context.timers.retention);
         let is_new = !self.entries.contains_key(&origin);
         let is_known = match self.entries.get(&origin) {
-            // The sender could still reach the origin after this relay had lost it, and so may know further claims.
+            Some(entry) if entry.unreachable_at == Timestamp::MAX => lifetime.is_some(),
+            // The sender may have reached the origin after this relay had lost it.
             Some(entry) => {
                 lifetime.is_some()
-                    && entry.loss.as_ref().is_none_or(|loss| {
-                        time <= if entry.prefix.contains(prefix) {
-                            loss.end + max_error / 2
-                        } else {
-                            loss.end
-                        }
-                    })
+                    && claims_version <= entry.claims_version
+                    && entry.loss.as_ref().is_none_or(|loss| time <= loss.end + max_error / 2)
             }
             None if time <= self.evicted_until + max_error => true,
             None => {
                 lifetime.is_some()
                     && !is_missed
-                    && self.forgotten_origins.iter().any(|(other, _)| *other == origin)
+                    && self
+                        .forgotten_origins
+                        .iter()
+                        .any(|(other, forgotten_at)| *other == origin && time <= *forgotten_at)
             }
         };
         if is_known {
@@ -162,6 +178,7 @@ impl Expiries {
         }
         let entry = self.extend_entry(origin, prefix);
         if let Some(lifetime) = lifetime {
+            entry.claims_version = entry.claims_version.max(claims_version);
             (entry.loss, entry.accounted_until) = (Some(time.saturating_sub(lifetime)..time), time);
             self.push_forgotten_origin(origin, time);
             return Knowledge::Unobserved;

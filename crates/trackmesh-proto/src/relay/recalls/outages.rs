@@ -146,6 +146,7 @@ impl Recalls {
         neighbour_count: usize,
     ) {
         let (now, outages) = (context.now, &mut self.outages);
+        let claims_version = router.get_claims_version(origin);
         match (router.get_upstream(origin), router.get_claims(origin)) {
             (_, None) | (Upstream::Local, Some([])) => {
                 outages.expiries.mark_forgotten(
@@ -158,7 +159,9 @@ impl Recalls {
                     outages.push_gap(context, prefixes, Duration::ZERO, PrefixGapReason::OriginLost);
                 }
             }
-            (Upstream::Local, Some(claims)) => outages.expiries.mark_reachable(context, origin, claims),
+            (Upstream::Local, Some(claims)) => {
+                outages.expiries.mark_reachable(context, origin, claims, claims_version)
+            }
             (Upstream::Unreachable, Some(claims)) => {
                 outages.expiries.mark_unreachable(context, origin);
                 if !router.has_dropped_claims(origin) {
@@ -171,7 +174,7 @@ impl Recalls {
                 }
             }
             (Upstream::Session(_), Some(claims)) => {
-                outages.expiries.mark_reachable(context, origin, claims);
+                outages.expiries.mark_reachable(context, origin, claims, claims_version);
                 // Its neighbours may have restarted too, and then send no `ORIGIN_STOP`.
                 let is_replaced = |other: &OriginId| {
                     *other != origin && router.get_relay_id(*other) == router.get_relay_id(origin)

@@ -72,7 +72,13 @@ impl Subscriber {
         context.timer_table.set_if_earlier(Timer::Track(id), *retry_at);
     }
 
-    pub(super) fn handle_query_answer(&mut self, context: &mut Context, feed: &mut Feed, answer: Query) {
+    pub(super) fn handle_query_answer(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        answer: Query,
+        interest: &PrefixSet,
+    ) {
         match answer.body {
             QueryBody::Position { path, epoch, start, is_retained, .. } => {
                 let Some(id) = feed.get_store().find(&path, epoch) else { return };
@@ -118,6 +124,15 @@ impl Subscriber {
                 }
             }
             QueryBody::Tombstones { entries, .. } => {
+                // Such a track may have been delivered, so a skip could be false.
+                let (old_entries, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| {
+                    self.tombstones.may_have_dropped(context.now.saturating_sub(entry.end_age))
+                        && !self.tombstones.is_reported(&entry.path, entry.epoch)
+                });
+                if let Some(age) = old_entries.iter().map(|entry| entry.end_age).min() {
+                    let paths = Vec::from_iter(old_entries.into_iter().map(|entry| entry.path));
+                    self.report_prefix_gap(context.now, interest, &paths, age, PrefixGapReason::Expired);
+                }
                 entries.into_iter().for_each(|entry| self.handle_tombstone(context, feed, entry))
             }
             QueryBody::Seek { .. }

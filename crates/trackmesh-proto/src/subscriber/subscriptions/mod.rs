@@ -146,7 +146,7 @@ impl Consumer for Subscriber {
         match message {
             SessionMessage::Query(answer) => {
                 self.fetches.handle_answer(context, feed, &answer, &mut self.queue.events);
-                self.handle_query_answer(context, feed, *answer)
+                self.handle_query_answer(context, feed, *answer, interest)
             }
             SessionMessage::PrefixGap { prefixes, age, reason } => {
                 self.report_prefix_gap(context.now, interest, &prefixes, age, reason)
