@@ -40,7 +40,7 @@ The event says that epochs *may* be missing, so the check asks whether that can 
 | Demand | Failing | Why it was not kept |
 |---|---|---|
 | The stopped relay had a track within the prefix | 45 | A restarted relay cannot know what its last process had |
-| The origin stopped after the coverage began | 24 | From a distance, a stopped origin looks like one that was cut off and stopped later |
+| The origin stopped after the coverage began | 24; 3 with `ORIGIN_STOP` | A silent stop is dated only by the next start. It may be one retention before the coverage. |
 | The subscriber itself had no path, and something was published | 3 | Its relay knows neither of its other sessions, nor of what it never saw |
 
 ## Where the oracle was wrong

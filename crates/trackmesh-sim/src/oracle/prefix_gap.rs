@@ -40,11 +40,12 @@ impl Context<'_> {
             let mut receivers = network.iter_relays(subscriber).chain([subscriber]);
             has_stopped(origin, span.start) || receivers.any(|receiver| has_break([origin, receiver]))
         });
-        // A relay cannot tell an origin that stopped before the coverage from one that was cut off and stopped later.
+        // The time of a stop is known only to within the outage that follows it.
+        let outage_start = subtract_duration(covered_since, conditions.retention).max(recent_time);
         let has_lost_origin = history.iter_publications().any(|epoch| {
             network
                 .iter_relays(epoch.publisher)
-                .any(|relay| has_stopped(relay, recent_time.max(epoch.created_at)))
+                .any(|relay| has_stopped(relay, outage_start.max(epoch.created_at)))
         });
         ensure!(may_hide_epoch || has_lost_origin, "needless prefix gap", "{prefix}");
         Ok(())
