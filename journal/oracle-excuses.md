@@ -29,7 +29,8 @@ lets delivery be late. Of 4,000 seeds, none had a silent stall with a dead path 
 reading was slow, none had one beside a chain with capacity, and none had one above 13 s behind a relay's slow link. In
 the four with a dead path and over 6 s, the subscriber read at 3 kB/s or not at all, so the notice was in its socket.
 
-The waiver now needs a slow link that still leads to the subscriber, and ends once another chain has had capacity.
+The waiver now needs a slow link that still leads to the subscriber, and ends once another chain has had capacity while
+the publisher ran (seed 10993). A draining relay still leads there (67550).
 Reporting every track of a lagging session as interrupted was considered and not built: an idle track would get the
 event too, and nothing would revoke it.
 

@@ -165,9 +165,9 @@ impl Track<'_> {
         let due_at = next_frame.map(|frame| frame.written_at).or(self.publication.stopped_at);
         let Some(due_at) = due_at.filter(|time| *time < start) else { return Ok(()) };
         // Delivery may be late, and so may a notice that waits behind it, unless another chain has capacity.
-        let paths = self.get_paths();
+        let (paths, end) = (self.get_paths(), self.get_source().stopped_at.unwrap_or(now));
         let may_be_late = paths.has_reachable_slow_link(start..now)
-            && !paths.can_transfer(due_at.max(delivery.progress_at)..now, conditions.propagation_bound);
+            && !paths.can_transfer(due_at.max(delivery.progress_at)..end, conditions.propagation_bound);
         ensure!(
             may_be_late || network.was_paused(self.subscriber, start..now),
             "stall without a notice",

@@ -60,6 +60,8 @@ struct LinkHistory {
     max_lag: Option<Duration>,
     handshake_time: Duration,
     working: Timeline,
+    /// Includes the drain of either end.
+    carrying: Timeline,
     /// When the link or its reader may have had less capacity than the tracks need.
     slow: Timeline,
 }
@@ -101,6 +103,7 @@ impl Network {
                     max_lag: state.config.max_lag,
                     handshake_time: 2 * HANDSHAKE_ROUND_TRIPS * (state.config.delay + state.config.jitter),
                     working: Timeline::default(),
+                    carrying: Timeline::default(),
                     slow: Timeline::default(),
                 });
             }
@@ -109,6 +112,7 @@ impl Network {
                 .bytes_per_second
                 .is_some_and(|rate| rate < conditions.sufficient_bytes_per_second);
             self.links[index].working.set_open(now, state.is_working);
+            self.links[index].carrying.set_open(now, state.carries_bytes);
             self.links[index].slow.set_open(now, is_throttled || state.has_slow_reader);
         }
     }
@@ -239,7 +243,7 @@ impl Paths<'_> {
     /// Like [`Self::has_slow_link`], but not for a link that a break has separated from the second end throughout.
     pub fn has_reachable_slow_link(&self, span: Period) -> bool {
         let span = subtract_duration(span.start, SLOW_PACKET_TIME)..span.end;
-        let nodes = self.list_reached_nodes(|link| link.working.overlaps(span.clone()));
+        let nodes = self.list_reached_nodes(|link| link.carrying.overlaps(span.clone()));
         let mut slow_links = self.iter_links().filter(|link| link.slow.overlaps(span.clone()));
         slow_links.any(|link| link.nodes.iter().any(|node| nodes.contains(node)))
     }

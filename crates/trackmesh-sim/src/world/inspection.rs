@@ -12,6 +12,8 @@ pub(crate) struct LinkState {
     pub config: LinkConfig,
     /// Whether neither direction is cut, both processes run, and neither is a draining relay.
     pub is_working: bool,
+    /// The same, but a draining relay counts.
+    pub carries_bytes: bool,
     /// Whether a process at either end limits its read rate.
     pub has_slow_reader: bool,
 }
@@ -30,6 +32,8 @@ impl World {
                 nodes: link.nodes,
                 config: link.config,
                 is_working: link.cut_counts == [0; 2] && link.nodes.into_iter().all(is_serving),
+                carries_bytes: link.cut_counts == [0; 2]
+                    && link.nodes.iter().all(|node| self.is_running(*node)),
                 has_slow_reader: link
                     .nodes
                     .into_iter()
