@@ -262,7 +262,7 @@ impl TrackProvider for Supply {
             && self.upstreams.iter_classes().filter(|other| *other != class && other.has_records()).any(
                 |other| {
                     self.iter_selected_routes(id, other)
-                        .any(|route| route.state >= RouteState::Held && !scope.matches(route.origin))
+                        .any(|route| route.state >= RouteState::Stalled && !scope.matches(route.origin))
                 },
             );
         let state = self.local_tracks.get_state(id);

@@ -204,7 +204,11 @@ impl TrafficMonitor {
                 let freed_at = if has_backup { now } else { time + 2 * context.conditions.retention };
                 sample.routes_changed_at.clamp(time, freed_at)
             });
-            let changed_at = sample.path_changed_at.max(origin_changed_at.unwrap_or_default());
+            // A held backup first uses a new upstream when it is released.
+            let [upstream_change_count, ..] = sample.path_counts;
+            let released_at = (has_backup && upstream_change_count > 0).then_some(sample.routes_changed_at);
+            let changed_at =
+                sample.path_changed_at.max(origin_changed_at.max(released_at).unwrap_or_default());
             let is_justified = changed_at + settling_time >= self.sampled_at;
             ensure!(
                 is_justified,

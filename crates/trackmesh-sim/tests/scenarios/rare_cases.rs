@@ -233,3 +233,30 @@ fn publisher_that_connects_to_a_draining_relay_leaves_it_for_its_fallback() {
         check_at_most("route count at the draining relay", route_count, 0)
     });
 }
+
+#[test]
+fn former_origin_does_not_forward_a_stalled_track_that_it_gets_in_another_class() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let [first, hub, fallback] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
+    let publisher = simulation.world.add_publisher("publisher", &[first, fallback]);
+    let viewer = add_linked_subscriber(&mut simulation.world, first, LinkConfig::default(), Some(seconds(2)));
+    simulation.set_interest(viewer, &["/league"]);
+    add_viewer(simulation, hub, "/league");
+    simulation.run_for(seconds(3))?;
+    simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.run_for(seconds(2))?;
+    simulation.set_frozen(publisher, true);
+    simulation.run_for(seconds(1))?;
+    simulation.begin_faults();
+    Break::Reset.inject(&mut simulation.world, [publisher, first]);
+    simulation.run_for(seconds(4))?;
+    let byte_count = simulation.world.sum_relay_counter("duplicate_bytes_received");
+    simulation.set_frozen(publisher, false);
+    simulation.run_for(seconds(3))?;
+    check_at_most(
+        "duplicate bytes",
+        simulation.world.sum_relay_counter("duplicate_bytes_received"),
+        byte_count,
+    )?;
+    Ok(())
+}
