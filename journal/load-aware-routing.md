@@ -71,14 +71,56 @@ sampling, ranking and the window, but still sends `CLOCK` and `RATE`.
 
 No run has a gap, and the duplicate ratio rounds to 0.00%. Headers take 4.2 bytes a frame without overload.
 
+## Reaching T14, and the original bounds
+
+The figures above are of the first design. Every test of relays now counts from the start of the overload, and has its
+original bound. The table shows failing cases; each row includes those above it.
+
+| Change | One track, 3 s (576) | 20 tracks, 3 s (192) | Splits, 20 s (320) | Match night, 15 s (24) | Needless moves (144) |
+|---|--:|--:|--:|--:|--:|
+| The first design | 70 | 39 | 26 | 3 | 2 |
+| Samples of 250 ms, started also by `LAG` and by a link's delay | 30 | 21 | 21 | 7 | 5 |
+| Resume cursors are passed upstream | 14 | 21 | 18 | 7 | 0 |
+| A growing lag is an overload; a late session is left whole; secondary upstreams are restored | 16 | 2 | 32 | 2 | 12 |
+| Median capacity; a search precedes evening out; the first rate includes its last frame | 5 | 2 | 6 | 4 | 4 |
+| `CLOCK` after each burst; idle shares move only with the first split | 4 | 0 | 4 | 1 | 8 |
+| `is_required`: the live stream continues from the cursor | 1 | 0 | 7 | 0 | 8 |
+| Demand follows the requested interest, not the announced routes; no overload while throughput rises | 0 | 0 | 5 | 0 | 2 |
+| Only a queue limits a neighbour; 0.9 s of trial; a young track's rate includes its keyframe; thresholds | 0 | 0 | 0 | 0 | 0 |
+
+The thresholds were tuned on these grids, and the margins are thin: under 0.1 s for one track, and under 1 s for splits.
+
+What the traces showed:
+
+- A relay behind a starved neighbour gets no chunk, so it took no sample. Only the neighbour knows, hence `LAG`.
+- A move skipped to the join point and fetched the rest. That hid the lag, and the later burst from the hub's cache measured
+  373 kB/s on a path of 200. Continuing from a cursor that lags by 9 s delivered 26% instead of 37% on two full paths, hence
+  the limit of 4.5 s.
+- One sample at 100 ms of lag shows the demand, not the capacity. Treating it as a limit moved one share a second.
+- A hub passed on a burst with the `queue_delay` of its last chunk, which had hardly waited, so bursty paths were kept.
+- The send window's drain was in step with the keyframes that had created it, and made one frame late after 30 s without any.
+
+What failed: moving late shares to any neighbour with more room never settled at 88%, 88% and 76%, because capacities are
+noisy. Peaks from 300 ms at any spare capacity moved interest on a route that had only become longer.
+
+## A hub that is short of CPU time
+
+```sh
+trackmesh bench generate match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10
+trackmesh bench generate match-night --relays 20 --regions 1 --tracks 1500 --backup-hub-cost 20 --slow-hub 2
+```
+
+The first replay had 1,382 violations and 95,008 upstream changes on an idle 32-core machine. R9 was not the cause. The hub
+became unusable, lost its load, worked again, and got all of it back after 3 s (R7). With a return after 60 to 120 s, three
+runs of successive versions had no violation, a longest delivery time of 2.1 to 2.9 s, and no move later than 8 s after the
+throttle. The price is that traffic stays on a costlier path for that long after any stall of 750 ms.
+
+The second had a longest delivery time of 2.4 s, and then stayed at 0.1 to 0.4 s. Intermediate versions were worse, at 4.7 and
+8.4 s with violations. The idle hub still routed through the slow one, and reported the lag of that session after it had left,
+so edges went back. With the lag taken only from new records, and the trial, one run had 2.1 s and then 24 ms.
+
 ## Open
 
-- A real hub that runs 2% of the time, but catches up between bursts, is mostly kept: nothing is lost, and its
-  slowest frames take 0.9 to 1.6 s, as without R9. Stalls that miss a heartbeat are detected, and these do not. Leaving
-  any path whose lag keeps reaching 400 ms moved interest for joins (after 1.5 s) or unsettled 11 of 320 splits (after 2.5 s).
-  The second did lower that replay's delivery p99 from 0.57 to between 0.32 and 0.43 s, in runs that did not alternate.
-- If keyframes keep a window on a link with large buffers and its round trip jumps from 20 to 260 ms, throughput drops
-  for a second and interest moves once. The test of needless moves omits that combination.
-- A new upstream pulls each moved track from its group start, although the relay that moved needs only its own cursor.
-- A split stops once neither path is full, not when they are even. One stopped at 92% and 76%, and its keyframes lagged
-  by over 0.5 s for 42 s. Requiring 8% of spare capacity for each second of lag, instead of 4%, fixed that; 6% did not.
+- In that replay, the lag stays above 0.5 s for about 5 s, not 3.
+- A route that becomes longer counts as a queue for 60 to 120 s (L6).
+- The delay of the last `CLOCK` is added to the next chunk even if the queue has emptied: 1.2 s was reported for 0.7 s.

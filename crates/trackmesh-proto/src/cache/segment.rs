@@ -79,13 +79,13 @@ impl Segment {
         });
         // The end record is never evicted, so it has a minimal segment of its own.
         let scale = if matches!(record.kind, RecordKind::End { .. }) { 0.0 } else { scale };
-        let capacity = ((byte_count as f32 * scale) as usize).min(max_bytes).max(record_bytes);
+        let expected_bytes = ((byte_count as f32 * scale) as usize).min(max_bytes);
         Self {
             first_seq: seq,
             first_arrival: arrival,
             written_at: arrival,
-            bytes: Vec::with_capacity(capacity),
-            entries: Vec::with_capacity(record_count * capacity / byte_count + 1),
+            bytes: Vec::with_capacity(expected_bytes.max(record_bytes)),
+            entries: Vec::with_capacity(record_count * expected_bytes / byte_count + 1),
         }
     }
 

@@ -18,7 +18,7 @@ impl Tier {
     pub fn from_track(track: &Track, max_group_bytes: usize) -> Option<Self> {
         let mut ranges = track.log.iter_segments().map(|segment| segment.seqs());
         let oldest = ranges.find(|seqs| !(track.is_ended && seqs.contains(&track.join.seq)))?;
-        let is_closed = oldest.end <= track.join.seq || track.is_open_group_above(max_group_bytes);
+        let is_closed = oldest.end <= track.join.seq || !track.is_joinable(max_group_bytes);
         Some(if is_closed { Self::ClosedGroups } else { Self::OpenGroup })
     }
 }

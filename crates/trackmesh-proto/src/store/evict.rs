@@ -190,9 +190,10 @@ impl TrackStore {
     ) -> bool {
         context.statistics.add(Counter::EvictionVisits, sample.len() as u64);
         step.budget.spend(Work::Visit, sample.len() / 4);
-        // Age gives way before protection does.
-        let ignores_age =
-            step.protection > Protection::UnreadRecords || step.protected_count > MAX_PROTECTED_COUNT / 4;
+        // Age gives way before protection does. Of a publisher's open groups, the oldest is the nearest to its end.
+        let is_by_age = step.protection == Protection::UnreadRecords
+            || (step.protection == Protection::UnreadRecordsOnly && !readers.can_refetch_records());
+        let ignores_age = !is_by_age || step.protected_count > MAX_PROTECTED_COUNT / 4;
         let next_index = self.evictor.next_indexes[step.protection as usize];
         sample.sort_unstable_by_key(|(written_at, id)| {
             ((!ignores_age).then_some(*written_at), id.0.wrapping_sub(next_index))
@@ -221,7 +222,8 @@ impl TrackStore {
                 step.protected_count += 1;
             } else {
                 sample_age_limit = Some(age_limit);
-                self.tracks[id.index()].eviction = Some(Eviction::Budget);
+                self.tracks[id.index()].eviction =
+                    Some(if readers.can_refetch_records() { Eviction::Budget } else { Eviction::OnlyCopy });
                 self.evictor.next_indexes[step.protection as usize] = id.0 + 1;
             }
             if self.cache_bytes
@@ -260,19 +262,26 @@ impl TrackStore {
         }
         readers.list_read_seqs(id, track, &mut cursors);
         cursors.sort_unstable();
-        let is_joinable = !track.is_open_group_above(context.limits.max_group_bytes);
+        let is_joinable = track.is_joinable(context.limits.max_group_bytes);
         let keeps_open_group = is_joinable
             && matches!(
                 protection,
                 Protection::UnreadRecords | Protection::ContiguousRecords | Protection::OpenAndCurrentGroups
             );
         let (mut cursors, mut is_after_cursor) = (cursors.into_iter().peekable(), false);
-        let mut contiguous_end = None;
+        let (mut contiguous_end, mut contiguous_bytes) = (None, 0);
+        // Of a fetch that exceeds the cache, a relay keeps the start.
+        let max_contiguous_bytes =
+            if readers.can_refetch_records() { get_max_bytes(&context.limits) / 2 } else { usize::MAX };
         let freed_bytes = track.log.retain(|segment| {
             let seqs = segment.seqs();
             let last_cursor = std::iter::from_fn(|| cursors.next_if(|cursor| *cursor < seqs.end)).last();
             let has_cursor = last_cursor.is_some_and(|cursor| cursor >= seqs.start);
-            contiguous_end = (has_cursor || contiguous_end == Some(seqs.start)).then_some(seqs.end);
+            contiguous_bytes =
+                segment.count_allocated_bytes() + if has_cursor { 0 } else { contiguous_bytes };
+            let is_contiguous =
+                contiguous_end == Some(seqs.start) && contiguous_bytes <= max_contiguous_bytes;
+            contiguous_end = (has_cursor || is_contiguous).then_some(seqs.end);
             let is_needed = match protection {
                 Protection::UnreadRecords | Protection::UnreadRecordsOnly => {
                     is_after_cursor |= last_cursor.is_some();

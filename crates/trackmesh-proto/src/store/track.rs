@@ -42,6 +42,8 @@ pub(crate) enum Eviction {
     Retention,
     /// Some were dropped for `cache_bytes`.
     Budget,
+    /// The same at their publisher, which cannot fetch them again.
+    OnlyCopy,
 }
 
 /// The store returns only shared references, so the fields are read-only outside it.
@@ -211,6 +213,12 @@ impl Track {
     #[inline]
     pub fn is_open_group_above(&self, max_group_bytes: usize) -> bool {
         self.open_group_bytes as usize > max_group_bytes
+    }
+
+    /// Returns whether a reader could still join the open group, which eviction therefore spares.
+    pub(super) fn is_joinable(&self, max_group_bytes: usize) -> bool {
+        !self.is_open_group_above(max_group_bytes)
+            && (self.eviction != Some(Eviction::OnlyCopy) || self.log.get(self.join.seq).is_some())
     }
 
     #[inline]

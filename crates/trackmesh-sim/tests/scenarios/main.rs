@@ -45,6 +45,7 @@ mod refusals;
 mod rewind;
 mod rolling_restart;
 mod slices;
+mod small_caches;
 mod soaks;
 mod succession;
 mod tails;

@@ -2,9 +2,7 @@
 
 use super::from_millis;
 use super::network::Network;
-use crate::routing::upstream::{
-    CATCH_UP_DURATION, FORGET_DELAY, MIN_NEIGHBOUR_UPTIME, SETTLE_DELAY, STALL_RETURN_DELAY,
-};
+use crate::routing::upstream::{CATCH_UP_DURATION, FORGET_DELAY, SETTLE_DELAY, STALL_RETURN_DELAY};
 use crate::routing::{RoutingEvent, Upstream};
 use crate::{SessionId, Timers, Timestamp};
 

@@ -1,0 +1,109 @@
+//! Which records the smallest cache keeps (D1).
+
+use trackmesh_proto::limits::MIN_CACHE_BYTES;
+use trackmesh_proto::{ClientConfig, Limits};
+
+use crate::common::*;
+use crate::grid::*;
+
+/// Returns a publisher with the smallest cache, its relay, and a subscriber of `/league`.
+fn start_small_publisher(simulation: &mut Simulation) -> Result<[NodeId; 3]> {
+    let (world, limits) = (&mut simulation.world, Limits::default().with_cache_bytes(MIN_CACHE_BYTES));
+    let relay = world.add_relay("relay");
+    let publisher = world.add_node(NodeConfig::Publisher(ClientConfig { limits, ..ClientConfig::default() }));
+    world.add_link(publisher, relay, LinkConfig::default());
+    let subscriber = world.add_subscriber("subscriber", &[relay]);
+    simulation.set_interest(subscriber, &["/league"]);
+    simulation.run_for(seconds(3))?;
+    Ok([publisher, relay, subscriber])
+}
+
+/// Stops `relay` for `duration_ms`, so that only the publisher has the records of that time. None may be lost.
+fn interrupt_relay(simulation: &mut Simulation, relay: NodeId, duration_ms: u64) -> Result<()> {
+    simulation.begin_faults();
+    simulation.world.crash_node(relay);
+    simulation.run_for(millis(duration_ms))?;
+    simulation.world.restart_node(relay);
+    Ok(simulation.end_faults(seconds(5))?)
+}
+
+/// A record of 16 KiB follows a segment with one of 1 B, and must not get an index for 8,192 such records.
+#[test]
+fn unused_capacity_of_a_segment_evicts_no_record() {
+    run_cases([8_000, 8_500], |simulation, &duration_ms| {
+        let [publisher, relay, _] = start_small_publisher(simulation)?;
+        let pattern = TrackPattern {
+            frame_interval: millis(1_700),
+            group_frames: 2,
+            keyframe_bytes: 16_385,
+            ..TrackPattern::with_frame_bytes(17_000)
+        };
+        simulation.publish_track(publisher, "/league/still", pattern);
+        simulation.run_for(seconds(3))?;
+        interrupt_relay(simulation, relay, duration_ms)
+    });
+}
+
+#[test]
+fn publisher_evicts_an_open_group_that_has_lost_its_start_before_recent_groups() {
+    run_cases([0, 300, 600, 900], |simulation, &phase_ms| {
+        let [publisher, relay, _] = start_small_publisher(simulation)?;
+        let long_groups = TrackPattern { group_frames: 10_000, ..TrackPattern::with_frame_bytes(1_000) };
+        simulation.publish_track(publisher, "/cup/camera", long_groups);
+        simulation.run_for(millis(20_000 + phase_ms))?;
+        simulation.publish_track(
+            publisher,
+            "/league/score",
+            TrackPattern { group_frames: 3, ..TrackPattern::with_frame_bytes(20) },
+        );
+        simulation.run_for(seconds(1))?;
+        interrupt_relay(simulation, relay, 2_000)
+    });
+}
+
+/// The open groups exceed the cache together, and the newest is a small part of it.
+#[test]
+fn publisher_evicts_the_oldest_open_group_first() {
+    run_cases([0, 400, 800], |simulation, &phase_ms| {
+        let [publisher, relay, _] = start_small_publisher(simulation)?;
+        let build_pattern = |frame_bytes| TrackPattern {
+            group_frames: 10_000,
+            ..TrackPattern::with_frame_bytes(frame_bytes)
+        };
+        for index in 0..3 {
+            simulation.publish_track(publisher, &format!("/cup/camera-{index}"), build_pattern(400));
+        }
+        simulation.run_for(millis(6_000 + phase_ms))?;
+        simulation.begin_faults();
+        simulation.world.cut_link(publisher, relay);
+        simulation.publish_track(publisher, "/league/score", build_pattern(20));
+        simulation.run_for(seconds(3))?;
+        simulation.world.heal_link(publisher, relay);
+        Ok(simulation.end_faults(seconds(5))?)
+    });
+}
+
+/// A fetch that exceeds the cache arrives before any of it is sent.
+#[test]
+fn relay_keeps_the_start_of_a_fetch_that_exceeds_its_cache() {
+    run_cases([5_000, 7_000], |simulation, &duration_ms| {
+        let world = &mut simulation.world;
+        let relay = add_limited_relay(world, "relay", Limits::default().with_cache_bytes(MIN_CACHE_BYTES));
+        let (publisher, subscriber) =
+            (world.add_publisher("publisher", &[]), world.add_subscriber("subscriber", &[relay]));
+        world.add_link(publisher, relay, LinkConfig::with_delay(millis(105)));
+        simulation.set_interest(subscriber, &["/league"]);
+        let pattern = TrackPattern {
+            frame_interval: millis(230),
+            group_frames: 2,
+            keyframe_bytes: 50_000,
+            ..TrackPattern::with_frame_bytes(17_000)
+        };
+        simulation.publish_track(publisher, "/league/camera", pattern);
+        simulation.run_for(seconds(4))?;
+        interrupt_relay(simulation, relay, duration_ms)?;
+        let fetch_count = simulation.world.get_metrics(relay).counters["fetches_sent"];
+        // The cache holds three groups, and one was published every 460 ms.
+        check_at_most("fetches", fetch_count, duration_ms / 460)
+    });
+}
