@@ -53,7 +53,7 @@ through all moves. This was reasoned, and the early close was not measured.
 | Both relays carry 60%, as behind one access link, for 10 minutes | At most 10 moves, which cost under 5% of the frames that fit |
 | The fallback carries a third of that | The trials cost up to 8.5%. The first bound that was tried, 5%, failed. |
 | The trace above, on real processes | 625 of 625 frames |
-| The five cases of the promise check with a slow first relay | No loss; worst lag under 1.4 s |
+| The five cases of the promise check with a slow first relay | No loss; worst lag 1.05 s |
 
 The simulator limits each connection separately, so equal limits stand in for a shared access link.
 
