@@ -54,6 +54,8 @@ The event says that epochs *may* be missing, so the check asks whether that can 
 | 1065 | It demanded the full `max_lag` at the gap event, although a bound on lag needs the skip before the transfer. It now allows 150 ms beside a slow link. Seed 1682, 600 ms early, was a defect: the sender used a link delay that was measured before the link emptied. |
 | 15876 | A slow link prolonged a change of upstream, but not a change of origin, whose old relay was still reading its backlog |
 | 50046 | Records arrived on a healed link after the `RESUME` to the new upstream, which repeated them only when the backup was released 11 s later |
+| 107141 | It required an epoch again that had finished while later edits were in flight |
+| 53263 | It missed a first origin that drained between two samples |
 | 71969 | A source that had written no frame counted as sending for 300 ms |
 
 A first form of the rule for unselected sources required a backup's groups from a break in which the main source had

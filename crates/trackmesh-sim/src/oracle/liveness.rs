@@ -58,7 +58,11 @@ impl SubscriberModel {
 
     /// Iterates over the stopped epochs that began while covered, and that an event has yet to name (P4).
     pub fn iter_unreported_tracks<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = Track<'a>> {
-        let is_named = |epoch| self.deliveries.contains_key(epoch) || self.skipped_epochs.contains_key(epoch);
+        let is_named = |epoch| {
+            self.deliveries.contains_key(epoch)
+                || self.finished_epochs.contains(epoch)
+                || self.skipped_epochs.contains_key(epoch)
+        };
         let publications = context.history.iter_publications();
         let unreported = publications.filter(move |epoch| !epoch.is_live() && !is_named(&epoch.epoch));
         unreported.map(|publication| self.get_track(context, publication)).filter(|track| {
@@ -129,6 +133,7 @@ impl SubscriberModel {
             Some(delivery) if delivery.end_reason.is_none_or(|reason| reason == EndReason::Lost) => {
                 (delivery.cursor, delivery.required_since)
             }
+            None if self.finished_epochs.contains(epoch) => return Ok(()),
             None if !self.skipped_epochs.get(epoch).is_some_and(|skip| skip.is_final) => {
                 (track.find_required_start(), track.covered_since)
             }

@@ -20,6 +20,8 @@ pub(super) struct SubscriberModel {
     /// The coverage of the set in force, by the times at which its edits were requested.
     pub coverage: Coverage,
     pub deliveries: FxHashMap<Epoch, Delivery>,
+    /// The epochs that have finished under any edit. An edit in flight does not require one again.
+    pub finished_epochs: BTreeSet<Epoch>,
     /// The epoch between `TrackStarted` and `TrackEnded`, for each path that has one.
     pub active_epochs: BTreeMap<String, Epoch>,
     /// The epochs that were skipped since their paths were covered.
@@ -45,6 +47,7 @@ impl SubscriberModel {
             prefixes,
             coverage,
             deliveries,
+            finished_epochs: BTreeSet::new(),
             active_epochs,
             skipped_epochs,
             prefix_gaps,
@@ -119,6 +122,7 @@ impl SubscriberModel {
             Event::TrackEnded { reason, .. } => {
                 self.active_epochs.remove(path);
                 track.check_end(delivery, *reason)?;
+                self.finished_epochs.extend((*reason == EndReason::Finished).then_some(epoch));
                 if is_uncovered_end {
                     self.deliveries.remove(&epoch);
                 }
