@@ -27,6 +27,9 @@ An epoch that is selected after a later one had three waits, in case it had stop
 and 900 ms before a resumed start was reported. The last could report a start and then take it back. One probe of the publisher
 replaces all three. Removing them exposed that the *latest* started epoch was found by the publishers' clocks alone.
 
+A relay sorted a path's epochs only if the track was new on the session. Routes-only interest could list the later epoch first,
+and the earlier one was then skipped (seed 212071). The order now holds for each scope.
+
 ## A tail that no cache has
 
 An ended epoch waited one retention for its publisher, in front of a live successor. A crash looks like a reset connection, so

@@ -178,7 +178,10 @@ impl Responder {
                 self.events.push_back(ResponderEvent::RouteRefused { scope, path: track.path.clone() });
                 continue;
             }
-            if entry.is_none() && !is_sorted && self.schedule_older_epochs(provider.get_store(), id, scope) {
+            if old_state.is_none()
+                && !is_sorted
+                && self.schedule_older_epochs(provider.get_store(), id, scope)
+            {
                 return;
             }
             let entry =
@@ -224,7 +227,7 @@ impl Responder {
         }
     }
 
-    /// If other epochs of the path of the new track `id` have no active route, queues them all, oldest
+    /// If other epochs of the path of track `id` have no active route in `scope`, queues them all, oldest
     /// first, and returns true. A subscriber that has started one epoch would pass over an older one (S3).
     fn schedule_older_epochs(&mut self, store: &TrackStore, id: TrackId, scope: Scope) -> bool {
         let (path, Some(path_id)) = (&store[id].path, store[id].path_id) else { return false };
@@ -238,7 +241,7 @@ impl Responder {
         ids.retain(|other| {
             *other != id
                 && store.get(*other).is_some_and(|track| track.path_id == Some(path_id))
-                && self.cursors.get(*other).is_none_or(|cursor| !cursor.routes.has_active())
+                && self.cursors.get(*other).is_none_or(|cursor| !cursor.routes.is_active(scope))
         });
         if ids.is_empty() {
             return false;

@@ -223,7 +223,8 @@ impl Subscription {
             // Its end may be in flight, unless the other epoch is older than the interest or has returned.
             _ if self.is_running(track) => {
                 if matches!(next.progress, Progress::Due(_)) {
-                    OVERLAP_TIMEOUT
+                    (next.state_changed_at.max(self.announced_at) + OVERLAP_TIMEOUT)
+                        .duration_since(self.preempted_at.unwrap_or(context.now))
                 } else {
                     Duration::ZERO
                 }

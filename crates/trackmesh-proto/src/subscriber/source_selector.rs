@@ -139,7 +139,7 @@ impl<'a> PathEpochs<'a> {
     }
 
     /// Returns the live epoch of the greatest rank, apart from the one that is being delivered.
-    fn find_greatest_live(&self) -> Option<TrackId> {
+    pub fn find_greatest_live(&self) -> Option<TrackId> {
         self.iter_list(List::Live).next_back()
     }
 

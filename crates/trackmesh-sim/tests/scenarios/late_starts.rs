@@ -296,3 +296,40 @@ fn withdrawn_epoch_yields_only_to_a_successor_that_can_start() {
     let mut events = std::iter::from_fn(|| script.subscriber.poll_event());
     assert_eq!(events.find(|event| matches!(event, Event::TrackEnded { .. })), None);
 }
+
+#[test]
+fn live_epoch_keeps_its_groups_while_an_earlier_one_is_sought() {
+    let mut script = ScriptedSession::start();
+    let build_later = |group| Announce { epoch: Epoch(2), start_offset: 1, ..build_announce(1, group) };
+    script.send_messages(
+        [
+            Announce { state: RouteState::Held, ..build_announce(0, 0) },
+            Announce { is_ended: true, ..build_announce(0, 1) },
+            build_later(5),
+        ]
+        .map(TrackMessage::Announce),
+    );
+    script.send_messages([TrackMessage::Announce(build_later(9))]);
+    script.send_position(1);
+
+    assert_eq!(script.list_start_groups(), [5]);
+}
+
+#[test]
+fn greater_epoch_waits_once_for_two_lesser_ones() {
+    let mut script = ScriptedSession::start();
+    let build_epoch = |index| {
+        let announce = Announce {
+            epoch: Epoch(index),
+            start_offset: index,
+            age: Duration::ZERO,
+            ..build_announce(index, 0)
+        };
+        TrackMessage::Announce(announce)
+    };
+    script.send_messages([0, 1, 2].map(build_epoch));
+    script.run_for(millis(600));
+
+    let events = std::iter::from_fn(|| script.subscriber.poll_event());
+    assert!(matches!(events.last(), Some(Event::TrackStarted { epoch: Epoch(2), .. })));
+}

@@ -448,3 +448,26 @@ fn isolated_edge_that_falls_silent_is_reported_in_time() {
         Reception::new(simulation, chain.subscriber, track)?.check_silence()
     });
 }
+
+/// Routes-only interest omits the ended epoch, so the transit link has a route of the later one first.
+#[test]
+fn epochs_keep_their_order_on_a_link_that_has_listed_the_later_one() {
+    run_cases((1..=32).map(millis), |simulation, &link_delay| {
+        let link =
+            LinkConfig { jitter: millis(1), split_probability: 0.9, ..LinkConfig::with_delay(link_delay) };
+        let [origin, _, other_origin, edge] = add_chain(&mut simulation.world, link);
+        let publisher = simulation.world.add_publisher("publisher", &[origin]);
+        let other_publisher = simulation.world.add_publisher("other-publisher", &[other_origin]);
+        let viewer = add_linked_subscriber(&mut simulation.world, edge, link, None);
+        simulation.set_interest(viewer, &["/league"]);
+        simulation.publish_track(other_publisher, "/league/match-17/score", TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+
+        let first = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.end_track(first);
+        let second = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+
+        check_starts(simulation, viewer, &[first, second], &[0, 1])
+    });
+}

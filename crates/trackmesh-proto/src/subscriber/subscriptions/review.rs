@@ -257,7 +257,12 @@ impl Subscriber {
     fn switch_epoch(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) -> bool {
         let epochs = self.get_epochs(feed, id);
         let Some(current) = epochs.find_current() else {
-            return epochs.select_next().is_some_and(|next| self.start_delivery(context, feed, next));
+            let (next, live) = (epochs.select_next(), epochs.find_greatest_live());
+            let has_started = next.is_some_and(|next| self.start_delivery(context, feed, next));
+            if let Some(live) = live.filter(|_| !has_started) {
+                self.pin_join_point(context, feed, live);
+            }
+            return has_started;
         };
         let successor = epochs.find_successor(current);
         let queued = epochs
@@ -296,14 +301,19 @@ impl Subscriber {
                 Availability::Stalled => !self.precedes_started_epoch(feed, next),
                 state => state == Availability::Live,
             }
-            && let progress @ (Progress::Candidate | Progress::Joinable { was_due: false }) =
-                &mut self.get_subscription(next).progress
         {
-            // The groups that it begins during the tail are not skipped.
-            *progress = Progress::Due(feed[next].join);
-            self.review_epoch(context, feed, next);
+            self.pin_join_point(context, feed, next);
         }
         is_superseded || queued.is_some_and(|id| self.pass_over_concurrent_epoch(context, feed, id))
+    }
+
+    /// Makes a joinable epoch due, so that the groups that it begins while it waits are not skipped.
+    fn pin_join_point(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        let progress = &mut self.get_subscription(id).progress;
+        if matches!(progress, Progress::Candidate | Progress::Joinable { was_due: false }) {
+            *progress = Progress::Due(feed[id].join);
+            self.review_epoch(context, feed, id);
+        }
     }
 
     fn precedes_started_epoch(&self, feed: &Feed, id: TrackId) -> bool {
