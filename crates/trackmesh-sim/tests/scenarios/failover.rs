@@ -298,3 +298,28 @@ fn traffic_leaves_a_link_that_is_silent_in_either_direction() -> CheckResult {
     }
     simulation.end_faults(RECOVERY_TIME)
 }
+
+/// A claim within synced interest starts no listing, so nothing would stop a timer for one.
+#[test]
+fn new_claim_does_not_shorten_a_later_failover() {
+    crate::grid::run_cases(
+        itertools::iproduct!((1_400..1_600).step_by(10), [1, 2]),
+        |simulation, &(delay_ms, index)| {
+            let link = LinkConfig::with_delay(millis(10));
+            let mesh = crate::load_fixtures::ParallelPaths::start(simulation, &[10, 10], link, "/")?;
+            let second = simulation.world.add_publisher("second", &[mesh.edge]);
+            simulation.publish_track(mesh.publisher, "/league/match-1/cam-1", TrackPattern::VIDEO);
+            simulation.publish_track(second, "/league/match-1/cam-2", TrackPattern::VIDEO);
+            simulation.run_for(seconds(5))?;
+            simulation.publish_track(mesh.publisher, "/cup/final/cam-1", TrackPattern::VIDEO);
+            simulation.run_for(millis(delay_ms))?;
+            simulation.begin_faults();
+            simulation.world.crash_node(mesh.hubs[index - 1]);
+            simulation.run_for(seconds(2))?;
+            let is_interrupted = iter_events(simulation, mesh.subscriber)
+                .any(|event| matches!(event, trackmesh_proto::Event::TrackInterrupted { .. }));
+            anyhow::ensure!(!is_interrupted, "a track is interrupted");
+            Ok(())
+        },
+    );
+}

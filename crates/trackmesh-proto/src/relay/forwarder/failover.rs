@@ -58,6 +58,7 @@ impl Forwarder {
             if has_new_claims
                 && class.has_records()
                 && !self.shared_claims.get_paths(context.now, scope).is_empty()
+                && !self.supply.has_listed_demand(context, scope)
             {
                 self.await_listing(context, scope);
             }
