@@ -101,7 +101,8 @@ What the traces showed:
 - The send window's drain was in step with the keyframes that had created it, and made one frame late after 30 s without any.
 
 What failed: moving late shares to any neighbour with more room never settled at 88%, 88% and 76%, because capacities are
-noisy. Peaks from 300 ms at any spare capacity moved interest on a route that had only become longer.
+noisy. Peaks from 300 ms at any spare capacity moved interest on a route that had only become longer. Requesting a seqno
+whenever a secondary upstream was suspended or restored made next hops change without end (seeds 62916 and 83390).
 
 ## A hub that is short of CPU time
 

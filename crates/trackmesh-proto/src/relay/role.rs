@@ -141,7 +141,7 @@ impl Relay {
                 self.neighbours.len(),
             );
         }
-        self.forwarder.check_assignments(&mut node.context, &mut self.router);
+        self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
         if std::mem::replace(&mut self.partition, partition) != partition {
             for session in node.sessions.iter().filter(|session| self.admission.is_client(session.id)) {

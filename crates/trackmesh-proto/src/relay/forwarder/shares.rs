@@ -99,11 +99,9 @@ impl Forwarder {
 
     /// Suspends the secondary upstreams that could form a loop, and restores those that no longer can. It must follow
     /// each change of the router.
-    pub fn check_assignments(&mut self, context: &mut Context, router: &mut Router) {
+    pub fn check_assignments(&mut self, context: &mut Context, router: &Router) {
         for origin in Vec::from_iter(self.assignments.keys().copied()) {
-            if self.change_assignment(context, router, origin, |_| {}) {
-                router.request_feasible_paths(origin);
-            }
+            self.change_assignment(context, router, origin, |_| {});
         }
     }
 
