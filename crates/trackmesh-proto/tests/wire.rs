@@ -127,7 +127,7 @@ fn encodes_session_messages() {
                 is_missed: true,
                 lifetime: Some(AGE),
             }),
-            b"\x4e\x0e\x09\0\0\0\0\0\0\0\x02/a\x64\x01\x64",
+            b"\x4e\x0f\x09\0\0\0\0\0\0\0\x02/a\x07\x64\x01\x64",
         ),
         (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
         (SessionMessage::Clock { time_ms: 300, delay: 255 }, b"\x48\x03\xac\x02\xff"),
