@@ -63,6 +63,8 @@ The simulator limits each connection separately, so equal limits stand in for a 
 - Once its saved moves are spent, after about 30 s in which every relay lags, a client finds a relay that has recovered
   only at its next trial, up to 150 s later. P1 and one move a minute conflict there.
 - An edge that no origin can serve still makes its publishers try their fallbacks, at that rate.
+- A publisher whose tracks have all ended gets no `OVERLOAD`, and none names a track that was never listed. If its second
+  relay lies behind the slow one too, it does not try a third (seed 218566).
 - A publisher cannot tell which of two full paths beyond its relays is the less full.
 - A client does not wait for R9, which may need most of the 3 s itself. It can therefore move for an overload that the
   mesh would have ended.

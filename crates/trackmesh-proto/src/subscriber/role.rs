@@ -333,9 +333,9 @@ impl<C: Consumer> Role for Receiver<C> {
                     context.budget.spend(Work::Change, 1);
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
                 }
-                FeedEvent::TrackOverloaded(slot, id, state) => {
+                FeedEvent::SourceOverloaded(slot, source_id, state) => {
                     let overload = match self.feed.get_requester(slot).map_or(0, Requester::get_link_delay) {
-                        0 => Overload::Source(self.feed[id].metadata.source.id),
+                        0 => Overload::Source(source_id),
                         _ => Overload::Session,
                     };
                     self.client.report_overload(context.now, slot, overload, state);

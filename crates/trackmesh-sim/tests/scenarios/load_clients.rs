@@ -494,3 +494,24 @@ fn publisher_feeds_a_draining_origin_only_until_interest_has_reached_the_new_one
         check_at_most("lag", measure_lag(simulation, "/", start..Timestamp::MAX), millis(4 * delay_ms + 20))
     });
 }
+
+/// The fallback's request for the small track waits behind the large one, which the first relay reads slowly.
+#[test]
+fn subscriber_returns_for_a_track_that_its_fallback_cannot_list() {
+    run_cases([250, 1_000, CAMERA_RATE], |simulation, &kilobit_rate| {
+        let relays: [NodeId; 2] = add_chain(&mut simulation.world, build_link(2, BUFFER_SIZES[0]));
+        let subscriber = simulation.world.add_subscriber("viewer", &relays);
+        simulation.set_interest(subscriber, &["/league"]);
+        let patterns = [TrackPattern::with_frame_bytes(20), Encoding::Constant.build_pattern(kilobit_rate)];
+        for (index, pattern) in patterns.into_iter().enumerate() {
+            let publisher = simulation.world.add_publisher(&format!("encoder-{index}"), &[relays[index]]);
+            simulation.publish_track(publisher, &format!("/league/camera-{index}"), pattern);
+        }
+        simulation.run_for(seconds(5))?;
+        simulation.begin_faults();
+        simulation.world.set_read_rate(relays[0], Some(3_000));
+        let start = simulation.world.now();
+        simulation.run_for(seconds(28))?;
+        check_settled(simulation, start + seconds(10))
+    });
+}

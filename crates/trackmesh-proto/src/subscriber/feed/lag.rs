@@ -25,13 +25,24 @@ impl Feed {
         }
     }
 
-    /// Counts each sweep at which records of track `id` are due and none arrives, because no chunk reports that lag.
+    /// Counts each sweep at which track `id` waits for due records or for a listing, because no chunk reports that lag.
     pub(super) fn sample_wait(&mut self, now: Timestamp, id: TrackId) {
         let track = &self.store[id];
+        let is_silent = track.log.get_last_write().is_none_or(|time| now >= time + MAX_RECORD_WAIT);
+        let due_route = self.iter_routes(id).take_while(|_| is_silent).max_by_key(|route| route.1).filter(
+            |(link, (state, next_seq))| {
+                link.requester.is_fetching(id) || (state.has_live_records() && *next_seq < track.known_end)
+            },
+        );
+        let mut unlisted_links = self.links.iter().filter(|link| {
+            link.is_working
+                && link.requester.get_track(id).is_none()
+                && !track.has_end_record()
+                && link.requester.get_state().get_interest().get(self.scope).covers(&track.path)
+                && !self.is_link_synced(link, &track.path)
+        });
         if self.scope.has_records()
-            && track.log.get_last_write().is_none_or(|time| now >= time + MAX_RECORD_WAIT)
-            && let Some((link, (state, next_seq))) = self.iter_routes(id).max_by_key(|route| route.1)
-            && (link.requester.is_fetching(id) || (state.has_live_records() && next_seq < track.known_end))
+            && let Some(link) = due_route.map(|route| route.0).or_else(|| unlisted_links.next())
         {
             self.update_lag(link.slot, id, |trend, backlogs| trend.add_skip(now, backlogs));
         }
@@ -44,6 +55,8 @@ impl Feed {
         add_sample: impl FnOnce(&mut LagTrend, Backlogs) -> Option<LagState>,
     ) {
         let state = add_sample(self.lags.entry((slot, id)).or_default(), self.backlogs);
-        self.events.extend(state.map(|state| FeedEvent::TrackOverloaded(slot, id, state)));
+        self.events.extend(
+            state.map(|state| FeedEvent::SourceOverloaded(slot, self.store[id].metadata.source.id, state)),
+        );
     }
 }

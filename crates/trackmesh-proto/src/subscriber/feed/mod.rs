@@ -58,8 +58,8 @@ pub(super) enum FeedEvent {
     TrackChanged(TrackId),
     /// A record or gap of the track arrived, or a fetch for it ended.
     TrackReadable(TrackId),
-    /// The track's path through this session is overloaded (L8).
-    TrackOverloaded(Slot, TrackId, LagState),
+    /// The path of the source with this id through this session is overloaded (L8).
+    SourceOverloaded(Slot, u64, LagState),
 }
 
 impl Feed {

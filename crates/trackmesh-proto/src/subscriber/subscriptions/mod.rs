@@ -211,8 +211,8 @@ impl Subscriber {
             None if is_late && track.join.group > 0 && track.get_join_time(context.now) > covered_since => {
                 Progress::Seeking { retry_at: now }
             }
-            // Its join point is the group that was open at the request. It may wait behind an epoch that is due.
-            None if is_late && has_publisher && track.path_id.is_some() => Progress::Due(track.join),
+            // Its join point is the group that was open at the request. It may wait for another epoch or session.
+            None if is_late && has_publisher => Progress::Due(track.join),
             None if !track.is_ended && availability == Availability::Detached => return false,
             None => Progress::Candidate,
         };
