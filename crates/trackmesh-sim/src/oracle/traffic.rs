@@ -199,14 +199,24 @@ impl TrafficMonitor {
             // A change of origin is a path change for every relay. It reaches one when that next activates a route,
             // until it has freed its copy. The route of a held backup keeps that copy.
             let (sample, history) = (&self.relays[&relay], context.history);
-            let has_backup = history.iter_paths().any(|path| history.iter_epochs(path).count() > 1);
+            let has_backup = history.iter_publications().any(|epoch| {
+                history.iter_epochs(&epoch.path).any(|other| {
+                    other.epoch != epoch.epoch
+                        && other.created_at >= epoch.created_at
+                        && epoch.stopped_at.is_none_or(|time| other.created_at < time)
+                })
+            });
             let origin_changed_at = self.origin_changed_at.map(|time| {
                 let freed_at = if has_backup { now } else { time + 2 * context.conditions.retention };
                 sample.routes_changed_at.clamp(time, freed_at)
             });
-            // A held backup first uses a new upstream when it is released.
+            // A held backup first uses a new upstream when it is released. The counter includes the first choice of
+            // an upstream for each origin, which is no change of path.
+            let origins = self.origin_sessions.values().flatten().map(|(origin, ..)| *origin);
+            let origin_count = BTreeSet::from_iter(origins.filter(|origin| *origin != relay)).len() as u64;
             let [upstream_change_count, ..] = sample.path_counts;
-            let released_at = (has_backup && upstream_change_count > 0).then_some(sample.routes_changed_at);
+            let released_at =
+                (has_backup && upstream_change_count > origin_count).then_some(sample.routes_changed_at);
             let changed_at =
                 sample.path_changed_at.max(origin_changed_at.max(released_at).unwrap_or_default());
             let is_justified = changed_at + settling_time >= self.sampled_at;
