@@ -221,3 +221,24 @@ fn flush_of_many_tracks_is_sliced() {
         .map(|track_count| count_calls(track_count, true).saturating_sub(count_calls(track_count, false)));
     assert!(call_counts[1] >= call_counts[0] + TRACK_COUNT / MAX_SLICE_LENGTH, "{call_counts:?}");
 }
+
+#[test]
+fn tombstone_of_one_publisher_does_not_suppress_that_of_another_path() {
+    let world = &mut World::new(1);
+    let origin = world.add_relay("origin");
+    for path in ["/cup/clip", "/league/clip", "/league/clip"] {
+        let tombstone = Tombstone {
+            path: parse_path(path),
+            epoch: Epoch(5),
+            group_count: 1,
+            end_age: seconds(0),
+            is_ended: true,
+        };
+        let body =
+            QueryBody::Tombstones { entries: vec![tombstone], next_cursor: 0, complete_age: seconds(0) };
+        let page = encode_session(Query::new(0, Scope::ANY, body).into());
+        add_raw_peer(world, origin, [encode_hello(PeerKind::Publisher), page].concat());
+        world.run_for(millis(100));
+    }
+    assert_eq!(world.get_metrics(origin).gauges["tombstones"], 2);
+}

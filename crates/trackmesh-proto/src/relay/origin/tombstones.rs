@@ -6,18 +6,18 @@ use crate::context::Context;
 use crate::routing::Router;
 use crate::tombstone_log::{Entry, TombstoneLog};
 use crate::wire::Tombstone;
-use crate::{Epoch, Timestamp};
+use crate::{Epoch, Path, Timestamp};
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Tombstones {
     log: TombstoneLog,
-    /// A publisher lists its own tombstones again on each session.
-    epochs: BTreeSet<Epoch>,
+    /// A publisher lists its own tombstones again on each session. Its grant limits only their paths.
+    epochs: BTreeSet<(Epoch, Path)>,
 }
 
-fn release_entry(now: Timestamp, router: &mut Router, epochs: &mut BTreeSet<Epoch>, entry: Entry) {
-    epochs.remove(&entry.epoch);
+fn release_entry(now: Timestamp, router: &mut Router, epochs: &mut BTreeSet<(Epoch, Path)>, entry: Entry) {
     router.remove_local_track(now, &entry.path);
+    epochs.remove(&(entry.epoch, entry.path));
 }
 
 impl Tombstones {
@@ -27,7 +27,7 @@ impl Tombstones {
 
     /// The router must count the track as a local one.
     pub(super) fn insert(&mut self, context: &mut Context, router: &mut Router, tombstone: Tombstone) {
-        self.epochs.insert(tombstone.epoch);
+        self.epochs.insert((tombstone.epoch, tombstone.path.clone()));
         if let Some(entry) = self.log.insert(context, tombstone) {
             release_entry(context.now, router, &mut self.epochs, entry);
         }
@@ -35,7 +35,7 @@ impl Tombstones {
 
     /// Inserts the tombstone of a publisher. Returns false if the epoch already has one.
     pub fn import(&mut self, context: &mut Context, router: &mut Router, tombstone: Tombstone) -> bool {
-        let is_new = !self.epochs.contains(&tombstone.epoch);
+        let is_new = !self.epochs.contains(&(tombstone.epoch, tombstone.path.clone()));
         if is_new {
             router.add_local_track(context.now, &tombstone.path);
             self.insert(context, router, tombstone);
