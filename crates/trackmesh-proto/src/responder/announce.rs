@@ -71,7 +71,13 @@ impl Responder {
     ) {
         match self.cursors.get(id) {
             Some(cursor) if !cursor.needs_announcement(track, scope, state) => return,
-            None if track.is_ended || state == RouteState::Detached => _ = self.stopped_tracks.insert(id),
+            None if track.is_ended || state == RouteState::Detached => {
+                if self.stopped_tracks.len() < self.policy.max_routes {
+                    self.stopped_tracks.insert(id);
+                } else {
+                    self.events.push_back(ResponderEvent::RouteRefused { scope, path: track.path.clone() });
+                }
+            }
             _ => {}
         }
         self.scheduled_epochs.extend(track.path_id.map(|path_id| (path_id, id)));
@@ -81,6 +87,11 @@ impl Responder {
             self.listings.insert_listed_track((scope, prefix.clone()), id);
         }
         context.urgent.push(self.slot);
+    }
+
+    /// Returns whether track `id` has stopped, and its first announcement is still queued.
+    pub fn has_queued_announcement(&self, id: TrackId) -> bool {
+        self.stopped_tracks.contains(&id)
     }
 
     /// Schedules the withdrawal of a cursor's route from `origin`, if that is active.

@@ -364,3 +364,21 @@ fn prefix_gap_covers_a_claim_that_a_known_origin_makes_before_it_dies_in_a_parti
         },
     );
 }
+
+#[test]
+fn clip_is_named_if_its_announcement_waits_behind_a_slow_reader() {
+    let simulation = &mut Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, edge] = add_chain(world, LinkConfig::default());
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let link = LinkConfig { send_buffer_bytes: 300, window_bytes: 4096, ..LinkConfig::default() };
+    let subscriber = add_linked_subscriber(world, edge, link, None);
+    request_interest(world, subscriber, &["/"]);
+    let track = create_idle_tracks(world, publisher, "/other", 1)[0];
+    world.run_for(seconds(5));
+    world.set_read_rate(subscriber, Some(2_000));
+    world.update_publisher(publisher, |core, now| core.write_frame(now, track, true, &[0; 58_000]).unwrap());
+    world.run_for(millis(100));
+    publish_clip(world, publisher, CLIP);
+    assert_eq!(count_events(&collect_observations(world, seconds(60)), subscriber, is_clip_notice), 1);
+}

@@ -99,13 +99,33 @@ impl Forwarder {
             }
         }
         let usage = match self.supply.local_tracks.get_state(id).get_availability() {
-            Availability::Gone => Usage::from_reference(self.fan_out.has_cursors(id)),
+            Availability::Gone => {
+                Usage::from_reference(self.fan_out.has_cursors(id) || self.has_queued_announcement(id))
+            }
             _ => Usage::Offered,
         };
         if self.supply.store.expire_track(context, id, usage) {
             self.events.push_back(ForwarderEvent::TrackFreed(id));
             self.quotas.remove_track(id);
         }
+    }
+
+    /// Returns whether a track without an inbound route must stay, so that a slow reader learns its name (P4).
+    fn has_queued_announcement(&self, id: TrackId) -> bool {
+        let track = &self.supply.store[id];
+        let mut scopes = self.supply.upstreams.iter_classes().flat_map(|class| {
+            track
+                .origins
+                .iter()
+                .map(move |origin| Scope::new(*origin, class))
+                .chain([Scope::ANY.with_class(class)])
+        });
+        !track.has_inbound_route
+            && scopes.any(|scope| {
+                self.fan_out
+                    .iter_covering_slots(scope, &track.path)
+                    .any(|slot| self.fan_out[slot].has_queued_announcement(id))
+            })
     }
 
     fn remove_origin_if_unused(&mut self, id: TrackId, origin: OriginId) {
