@@ -62,6 +62,7 @@ impl Dialler {
             match event {
                 DialEvent::Connected { target, stream: (connection, identity), .. } => {
                     let mut session = self.open_session(connection, identity);
+                    self.relay.outages.record_connection(&address, session.get_id().0);
                     session.wait_for_hello().await;
                     if let Some(peer) = self.relay.neighbours.borrow().get(&session.get_id()) {
                         self.relay.outages.record_answer(&address, peer);

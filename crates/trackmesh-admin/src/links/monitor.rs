@@ -54,11 +54,13 @@ impl LinkMonitor {
             let _ = timeout(scan_timeout, scans.changed()).await;
         }
         let (current, samples) = (self.relay.read_core(RelayCore::sample_links), self.samples.lock());
+        let down_links =
+            self.relay.get_outages().list_down_links(&self.relay.list_peer_addresses(), &current);
         let mut links = Vec::from_iter(current.into_iter().map(|sample| {
             let oldest = samples.front().and_then(|oldest| oldest.get(&sample.session));
             build_status(sample, oldest.unwrap_or(&LinkSample::default()), &scans.borrow().summaries)
         }));
-        links.extend(self.relay.get_outages().list_down_links(&self.relay.list_peer_addresses(), &links));
+        links.extend(down_links);
         links.sort_by(|left, right| (left.state, &left.peer).cmp(&(right.state, &right.peer)));
         links
     }

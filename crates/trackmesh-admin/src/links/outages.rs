@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use trackmesh_proto::status::LinkSample;
 
 use super::LinkStatus;
 
@@ -28,6 +29,8 @@ struct Dial {
     peer: Option<String>,
     /// The time of the first failure since that answer, and the reason of the latest.
     failure: Option<Failure>,
+    /// The id of the session that awaits an answer. It becomes a link before the answer is recorded.
+    session: Option<u64>,
 }
 
 struct Failure {
@@ -38,7 +41,11 @@ struct Failure {
 impl Outages {
     /// Records that the relay `peer` has answered at the configured `address`.
     pub fn record_answer(&self, address: &str, peer: &str) {
-        self.dials.lock().insert(address.into(), Dial { peer: Some(peer.into()), failure: None });
+        self.dials.lock().insert(address.into(), Dial { peer: Some(peer.into()), ..Dial::default() });
+    }
+
+    pub fn record_connection(&self, address: &str, session: u64) {
+        self.dials.lock().entry(address.into()).or_default().session = Some(session);
     }
 
     pub fn record_dial_failure(&self, address: &str, reason: impl Display) {
@@ -67,14 +74,19 @@ impl Outages {
     pub(super) fn list_down_links(
         &self,
         peer_addresses: &[String],
-        open_links: &[LinkStatus],
+        open_links: &[LinkSample],
     ) -> Vec<LinkStatus> {
         let (losses, mut dials) = (self.losses.lock(), self.dials.lock());
         dials.retain(|address, _| peer_addresses.contains(address));
         let recent_losses = losses.iter().filter(|(_, loss)| loss.since.elapsed() < LOSS_LIFETIME);
         let mut peers = BTreeMap::from_iter(recent_losses.map(|(peer, _)| (peer, None)));
+        let is_linked =
+            |dial: &Dial| dial.session.is_some_and(|id| open_links.iter().any(|link| link.session == id));
         peers.extend(
-            dials.iter().map(|(address, dial)| (dial.peer.as_ref().unwrap_or(address), Some(address))),
+            dials
+                .iter()
+                .filter(|(_, dial)| !is_linked(dial))
+                .map(|(address, dial)| (dial.peer.as_ref().unwrap_or(address), Some(address))),
         );
         for link in open_links {
             peers.remove(&link.peer);
