@@ -175,3 +175,24 @@ fn gap_from_an_origin_omits_the_group_that_was_delivered_whole() {
         Ok(())
     });
 }
+
+#[test]
+fn epoch_that_has_outlived_a_later_one_loses_only_expired_groups() {
+    run_cases(HOPS, |simulation, &hop| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let second = Encoder::DEFAULT.add_publisher(&mut simulation.world, "second", chain.relays[0]);
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        let later_track = simulation.publish_track(second, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        simulation.end_track(later_track);
+        simulation.run_for(seconds(5))?;
+        Break::Reset.inject(&mut simulation.world, chain.get_ends(hop));
+        simulation.run_for(seconds(15))?;
+        Break::Reset.repair(&mut simulation.world, chain.get_ends(hop));
+        let start = simulation.world.now().saturating_sub(seconds(5));
+        finish_tracks(simulation)?;
+        Reception::new(simulation, chain.subscriber, track)?.check_delivered(start..)
+    });
+}

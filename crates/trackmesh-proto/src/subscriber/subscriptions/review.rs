@@ -213,7 +213,9 @@ impl Subscriber {
     /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
     fn is_passed_over(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
         let subscription = &self.subscriptions[&id];
-        (!subscription.is_running(&feed[id]) && self.precedes_started_epoch(feed, id))
+        let was_selected_again =
+            matches!(&subscription.progress, Progress::Lost(delivery) if delivery.follows_later_epoch);
+        (!subscription.is_running(&feed[id]) && !was_selected_again && self.precedes_started_epoch(feed, id))
             || (subscription.state == Availability::Held
                 && self.check_overlap(context, feed, id, subscription.state_changed_at))
     }
@@ -334,9 +336,10 @@ impl Subscriber {
         if !self.check_publisher(context, feed, id) {
             return false;
         }
+        let follows_later_epoch = self.precedes_started_epoch(feed, id);
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
         let progress = &mut self.subscriptions.get_mut(&id).expect("it was selected").progress;
-        *progress = Progress::Delivering(match progress {
+        let mut delivery = match progress {
             Progress::Seeking { .. } => return false,
             Progress::Due(start) => Delivery::start(now, track, *start, queue),
             Progress::Lost(delivery) => std::mem::take(delivery).resume(now),
@@ -344,7 +347,9 @@ impl Subscriber {
                 std::mem::take(delivery).resume(now)
             }
             _ => Delivery::join(now, track, queue),
-        });
+        };
+        delivery.follows_later_epoch = follows_later_epoch;
+        *progress = Progress::Delivering(delivery);
         self.review_epoch(context, feed, id);
         true
     }
