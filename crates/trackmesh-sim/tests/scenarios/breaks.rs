@@ -189,9 +189,10 @@ fn epoch_that_has_outlived_a_later_one_loses_only_expired_groups() {
         simulation.end_track(later_track);
         simulation.run_for(seconds(5))?;
         Break::Reset.inject(&mut simulation.world, chain.get_ends(hop));
-        simulation.run_for(seconds(15))?;
+        simulation.run_for(seconds(10))?;
+        let start = simulation.world.now();
+        simulation.run_for(seconds(5))?;
         Break::Reset.repair(&mut simulation.world, chain.get_ends(hop));
-        let start = simulation.world.now().saturating_sub(seconds(5));
         finish_tracks(simulation)?;
         Reception::new(simulation, chain.subscriber, track)?.check_delivered(start..)
     });
