@@ -194,6 +194,12 @@ impl Client {
         self.links.sort_by_key(|link| (!link.is_active()).then(|| get_origin(link) != Some(relay)));
         if let Some(link) = self.links.iter().find(|link| link.is_active() && get_origin(link) == origin) {
             self.report_overload(node.now(), link.slot, Overload::Relay(relay), LagState::Growing);
+            // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
+            if let Some(link) =
+                self.links.iter().find(|link| link.is_active() && get_origin(link) == Some(relay))
+            {
+                self.overloads.renew_reports(node.now(), link.relay_index);
+            }
         }
     }
 

@@ -67,6 +67,11 @@ impl Overloads {
         entry.reports.insert(overload, now).is_none()
     }
 
+    /// Restarts the lifetime of each report of `relay`.
+    pub fn renew_reports(&mut self, now: Timestamp, relay: usize) {
+        self.relays.entry(relay).and_modify(|entry| entry.reports.values_mut().for_each(|time| *time = now));
+    }
+
     /// Removes the reports that the session with `relay`, active since `activated_at`, has not repeated.
     pub fn expire_active(&mut self, now: Timestamp, relay: usize, activated_at: Timestamp) {
         if now >= activated_at + STANDBY_LIFETIME {

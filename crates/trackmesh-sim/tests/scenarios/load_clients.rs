@@ -515,3 +515,22 @@ fn subscriber_returns_for_a_track_that_its_fallback_cannot_list() {
         check_settled(simulation, start + seconds(10))
     });
 }
+
+/// The hub merges the two origins, so the edge sees no lag while the publisher uses both.
+#[test]
+fn publisher_keeps_its_fallback_while_its_slow_origin_has_a_subscriber() {
+    run_cases(iproduct!([10, 33, 50], ENCODINGS), |simulation, &(percentage, encoding)| {
+        let star = Star::start(
+            simulation,
+            build_link(10, BUFFER_SIZES[0]),
+            encoding.build_pattern(CAMERA_RATE),
+            None,
+        )?;
+        let subscriber = simulation.world.add_subscriber("local-viewer", &star.origins[..1]);
+        simulation.set_interest(subscriber, &["/league"]);
+        star.set_limit(simulation, Bottleneck::OriginLink, 0, Some(CAMERA_RATE * percentage / 100));
+        let start = simulation.world.now();
+        simulation.run_for(seconds(70))?;
+        check_recovery(simulation, start, seconds(20))
+    });
+}
