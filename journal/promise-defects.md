@@ -5,81 +5,36 @@ promises whole, and this page has the evidence against them. A change to the gen
 
 ## Seeds
 
-Of the first 100,000, 30 fail. Those not named below the table are undiagnosed.
+Fixing the failures of the first 100,000 seeds did not end those of other seeds. Of the 40,000 from 500,000, which no fix
+had used, 11 failed at 3f6d1bf. That is about the rate from before the fixes, 30 in 100,000, although under a stricter oracle.
+Judge a fix by such a range. All of these are undiagnosed but 218566:
 
 | Violation | Seeds |
 |---|---|
-| duplicate bytes without a path change | 51961 |
-| epoch lost silently | 32156 |
-| interruption without a fault | 12876, 52518, 57861, 76397, 82917 |
-| live epoch is superseded needlessly | 34064, 71969 |
-| live track is not started | 9548, 63167, 82539, 83666 |
-| lower rank is delivered | 53278 |
-| needless gap | 8591, 16232, 30542, 37692, 39602, 64198, 64420, 90559 |
-| needless skip | 66928 |
-| prefix is not synced | 59616 |
-| required track is missed | 72185 |
-| stall without a notice | 85082 |
-| start skips required groups | 31077, 55374, 66562, 76844 |
+| duplicate bytes without a path change | 512228, 517668 |
+| interruption without a fault | 509395 |
+| live epoch is superseded needlessly | 506658 |
+| needless gap | 100705, 100775, 107933, 519103, 520143, 522371, 537799, 538810 |
+| needless prefix gap | 118607, 132818, 133874, 219243, 504353 |
+| stall without a notice | 218566, 501447 |
 
-Seed 12876 looks like an error of the oracle: it ignores a reset at the very instant of the interruption.
+Seeds 132101 and 202183 each lost an epoch silently, and later passed without a diagnosis. Their cause may remain.
 
 ## Product
 
-- In the promise check's `capacity-overloaded-link`, with seed 1, a relay received 1,250 B more than were published (P6). It may
-  have fetched an expired record again.
-- A client stays with a slow relay or link although its fallback has room (P1). The oracle excuses that as
-  `slow_client_relay`, which is no physical limit. The second trace below shows it.
-- A relay that moves to a neighbour from which no chunk arrives takes no sample of lag, and stays there (seed 16232).
-- An epoch that expires in a break gets its `PrefixGap` only after 60 s if the subscriber returns through its fallback. The
-  first trace below shows it.
-- A clip gets no event if the edge's restart ends a break and the subscriber returns over 10 s later, or if a partition
-  inside a chain lasts over 5 minutes and its origin had no claim before.
-- An ended, detached epoch whose tail no cache has delays a live successor for one retention (seed 9548). Waiting 500 ms
-  instead passes that seed, but loses a tail that a returning publisher could supply, so it was not adopted.
-- A skip is not final if the epoch had not ended and its publisher returns.
-- A backup that never begins a new group stays held behind a main source that froze without an interval history.
-- With an hour of clock skew, an announcement that a silent link delayed can get a later epoch skipped (`CASE=196389` of the
-  full exploration grid).
-- A gap can name a group that was delivered whole, because an origin has no index of the groups that it has evicted.
-- The `SEEK` limit is for each session, so many sessions can still starve a slow link. `FLUSH` has no rate limit.
+- With 400 edges and a hub slowed to a tenth, one replay at 3f6d1bf had a `duplicate_bytes` violation (P6): `bench generate
+  match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`.
+- Behind a hub that runs 2% of the time, lag exceeds 0.5 s for about 5 s (T14 allows 3).
+- A publisher whose tracks have all ended does not try a third relay (seed 218566). A client does not combine the capacities
+  of two relays, and its trials cost up to 8.5% of the frames when every relay is slow (`slow-first-relay.md`).
+- A clip gets no event if several relays are cut off together, and all restart in the last 5 min of a longer partition (P4).
+- An origin that is down for over 5 s causes a `PrefixGap` even if nothing was lost. So did one rolling restart.
+- Clock skew below the path's round trip can get a short epoch of a second source skipped.
 
-## Checks that are too weak
+## Checks that are weak
 
-- Any slow link waives the notice of a stall. Without that, 7 of 1,000 seeds failed.
-- Any fault justifies a `PrefixGap`. Of 1,000 seeds, 20 had one in a profile without loss.
-- The test of a backup's duplicate bytes measures over 60 s and gets 0.72%. Over 20 s it gets 2.14%.
-- An epoch whose origin crashes behind a running one used to be skipped. Its test now accepts a `PrefixGap` after 60 s.
-- Three bounds of the new `load_` tests were relaxed after failures: a three-path split may lag for 50 s instead of 20, cost
-  changes get 30 s to settle instead of 10, and match night checks its final lag instead of a recovery within 15 s.
-
-## Traces for `bench replay`
-
-```json
-{"type": "relay", "id": "e"}
-{"type": "relay", "id": "o"}
-{"type": "link", "to": "o", "from": "e"}
-{"type": "publisher", "id": "p", "relays": ["o", "e"]}
-{"type": "subscriber", "id": "s", "relays": ["e"]}
-{"at_ms": 0, "type": "interest", "subscriber": "s", "prefixes": ["/a"]}
-{"at_ms": 300, "type": "publish", "publisher": "p", "track": "/a/0", "fps": 25, "group_frames": 25, "frame_bytes": 200}
-{"type": "cut", "to": "o", "from": "e", "at_ms": 2000}
-{"at_ms": 3000, "type": "pause", "relay": "e"}
-{"at_ms": 5000, "type": "publish", "publisher": "p", "track": "/a/1", "fps": 25, "group_frames": 25, "frame_bytes": 200}
-{"at_ms": 6000, "type": "unpublish", "publisher": "p", "track": "/a/1"}
-{"at_ms": 19000, "type": "resume", "relay": "e"}
-{"at_ms": 24000, "type": "end"}
-```
-
-```json
-{"type": "relay", "id": "origin"}
-{"type": "relay", "id": "edge"}
-{"type": "publisher", "id": "encoder", "relays": ["origin"]}
-{"type": "subscriber", "id": "viewer", "relays": ["edge", "origin"], "max_lag_ms": null}
-{"type": "relay", "id": "hub-0"}
-{"type": "link", "from": "hub-0", "to": "origin", "cost": 10, "mbit_s": null}
-{"type": "link", "from": "edge", "to": "hub-0", "cost": 10, "mbit_s": 0.5}
-{"at_ms": 0, "type": "interest", "subscriber": "viewer", "prefixes": ["/"]}
-{"at_ms": 500, "type": "publish", "publisher": "encoder", "track": "/cam", "fps": 25, "group_frames": 10, "frame_bytes": 5000}
-{"at_ms": 25500, "type": "end"}
-```
+- A stall behind a slow link needs no notice unless another chain has capacity. Without that, 64 of 3,000 seeds fail.
+  `oracle-excuses.md` has the other excuses.
+- Five bounds of the `load_clients` tests were relaxed after failures: the join test's link load (80% to 75%), the cost of
+  trials (5% to 10%), the traffic margin (2% to 10%), the longest reader pause (5 s to 1.5 s), and one baseline.
+- Two relays with secondary upstreams once raised each other's `seqno` without end. Only seeds 62916 and 83390 test that.

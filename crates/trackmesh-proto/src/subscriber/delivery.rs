@@ -51,7 +51,7 @@ pub(super) struct Delivery {
     /// The group and the frame index at the cursor, until the start is reported.
     unreported_start: Option<(u64, u64)>,
     last_progress_at: Timestamp,
-    /// Whether it was started after a later epoch, which therefore did not replace it.
+    /// Whether a later epoch had been started before it was lost, and therefore did not replace it.
     pub follows_later_epoch: bool,
     hole_policy: HolePolicy,
     cursor: Seq,

@@ -160,6 +160,13 @@ impl Subscriber {
         {
             delivery.report_interruption(&feed[id], &mut self.queue);
         }
+        let follows_later_epoch =
+            self.subscriptions.contains_key(&id) && self.precedes_started_epoch(feed, id);
+        if let Some(Subscription { progress: Progress::Delivering(delivery), .. }) =
+            self.subscriptions.get_mut(&id)
+        {
+            delivery.follows_later_epoch = follows_later_epoch;
+        }
         self.end_delivery(feed, id, if feed[id].is_ended { EndReason::Finished } else { reason });
     }
 
@@ -336,10 +343,9 @@ impl Subscriber {
         if !self.check_publisher(context, feed, id) {
             return false;
         }
-        let follows_later_epoch = self.precedes_started_epoch(feed, id);
         let (now, track, queue) = (context.now, &feed[id], &mut self.queue);
         let progress = &mut self.subscriptions.get_mut(&id).expect("it was selected").progress;
-        let mut delivery = match progress {
+        *progress = Progress::Delivering(match progress {
             Progress::Seeking { .. } => return false,
             Progress::Due(start) => Delivery::start(now, track, *start, queue),
             Progress::Lost(delivery) => std::mem::take(delivery).resume(now),
@@ -347,9 +353,7 @@ impl Subscriber {
                 std::mem::take(delivery).resume(now)
             }
             _ => Delivery::join(now, track, queue),
-        };
-        delivery.follows_later_epoch = follows_later_epoch;
-        *progress = Progress::Delivering(delivery);
+        });
         self.review_epoch(context, feed, id);
         true
     }
