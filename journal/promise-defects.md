@@ -24,6 +24,9 @@ Seeds 132101 and 202183 each lost an epoch silently, and later passed without a 
 
 - With 400 edges and a hub slowed to a tenth, one replay at 3f6d1bf had a `duplicate_bytes` violation (P6): `bench generate
   match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`.
+- After a publisher leaves a slow origin, that origin's backlog arrives twice for about 7 s. If it has a subscriber of its own,
+  12.8% of the bytes stay duplicates (P6): 3 Mbit/s to two origins of one hub, the first on a link of 1 Mbit/s.
+- One publisher's `TOMBSTONES` can evict all others, and `OVERLOAD` shows source ids to unrelated local publishers.
 - Behind a hub that runs 2% of the time, lag exceeds 0.5 s for about 5 s (T14 allows 3).
 - A publisher whose tracks have all ended does not try a third relay (seed 218566). A client does not combine the capacities
   of two relays, and its trials cost up to 8.5% of the frames when every relay is slow (`slow-first-relay.md`).
@@ -37,4 +40,5 @@ Seeds 132101 and 202183 each lost an epoch silently, and later passed without a 
   `oracle-excuses.md` has the other excuses.
 - Five bounds of the `load_clients` tests were relaxed after failures: the join test's link load (80% to 75%), the cost of
   trials (5% to 10%), the traffic margin (2% to 10%), the longest reader pause (5 s to 1.5 s), and one baseline.
+- A load sample of a closing session once aborted a hub. No test covers the fix.
 - Two relays with secondary upstreams once raised each other's `seqno` without end. Only seeds 62916 and 83390 test that.

@@ -99,7 +99,9 @@ impl Relay {
     }
 
     fn finish_sample(&mut self, node: &mut Node, slot: Slot) {
-        let (now, session) = (node.now(), node.sessions[slot].id);
+        let now = node.now();
+        // A closed session keeps its timers while its tables are freed in slices.
+        let Some(session) = node.sessions.get(slot).map(|session| session.id) else { return };
         let (measurement, previous) =
             (self.forwarder.finish_sample(now, slot), self.balancer.reliefs.remove(&session));
         let history = self.balancer.histories.entry(session).or_default();
