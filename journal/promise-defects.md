@@ -22,7 +22,10 @@ Seeds 132101 and 202183 each lost an epoch silently, and later passed without a 
 
 ## Product
 
-- With 400 edges and a hub slowed to a tenth, one replay at 3f6d1bf had a `duplicate_bytes` violation (P6): `bench generate
+- The hub crash loop with video on 200 relays had 4,948 needless gaps, and violations of P3, P4 and P6, at e81ae4d. It had none
+  at a2e3fef: `bench generate match-night --relays 200 --origins 200 --tracks 30000 --subscribers 2000 --video --video-mbit-s 600
+  --publish-rate 200000 --backup-hub-cost 20 --peer-rings --hub-crashes 4 --recorders 4 --seed 1`.
+- With 400 edges and a hub slowed to a tenth, both replays since 3f6d1bf had a `duplicate_bytes` violation (P6): `bench generate
   match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`.
 - After a publisher leaves a slow origin, that origin's backlog arrives twice for about 7 s. If it has a subscriber of its own,
   12.8% of the bytes stay duplicates (P6): 3 Mbit/s to two origins of one hub, the first on a link of 1 Mbit/s.
@@ -40,5 +43,4 @@ Seeds 132101 and 202183 each lost an epoch silently, and later passed without a 
   `oracle-excuses.md` has the other excuses.
 - Five bounds of the `load_clients` tests were relaxed after failures: the join test's link load (80% to 75%), the cost of
   trials (5% to 10%), the traffic margin (2% to 10%), the longest reader pause (5 s to 1.5 s), and one baseline.
-- A load sample of a closing session once aborted a hub. No test covers the fix.
 - Two relays with secondary upstreams once raised each other's `seqno` without end. Only seeds 62916 and 83390 test that.
