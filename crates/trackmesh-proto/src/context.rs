@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
+use crate::local_health::LocalHealth;
 use crate::outbox::{Outbox, QueryShare};
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
@@ -20,6 +21,7 @@ pub(crate) struct Context {
     pub statistics: Statistics,
     pub timer_table: TimerTable,
     pub budget: WorkBudget,
+    pub local_health: LocalHealth,
     /// Large collections that are being dropped.
     garbage: Vec<Box<dyn Iterator<Item = ()> + Send + Sync>>,
     /// The sessions with output that is due now.
@@ -32,8 +34,21 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(now: Timestamp, timers: Timers, limits: Limits) -> Self {
-        let (statistics, timer_table, budget, garbage, urgent, deferred, outboxes) = Default::default();
-        Self { now, timers, limits, statistics, timer_table, budget, garbage, urgent, deferred, outboxes }
+        let (statistics, timer_table, budget, local_health, garbage, urgent, deferred, outboxes) =
+            Default::default();
+        Self {
+            now,
+            timers,
+            limits,
+            statistics,
+            timer_table,
+            budget,
+            local_health,
+            garbage,
+            urgent,
+            deferred,
+            outboxes,
+        }
     }
 
     /// Queues `message`, which the session in `slot` sends after its markers.

@@ -37,6 +37,10 @@ pub trait Endpoint {
     /// That takes effect after the input that is kept.
     fn close_session(&mut self, now: Timestamp, session: SessionId, reason: CloseReason);
 
+    /// Reports whether the thread that drives this endpoint is short of CPU. While it is, the endpoint
+    /// moves nothing because of lag (R9, L8). The value is initially false, and holds until the next call.
+    fn set_cpu_shortage(&mut self, _now: Timestamp, _is_short_of_cpu: bool) {}
+
     /// Processes every timer whose deadline is at or before `now`.
     fn handle_timeout(&mut self, now: Timestamp);
 

@@ -19,6 +19,7 @@ mod engine;
 mod ids;
 mod interest;
 pub mod limits;
+mod local_health;
 mod node;
 mod outbox;
 mod path;

@@ -28,10 +28,13 @@ impl<R: Role> Engine<R> {
     }
 
     fn handle_late_heartbeat(&mut self, last_run_at: Timestamp, due_at: Timestamp) {
-        let (now, timers) = (self.node.now(), self.node.timers());
-        let pause = now.duration_since(last_run_at);
-        if pause <= timers.close_timeout {
-            return self.discount_local_stall(now.duration_since(last_run_at.max(due_at)));
+        let now = self.node.now();
+        let (pause, delay) = (now.duration_since(last_run_at), now.duration_since(last_run_at.max(due_at)));
+        if delay >= self.node.timers().heartbeat_interval {
+            self.node.context.local_health.record_pause(now);
+        }
+        if pause <= self.node.timers().close_timeout {
+            return self.discount_local_stall(delay);
         }
         self.node.context.statistics.increment(Counter::LocalStalls);
         let reason =
@@ -48,6 +51,12 @@ impl<R: Role> Engine<R> {
             .sessions
             .iter_mut()
             .for_each(|session| session.detector.discount_local_stall(now, duration));
+    }
+
+    pub fn set_cpu_shortage(&mut self, now: Timestamp, is_short_of_cpu: bool) {
+        self.advance_clock(now);
+        let context = &mut self.node.context;
+        context.local_health.set_cpu_shortage(context.now, is_short_of_cpu);
     }
 
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {

@@ -164,6 +164,10 @@ macro_rules! implement_endpoint {
                     self.0.close_session(now, session, reason);
                 }
 
+                fn set_cpu_shortage(&mut self, now: Timestamp, is_short_of_cpu: bool) {
+                    self.0.set_cpu_shortage(now, is_short_of_cpu);
+                }
+
                 fn handle_timeout(&mut self, now: Timestamp) {
                     self.0.handle_timeout(now);
                 }
