@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trackmesh_proto::{CloseCode, CloseReason};
 
-use super::pipe::Failure;
+use super::pipe::{Failure, Uplink};
 use super::{Core, LinkConfig, NodeId, Observation, Process, SocketId, World};
 
 impl World {
@@ -140,6 +140,12 @@ impl World {
         for (link, _) in self.list_links(first, second) {
             update(&mut self.links[link].config);
         }
+    }
+
+    /// Limits the total rate at which `node` sends on all its links. `None` is unlimited.
+    pub fn set_uplink_rate(&mut self, node: NodeId, bytes_per_second: Option<u64>) {
+        self.nodes[node.0].uplink =
+            bytes_per_second.map(|bytes_per_second| Uplink { bytes_per_second, busy_until: self.now });
     }
 
     fn update_process(&mut self, node: NodeId, description: &str, update: impl FnOnce(&mut Process)) {

@@ -122,6 +122,7 @@ impl World {
         self.nodes.push(Node {
             config,
             links: Vec::new(),
+            uplink: None,
             process: None,
             generation: 0,
             is_powered_off: false,

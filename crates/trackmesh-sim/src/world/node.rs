@@ -118,6 +118,7 @@ pub(super) struct Node {
     pub config: NodeConfig,
     /// Indices of the links that start or end here.
     pub links: Vec<usize>,
+    pub uplink: Option<super::pipe::Uplink>,
     pub process: Option<Process>,
     /// Counts process starts, so that a dial of an earlier process is ignored.
     pub generation: u32,

@@ -60,6 +60,12 @@ impl LinkConfig {
     }
 }
 
+/// A capacity that the output of all of one node's connections shares, one segment of each in turn.
+pub(super) struct Uplink {
+    pub bytes_per_second: u64,
+    pub busy_until: Timestamp,
+}
+
 /// How a connection fails. Unsent bytes and later writes are discarded.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Failure {
@@ -104,6 +110,7 @@ impl Pipe {
         &mut self,
         now: Timestamp,
         config: &LinkConfig,
+        uplink: Option<&mut Uplink>,
         rng: &mut fastrand::Rng,
     ) -> Option<(Timestamp, Timestamp)> {
         if self.busy_until > now || self.unread_bytes >= config.window_bytes {
@@ -118,6 +125,11 @@ impl Pipe {
         if let Some(rate) = config.bytes_per_second {
             byte_count = byte_count.min(compute_segment_bytes(rate));
             self.busy_until = now + compute_transfer_time(byte_count, rate);
+        }
+        if let Some(Uplink { bytes_per_second, busy_until }) = uplink {
+            byte_count = byte_count.min(PACKET_BYTES as usize);
+            *busy_until = now.max(*busy_until) + compute_transfer_time(byte_count, *bytes_per_second);
+            self.busy_until = self.busy_until.max(*busy_until);
         }
         let segment = front.split_to(byte_count);
         if front.is_empty() {

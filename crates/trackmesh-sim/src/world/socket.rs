@@ -103,8 +103,9 @@ impl World {
         let Some(connection) = self.connections.get_mut(id.connection as usize) else { return };
         let link = &self.links[connection.link];
         let socket = &mut connection.sockets[id.get_side()];
+        let uplink = &mut self.nodes[link.nodes[id.get_side()].0].uplink;
         while let Some((free_at, arrival)) =
-            socket.output.transmit_segment(self.now, &link.config, &mut self.rng)
+            socket.output.transmit_segment(self.now, &link.config, uplink.as_mut(), &mut self.rng)
         {
             self.tasks.push(std::cmp::Reverse((arrival, Task::Read(id.get_peer()))));
             if free_at > self.now {
