@@ -5,8 +5,10 @@ use std::ops::Range;
 use super::common::*;
 use crate::plan::{Plan, Seconds};
 
-/// With room on some path, lag is low again this long after an overload begins.
-const SETTLING_TIME: Seconds = 3.0;
+/// With an idle second path, lag is low again this long after an overload begins.
+const SETTLING_TIME: Seconds = 5.0;
+/// A track that its size or priority gives room on a full link is on time this long after the overload begins.
+const SCHEDULING_TIME: Seconds = 3.0;
 
 /// A 3 Mbit/s track crosses a diamond whose cheaper path has half of that on link `slow_link`. That link
 /// is cut during `cut_period`.
@@ -56,7 +58,7 @@ pub fn build_overloaded_link(max_lag_ms: Option<u32>) -> Plan {
     plan.links[0].bit_rate = Some(5e6);
     let publisher = add_camera(&mut plan, &[0], 0.0..18.0, create_format(5e6));
     plan.add_publication(publisher, "/league/audio", 0.0..18.0, create_format(192e3));
-    plan.publications[1].on_time_from = Some(SETTLING_TIME);
+    plan.publications[1].on_time_from = Some(SCHEDULING_TIME);
     for index in 0..30 {
         plan.add_publication(publisher, &format!("/league/thumbnail-{index}"), 0.0..18.0, create_format(3e5));
     }
@@ -71,7 +73,7 @@ pub fn build_priorities() -> Plan {
     plan.publications[1].priority = Some(200);
     let camera = &mut plan.publications[0];
     (camera.format, camera.priority, camera.on_time_from) =
-        (create_format(3e6), Some(150), Some(2.0 * SETTLING_TIME));
+        (create_format(3e6), Some(150), Some(2.0 * SCHEDULING_TIME));
     plan
 }
 
