@@ -23,7 +23,6 @@ impl LocalHealth {
     }
 
     /// Returns whether the node has been neither short of CPU nor paused at any time from `start` until now.
-    #[allow(dead_code)]
     pub fn is_healthy_since(&self, start: Timestamp) -> bool {
         !self.is_short_of_cpu && self.recovered_at.is_none_or(|recovered_at| recovered_at < start)
     }

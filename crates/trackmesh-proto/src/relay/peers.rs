@@ -45,6 +45,7 @@ impl Relay {
                 publish: grant.publish.clone(),
                 max_routes: limits.max_client_routes,
                 omits_resume_cursors: true,
+                is_client: true,
             };
             (outbound.subscribe, outbound.max_resume_bytes) =
                 (grant.subscribe.clone(), MAX_CLIENT_RESUME_BYTES);

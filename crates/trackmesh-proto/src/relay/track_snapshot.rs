@@ -146,7 +146,8 @@ impl<'a> TrackView<'a> {
             state: self.core.0.role.forwarder.get_supply().get_availability(self.id, Scope::ANY).to_string(),
             source_priority: track.metadata.source.priority,
             priority: track.metadata.priority,
-            queue_delay_ms: Chunk::decode_delay(track.queue_delay).as_millis() as u64,
+            queue_delay_ms: Chunk::decode_delay(track.queue_delay.max(track.publisher_delay)).as_millis()
+                as u64,
             join_seq: track.join.seq.0,
             head_seq: track.head_seq.0,
             idle_ms: track.log.get_last_write().map_or(age_ms, elapsed_ms),

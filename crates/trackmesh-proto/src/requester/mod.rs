@@ -58,12 +58,14 @@ pub(crate) struct RequesterPolicy {
     pub max_routes: usize,
     /// Whether to omit resume cursors, which reveal the paths of cached tracks.
     pub omits_resume_cursors: bool,
+    /// Whether the peer is a client. No path through the mesh avoids its lag, so that is not passed on (R9).
+    pub is_client: bool,
 }
 
 impl RequesterPolicy {
     /// Returns the policy for a peer that is a relay, which is trusted with every path.
     pub fn for_relay(limits: &Limits) -> Self {
-        Self { publish: PrefixSet::all(), max_routes: limits.max_relay_entries, omits_resume_cursors: false }
+        Self { publish: PrefixSet::all(), max_routes: limits.max_relay_entries, ..Self::default() }
     }
 }
 

@@ -67,7 +67,9 @@ impl Requester {
         if self.fetches.is_repairing()
             || self.tracks[entry].next_seq + chunk.record_count.into() > store[id].head_seq
         {
-            store.set_queue_delay(now, id, self.get_lag(chunk));
+            let (queue_delay, publisher_delay) =
+                if self.policy.is_client { (0, self.link_delay) } else { (self.get_lag(chunk), 0) };
+            store.set_delays(now, id, queue_delay, publisher_delay);
         }
         self.state.totals.header_bytes += encoded_bytes as u64;
         Ok(entry)

@@ -244,8 +244,9 @@ impl TrackStore {
     }
 
     #[inline]
-    pub fn set_queue_delay(&mut self, now: Timestamp, id: TrackId, queue_delay: u8) {
+    pub fn set_delays(&mut self, now: Timestamp, id: TrackId, queue_delay: u8, publisher_delay: u8) {
         let track = &mut self.tracks[id.index()];
+        track.publisher_delay = publisher_delay;
         // The chunks of a burst are passed on together, and its last has hardly waited.
         if queue_delay >= track.queue_delay
             || track.log.get_last_write().is_none_or(|time| now > time + BURST_INTERVAL)

@@ -76,6 +76,8 @@ pub(crate) struct Track {
     pub is_denied: bool,
     /// That of the latest chunk, or the highest of the latest burst.
     pub queue_delay: u8,
+    /// The delay of the link on which the latest chunk arrived, if that is from a publisher. Only operators see it.
+    pub publisher_delay: u8,
     pub share: Share,
     /// That at which it is published (R9).
     pub rate: Rate,
@@ -133,6 +135,7 @@ impl Track {
             is_carried: false,
             is_denied: false,
             queue_delay: 0,
+            publisher_delay: 0,
             eviction: None,
             path_id: None,
             log,

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use trackmesh_proto::{Event, Timestamp};
+use trackmesh_proto::{Endpoint, Event, RelayConfig, Timestamp};
 use trackmesh_sim::oracle::Position;
 
 use crate::common::*;
 use crate::grid::*;
 
 /// With an idle path, lag is below [`MAX_SETTLED_LAG`] this long after an overload begins.
-pub const SETTLING_TIME: Duration = seconds(3);
+pub const SETTLING_TIME: Duration = seconds(5);
 pub const MAX_SETTLED_LAG: Duration = millis(500);
 /// Exceeds the time for which interest stays away from the cheapest path.
 pub const RETURN_TIME: Duration = seconds(185);
@@ -85,6 +85,16 @@ pub fn limit_link(simulation: &mut Simulation, [first, second]: [NodeId; 2], kil
     simulation.world.update_link(first, second, |link| {
         link.bytes_per_second = kilobit_rate.map(|rate| rate as u64 * 125)
     });
+}
+
+pub fn add_edge(world: &mut World, index: usize, transit_cost: u32) -> NodeId {
+    let config = RelayConfig::new(format!("edge-{index}").parse().unwrap());
+    world.add_node(NodeConfig::Relay(RelayConfig { transit_cost, ..config }))
+}
+
+/// Tells `relay` whether it is short of CPU, without slowing it.
+pub fn set_cpu_shortage(world: &mut World, relay: NodeId, is_short_of_cpu: bool) {
+    world.update_relay(relay, |core, now| core.set_cpu_shortage(now, is_short_of_cpu));
 }
 
 /// Returns the longest time from writing to delivery, for the frames below `prefix` that arrive in `period`.

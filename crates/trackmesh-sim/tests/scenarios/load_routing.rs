@@ -94,7 +94,7 @@ fn lagging_hub_is_cut_off_without_a_loss() {
         [mesh.origin, mesh.edge].into_iter().for_each(|peer| simulation.world.cut_link(mesh.hubs[0], peer));
         let start = simulation.world.now();
         simulation.run_for(seconds(12))?;
-        check_settled(simulation, start + SETTLING_TIME)
+        check_settled(simulation, start + seconds(3))
     });
 }
 

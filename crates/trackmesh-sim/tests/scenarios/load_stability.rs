@@ -1,7 +1,5 @@
 //! Interest does not move without an overload, and its moves settle when many relays or all paths have one (R9).
 
-use trackmesh_proto::RelayConfig;
-
 use crate::common::*;
 use crate::grid::*;
 use crate::load_fixtures::*;
@@ -203,9 +201,4 @@ fn match_night_loses_nothing_while_the_backup_hubs_have_room() {
         },
     );
     print_maximum("recovery time", results);
-}
-
-fn add_edge(world: &mut World, index: usize, transit_cost: u32) -> NodeId {
-    let config = RelayConfig::new(format!("edge-{index}").parse().unwrap());
-    world.add_node(NodeConfig::Relay(RelayConfig { transit_cost, ..config }))
 }

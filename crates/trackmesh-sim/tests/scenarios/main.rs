@@ -28,6 +28,7 @@ mod late_starts;
 mod lifecycle;
 mod load_clients;
 mod load_detection;
+mod load_evidence;
 mod load_fixtures;
 mod load_priorities;
 mod load_routing;

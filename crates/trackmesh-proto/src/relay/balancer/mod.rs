@@ -64,6 +64,11 @@ impl Balancer {
     }
 }
 
+/// Returns whether the relay has been neither short of CPU nor paused during the last sample.
+fn is_healthy(context: &Context) -> bool {
+    context.local_health.is_healthy_since(context.now.saturating_sub(sample::SAMPLE_DURATION))
+}
+
 impl Relay {
     pub fn forget_session_load(&mut self, session: SessionId) {
         self.forwarder.get_samples_mut().remove(session.into());
@@ -74,7 +79,9 @@ impl Relay {
 
     /// Records that a neighbour was silent from `start` until now.
     pub fn record_stall(&mut self, context: &mut Context, session: SessionId, start: Timestamp) {
-        if self.balancer.histories.entry(session).or_default().add_stall(start..context.now) {
+        if context.local_health.is_healthy_since(start)
+            && self.balancer.histories.entry(session).or_default().add_stall(start..context.now)
+        {
             self.forwarder.get_samples_mut().mark_stalling(context, session.into());
         }
     }
@@ -109,6 +116,11 @@ impl Relay {
         let Some(mut measurement) = measurement.filter(|_| node.sessions[slot].is_usable) else {
             return history.end_samples();
         };
+        if !is_healthy(&node.context) {
+            self.balancer.histories.remove(&session);
+            self.forwarder.get_samples_mut().remove(slot);
+            return self.report_lag(&mut node.context, slot, &measurement);
+        }
         let is_lower_bound =
             !measurement.has_queue && !self.balancer.capacities.is_unlimited(now, session, Policy::Unlimited);
         if is_lower_bound || history.relieved_at.is_some_and(|time| now < time + DRAIN_DURATION) {
@@ -141,7 +153,8 @@ impl Relay {
 
     /// Takes one step back toward the cheapest path. The penalty goes last, because it makes the other paths feasible.
     fn return_interest(&mut self, node: &mut Node, origin: OriginId) {
-        let is_lagging = matches!(self.router.get_upstream(origin), Upstream::Session(session) if self.forwarder.get_samples().is_lagging(session.into()));
+        let is_lagging = !is_healthy(&node.context)
+            || matches!(self.router.get_upstream(origin), Upstream::Session(session) if self.forwarder.get_samples().is_lagging(session.into()));
         node.context.statistics.add(Counter::LoadReturns, (!is_lagging).into());
         if is_lagging || self.forwarder.return_share(&mut node.context, &self.router, origin) {
             self.balancer.return_times.insert(origin, node.now() + RETURN_STEP);

@@ -1,0 +1,107 @@
+//! Lag that arose at a publisher, or in the relay that measures it, is no evidence against a path (R9).
+
+use trackmesh_proto::wire::{Chunk, Message, Record, RecordKind, SessionMessage, TrackMessage};
+use trackmesh_proto::{Alias, EditId, Event, PeerKind};
+
+use crate::common::*;
+use crate::grid::*;
+use crate::load_fixtures::*;
+
+fn start_mesh(simulation: &mut Simulation, cost: u32) -> Result<ParallelPaths> {
+    let mesh = ParallelPaths::start(simulation, &[10, cost], build_link(10, BUFFER_SIZES[0]), "/")?;
+    simulation.publish_track(mesh.publisher, "/league/camera", Encoding::Keyframes.build_pattern(1_000));
+    simulation.run_for(seconds(5))?;
+    simulation.begin_faults();
+    Ok(mesh)
+}
+
+/// Runs `script`, and checks that it changes no upstream and causes no penalty.
+fn check_nothing_moves(
+    simulation: &mut Simulation,
+    script: impl FnOnce(&mut Simulation) -> Result<()>,
+) -> Result<u64> {
+    let count_changes =
+        |world: &World| world.sum_relay_counter("upstream_changes") + count_load_changes(world);
+    let change_count = count_changes(&simulation.world);
+    script(simulation)?;
+    check_at_most("upstream changes, moves and penalties", count_changes(&simulation.world) - change_count, 0)
+}
+
+#[test]
+fn full_uplink_of_one_publisher_moves_nothing() {
+    run_cases(iproduct!([12, 40], BUFFER_SIZES, ENCODINGS), |simulation, &(cost, buffer_bytes, encoding)| {
+        let mesh = start_mesh(simulation, cost)?;
+        let publisher = simulation.world.add_publisher("slow-encoder", &[]);
+        simulation.world.add_link(publisher, mesh.origin, build_link(10, buffer_bytes));
+        limit_link(simulation, [publisher, mesh.origin], Some(1_500));
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.publish_track(publisher, "/cup/camera", encoding.build_pattern(3_000));
+        check_nothing_moves(simulation, |simulation| Ok(simulation.run_for(seconds(40))?))
+    });
+}
+
+#[test]
+fn queue_delay_that_a_publisher_states_moves_nothing() {
+    run_cases(iproduct!([12, 40], [12, u8::MAX]), |simulation, &(cost, queue_delay)| {
+        let mesh = start_mesh(simulation, cost)?;
+        // The oracle does not know the scripted publisher's track, so only the world runs from here.
+        let world = &mut simulation.world;
+        let publisher = add_raw_peer(world, mesh.origin, encode_hello(PeerKind::Publisher));
+        collect_observations(world, millis(40));
+        let mut output =
+            [encode_data(TrackMessage::Marker { edit_id: EditId(1) }), encode_announce(0)].concat();
+        check_nothing_moves(simulation, |Simulation { world, .. }| {
+            let mut frame_count = 0;
+            for group in 0..100 {
+                let mut record = Vec::new();
+                Record {
+                    kind: RecordKind::GroupStart { group },
+                    has_more_fragments: false,
+                    payload: &[0; 100],
+                }
+                .encode(&mut record);
+                Chunk { queue_delay, ..Chunk::new(Alias(0), 1, &record) }.encode(&mut output);
+                world.update_raw_peer(publisher, |peer, _| {
+                    let ack = SessionMessage::Ack { bytes_read: peer.input.len() as u64 };
+                    peer.output.extend(output.drain(..).chain(encode_message(Message::Session(ack))));
+                });
+                let observations = collect_observations(world, millis(100));
+                frame_count += observations.iter().filter(|(_, observation)| matches!(observation, Observation::Subscriber(Event::Frame(frame)) if frame.track.as_str() == "/a")).count();
+            }
+            ensure!(frame_count == 100, "{frame_count} frames have arrived, expected 100");
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn pause_of_all_relays_moves_nothing() {
+    let cases =
+        iproduct!([12, 40], [None, Some(1_500), Some(3_000)], [800, 1_500], [0, 120, 600, 1_000, 1_040]);
+    run_cases(cases, |simulation, &(cost, link_rate, pause_ms, phase_ms)| {
+        let mesh = start_mesh(simulation, cost)?;
+        mesh.hubs.iter().for_each(|hub| limit_link(simulation, [*hub, mesh.edge], link_rate));
+        simulation.run_for(millis(4_000 + phase_ms))?;
+        let relays = [mesh.origin, mesh.hubs[0], mesh.hubs[1], mesh.edge];
+        check_nothing_moves(simulation, |simulation| {
+            relays.iter().for_each(|relay| simulation.world.pause_node(*relay));
+            simulation.run_for(millis(pause_ms))?;
+            relays.iter().for_each(|relay| simulation.world.resume_node(*relay));
+            Ok(simulation.run_for(seconds(10))?)
+        })
+    });
+}
+
+#[test]
+fn relay_leaves_a_slow_path_only_once_it_is_not_short_of_cpu() {
+    run_cases([12, 40], |simulation, &cost| {
+        let mesh = start_mesh(simulation, cost)?;
+        set_cpu_shortage(&mut simulation.world, mesh.edge, true);
+        limit_link(simulation, [mesh.hubs[0], mesh.edge], Some(500));
+        check_nothing_moves(simulation, |simulation| Ok(simulation.run_for(seconds(6))?))?;
+        set_cpu_shortage(&mut simulation.world, mesh.edge, false);
+        let start = simulation.world.now();
+        simulation.run_for(seconds(10))?;
+        check_recovery(simulation, start, SETTLING_TIME)
+    });
+}
