@@ -1,5 +1,6 @@
 //! The simulator's command line.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -15,6 +16,15 @@ struct Arguments {
     /// How many consecutive seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Draw many faults of a few kinds for each seed.
+    #[arg(long)]
+    dense: bool,
+    /// Run the scenario in this file instead of a seed.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seed", "dense", "count", "counters", "digests"])]
+    load: Option<PathBuf>,
+    /// Write the scenario to this file, after any shrinking.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["count", "counters", "digests"])]
+    save: Option<PathBuf>,
     /// How many threads to use; 0 is one for each core.
     #[arg(long, default_value_t = 0)]
     threads: usize,
@@ -32,34 +42,50 @@ struct Arguments {
     verbose: bool,
 }
 
-fn main() -> ExitCode {
-    let arguments = Arguments::parse();
-    let has_passed =
-        if arguments.shrink || arguments.verbose { replay_seed(&arguments) } else { run_batch(&arguments) };
-    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+impl Arguments {
+    fn select_generator(&self) -> fn(u64) -> Scenario {
+        if self.dense { Scenario::generate_dense } else { Scenario::generate }
+    }
 }
 
-fn replay_seed(arguments: &Arguments) -> bool {
-    let mut scenario = Scenario::generate(arguments.seed);
+fn main() -> anyhow::Result<ExitCode> {
+    let arguments = Arguments::parse();
+    let is_replay =
+        arguments.shrink || arguments.verbose || arguments.load.is_some() || arguments.save.is_some();
+    let has_passed = if is_replay { replay_scenario(&arguments)? } else { run_batch(&arguments) };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn replay_scenario(arguments: &Arguments) -> anyhow::Result<bool> {
+    let mut scenario = match &arguments.load {
+        Some(path) => Scenario::load_file(path)?,
+        None => arguments.select_generator()(arguments.seed),
+    };
     if arguments.shrink {
         scenario = shrink_scenario(scenario);
     }
+    if let Some(path) = &arguments.save {
+        scenario.save_file(path)?;
+    }
     let Err(violation) = run_scenario(&scenario, arguments.verbose).result else {
         println!("seed {} passed", scenario.seed);
-        return true;
+        return Ok(true);
     };
     if arguments.shrink {
         scenario.actions.iter().for_each(|action| println!("{action:?}"));
         scenario.final_edits.iter().for_each(|action| println!("final {action:?}"));
     }
     println!("seed {} ({}) failed: {violation}", scenario.seed, scenario.profile);
-    false
+    Ok(false)
 }
 
 fn run_batch(arguments: &Arguments) -> bool {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads);
     pool.build_global().expect("the thread pool starts");
-    let report = run_seeds(arguments.seed..arguments.seed.saturating_add(arguments.count));
+    let report = run_seeds(
+        arguments.seed..arguments.seed.saturating_add(arguments.count),
+        arguments.select_generator(),
+    );
     if arguments.counters {
         for ((category, name), count) in &report.counters {
             println!("{count:>14} {category}.{name}");

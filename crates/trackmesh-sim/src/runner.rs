@@ -10,7 +10,7 @@ use std::sync::Once;
 use rayon::prelude::*;
 use trackmesh_proto::{Event, SessionEvent};
 
-use crate::scenario::{Action, ActionKind, Scenario};
+use crate::scenario::{Action, ActionKind, Profile, Scenario};
 use crate::{CheckResult, Observation, Simulation, Violation};
 
 /// How many seeds a report lists for each kind of failure.
@@ -30,7 +30,7 @@ pub struct Outcome {
 
 thread_local! {
     /// The seed that this thread runs without a log, whose panic goes into the report instead.
-    static SILENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
+    static SILENT_SEED: Cell<Option<(u64, Profile)>> = const { Cell::new(None) };
     static LAST_PANIC: Cell<Option<Violation>> = const { Cell::new(None) };
 }
 
@@ -40,7 +40,7 @@ pub fn run_scenario(scenario: &Scenario, is_verbose: bool) -> Outcome {
     HOOK.call_once(install_panic_hook);
     let mut simulation = Simulation::new(scenario.seed);
     simulation.world.set_verbose(is_verbose);
-    SILENT_SEED.set((!is_verbose).then_some(scenario.seed));
+    SILENT_SEED.set((!is_verbose).then_some((scenario.seed, scenario.profile)));
     let result = panic::catch_unwind(AssertUnwindSafe(|| scenario.run(&mut simulation)));
     SILENT_SEED.set(None);
     let result = result.unwrap_or_else(|_| Err(LAST_PANIC.take().expect("the hook records each panic")));
@@ -56,7 +56,9 @@ fn install_panic_hook() {
         LAST_PANIC.set(Some(Violation { kind: format!("panic at {location}"), detail }));
         match SILENT_SEED.get() {
             None => default_hook(info),
-            Some(seed) if cfg!(panic = "abort") => eprintln!("{info}\n{}", format_replay_command(seed)),
+            Some((seed, profile)) if cfg!(panic = "abort") => {
+                eprintln!("{info}\n{}", format_replay_command(seed, profile))
+            }
             Some(_) => {}
         }
     }));
@@ -122,8 +124,9 @@ pub fn shrink_scenario(mut scenario: Scenario) -> Scenario {
 }
 
 /// Returns the command that replays `seed` with a log.
-pub fn format_replay_command(seed: u64) -> String {
-    format!("cargo run --profile sim -p trackmesh-sim -- --seed {seed} --shrink --verbose")
+fn format_replay_command(seed: u64, profile: Profile) -> String {
+    let dense_flag = if profile == Profile::Dense { " --dense" } else { "" };
+    format!("cargo run --profile sim -p trackmesh-sim --{dense_flag} --seed {seed} --shrink --verbose")
 }
 
 /// The results of a range of seeds. `Display` lists the failures.
@@ -134,19 +137,16 @@ pub struct Report {
     pub counters: Counters,
     /// [`Outcome::digest`] of each seed.
     pub digests: BTreeMap<u64, u64>,
-    /// For each kind of violation, its details by scenario size and seed.
-    pub failures: BTreeMap<String, BTreeMap<(usize, u64), String>>,
+    /// For each kind of violation, its profile and details by scenario size and seed.
+    pub failures: BTreeMap<String, BTreeMap<(usize, u64), (Profile, String)>>,
 }
 
 impl Report {
-    fn from_seed(seed: u64) -> Self {
-        let scenario = Scenario::generate(seed);
+    fn from_scenario(scenario: Scenario) -> Self {
+        let seed = scenario.seed;
         let Outcome { result, counters, digest } = run_scenario(&scenario, false);
         let failures = result.err().map(|Violation { kind, detail }| {
-            (
-                kind,
-                BTreeMap::from([((scenario.get_size(), seed), format!("({}) {detail}", scenario.profile))]),
-            )
+            (kind, BTreeMap::from([((scenario.get_size(), seed), (scenario.profile, detail))]))
         });
         Self {
             seed_count: 1,
@@ -169,20 +169,26 @@ impl Report {
     }
 }
 
-/// Runs `seeds` on rayon's thread pool.
-pub fn run_seeds(seeds: Range<u64>) -> Report {
-    seeds.into_par_iter().map(Report::from_seed).reduce(Report::default, Report::merge)
+/// Runs `scenarios` on rayon's thread pool.
+pub fn run_scenarios(scenarios: impl IntoParallelIterator<Item = Scenario>) -> Report {
+    scenarios.into_par_iter().map(Report::from_scenario).reduce(Report::default, Report::merge)
+}
+
+/// Runs the result of `generate_scenario` for each of `seeds`.
+pub fn run_seeds(seeds: Range<u64>, generate_scenario: fn(u64) -> Scenario) -> Report {
+    run_scenarios(seeds.into_par_iter().map(generate_scenario))
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (kind, details) in &self.failures {
             writeln!(formatter, "{kind}: {} seeds", details.len())?;
-            for (index, ((_, seed), detail)) in details.iter().take(LISTED_SEED_COUNT).enumerate() {
+            for (index, ((_, seed), (profile, detail))) in details.iter().take(LISTED_SEED_COUNT).enumerate()
+            {
                 if index == 0 {
-                    writeln!(formatter, "  {}", format_replay_command(*seed))?;
+                    writeln!(formatter, "  {}", format_replay_command(*seed, *profile))?;
                 }
-                writeln!(formatter, "  seed {seed} {detail:.240}")?;
+                writeln!(formatter, "  seed {seed} ({profile}) {detail:.240}")?;
             }
         }
         let failure_count: usize = self.failures.values().map(BTreeMap::len).sum();

@@ -15,7 +15,7 @@ use crate::{
 const CHECK_INTERVAL: Duration = millis(250);
 
 /// When a source writes frames, and how large they are.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Deserialize, serde::Serialize)]
 pub struct TrackPattern {
     pub frame_interval: Duration,
     pub group_frames: usize,

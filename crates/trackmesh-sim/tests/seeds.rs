@@ -1,12 +1,12 @@
-//! A fixed slice of the random scenarios.
+//! A fixed slice of the random scenarios, and the saved ones.
 
 use strum::VariantNames;
-use trackmesh_sim::runner::{run_scenario, run_seeds};
+use trackmesh_sim::runner::{run_scenario, run_scenarios, run_seeds};
 use trackmesh_sim::scenario::{Fault, Scenario};
 
 #[test]
 fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
-    let report = run_seeds(0..1_000);
+    let report = run_seeds(0..1_000, Scenario::generate);
     assert!(report.failures.is_empty(), "{report}");
 
     let expected_names: [(&str, &[&str]); 5] = [
@@ -46,6 +46,12 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
 }
 
 #[test]
+fn fixed_dense_seeds_pass() {
+    let report = run_seeds(0..200, Scenario::generate_dense);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
 fn seed_determines_every_byte_and_its_time() {
     let mut digests = std::collections::BTreeSet::new();
     for seed in 0..20 {
@@ -57,10 +63,10 @@ fn seed_determines_every_byte_and_its_time() {
 }
 
 #[test]
-fn regression_seeds_pass() {
-    // 6601: a publisher evicts unsent records. 10208: an epoch waits behind a `SEEK`. 17415, 18263: a delayed `SEEK`.
-    for seed in [6_601, 10_208, 17_415, 18_263] {
-        let report = run_seeds(seed..seed + 1);
-        assert!(report.failures.is_empty(), "{report}");
-    }
+fn saved_scenarios_pass() -> anyhow::Result<()> {
+    let entries = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved"))?;
+    let scenarios = entries.map(|entry| Scenario::load_file(&entry?.path()));
+    let report = run_scenarios(scenarios.collect::<anyhow::Result<Vec<_>>>()?);
+    assert!(report.seed_count > 0 && report.failures.is_empty(), "{report}");
+    Ok(())
 }

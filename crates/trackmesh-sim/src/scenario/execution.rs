@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use super::node::Role;
 use super::topology::LINK_BYTES_PER_SECOND;
 use super::{Action, ActionKind, Fault, Profile, Scenario};
 use crate::oracle::mesh::{self, Gauges};
 use crate::oracle::{STOP_BOUND, ensure};
-use crate::{CheckResult, NodeConfig, NodeId, Simulation, millis, seconds};
+use crate::{CheckResult, NodeId, Simulation, millis, seconds};
 
 /// Time for relays to connect and to close duplicate sessions.
 const STARTUP_TIME: Duration = seconds(2);
@@ -78,17 +79,9 @@ impl Scenario {
 
     fn add_nodes(&self, simulation: &mut Simulation, indices: std::ops::Range<usize>) {
         let world = &mut simulation.world;
-        for config in &self.topology.nodes[indices.clone()] {
-            world.add_node(config.clone());
-            match config {
-                NodeConfig::Relay(relay) => {
-                    world.log_line(format_args!("{} has {:?}", relay.id, relay.limits))
-                }
-                NodeConfig::Subscriber(client) => {
-                    world.log_line(format_args!("{} has max_lag {:?}", client.name, client.max_lag));
-                }
-                _ => {}
-            }
+        for node in &self.topology.nodes[indices.clone()] {
+            world.add_node(node.build_config());
+            world.log_line(format_args!("{node:?}"));
         }
         for link in self.topology.links.iter().filter(|link| indices.contains(&link.nodes[0].0)) {
             world.add_link(link.nodes[0], link.nodes[1], link.config);
@@ -107,9 +100,7 @@ impl Scenario {
             simulation.run_for(bound)?;
             wait_for_reports(simulation)?;
         }
-        let is_requester =
-            |node: &NodeConfig| matches!(node, NodeConfig::Subscriber(_) | NodeConfig::Watcher(_));
-        for client in self.topology.list_nodes(is_requester) {
+        for client in self.topology.list_nodes(&[Role::Subscriber, Role::Watcher]) {
             simulation.set_interest(client, &[]);
         }
         simulation.run_for(STOP_BOUND)?;
@@ -137,7 +128,7 @@ impl Scenario {
         for (client, gauges) in &mut client_gauges {
             let session_count =
                 self.topology.links.iter().filter(|link| link.nodes[0] == *client).count() as u64;
-            let is_publisher = matches!(self.topology.nodes[client.0], NodeConfig::Publisher(_));
+            let is_publisher = self.topology.nodes[client.0].role == Role::Publisher;
             // An idle client has only its sessions, and a publisher the standing interest of each relay.
             for (name, value) in gauges {
                 let is_per_session =

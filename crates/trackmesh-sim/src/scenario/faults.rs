@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use super::node::Role;
 use super::{Action, ActionKind, Profile, Topology, choose_item, draw_duration, draw_scaled_duration};
-use crate::{LinkConfig, NodeConfig, NodeId, World, millis};
+use crate::{LinkConfig, NodeId, World, millis};
 
 /// The longest burst of [`Profile::ShortFaults`]. With a dial timeout, a redial delay and
 /// convergence added, an outage stays well below the default `max_lag`.
@@ -14,8 +15,12 @@ const BURST_DURATION: Duration = millis(3_000);
 const BURST_PERIOD: Duration = millis(9_000);
 /// In bytes per second.
 const SLOW_RATES: [u64; 4] = [3_000, 10_000, 50_000, 150_000];
+/// The kinds of [`draw_fault`] from this one on limit a rate.
+pub(super) const FIRST_SLOW_KIND: u8 = 17;
 
-#[derive(Clone, Debug, PartialEq, strum::IntoStaticStr, strum::VariantNames)]
+#[derive(
+    Clone, Debug, PartialEq, strum::IntoStaticStr, strum::VariantNames, serde::Deserialize, serde::Serialize,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum Fault {
     Crash(NodeId),
@@ -134,7 +139,7 @@ pub(super) fn generate_faults(
     let fault_count = if profile == Profile::NoFaults { 0 } else { choose_item(rng, &[1, 2, 4, 10]) };
     let mut actions: Vec<Action> = Vec::new();
     while actions.len() < fault_count {
-        let Some(fault) = draw_fault(rng, profile, topology) else { continue };
+        let Some(fault) = draw_fault(rng, profile, topology, None) else { continue };
         let mut start = match actions.last() {
             // A second fault often hits the recovery from the first.
             Some(previous) if rng.u8(..3) == 0 => {
@@ -172,12 +177,17 @@ pub(super) fn generate_faults(
     actions
 }
 
-/// Draws a fault, or `None` if `profile` does not allow the one drawn.
-fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fault> {
+/// Draws a fault of `kind`, or of any kind. Returns `None` if `profile` does not allow it.
+pub(super) fn draw_fault(
+    rng: &mut Rng,
+    profile: Profile,
+    topology: &Topology,
+    kind: Option<u8>,
+) -> Option<Fault> {
     let relay = NodeId(rng.usize(..topology.relay_count));
     let node = if rng.u8(..3) == 0 { NodeId(rng.usize(..topology.nodes.len())) } else { relay };
     let publisher = choose_item(rng, &topology.list_publishers());
-    let subscriber = choose_item(rng, &topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_))));
+    let subscriber = choose_item(rng, &topology.list_nodes(&[Role::Subscriber]));
     let link = choose_item(rng, &topology.links);
     let mut ends = link.nodes;
     rng.shuffle(&mut ends);
@@ -185,8 +195,8 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
     let is_node_allowed =
         |node: NodeId| may_disconnect || (topology.backbone_count..topology.relay_count).contains(&node.0);
     let is_link_allowed = may_disconnect || !link.is_backbone;
-    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { 17 } else { 0 };
-    match rng.u8(first_kind..20) {
+    let first_kind = if profile == Profile::Overload && rng.u8(..3) > 0 { FIRST_SLOW_KIND } else { 0 };
+    match kind.unwrap_or_else(|| rng.u8(first_kind..20)) {
         0 | 1 => is_node_allowed(node).then_some(Fault::Crash(node)),
         2 => is_node_allowed(node).then_some(Fault::PowerLoss(node)),
         3 => is_node_allowed(relay).then_some(Fault::Drain(relay)),
@@ -217,7 +227,9 @@ fn draw_fault(rng: &mut Rng, profile: Profile, topology: &Topology) -> Option<Fa
             });
             relays.into_iter().all(is_node_allowed).then(|| Fault::Isolation(links.collect()))
         }
-        17 => profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &SLOW_RATES))),
+        FIRST_SLOW_KIND => {
+            profile.allows_loss().then(|| Fault::Throttle(ends, choose_item(rng, &SLOW_RATES)))
+        }
         18 => profile.allows_loss().then(|| Fault::SlowRelay(relay, choose_item(rng, &SLOW_RATES))),
         _ => may_disconnect.then(|| Fault::SlowReader(subscriber, choose_item(rng, &[0, 3_000, 20_000]))),
     }

@@ -1,7 +1,10 @@
 //! A whole run as data, drawn from one seed.
 
+mod dense;
 mod execution;
 mod faults;
+mod file;
+mod node;
 mod topology;
 mod workload;
 
@@ -14,7 +17,7 @@ pub use faults::Fault;
 pub use topology::Topology;
 
 /// The class of faults in a scenario.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::Display)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::Display, serde::Deserialize, serde::Serialize)]
 #[strum(serialize_all = "snake_case")]
 pub enum Profile {
     NoFaults,
@@ -26,15 +29,17 @@ pub enum Profile {
     LongFaults,
     /// Like `LongFaults`, with high bitrates and mostly slow links and slow readers.
     Overload,
+    /// Many faults of a few kinds, and few causes that excuse a loss. No seed draws this profile.
+    Dense,
 }
 
 impl Profile {
     fn allows_loss(self) -> bool {
-        matches!(self, Self::LongFaults | Self::Overload)
+        matches!(self, Self::LongFaults | Self::Overload | Self::Dense)
     }
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Deserialize, serde::Serialize)]
 pub enum ActionKind {
     Publish {
         publisher: NodeId,
@@ -52,7 +57,7 @@ pub enum ActionKind {
     Fault(Fault),
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Deserialize, serde::Serialize)]
 pub struct Action {
     /// The time from the start of the clients.
     pub start: Duration,
@@ -62,7 +67,7 @@ pub struct Action {
 }
 
 /// Any subset of the actions is also a valid scenario, which is what shrinking relies on.
-#[derive(Clone)]
+#[derive(Clone, serde::Deserialize, serde::Serialize)]
 pub struct Scenario {
     pub seed: u64,
     pub profile: Profile,
@@ -75,7 +80,19 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Draws a scenario and its profile.
     pub fn generate(seed: u64) -> Self {
+        Self::draw_scenario(seed, false)
+    }
+
+    /// Draws a scenario of [`Profile::Dense`].
+    pub fn generate_dense(seed: u64) -> Self {
+        let mut scenario = Self::draw_scenario(seed, true);
+        dense::remove_loss_causes(&mut scenario);
+        scenario
+    }
+
+    fn draw_scenario(seed: u64, is_dense: bool) -> Self {
         use Profile::*;
         let rng = &mut Rng::with_seed(seed).fork();
         let profile = choose_item(
@@ -83,8 +100,13 @@ impl Scenario {
             &[NoFaults, LivePath, LivePath, ShortFaults, ShortFaults, LongFaults, LongFaults, Overload],
         );
         let duration = millis(choose_item(rng, &[2_000, 5_000, 12_000, 25_000]));
+        let (profile, duration) = if is_dense { (Dense, dense::DURATION) } else { (profile, duration) };
         let topology = Topology::generate(rng, profile);
-        let mut actions = faults::generate_faults(rng, profile, &topology, duration);
+        let mut actions = if is_dense {
+            dense::generate_faults(rng, &topology)
+        } else {
+            faults::generate_faults(rng, profile, &topology, duration)
+        };
         let tracks = workload::generate_tracks(rng, profile, &topology, duration, &actions);
         actions.extend(tracks);
         actions.extend(workload::generate_backups(rng, &topology, duration, &actions));

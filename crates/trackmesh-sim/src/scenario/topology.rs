@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use trackmesh_proto::DEFAULT_PRIORITY;
 use trackmesh_proto::limits::MIN_CACHE_BYTES;
-use trackmesh_proto::{ClientConfig, DEFAULT_PRIORITY, Limits, RelayConfig, Timers};
 
+use super::node::{NodePlan, Role};
 use super::{Profile, choose_item, draw_duration, draw_scaled_duration};
-use crate::{LinkConfig, NodeConfig, NodeId, millis};
+use crate::{LinkConfig, NodeId, millis};
 
 /// Bounds the one-way delay between any two clients. The round trip then stays below the grace
 /// period, after which `SYNCED` no longer waits (E5).
@@ -16,10 +17,8 @@ const MAX_PATH_DELAY: Duration = millis(330);
 const MAX_FLUSH_INTERVAL: Duration = millis(20);
 /// The lowest capacity of a link without a fault. It exceeds any workload.
 pub(super) const LINK_BYTES_PER_SECOND: u64 = 10_000_000;
-/// Exceeds the longest break. The default would make each teardown five times as long.
-const TOMBSTONE_DURATION: Duration = millis(60_000);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Deserialize, serde::Serialize)]
 pub struct LinkPlan {
     /// The dialler, then the listener.
     pub nodes: [NodeId; 2],
@@ -28,10 +27,10 @@ pub struct LinkPlan {
     pub is_backbone: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Deserialize, serde::Serialize)]
 pub struct Topology {
     /// Indexed by [`NodeId`]. Relays come first, and backbone relays first among them.
-    pub nodes: Vec<NodeConfig>,
+    pub nodes: Vec<NodePlan>,
     pub links: Vec<LinkPlan>,
     pub relay_count: usize,
     pub backbone_count: usize,
@@ -54,9 +53,9 @@ impl Topology {
             has_small_max_lag: profile.allows_loss() && rng.bool(),
         };
         topology.add_relays(rng, profile);
-        topology.add_clients(rng, NodeConfig::Publisher, "p", 1..=3);
-        topology.add_clients(rng, NodeConfig::Subscriber, "s", 1..=4);
-        topology.add_clients(rng, NodeConfig::Watcher, "w", 0..=1);
+        topology.add_clients(rng, Role::Publisher, "p", 1..=3);
+        topology.add_clients(rng, Role::Subscriber, "s", 1..=4);
+        topology.add_clients(rng, Role::Watcher, "w", 0..=1);
         topology
     }
 
@@ -72,7 +71,7 @@ impl Topology {
     }
 
     pub fn list_publishers(&self) -> Vec<NodeId> {
-        self.list_nodes(|node| matches!(node, NodeConfig::Publisher(_)))
+        self.list_nodes(&[Role::Publisher])
     }
 
     /// Returns the first relay in the list of `client`.
@@ -80,8 +79,8 @@ impl Topology {
         self.links.iter().find(|link| link.nodes[0] == client).expect("a client has a link").nodes[1]
     }
 
-    pub fn list_nodes(&self, is_selected: impl Fn(&NodeConfig) -> bool) -> Vec<NodeId> {
-        (0..self.nodes.len()).filter(|index| is_selected(&self.nodes[*index])).map(NodeId).collect()
+    pub fn list_nodes(&self, roles: &[Role]) -> Vec<NodeId> {
+        (0..self.nodes.len()).filter(|index| roles.contains(&self.nodes[*index].role)).map(NodeId).collect()
     }
 
     fn add_relays(&mut self, rng: &mut Rng, profile: Profile) {
@@ -90,21 +89,12 @@ impl Topology {
         let has_tiny_caches = profile != Profile::NoFaults && rng.u8(..4) == 0;
         let has_small_groups = profile.allows_loss() && rng.u8(..4) == 0;
         for index in 0..self.relay_count {
-            let mut limits = Limits::default();
-            if has_tiny_caches && rng.bool() {
-                limits.cache_bytes = MIN_CACHE_BYTES;
-            }
-            if has_small_groups && rng.bool() {
-                limits.max_group_bytes = choose_item(rng, &[500, 4_000, 30_000]);
-            }
-            let id = format!("r{index}").parse().expect("the id is valid");
+            let cache_bytes = (has_tiny_caches && rng.bool()).then_some(MIN_CACHE_BYTES);
+            let max_group_bytes =
+                (has_small_groups && rng.bool()).then(|| choose_item(rng, &[500, 4_000, 30_000]));
             let transit_cost = choose_item(rng, &[0, 0, 0, 100]);
-            self.nodes.push(NodeConfig::Relay(RelayConfig {
-                transit_cost,
-                limits,
-                timers: draw_timers(rng),
-                ..RelayConfig::new(id)
-            }));
+            let node = draw_node(rng, Role::Relay, format!("r{index}"));
+            self.nodes.push(NodePlan { cache_bytes, max_group_bytes, transit_cost, ..node });
             // The parent links form a spanning tree, whose first `backbone_count` relays are the backbone.
             let parent = rng.usize(..index.max(1));
             for other in 0..index {
@@ -124,7 +114,7 @@ impl Topology {
     fn add_clients(
         &mut self,
         rng: &mut Rng,
-        role: fn(ClientConfig) -> NodeConfig,
+        role: Role,
         name_prefix: &str,
         counts: std::ops::RangeInclusive<usize>,
     ) {
@@ -139,22 +129,11 @@ impl Topology {
             for relay in relays {
                 self.add_link(rng, [self.nodes.len(), relay], relay == backbone_relay);
             }
-            let mut limits = Limits::default();
-            if self.has_tiny_client_caches && rng.bool() {
-                limits.cache_bytes = MIN_CACHE_BYTES;
-            }
-            let timers = draw_timers(rng);
+            let cache_bytes = (self.has_tiny_client_caches && rng.bool()).then_some(MIN_CACHE_BYTES);
+            let node = draw_node(rng, role, name);
             let source_priority = choose_item(rng, &[DEFAULT_PRIORITY, DEFAULT_PRIORITY, 0, 200]);
             let clock_offset = draw_scaled_duration(rng, &[0, 0, 300, 5_000, 3_600_000]);
-            self.nodes.push(role(ClientConfig {
-                name,
-                max_lag,
-                source_priority,
-                clock_offset,
-                limits,
-                timers,
-                ..ClientConfig::default()
-            }));
+            self.nodes.push(NodePlan { cache_bytes, max_lag, source_priority, clock_offset, ..node });
         }
     }
 
@@ -182,11 +161,8 @@ impl Topology {
 }
 
 /// Varies the timers on which nodes need not agree.
-fn draw_timers(rng: &mut Rng) -> Timers {
+fn draw_node(rng: &mut Rng, role: Role, name: String) -> NodePlan {
     let flush_interval = choose_item(rng, &[Duration::ZERO, millis(4), millis(4), MAX_FLUSH_INTERVAL]);
     let park_duration = millis(choose_item(rng, &[200, 3_000, 3_000]));
-    Timers::default()
-        .with_flush_interval(flush_interval)
-        .with_park_duration(park_duration)
-        .with_tombstone_duration(TOMBSTONE_DURATION)
+    NodePlan { role, name, flush_interval, park_duration, ..NodePlan::default() }
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use trackmesh_proto::DEFAULT_PRIORITY;
 
+use super::node::Role;
 use super::{Action, ActionKind, Fault, Profile, Topology, choose_item, draw_duration, draw_scaled_duration};
 use crate::oracle::remove_nested;
-use crate::{NodeConfig, NodeId, TrackPattern, millis};
+use crate::{NodeId, TrackPattern, millis};
 
 /// The segments at each depth. `m1` is a byte prefix of `m17`, and not its ancestor.
 const SEGMENTS: [[&str; 2]; 4] = [["a", "b"], ["m1", "m17"], ["c1", "c2"], ["hd", "sd"]];
@@ -172,9 +173,7 @@ pub(super) fn generate_edits(
     other_actions: &[Action],
 ) -> Vec<Action> {
     let mut actions = Vec::new();
-    for client in
-        topology.list_nodes(|node| matches!(node, NodeConfig::Subscriber(_) | NodeConfig::Watcher(_)))
-    {
+    for client in topology.list_nodes(&[Role::Subscriber, Role::Watcher]) {
         let burst_count = rng.u64(..=duration.as_secs().min(8));
         let mut starts: Vec<Duration> =
             (0..burst_count).map(|_| draw_start(rng, duration, other_actions)).collect();

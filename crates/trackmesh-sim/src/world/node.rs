@@ -14,7 +14,7 @@ use super::dialler::{Dialler, DiallerId};
 use super::{RawPeer, SocketId};
 
 /// A relay, client or raw peer. It stays valid when the node's process restarts.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, serde::Deserialize, serde::Serialize)]
 pub struct NodeId(pub usize);
 
 /// What runs on a node. The world derives `peer_count` from the links.

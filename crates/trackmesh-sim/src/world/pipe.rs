@@ -11,7 +11,7 @@ const SEGMENTS_PER_SECOND: u64 = 500;
 const PACKET_BYTES: u64 = 1500;
 
 /// The properties of a link, which hold in both directions and for each connection separately.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Deserialize, serde::Serialize)]
 pub struct LinkConfig {
     /// The one-way delay.
     pub delay: Duration,
