@@ -67,6 +67,10 @@ impl<'a> Batch<'a> {
         message.encode(self.bytes);
     }
 
+    pub fn write_encoded_message(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
     /// Returns the bytes written.
     #[inline]
     pub fn write_chunk(&mut self, chunk: &Chunk<'_>) -> usize {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::local_health::LocalHealth;
-use crate::outbox::{Outbox, QueryShare};
+use crate::outbox::Outbox;
+use crate::session::LinkShares;
 use crate::slot::{Slot, SlotQueue};
 use crate::statistics::Statistics;
 use crate::timer::{Timer, TimerTable};
@@ -51,7 +52,8 @@ impl Context {
         }
     }
 
-    /// Queues `message`, which the session in `slot` sends after its markers.
+    /// Queues `message`, which the session in `slot` sends after its markers. It is never dropped: a session
+    /// whose outbox overflows is closed.
     pub fn send_message(&mut self, slot: Slot, message: SessionMessage<'static>) {
         self.outboxes.entry(slot).or_default().push_message(message);
         self.urgent.push(slot);
@@ -79,8 +81,8 @@ impl Context {
     }
 
     #[inline]
-    pub fn has_messages(&self, slot: Slot) -> bool {
-        self.outboxes.contains_key(&slot)
+    pub fn get_outbox(&self, slot: Slot) -> Option<&Outbox> {
+        self.outboxes.get(&slot)
     }
 
     /// See [`Outbox::write_output`].
@@ -88,11 +90,11 @@ impl Context {
         &mut self,
         slot: Slot,
         batch: &mut Batch<'_>,
-        share: &mut QueryShare,
+        shares: &mut LinkShares,
         has_records: bool,
     ) {
         let Some(outbox) = self.outboxes.get_mut(&slot) else { return };
-        outbox.write_output(batch, share, has_records);
+        outbox.write_output(batch, shares, has_records);
         if outbox.is_empty() {
             self.discard_messages(slot);
         }

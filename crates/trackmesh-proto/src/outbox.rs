@@ -5,23 +5,42 @@ use std::ops::Bound;
 
 use crate::SessionId;
 use crate::batch::Batch;
-use crate::limits::MAX_BATCH_BYTES;
+use crate::session::LinkShares;
 use crate::wire::{Query, SessionMessage};
 
-/// Bounds the memory that a peer can make a relay queue for another.
-const MAX_LENGTH: usize = 4096;
-/// A sender may have this many queries although others have filled the queue, up to [`MAX_QUERY_COUNT`].
+/// From this size, a queue drops the messages that their senders repeat. It holds about 4,096 `SEEK`s.
+const MAX_REPEATED_BYTES: usize = 512 * 1024;
+/// A sender may have this many queries although others have queued [`MAX_REPEATED_BYTES`].
 const RESERVED_QUERY_COUNT: usize = 4;
-const MAX_QUERY_COUNT: usize = 4 * MAX_LENGTH;
-/// While records wait, queries get one in this many bytes.
-const BYTES_PER_QUERY_BYTE: usize = 5;
+/// Bounds the queries of all senders, the reserved ones included.
+const MAX_QUERY_BYTES: usize = 4 * MAX_REPEATED_BYTES;
+/// A session is closed once its messages that cannot be dropped exceed this.
+pub(crate) const MAX_OUTBOX_BYTES: usize = 8 * 1024 * 1024;
+/// The memory of a queued message, other than its encoding.
+const MESSAGE_OVERHEAD_BYTES: usize = 32;
+
+#[derive(Debug)]
+struct EncodedMessage(Box<[u8]>);
+
+impl EncodedMessage {
+    fn new(message: SessionMessage<'_>) -> Self {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        Self(bytes.into())
+    }
+
+    fn count_bytes(&self) -> usize {
+        MESSAGE_OVERHEAD_BYTES + self.0.len()
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
-    messages: VecDeque<SessionMessage<'static>>,
+    messages: VecDeque<EncodedMessage>,
+    message_bytes: usize,
     /// By the session on which the question entered the mesh. No queue is empty.
-    queries: BTreeMap<Option<SessionId>, VecDeque<Box<Query>>>,
-    query_count: usize,
+    queries: BTreeMap<Option<SessionId>, VecDeque<EncodedMessage>>,
+    query_bytes: usize,
     last_sender: Option<SessionId>,
 }
 
@@ -34,49 +53,68 @@ impl Outbox {
         self.messages.is_empty() && self.queries.is_empty()
     }
 
+    pub fn count_query_bytes(&self) -> usize {
+        self.query_bytes
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.message_bytes > MAX_OUTBOX_BYTES
+    }
+
     pub fn has_message_capacity(&self) -> bool {
-        self.messages.len() < MAX_LENGTH
+        self.message_bytes < MAX_REPEATED_BYTES
     }
 
     pub fn has_query_capacity(&self, query: &Query) -> bool {
         let sender_count = self.queries.get(&get_sender(query)).map_or(0, VecDeque::len);
-        self.query_count < if sender_count < RESERVED_QUERY_COUNT { MAX_QUERY_COUNT } else { MAX_LENGTH }
+        self.query_bytes
+            < if sender_count < RESERVED_QUERY_COUNT { MAX_QUERY_BYTES } else { MAX_REPEATED_BYTES }
     }
 
-    pub fn push_message(&mut self, message: SessionMessage<'static>) {
+    pub fn push_message(&mut self, message: SessionMessage<'_>) {
+        let message = EncodedMessage::new(message);
+        self.message_bytes += message.count_bytes();
         self.messages.push_back(message);
     }
 
     /// Drops `query` if there is no capacity for it.
     pub fn try_push_query(&mut self, query: Box<Query>) {
         if self.has_query_capacity(&query) {
-            self.query_count += 1;
-            self.queries.entry(get_sender(&query)).or_default().push_back(query);
+            let (sender, message) = (get_sender(&query), EncodedMessage::new(SessionMessage::Query(query)));
+            self.query_bytes += message.count_bytes();
+            self.queries.entry(sender).or_default().push_back(message);
         }
     }
 
-    /// Writes the messages, and then the queries that `share` and the send window allow.
-    pub fn write_output(&mut self, batch: &mut Batch<'_>, share: &mut QueryShare, has_records: bool) {
-        while batch.has_capacity()
-            && let Some(message) = self.messages.pop_front()
-        {
-            batch.write_session_message(message);
-        }
-        while batch.has_capacity()
-            && batch.count_free_window_bytes() > 0
-            && (!has_records || share.credit >= 0)
-            && let Some(query) = self.pop_query()
-        {
-            let start = batch.len();
-            batch.write_session_message(SessionMessage::Query(query));
-            if has_records {
-                share.credit -= (BYTES_PER_QUERY_BYTE * (batch.len() - start)) as isize;
+    /// Returns whether `shares` allow any of the queued output.
+    pub fn has_due_output(&self, shares: &LinkShares, has_records: bool) -> bool {
+        (!self.messages.is_empty() && shares.control.count_free_bytes(has_records) > 0)
+            || (!self.queries.is_empty() && shares.queries.count_free_bytes(has_records) > 0)
+    }
+
+    /// Writes what `shares` allow: the messages, and then the queries that fit in the send window.
+    pub fn write_output(&mut self, batch: &mut Batch<'_>, shares: &mut LinkShares, has_records: bool) {
+        shares.control.limit_output(batch, has_records, |batch| {
+            while batch.has_capacity()
+                && let Some(message) = self.messages.pop_front()
+            {
+                self.message_bytes -= message.count_bytes();
+                batch.write_encoded_message(&message.0);
             }
-        }
+        });
+        shares.queries.limit_output(batch, has_records, |batch| {
+            while batch.has_capacity()
+                && batch.count_free_window_bytes() > 0
+                && let Some(query) = self.pop_query()
+            {
+                self.query_bytes -= query.count_bytes();
+                batch.write_encoded_message(&query.0);
+            }
+        });
     }
 
     /// Serves the senders in round-robin order.
-    fn pop_query(&mut self) -> Option<Box<Query>> {
+    fn pop_query(&mut self) -> Option<EncodedMessage> {
         let later_senders = self.queries.range((Bound::Excluded(self.last_sender), Bound::Unbounded));
         self.last_sender = *later_senders.chain(&self.queries).next()?.0;
         let queue = self.queries.get_mut(&self.last_sender)?;
@@ -84,23 +122,6 @@ impl Outbox {
         if queue.is_empty() {
             self.queries.remove(&self.last_sender);
         }
-        self.query_count -= 1;
         query
-    }
-}
-
-/// A token bucket that limits queries to one in [`BYTES_PER_QUERY_BYTE`] bytes of a session.
-#[derive(Debug, Default)]
-pub(crate) struct QueryShare {
-    /// In bytes of the session.
-    credit: isize,
-}
-
-impl QueryShare {
-    const MAX_CREDIT: isize = MAX_BATCH_BYTES as isize;
-
-    #[inline]
-    pub fn handle_batch(&mut self, byte_count: usize) {
-        self.credit = (self.credit + byte_count as isize).min(Self::MAX_CREDIT);
     }
 }

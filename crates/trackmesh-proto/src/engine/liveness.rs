@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{Engine, Role};
 use crate::node::Node;
+use crate::outbox::{MAX_OUTBOX_BYTES, Outbox};
 use crate::statistics::Counter;
 use crate::timer::Timer;
 use crate::{CloseCode, CloseReason, Timestamp};
@@ -105,6 +106,11 @@ impl<R: Role> Engine<R> {
             if now >= since + close_timeout {
                 let detail = format!("the peer made no progress for {close_timeout:?}");
                 self.node.pending_closes.push((session.id, CloseReason::new(code, detail)));
+                continue;
+            }
+            if self.node.context.get_outbox(session.id.into()).is_some_and(Outbox::has_overflowed) {
+                let detail = format!("the messages queued for the peer exceed {MAX_OUTBOX_BYTES} bytes");
+                self.node.pending_closes.push((session.id, CloseReason::new(CloseCode::SendTimeout, detail)));
                 continue;
             }
             if session.peer.is_some() && std::mem::replace(&mut session.is_usable, is_usable) != is_usable {

@@ -40,8 +40,7 @@ impl<R: Role> Engine<R> {
         let progress = self.node.sessions[slot].get_progress(now);
         batch.set_window(self.node.sessions[slot].send_window.get_batch_limits(progress));
         self.write_replies(slot, batch);
-        let has_output = self.role.write_output(&mut self.node, id, batch)
-            || self.node.sessions[slot].has_sent_hello && self.node.context.has_messages(slot);
+        let has_output = self.role.write_output(&mut self.node, id, batch) || self.has_due_messages(slot);
         // The `ACK` that opens a full window wakes the session.
         let awaits_ack = batch.count_free_window_bytes() == 0
             && batch.has_capacity()
@@ -63,13 +62,22 @@ impl<R: Role> Engine<R> {
         self.node.context.statistics.add(Counter::ControlBytesSent, control_bytes);
         session.control_bytes_sent += control_bytes;
         session.detector.handle_output(now, batch.len());
-        session.query_share.handle_batch(batch.len());
+        session.shares.handle_batch(batch.len());
         if batch.len() > 0 {
             session.last_output_at = now;
         }
         session.is_writable = has_more;
         self.dispatch_events();
         if has_more { OutputStatus::More } else { OutputStatus::Idle }
+    }
+
+    #[inline]
+    fn has_due_messages(&self, slot: Slot) -> bool {
+        self.node.context.get_outbox(slot).is_some_and(|outbox| {
+            let has_records = self.role.get_responder(slot).is_some_and(Responder::has_queued_records);
+            let session = &self.node.sessions[slot];
+            session.has_sent_hello && outbox.has_due_output(&session.shares, has_records)
+        })
     }
 
     /// Writes buffered records, then `HELLO`, `ACK` and markers, where they are due.
@@ -103,9 +111,9 @@ impl<R: Role> Engine<R> {
         if let Some(responder) = self.role.get_responder_mut(slot) {
             responder.write_markers(batch);
         }
-        if self.node.context.has_messages(slot) {
+        if self.node.context.get_outbox(slot).is_some() {
             let has_records = self.role.get_responder(slot).is_some_and(Responder::has_queued_records);
-            self.node.context.write_messages(slot, batch, &mut session.query_share, has_records);
+            self.node.context.write_messages(slot, batch, &mut session.shares, has_records);
         }
     }
 }

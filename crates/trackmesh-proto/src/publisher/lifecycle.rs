@@ -52,7 +52,7 @@ impl Publisher {
     pub(super) fn send_tombstones(&self, context: &mut Context, slot: Slot, cursor: u64) {
         if self.tombstones.len() > 0 {
             let page = self.tombstones.list_page(context, &Prefix::root(), Duration::MAX, cursor);
-            context.try_send_message(slot, Query::new(0, Scope::ANY, page).into());
+            context.try_send_query(slot, Query::new(0, Scope::ANY, page).into());
         }
     }
 

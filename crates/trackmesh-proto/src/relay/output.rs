@@ -12,8 +12,8 @@ use crate::timer::Timer;
 use crate::wire::SessionMessage;
 
 impl Relay {
-    /// Writes session messages, routing messages, edits and fetches.
-    pub fn write_requests(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) {
+    /// Writes session messages, routing messages, edits and fetches. Returns whether more may be due.
+    pub fn write_requests(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
         let (slot, context) = (Slot::from(session), &mut node.context);
         if batch.has_capacity()
             && let Some(message) = self.unsent_messages.remove(&session)
@@ -28,8 +28,12 @@ impl Relay {
                 context.timer_table.set(Timer::Routing, self.router.poll_timeout());
             }
         }
-        self.forwarder.write_edits(context, slot, batch);
-        self.forwarder.write_fetches(context, slot, batch);
+        // `GRANT` and `ROUTING` are outside the share, because a route change must not overtake them.
+        let has_records = self.forwarder.get_fan_out()[slot].has_queued_records();
+        node.sessions[slot].shares.control.limit_output(batch, has_records, |batch| {
+            self.forwarder.write_edits(context, slot, batch);
+            self.forwarder.write_fetches(context, slot, batch);
+        })
     }
 
     /// Writes route changes and records. Returns whether more is due.

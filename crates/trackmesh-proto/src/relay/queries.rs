@@ -236,6 +236,7 @@ impl Relay {
         context.budget.spend(Work::Change, entries.len());
         for entry @ Tombstone { path, epoch, .. } in entries {
             if !path.is_root()
+                && !entry.is_eviction_marker()
                 && supply.fan_in[slot].may_publish(path)
                 && !self.config.denied_prefixes.covers(path)
                 && supply.store.find(path, *epoch).is_none_or(|id| !supply.is_local(id))

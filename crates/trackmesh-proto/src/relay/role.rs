@@ -479,10 +479,10 @@ impl Role for Relay {
         {
             return !batch.has_capacity();
         }
-        self.write_requests(node, session, batch);
+        let has_requests = self.write_requests(node, session, batch);
         let has_denials = batch.has_capacity()
             && self.denials.review_tracks(&mut node.context, &mut self.forwarder, session.into());
-        self.write_tracks(node, session.into(), batch) || has_denials
+        self.write_tracks(node, session.into(), batch) || has_requests || has_denials
     }
 
     fn get_store(&self) -> &TrackStore {

@@ -313,7 +313,7 @@ impl TrackProvider for Supply {
         has_no_supplier.then(|| {
             self.store.describe_hole(
                 id,
-                start,
+                missing.seqs.clone(),
                 if has_expired { GapReason::Expired } else { GapReason::PublisherLost },
             )
         })

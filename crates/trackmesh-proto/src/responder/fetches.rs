@@ -137,10 +137,14 @@ impl Responder {
                     &mut context.statistics,
                 );
             } else {
+                // A peer that is short of cache fetches in small steps, so one gap reaches its live stream.
+                let live_seq = self.cursors[entry].next_seq;
+                let end =
+                    if job.seqs.start < track.known_end { job.seqs.end } else { job.seqs.end.max(live_seq) };
                 let missing = MissingRecords {
                     track: id,
                     scopes: smallvec![job.scope],
-                    seqs: job.seqs.clone(),
+                    seqs: job.seqs.start..end,
                     is_joining: false,
                 };
                 let Some(gap) = self.resolve_missing(context, provider, missing) else { return };

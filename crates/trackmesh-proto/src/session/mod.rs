@@ -3,16 +3,17 @@
 mod backlog;
 mod failure_detector;
 mod link_delay;
+mod link_share;
 mod send_window;
 mod table;
 
 use self::backlog::Backlog;
 pub(crate) use self::failure_detector::FailureDetector;
 use self::link_delay::LinkDelay;
+pub(crate) use self::link_share::LinkShares;
 use self::send_window::{Progress, SendWindow};
 pub(crate) use self::table::SessionTable;
 use crate::Timers;
-use crate::outbox::QueryShare;
 use crate::wire::{Chunk, Hello};
 use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp, TokenIdentity};
 use std::time::Duration;
@@ -47,7 +48,7 @@ pub(crate) struct Session {
     pub detector: FailureDetector,
     pub link_delay: LinkDelay,
     pub send_window: SendWindow,
-    pub query_share: QueryShare,
+    pub shares: LinkShares,
     pub is_usable: bool,
     /// Whether a client keeps it only in case its other sessions fail (L5).
     pub is_standby: bool,
@@ -76,7 +77,7 @@ impl Session {
             detector: FailureDetector::new(now),
             link_delay: LinkDelay::default(),
             send_window: SendWindow::default(),
-            query_share: QueryShare::default(),
+            shares: LinkShares::default(),
             is_usable: true,
             is_standby: false,
             is_ack_due: false,

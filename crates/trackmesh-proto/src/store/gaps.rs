@@ -1,6 +1,7 @@
 //! The gaps that one route has received, and those that describe the holes of a cache (D2).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{TrackId, TrackStore};
@@ -47,15 +48,17 @@ impl Gaps {
 }
 
 impl TrackStore {
-    /// Returns the gap from the missing record `start` to the next group that is cached, or else known.
-    pub fn describe_hole(&self, id: TrackId, start: Seq, reason: GapReason) -> GapRange {
-        let track = &self[id];
+    /// Returns the gap from the missing record `seqs.start` to the next group that is cached, or else known.
+    /// Beyond the track's `known_end`, one gap covers all of `seqs`.
+    pub fn describe_hole(&self, id: TrackId, seqs: Range<Seq>, reason: GapReason) -> GapRange {
+        let (track, start) = (&self[id], seqs.start);
+        let max_end = if start < track.known_end { track.known_end } else { seqs.end };
         let next = track.log.iter_boundaries(start).next().map_or(track.join, |(next, _)| next);
         let (end, last_group) = match next.seq > start {
             true => (next.seq, next.group.saturating_sub(1)),
             // The end record belongs to no group.
             false => (
-                track.log.find_next_cached(start).unwrap_or(track.known_end).max(start + 1),
+                track.log.find_next_cached(start).unwrap_or(max_end),
                 next.group.saturating_sub(track.is_ended.into()),
             ),
         };

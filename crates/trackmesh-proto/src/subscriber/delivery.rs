@@ -160,7 +160,7 @@ impl Delivery {
                 None
             }
             (None, HolePolicy::SkipAll(reason)) if self.cursor < feed[id].join.seq => {
-                Some(feed.get_store().describe_hole(id, self.cursor, reason))
+                Some(feed.get_store().describe_hole(id, self.cursor..feed[id].join.seq, reason))
             }
             (gap, _) => gap,
         }

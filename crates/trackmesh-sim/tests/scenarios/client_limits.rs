@@ -7,12 +7,12 @@ use trackmesh_proto::*;
 
 use crate::common::*;
 
-fn encode_session(message: SessionMessage<'_>) -> Vec<u8> {
+pub fn encode_session(message: SessionMessage<'_>) -> Vec<u8> {
     encode_message(Message::Session(message))
 }
 
 /// Sends `ACK`, and then `bytes`.
-fn send_raw(world: &mut World, peer: NodeId, bytes: &[u8]) {
+pub fn send_raw(world: &mut World, peer: NodeId, bytes: &[u8]) {
     world.update_raw_peer(peer, |peer, _| {
         peer.output.extend(encode_session(SessionMessage::Ack { bytes_read: peer.input.len() as u64 }));
         peer.output.extend(bytes);

@@ -2,6 +2,7 @@
 
 mod expiries;
 mod outages;
+mod pages;
 
 use self::outages::{Gap, Outages};
 use crate::OriginId;
@@ -17,12 +18,10 @@ use crate::relay::forwarder::Forwarder;
 use crate::relay::origin::OriginTracks;
 use crate::relay::supply::Supply;
 use crate::routing::Router;
-use crate::slot::Slot;
 use crate::timer::Timer;
 use crate::wire::Query;
 use crate::wire::QueryBody;
 use crate::wire::SessionMessage;
-use crate::wire::Tombstone;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
@@ -37,6 +36,10 @@ pub(super) struct Recalls {
     outages: Outages,
     /// For each origin: the recall that is in progress, and one that combines all later requests.
     recalls: BTreeMap<OriginId, VecDeque<Recall>>,
+    /// The requests of the subscribers whose outboxes were full, each at the first page that it has not had.
+    paused_requests: BTreeMap<(SessionId, OriginId), Request>,
+    /// For each origin: the prefix and the last cursor of the latest recall for all subscribers that had several pages.
+    listed_cursors: BTreeMap<OriginId, (Prefix, u64)>,
     /// The origins that have imported tombstones, which the downstream relays have yet to be told.
     changed_origins: BTreeSet<OriginId>,
     /// The subscribers that have sent their one `RECALL`.
@@ -56,15 +59,57 @@ struct Recall {
     /// By the subscriber, unless it is for all.
     requests: BTreeMap<Option<SessionId>, Request>,
     cursor: u64,
+    /// A lower bound of the tombstones that the origin has examined for it.
+    examined_count: usize,
     /// It is zero until the page at `cursor` is requested.
     retry_at: Timestamp,
 }
 
-#[derive(Debug)]
+impl Recall {
+    /// `listed` is the origin's entry in `Recalls::listed_cursors`.
+    fn select_first_page(&mut self, listed: Option<&(Prefix, u64)>) {
+        let cursors = self.requests.values_mut().map(|request| {
+            let listed = listed.filter(|(prefix, _)| prefix.contains(&request.prefix));
+            *request.cursor.get_or_insert(listed.map_or(0, |(_, cursor)| *cursor))
+        });
+        self.cursor = cursors.min().unwrap_or(0);
+    }
+}
+
+#[derive(Clone, Debug)]
 struct Request {
     prefix: Prefix,
+    /// When the oldest required tombstone was created. Without it, all are required.
+    since: Option<Timestamp>,
     /// When the break began, if that is known. A dropped tombstone from after it is a gap.
     absent_since: Option<Timestamp>,
+    /// That of the first required page. Without it, the request continues the latest recall for all subscribers.
+    cursor: Option<u64>,
+    /// Whether its subscriber has been left without a page, so that it is a gap if the origin is lost.
+    was_paused: bool,
+}
+
+impl Request {
+    fn new(prefix: Prefix, since: Option<Timestamp>, absent_since: Option<Timestamp>) -> Self {
+        Self { prefix, since, absent_since, cursor: Some(0), was_paused: false }
+    }
+
+    /// Returns the request for the demand for `origin`, whose routes have been missing for `duration`.
+    fn from_outage(context: &Context, supply: &Supply, origin: OriginId, duration: Duration) -> Option<Self> {
+        // The break began before it was noticed, and the link may have lagged.
+        let since = Some(context.now.saturating_sub(duration.saturating_add(context.timers.retention)));
+        Some(Self::new(find_demand_ancestor(supply, origin)?, since, since))
+    }
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            prefix: self.prefix.find_common_ancestor(&other.prefix),
+            since: self.since.min(other.since),
+            absent_since: self.absent_since.into_iter().chain(other.absent_since).min(),
+            cursor: self.cursor.into_iter().chain(other.cursor).min(),
+            was_paused: self.was_paused || other.was_paused,
+        }
+    }
 }
 
 /// Iterates over the scopes in which subscribers can want the records of `origin`.
@@ -113,33 +158,47 @@ fn send_prefix_gap(node: &mut Node, forwarder: &Forwarder, session: Option<Sessi
 impl Recalls {
     pub fn new(now: Timestamp) -> Self {
         let (outages, recalls, changed_origins, served_sessions, last_query_id) = Default::default();
-        Self { started_at: now, outages, recalls, changed_origins, served_sessions, last_query_id }
+        let (paused_requests, listed_cursors) = Default::default();
+        Self {
+            started_at: now,
+            outages,
+            recalls,
+            paused_requests,
+            listed_cursors,
+            changed_origins,
+            served_sessions,
+            last_query_id,
+        }
     }
 
     /// Counts the origins that have an unanswered recall, or are absent or lost.
     pub fn len(&self) -> usize {
-        self.recalls.len() + self.outages.len()
+        self.recalls.len() + self.paused_requests.len() + self.outages.len()
     }
 
-    /// Lists the tombstones that `origin` has created `since` for `session`, or for all subscribers.
+    /// Lists the tombstones of `origin` for `session`, or for all subscribers.
     fn add_request(
         &mut self,
         context: &mut Context,
         (origin, session): (OriginId, Option<SessionId>),
-        since: Option<Timestamp>,
-        mut request: Request,
+        request: Request,
     ) {
-        let recalls = self.recalls.entry(origin).or_default();
+        let (recalls, since) = (self.recalls.entry(origin).or_default(), request.since);
         let mut recall = recalls.pop_back_if(|recall| recall.query_id == 0).unwrap_or_else(|| {
-            let (query_id, requests, cursor, retry_at) = Default::default();
-            Recall { query_id, prefix: request.prefix.clone(), since, requests, cursor, retry_at }
+            let (query_id, requests, cursor, examined_count, retry_at) = Default::default();
+            Recall {
+                query_id,
+                prefix: request.prefix.clone(),
+                since,
+                requests,
+                cursor,
+                examined_count,
+                retry_at,
+            }
         });
         (recall.prefix, recall.since) =
             (recall.prefix.find_common_ancestor(&request.prefix), recall.since.min(since));
-        if let Some(old) = recall.requests.get(&session) {
-            request.prefix = request.prefix.find_common_ancestor(&old.prefix);
-            request.absent_since = request.absent_since.into_iter().chain(old.absent_since).min();
-        }
+        let request = recall.requests.remove(&session).into_iter().fold(request, Request::merge);
         recall.requests.insert(session, request);
         recalls.push_back(recall);
         context.timer_table.set_if_earlier(Timer::Recall, context.now + CHECK_INTERVAL);
@@ -147,7 +206,7 @@ impl Recalls {
 
     /// Lists the tombstones within `prefix`, which `origin` newly claims.
     pub fn recall_claims(&mut self, context: &mut Context, origin: OriginId, prefix: Prefix) {
-        self.add_request(context, (origin, None), None, Request { prefix, absent_since: None });
+        self.add_request(context, (origin, None), Request::new(prefix, None, None));
     }
 
     /// Lists the tombstones of `origin`, whose routes have been missing for `duration`.
@@ -158,10 +217,8 @@ impl Recalls {
         origin: OriginId,
         duration: Duration,
     ) {
-        if let Some(prefix) = find_demand_ancestor(supply, origin) {
-            // The break began before it was noticed, and the link may have lagged.
-            let since = Some(context.now.saturating_sub(duration.saturating_add(context.timers.retention)));
-            self.add_request(context, (origin, None), since, Request { prefix, absent_since: since });
+        if let Some(request) = Request::from_outage(context, supply, origin, duration) {
+            self.add_request(context, (origin, None), request);
         }
     }
 
@@ -188,8 +245,8 @@ impl Recalls {
         let context = &mut node.context;
         let absent_since = context.now.saturating_sub(absence);
         for origin in router.find_origins(prefix) {
-            let request = Request { prefix: prefix.clone(), absent_since: Some(absent_since) };
-            self.add_request(context, (origin, Some(session)), None, request);
+            let request = Request::new(prefix.clone(), None, Some(absent_since));
+            self.add_request(context, (origin, Some(session)), request);
         }
         // This relay knows nothing of the origins that were lost, or whose claims expired, before then.
         let limits = [
@@ -211,16 +268,19 @@ impl Recalls {
 
     pub fn remove_session(&mut self, session: SessionId) {
         self.outages.remove_session(session);
-        if self.served_sessions.remove(&session) {
-            self.recalls.values_mut().flatten().for_each(|recall| _ = recall.requests.remove(&Some(session)));
-        }
+        self.served_sessions.remove(&session);
+        let keys = (session, OriginId(0))..=(session, OriginId::MAX);
+        self.paused_requests.extract_if(keys, |_, _| true).for_each(drop);
+        self.recalls.values_mut().flatten().for_each(|recall| _ = recall.requests.remove(&Some(session)));
     }
 
     /// Recalls each origin that has imported tombstones, and tells the neighbours that want its records to do so.
     fn report_changed_origins(&mut self, node: &mut Node, forwarder: &Forwarder) {
         let (context, supply) = (&mut node.context, forwarder.get_supply());
         for origin in std::mem::take(&mut self.changed_origins) {
-            self.recall_origin(context, supply, origin, Duration::ZERO);
+            if let Some(request) = Request::from_outage(context, supply, origin, Duration::ZERO) {
+                self.add_request(context, (origin, None), Request { cursor: None, ..request });
+            }
             for session in node.sessions.iter().filter(|session| session.has_relay_peer()) {
                 let interest = forwarder.get_fan_out()[session.id.into()].get_state().get_interest();
                 let mut classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
@@ -246,10 +306,8 @@ impl Recalls {
     ) {
         self.outages.send_gaps(node, forwarder);
         self.report_changed_origins(node, forwarder);
-        self.recalls.retain(|origin, recalls| {
-            recalls.retain(|recall| !recall.requests.is_empty());
-            router.get_claims(*origin).is_some() && !recalls.is_empty()
-        });
+        self.resume_requests(&mut node.context);
+        self.remove_obsolete_recalls(node, forwarder, router);
         let (context, supply, mut answers) = (&mut node.context, forwarder.get_supply(), Vec::new());
         for (origin, recalls) in &mut self.recalls {
             let (scope, recall) = (Scope::from(*origin), &mut recalls[0]);
@@ -259,6 +317,9 @@ impl Recalls {
                 || !iter_record_scopes(supply, *origin).all(|scope| supply.has_listed_demand(context, scope))
             {
                 continue;
+            }
+            if recall.query_id == 0 {
+                recall.select_first_page(self.listed_cursors.get(origin));
             }
             if recall.retry_at == Timestamp::ZERO {
                 self.last_query_id += 1;
@@ -277,54 +338,8 @@ impl Recalls {
             }
         }
         answers.into_iter().for_each(|answer| self.handle_answer(node, forwarder, answer));
-        if !self.recalls.is_empty() {
+        if !(self.recalls.is_empty() && self.paused_requests.is_empty()) {
             node.context.timer_table.set_if_earlier(Timer::Recall, node.context.now + CHECK_INTERVAL);
-        }
-    }
-
-    /// Passes a page of tombstones to the subscribers whose interest covers them.
-    pub fn handle_answer(&mut self, node: &mut Node, forwarder: &Forwarder, answer: Query) {
-        let (Some(recalls), QueryBody::Tombstones { entries, next_cursor, complete_age }) =
-            (answer.scope.get_origin().and_then(|origin| self.recalls.get_mut(&origin)), answer.body)
-        else {
-            return;
-        };
-        let Some(mut recall) = recalls
-            .pop_front_if(|recall| recall.query_id == answer.query_id && recall.retry_at > Timestamp::ZERO)
-        else {
-            return;
-        };
-        let mut pages = BTreeMap::<Slot, Vec<Tombstone>>::new();
-        let is_recipient = |slot: &Slot| {
-            let session = node.sessions.get(*slot).map(|session| session.id);
-            session.is_some() && [None, session].iter().any(|key| recall.requests.contains_key(key))
-        };
-        for entry in entries {
-            for slot in forwarder.iter_subscribers(&entry.path).filter(is_recipient) {
-                pages.entry(slot).or_default().push(entry.clone());
-            }
-        }
-        for (slot, entries) in pages {
-            node.context.budget.spend(Work::Visit, entries.len());
-            let body = QueryBody::Tombstones { entries, next_cursor: 0, complete_age };
-            node.context.send_message(slot, Query::new(0, Scope::ANY, body).into());
-        }
-        node.context.schedule_work(Timer::Recall);
-        if next_cursor > 0 {
-            (recall.cursor, recall.retry_at) = (next_cursor, Timestamp::ZERO);
-            return recalls.push_front(recall);
-        }
-        let end = node.now().saturating_sub(complete_age);
-        for (session, Request { prefix, absent_since }) in recall.requests {
-            if absent_since.map_or(complete_age < node.timers().tombstone_duration, |time| time < end) {
-                let gap = Gap {
-                    prefixes: vec![prefix],
-                    time: node.now(),
-                    age: complete_age,
-                    reason: PrefixGapReason::Expired,
-                };
-                send_prefix_gap(node, forwarder, session, &gap);
-            }
         }
     }
 }
