@@ -66,6 +66,7 @@ fn unknown_parameters_are_limited_in_the_largest_edit_and_announce() {
                 source: Source { priority: u8::MAX, start_time: MAX_SEQ, id: u64::MAX },
                 priority: u8::MAX,
                 predecessor: Some(Predecessor { epoch, end: join }),
+                is_continuous: true,
                 parameters,
             },
             ..Announce::new(scope, Alias(MAX_SEQ - 1), build_longest_path(), epoch)

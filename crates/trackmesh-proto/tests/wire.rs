@@ -198,18 +198,19 @@ fn encodes_announce_in_each_state() {
             source: Source { priority: 200, start_time: 300, id: 6 },
             priority: 128,
             predecessor: Some(Predecessor { epoch: Epoch(3), end: JOIN }),
-            parameters: Parameters::new(1, b"xy"),
+            is_continuous: true,
+            parameters: Parameters::new(200, b"xy"),
         },
         ..Announce::new(SCOPE, Alias(4), parse_path("/a"), Epoch(5))
     };
     let states = [RouteState::Detached, RouteState::Stalled, RouteState::Held, RouteState::Live];
     for (state, state_byte) in states.into_iter().zip(1..) {
         let expected = [
-            &b"\x24\x3b\x09\0\0\0\0\0\0\x02\x04\x02/a\x05\0\0\0\0\0\0\0"[..],
+            &b"\x24\x3d\x09\0\0\0\0\0\0\x02\x04\x02/a\x05\0\0\0\0\0\0\0"[..],
             &[state_byte],
             b"\x03\x07\x09\x08\x64\x3c\x02\x32\x3d\x3e",
             b"\x80\xc8\xac\x02\x06\0\0\0\0\0\0\0",
-            b"\0\x0a\x03\0\0\0\0\0\0\0\x3c\x02\x01\x02xy",
+            b"\0\x0a\x03\0\0\0\0\0\0\0\x3c\x02\x01\0\xc8\x02xy",
         ];
         let message = TrackMessage::Announce(Announce { state, ..announce.clone() });
         assert_encoding(Message::Track(message), &expected.concat());

@@ -87,7 +87,18 @@ impl Simulation {
 
     /// Starts a new epoch of `path`, and writes the first frame of `pattern`.
     pub fn publish_track(&mut self, publisher: NodeId, path: &str, pattern: TrackPattern) -> TrackId {
-        let options = TrackOptions::default().with_priority(pattern.priority);
+        self.publish_track_with(publisher, path, pattern, TrackOptions::default())
+    }
+
+    /// Like [`Self::publish_track`], with `options`. The priority is that of `pattern`.
+    pub fn publish_track_with(
+        &mut self,
+        publisher: NodeId,
+        path: &str,
+        pattern: TrackPattern,
+        options: TrackOptions,
+    ) -> TrackId {
+        let options = options.with_priority(pattern.priority);
         let result = self
             .world
             .update_publisher(publisher, |core, now| core.create_track_with(now, parse_path(path), options));
@@ -153,6 +164,11 @@ impl Simulation {
         } else {
             self.frozen_publishers.remove(&publisher);
         }
+    }
+
+    /// Sets whether the continuous `track` alone omits its frames, which counts as a pause of its source.
+    pub fn set_track_frozen(&mut self, track: TrackId, is_frozen: bool) {
+        self.oracle.history.set_track_frozen(self.world.now(), track, is_frozen);
     }
 
     /// Replaces the interest of a subscriber or a watcher with the union of `prefixes`.
@@ -252,6 +268,7 @@ impl Simulation {
         }
         if self.world.is_running(publication.publisher)
             && !self.frozen_publishers.contains(&publication.publisher)
+            && !self.oracle.history.is_track_frozen(track)
         {
             let is_group_start = frame_count % pattern.group_frames == 0;
             let byte_count = if is_group_start { pattern.keyframe_bytes } else { pattern.frame_bytes };

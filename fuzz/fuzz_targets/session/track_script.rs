@@ -61,6 +61,7 @@ impl ScriptedAnnounce {
                     epoch: Epoch(epoch.to_u64()),
                     end: build_join_point(end),
                 }),
+                is_continuous: priority % 2 == 1,
                 parameters: build_parameters(self.parameters),
             },
             ..Announce::new(scope, Alias(self.alias.to_u64()), path, epoch)

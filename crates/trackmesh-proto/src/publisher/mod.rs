@@ -38,11 +38,14 @@ pub struct TrackOptions {
     pub priority: u8,
     /// `None` is the publisher's default source.
     pub source: Option<crate::Source>,
+    /// Declares that the track never pauses, as video and audio do not. If it has no frame for 450 ms and three
+    /// times its longest recent interval, subscribers of all tracks of its source switch to a backup.
+    pub continuous: bool,
 }
 
 impl Default for TrackOptions {
     fn default() -> Self {
-        Self { priority: crate::DEFAULT_PRIORITY, source: None }
+        Self { priority: crate::DEFAULT_PRIORITY, source: None, continuous: false }
     }
 }
 

@@ -186,7 +186,7 @@ impl Publisher {
         self.running_track_count -= 1;
         let paths = self.stall_detector.handle_records(context, self.tracks.get_store(), Slot::LOCAL, id);
         self.announce_states(context, paths);
-        self.stall_detector.remove_track(context, Slot::LOCAL, &self.tracks.get_store()[id]);
+        self.stall_detector.remove_track(context, self.tracks.get_store(), Slot::LOCAL, id);
         self.ended_tracks.push_back((self.written, id));
         self.announce_track(context, id);
         context.timer_table.set_if_earlier(Timer::Release, context.now + context.timers.retention);

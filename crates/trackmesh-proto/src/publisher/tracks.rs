@@ -94,6 +94,7 @@ impl PublishedTracks {
                 source,
                 priority: options.priority,
                 predecessor,
+                is_continuous: options.continuous,
                 parameters: Parameters::default(),
             },
             ..Announce::new(Scope::ANY, Alias::default(), path, Epoch(self.rng.u64(..)))

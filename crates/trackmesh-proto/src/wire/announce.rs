@@ -11,6 +11,7 @@ const IS_ENDED: u8 = 1;
 const HAS_TIMING: u8 = 2;
 
 const PREDECESSOR: u8 = 0;
+const CONTINUOUS: u8 = 1;
 
 /// Activates a route (D3), changes the state of an active one, or says that its track has ended (S3).
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -52,6 +53,8 @@ pub struct TrackMetadata {
     /// The priority among the tracks of a link.
     pub priority: u8,
     pub predecessor: Option<Predecessor>,
+    /// Whether a pause of this track alone is a failure of its source (S2).
+    pub is_continuous: bool,
     /// Relays pass them on.
     pub parameters: Parameters,
 }
@@ -121,7 +124,7 @@ impl Announce {
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) {
-        let TrackMetadata { source, priority, predecessor, ref parameters } = self.metadata;
+        let TrackMetadata { source, priority, predecessor, is_continuous, ref parameters } = self.metadata;
         body.write_u64(self.scope.0);
         body.write_varint(self.alias.0);
         body.write_text(self.path.as_str());
@@ -147,6 +150,7 @@ impl Announce {
             body.write_u64(predecessor.epoch.0);
             body.write_join_point(predecessor.end);
         });
+        write_parameter(body, CONTINUOUS, is_continuous.then_some(()), |_, ()| {});
         parameters.encode(body);
     }
 
@@ -182,7 +186,7 @@ fn read_timing(reader: &mut Reader<'_>) -> Result<AgeTiming, WireError> {
 }
 
 fn read_metadata(reader: &mut Reader<'_>) -> Result<TrackMetadata, WireError> {
-    let (priority, mut predecessor) = (reader.read_u8()?, None);
+    let (priority, mut predecessor, mut is_continuous) = (reader.read_u8()?, None, false);
     let source = Source {
         priority: reader.read_u8()?,
         start_time: reader.read_bounded("start_time", MAX_SEQ)?,
@@ -193,7 +197,8 @@ fn read_metadata(reader: &mut Reader<'_>) -> Result<TrackMetadata, WireError> {
             predecessor =
                 Some(Predecessor { epoch: Epoch(value.read_u64()?), end: value.read_join_point()? });
         }
-        Ok(parameter_type == PREDECESSOR)
+        is_continuous |= parameter_type == CONTINUOUS;
+        Ok(matches!(parameter_type, PREDECESSOR | CONTINUOUS))
     })?;
-    Ok(TrackMetadata { source, priority, predecessor, parameters })
+    Ok(TrackMetadata { source, priority, predecessor, is_continuous, parameters })
 }

@@ -210,6 +210,14 @@ impl History {
         self.sources[self.publications[track.0].source].track_ended_at = now;
     }
 
+    pub fn set_track_frozen(&mut self, now: Timestamp, track: TrackId, is_frozen: bool) {
+        self.sources[self.publications[track.0].source].set_track_frozen(now, track, is_frozen);
+    }
+
+    pub fn is_track_frozen(&self, track: TrackId) -> bool {
+        self.get_source(self.get_publication(track)).frozen_tracks.contains_key(&track)
+    }
+
     /// Records that the flush of `publisher`, which is about to stop, has succeeded.
     pub(super) fn record_flush(&mut self, publisher: NodeId) {
         if let Some(source) = self.running_sources.get(&publisher) {

@@ -1,9 +1,11 @@
 //! What one publisher process has written, over all its tracks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trackmesh_proto::{ClientConfig, Timestamp};
 
+use super::TrackId;
 use super::network::Period;
 use crate::millis;
 
@@ -28,8 +30,10 @@ pub(super) struct SourceHistory {
     cache_bytes: usize,
     /// The time of the first track and of each write, with the total bytes written by then.
     writes: Vec<(Timestamp, usize)>,
-    /// The intervals between writes of at least [`MIN_PAUSE`].
+    /// The intervals between writes of at least [`MIN_PAUSE`], and the past freezes of continuous tracks.
     pauses: Vec<Period>,
+    /// The continuous tracks that a script has frozen, each with that time.
+    pub frozen_tracks: BTreeMap<TrackId, Timestamp>,
 }
 
 impl SourceHistory {
@@ -42,6 +46,7 @@ impl SourceHistory {
             cache_bytes: config.limits.cache_bytes,
             writes: vec![(now, 0)],
             pauses: Vec::new(),
+            frozen_tracks: BTreeMap::new(),
         }
     }
 
@@ -51,6 +56,21 @@ impl SourceHistory {
             self.pauses.push(written_at..now);
         }
         self.writes.push((now, total_bytes + byte_count));
+    }
+
+    pub fn set_track_frozen(&mut self, now: Timestamp, track: TrackId, is_frozen: bool) {
+        if is_frozen {
+            self.frozen_tracks.entry(track).or_insert(now);
+        } else if let Some(start) =
+            self.frozen_tracks.remove(&track).filter(|start| *start + MIN_PAUSE <= now)
+        {
+            self.pauses.push(start..now);
+        }
+    }
+
+    /// Returns since when the source, or one of its continuous tracks, has not written.
+    fn get_pause_start(&self) -> Timestamp {
+        self.frozen_tracks.values().copied().fold(self.get_last_write().0, Timestamp::min)
     }
 
     pub fn has_written(&self, time: Timestamp) -> bool {
@@ -67,7 +87,7 @@ impl SourceHistory {
 
     /// Returns whether the source may have been stalled, or recovering from a stall, at some time in `span`.
     pub fn has_pause(&self, span: Period) -> bool {
-        self.get_last_write().0 + MIN_PAUSE <= span.end
+        self.get_pause_start() + MIN_PAUSE <= span.end
             || self.pauses.iter().any(|pause| {
                 pause.start + MIN_PAUSE <= span.end && span.start <= pause.end + RECOVERY_TIMEOUT
             })
@@ -76,7 +96,7 @@ impl SourceHistory {
     /// Returns since when the source must have counted as sending, unless it is in a pause.
     pub fn find_steady_start(&self, now: Timestamp) -> Option<Timestamp> {
         let start = self.pauses.last().map_or(self.writes[0].0, |pause| pause.end + RECOVERY_TIMEOUT);
-        (now < self.get_last_write().0 + MIN_PAUSE).then_some(start)
+        (now < self.get_pause_start() + MIN_PAUSE).then_some(start)
     }
 
     /// Returns whether the source has been stalled since `time`, by any estimate of its usual interval.

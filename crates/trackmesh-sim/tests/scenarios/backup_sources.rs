@@ -10,8 +10,8 @@ use crate::reception::*;
 const MAIN: Encoder = Encoder { priority: 200, ..Encoder::DEFAULT };
 /// Its clock makes it the later source, so only its priority keeps it unselected.
 const BACKUP: Encoder = Encoder { priority: 100, skew: CLOCK_SKEW };
-const CATALOG: &str = "/league/match-17/cam-4/catalog";
-const TRACKS: [(&str, TrackPattern); 3] = [
+pub const CATALOG: &str = "/league/match-17/cam-4/catalog";
+pub const TRACKS: [(&str, TrackPattern); 3] = [
     (CATALOG, TrackPattern { max_frame_count: 1, ..TrackPattern::VIDEO }),
     (
         CAMERA,
@@ -33,14 +33,14 @@ enum Failure {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Layout {
+pub struct Layout {
     /// The main encoder is on relay 0 of a chain of three.
     backup_relay_index: usize,
-    is_backup_first: bool,
+    pub is_backup_first: bool,
     link_delay: Duration,
 }
 
-fn iter_layouts() -> impl Iterator<Item = Layout> + Clone {
+pub fn iter_layouts() -> impl Iterator<Item = Layout> + Clone {
     iproduct!(0..3, [false, true], [1, 40].map(millis)).map(
         |(backup_relay_index, is_backup_first, link_delay)| Layout {
             backup_relay_index,
@@ -53,21 +53,21 @@ fn iter_layouts() -> impl Iterator<Item = Layout> + Clone {
 impl Layout {
     /// A notice crosses the chain, a request returns, and a frame crosses it again. Each of them passes two
     /// links between relays and two of 1 ms to clients.
-    fn compute_propagation_time(self) -> Duration {
+    pub fn compute_propagation_time(self) -> Duration {
         3 * 2 * (self.link_delay + millis(1))
     }
 }
 
-struct Broadcast {
+pub struct Broadcast {
     relays: [NodeId; 3],
     /// One on each relay.
-    viewers: [NodeId; 3],
-    main: NodeId,
-    backup: NodeId,
+    pub viewers: [NodeId; 3],
+    pub main: NodeId,
+    pub backup: NodeId,
 }
 
 impl Broadcast {
-    fn new(simulation: &mut Simulation, layout: Layout) -> Result<Self> {
+    pub fn new(simulation: &mut Simulation, layout: Layout) -> Result<Self> {
         let relays = add_chain(&mut simulation.world, LinkConfig::with_delay(layout.link_delay));
         let main = MAIN.add_publisher(&mut simulation.world, "main", relays[0]);
         let backup = BACKUP.add_publisher(&mut simulation.world, "backup", relays[layout.backup_relay_index]);

@@ -7,6 +7,7 @@ mod backup_sources;
 mod breaks;
 mod client_limits;
 mod common;
+mod continuous_tracks;
 mod control_bytes;
 mod denials;
 mod dialling;

@@ -29,6 +29,9 @@ struct Record<'a> {
     /// Only that of a track's first frame counts.
     #[serde(default, deserialize_with = "parse_priority")]
     priority: Option<u8>,
+    /// Only that of a track's first frame counts.
+    #[serde(default)]
+    continuous: bool,
     #[serde(borrow)]
     payload: Option<Base64Text<'a>>,
 }
@@ -85,7 +88,9 @@ impl<E: Engine> RecordWriter<E> {
         match (record.record_type, record.payload) {
             (RecordType::Frame, Some(Base64Text(text))) => {
                 self.decode_payload(&text).map_err(CliError::Usage)?;
-                let track = self.find_or_create_track(&record.track, record.group_start, record.priority)?;
+                let priority = record.priority.unwrap_or(self.options.priority);
+                let options = self.options.with_priority(priority).with_continuous(record.continuous);
+                let track = self.find_or_create_track(&record.track, record.group_start, options)?;
                 self.publisher.write_frame(track, record.group_start, &self.payload).map_err(convert_error)
             }
             (RecordType::End, None) => {
@@ -112,7 +117,7 @@ impl<E: Engine> RecordWriter<E> {
         &mut self,
         text: &str,
         is_group_start: bool,
-        priority: Option<u8>,
+        options: TrackOptions,
     ) -> Result<TrackHandle, CliError> {
         if let Some(track) = self.live_tracks.get(text) {
             return Ok(*track);
@@ -126,7 +131,6 @@ impl<E: Engine> RecordWriter<E> {
                 "the first frame of track {path} must have `\"group_start\":true`"
             )));
         }
-        let options = self.options.with_priority(priority.unwrap_or(self.options.priority));
         let track = self.publisher.create_track_with(path.clone(), options).map_err(convert_error)?;
         self.live_tracks.insert(path.to_string(), track);
         Ok(track)

@@ -8,12 +8,14 @@ use crate::Scope;
 use crate::Seq;
 use crate::budget::Work;
 use crate::context::Context;
+use crate::interest::Availability;
 use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
 use crate::relay::forwarder::ForwarderEvent;
 use crate::relay::listing_waits::ListingKey;
 use crate::relay::scans::Scan;
 use crate::relay::supply::Supply;
+use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::TrackId;
@@ -36,6 +38,7 @@ impl Forwarder {
                 self.events.push_back(ForwarderEvent::TrackResumed);
             }
             let paths = self.supply.stall_detector.insert_track(context.now, slot, track, has_records);
+            self.supply.stall_detector.monitor_track(context.now, &self.supply.store, slot, id);
             self.refresh_local_paths(context, paths);
         }
     }
@@ -44,7 +47,7 @@ impl Forwarder {
         let Supply { store, fan_in, stall_detector, .. } = &mut self.supply;
         fan_in.remove_supplier(store, id, slot);
         if fan_in.is_publisher(slot) {
-            stall_detector.remove_track(context, slot, &store[id]);
+            stall_detector.remove_track(context, store, slot, id);
         }
     }
 
@@ -54,8 +57,22 @@ impl Forwarder {
         self.refresh_local_paths(context, paths);
         let Supply { store, stall_detector, .. } = &mut self.supply;
         for id in stall_detector.select_probed_tracks(context, store, slot, source_id) {
-            self.probe_backups(context, id);
+            if !self.supply.stall_detector.has_overdue_track(slot, source_id) {
+                self.probe_backups(context, id);
+            } else if self.has_backup(context, id) {
+                let paths = self.supply.stall_detector.yield_to_backup(context, slot, &self.supply.store[id]);
+                return self.refresh_local_paths(context, paths);
+            }
         }
+    }
+
+    /// Returns whether a lesser source has a live or held epoch of the path of track `id`.
+    fn has_backup(&self, context: &mut Context, id: TrackId) -> bool {
+        let (store, scope) = (&self.supply.store, Scope::ANY.with_class(InterestClass::ROUTES_ONLY));
+        self.list_running_epochs(context, &store[id].path).into_iter().any(|backup| {
+            store[backup].metadata.source < store[id].metadata.source
+                && self.supply.get_availability(backup, scope) >= Availability::Held
+        })
     }
 
     /// Returns a bounded number of the epochs of `path` that have not ended.

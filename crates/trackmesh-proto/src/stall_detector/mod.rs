@@ -1,6 +1,11 @@
 //! Whether each source is sending (S2). A publisher judges its writes, so that a stall outlasts its sessions, and an
 //! origin judges their arrivals.
 
+mod continuous_tracks;
+mod intervals;
+
+use self::continuous_tracks::ContinuousTracks;
+use self::intervals::{IntervalHistory, MIN_INTERVAL, STALL_INTERVAL_COUNT};
 use crate::Epoch;
 use crate::Path;
 use crate::Scope;
@@ -21,19 +26,9 @@ use std::ops::Range;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// With one frame interval and a round trip, a backup is then on screen 0.7 s after a freeze.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(450);
-/// A source stalls after this many of its longest recent intervals.
-const STALL_INTERVAL_COUNT: u32 = 3;
-/// Records within this time are one arrival, so that a burst does not displace the recent intervals.
-const MIN_INTERVAL: Duration = Duration::from_millis(50);
-/// A stalled source recovers with this many arrivals, which takes about 1 s at video rates.
-const HISTORY_LENGTH: usize = 16;
-/// Fewer intervals say nothing of a source's rate.
-const MIN_HISTORY_LENGTH: usize = 4;
 /// Bounds the search for each new source.
 const MAX_ABSENT_SOURCES: usize = 256;
-/// How often an origin compares a silent source that has no history with the backups that it holds.
+/// How often an origin compares a source with its backups, if it is silent without a history or has an overdue track.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of paths that one such comparison covers.
 const MAX_PROBED_PATHS: usize = 16;
@@ -53,8 +48,20 @@ struct Activity {
     /// Includes the paths of all its tracks.
     paths: RangeInclusive<Path>,
     last_arrival: Timestamp,
-    intervals: VecDeque<Duration>,
+    intervals: IntervalHistory,
+    /// Only an origin fills it, because a publisher does not know whether it has a backup.
+    continuous_tracks: ContinuousTracks,
+    track_failure: Option<TrackFailure>,
     probe: Option<Box<BackupProbe>>,
+}
+
+/// A continuous track of the source is overdue.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum TrackFailure {
+    /// The source may be live, so that its other tracks are preferred to a greater source that is silent.
+    WithoutBackup,
+    /// A lesser source is live or held, so the source stays stalled.
+    WithBackup,
 }
 
 /// What the backups of a source have written since its last arrival.
@@ -100,23 +107,21 @@ impl State {
 impl Activity {
     /// Returns when the source stalls, or `None` if it has no history.
     fn get_deadline(&self) -> Option<Timestamp> {
-        let interval = self.intervals.iter().max().filter(|_| self.intervals.len() >= MIN_HISTORY_LENGTH)?;
-        Some(self.last_arrival + (*interval * STALL_INTERVAL_COUNT).max(MIN_STALL_TIMEOUT))
-    }
-
-    /// Returns whether the last `interval_count` intervals fill the history, or are alike and as long in total.
-    fn is_steady(&self, interval_count: usize) -> bool {
-        let intervals = self.intervals.iter().rev().take(interval_count).copied();
-        let are_alike = intervals.clone().max()
-            <= intervals.clone().min().map(|interval| interval * STALL_INTERVAL_COUNT);
-        interval_count >= HISTORY_LENGTH
-            || (are_alike && intervals.sum::<Duration>() >= MIN_INTERVAL * HISTORY_LENGTH as u32)
+        Some(self.last_arrival + self.intervals.get_timeout()?)
     }
 
     /// Returns the paths of the source's tracks if their routes change.
     fn set_state(&mut self, state: State) -> Option<Range<Path>> {
         (std::mem::replace(&mut self.state, state).is_sending() != state.is_sending())
             .then(|| self.get_paths())
+    }
+
+    fn mark_stalled(&mut self, context: &mut Context, has_slowed: bool) -> Option<Range<Path>> {
+        if matches!(self.state, State::Starting | State::Stalled { .. }) {
+            return None;
+        }
+        context.statistics.increment(Counter::SourcesStalled);
+        self.set_state(State::Stalled { has_slowed })
     }
 
     fn get_paths(&self) -> Range<Path> {
@@ -166,7 +171,9 @@ impl StallDetector {
                     track_count: 0,
                     paths: path.clone()..=path.clone(),
                     last_arrival: now,
-                    intervals: VecDeque::new(),
+                    intervals: IntervalHistory::default(),
+                    continuous_tracks: ContinuousTracks::default(),
+                    track_failure: None,
                     probe: None,
                 })
         });
@@ -175,9 +182,20 @@ impl StallDetector {
         (source.state == State::Starting).then(|| source.set_state(state))?
     }
 
-    pub fn remove_track(&mut self, context: &mut Context, slot: Slot, track: &Track) {
-        let source_id = track.metadata.source.id;
+    /// Follows [`Self::insert_track`] at an origin, and gives a continuous track its own deadline.
+    pub fn monitor_track(&mut self, now: Timestamp, store: &TrackStore, slot: Slot, id: TrackId) {
+        let track = &store[id];
+        if track.metadata.is_continuous && !track.is_ended {
+            let source =
+                self.sources.get_mut(&(slot, track.metadata.source.id)).expect("the track was inserted");
+            source.continuous_tracks.insert_track(now, id);
+        }
+    }
+
+    pub fn remove_track(&mut self, context: &mut Context, store: &TrackStore, slot: Slot, id: TrackId) {
+        let (track, source_id) = (&store[id], store[id].metadata.source.id);
         let source = self.sources.get_mut(&(slot, source_id)).expect("the track was inserted");
+        source.continuous_tracks.remove_track(id);
         source.track_count -= 1;
         if source.track_count == 0 {
             let source = self.sources.remove(&(slot, source_id)).expect("the source was found");
@@ -206,6 +224,11 @@ impl StallDetector {
         if store[id].is_ended {
             // The remaining tracks may be much slower, or idle.
             source.intervals.clear();
+            source.continuous_tracks.remove_track(id);
+        } else if store[id].metadata.is_continuous
+            && let Some(time) = source.continuous_tracks.handle_records(now, id)
+        {
+            context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), time);
         }
         if now < source.last_arrival + MIN_INTERVAL && source.state != State::Starting {
             return None;
@@ -213,17 +236,17 @@ impl StallDetector {
         let interval = now.duration_since(std::mem::replace(&mut source.last_arrival, now));
         // A stall must not lengthen the timeout for the next.
         if !matches!(source.state, State::Starting | State::Stalled { has_slowed: false }) {
-            if source.intervals.len() == HISTORY_LENGTH {
-                source.intervals.pop_front();
-            }
-            source.intervals.push_back(interval);
+            source.intervals.push_interval(interval);
         }
-        source.probe = None;
+        if source.track_failure.is_none() {
+            source.probe = None;
+        }
         let deadline = source.get_deadline().unwrap_or(now + PROBE_INTERVAL);
         context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), deadline);
         source.set_state(match source.state {
             State::Starting => State::Sending { since: now },
             State::Sending { .. } => source.state,
+            State::Stalled { .. } if source.track_failure == Some(TrackFailure::WithBackup) => source.state,
             State::Stalled { .. } => State::Recovering { since: now, arrival_count: 1 },
             State::Recovering { since, arrival_count } => {
                 // A subscriber that returns to the source needs a group start.
@@ -237,7 +260,7 @@ impl StallDetector {
                         && track.get_join_time(context.now) < since
                         && track.log.get_last_write() >= Some(since)
                 };
-                let is_recovered = source.is_steady(arrival_count)
+                let is_recovered = source.intervals.is_steady(arrival_count)
                     && (now >= since + context.timers.retention / 4 || !tracks.any(continues_group));
                 if is_recovered {
                     State::Sending { since: now }
@@ -248,8 +271,9 @@ impl StallDetector {
         })
     }
 
-    /// Follows [`Self::handle_timeout`] at an origin. Silence alone does not tell a source that hangs without a
-    /// history from a catalog, so this returns some of its tracks, whose backups are to be probed.
+    /// Follows [`Self::handle_timeout`] at an origin, and returns some tracks of the source whose backups are to be
+    /// probed. Silence alone does not tell a source that hangs without a history from a catalog, and an overdue
+    /// track stalls only a source that has a backup.
     pub fn select_probed_tracks(
         &mut self,
         context: &mut Context,
@@ -257,14 +281,12 @@ impl StallDetector {
         slot: Slot,
         source_id: u64,
     ) -> Vec<TrackId> {
-        let Some(source) = self
-            .sources
-            .get_mut(&(slot, source_id))
-            .filter(|source| source.state.is_sending() && source.get_deadline().is_none())
-        else {
+        let Some(source) = self.sources.get_mut(&(slot, source_id)).filter(|source| {
+            source.track_failure.is_some() || source.state.is_sending() && source.get_deadline().is_none()
+        }) else {
             return Vec::new();
         };
-        context.start_timer(Timer::Stall(slot, source_id), PROBE_INTERVAL);
+        context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), context.now + PROBE_INTERVAL);
         let (paths, probe) = (source.get_paths(), source.probe.get_or_insert_default());
         let paths = probe.next_path.take().unwrap_or(paths.start)..paths.end;
         let (mut ids, slice_end) = store.get_index().list_slice(Scope::ANY, paths.clone());
@@ -278,6 +300,24 @@ impl StallDetector {
         probe.next_path = (next_path < paths.end).then_some(next_path);
         ids.truncate(MAX_PROBED_PATHS);
         ids
+    }
+
+    /// Returns whether the last [`Self::handle_timeout`] found a continuous track of the source overdue.
+    pub fn has_overdue_track(&self, slot: Slot, source_id: u64) -> bool {
+        self.sources.get(&(slot, source_id)).is_some_and(|source| source.track_failure.is_some())
+    }
+
+    /// Stalls a source that has an overdue track until its next probe, because its `track` has a backup.
+    pub fn yield_to_backup(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        track: &Track,
+    ) -> Option<Range<Path>> {
+        let source = self.sources.get_mut(&(slot, track.metadata.source.id))?;
+        source.track_failure = Some(TrackFailure::WithBackup);
+        source.probe.get_or_insert_default().next_path = Some(track.path.clone());
+        source.mark_stalled(context, false)
     }
 
     /// Records that `backup`, which `track` holds, has the records below `end_seq`. A burst of records
@@ -302,8 +342,7 @@ impl StallDetector {
             return None;
         }
         source.probe = None;
-        context.statistics.increment(Counter::SourcesStalled);
-        source.set_state(State::Stalled { has_slowed: false })
+        source.mark_stalled(context, false)
     }
 
     /// Handles [`Timer::Stall`].
@@ -314,14 +353,14 @@ impl StallDetector {
         source_id: u64,
     ) -> Option<Range<Path>> {
         let source = self.sources.get_mut(&(slot, source_id))?;
-        let deadline = source.get_deadline()?;
-        if context.now < deadline {
+        let deadlines = [source.get_deadline(), source.continuous_tracks.find_earliest_deadline()];
+        if let Some(deadline) = deadlines.into_iter().flatten().filter(|time| context.now < *time).min() {
             context.timer_table.set(Timer::Stall(slot, source_id), deadline);
-            return None;
         }
-        context.statistics.increment(Counter::SourcesStalled);
-        source.set_state(State::Stalled {
-            has_slowed: matches!(source.state, State::Recovering { arrival_count: 1, .. }),
-        })
+        let [is_silent, has_overdue_track] =
+            deadlines.map(|time| time.is_some_and(|time| context.now >= time));
+        source.track_failure = has_overdue_track.then_some(TrackFailure::WithoutBackup);
+        let has_slowed = matches!(source.state, State::Recovering { arrival_count: 1, .. });
+        is_silent.then(|| source.mark_stalled(context, has_slowed))?
     }
 }

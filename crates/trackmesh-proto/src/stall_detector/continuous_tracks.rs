@@ -1,0 +1,51 @@
+//! The deadlines of the tracks that a source has declared continuous, such as its video and its audio (S2).
+
+use super::intervals::{IntervalHistory, MIN_INTERVAL};
+use crate::Timestamp;
+use crate::collections::HashMap;
+use crate::store::TrackId;
+use std::time::Duration;
+
+/// The timeout of a track whose history is too short. It exceeds an encoder's usual lookahead and fragment duration.
+const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(super) struct ContinuousTracks(HashMap<TrackId, TrackActivity>);
+
+#[derive(Debug)]
+struct TrackActivity {
+    last_arrival: Timestamp,
+    /// The track is overdue from this time until its next record.
+    deadline: Timestamp,
+    intervals: IntervalHistory,
+    /// Whether it was overdue just before `last_arrival`.
+    was_overdue: bool,
+}
+
+impl ContinuousTracks {
+    pub fn insert_track(&mut self, now: Timestamp, id: TrackId) {
+        let (deadline, intervals) = (now + INITIAL_TIMEOUT, IntervalHistory::default());
+        self.0.insert(id, TrackActivity { last_arrival: now, deadline, intervals, was_overdue: false });
+    }
+
+    pub fn remove_track(&mut self, id: TrackId) {
+        self.0.remove(&id);
+    }
+
+    /// Follows live records of track `id`. For a new arrival, returns by when its source must be checked again.
+    pub fn handle_records(&mut self, now: Timestamp, id: TrackId) -> Option<Timestamp> {
+        let track = self.0.get_mut(&id).filter(|track| now >= track.last_arrival + MIN_INTERVAL)?;
+        let is_overdue = now >= track.deadline;
+        // One outage must not lengthen the timeout for the next. Two in a row mean a lower frame rate.
+        if !is_overdue || track.was_overdue {
+            track.intervals.push_interval(now.duration_since(track.last_arrival));
+        }
+        (track.last_arrival, track.was_overdue) = (now, is_overdue);
+        track.deadline = now + track.intervals.get_timeout().unwrap_or(INITIAL_TIMEOUT);
+        Some(if is_overdue { now + MIN_INTERVAL } else { track.deadline })
+    }
+
+    pub fn find_earliest_deadline(&self) -> Option<Timestamp> {
+        self.0.values().map(|track| track.deadline).min()
+    }
+}

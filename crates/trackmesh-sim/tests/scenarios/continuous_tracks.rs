@@ -1,0 +1,164 @@
+//! An encoder loses one of its tracks, and keeps sending the others.
+
+use std::time::Duration;
+
+use trackmesh_proto::TrackOptions;
+
+use crate::backup_sources::{Broadcast, CATALOG, Layout, TRACKS, iter_layouts};
+use crate::common::*;
+use crate::grid::*;
+use crate::reception::*;
+
+/// Indexes in [`TRACKS`].
+const VIDEO: usize = 1;
+const AUDIO: usize = 2;
+/// Indexes in [`Encoders::tracks`].
+const MAIN: usize = 0;
+const BACKUP: usize = 1;
+
+struct Encoders {
+    broadcast: Broadcast,
+    tracks: [[TrackId; 3]; 2],
+}
+
+impl Encoders {
+    fn start(simulation: &mut Simulation, layout: Layout) -> Result<Self> {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let tracks = [run_encoder(simulation, broadcast.main)?, run_encoder(simulation, broadcast.backup)?];
+        Ok(Self { broadcast, tracks })
+    }
+
+    /// Checks which encoders each viewer has started, on every track.
+    fn check_starts(&self, simulation: &Simulation, expected: &[usize]) -> Result<()> {
+        iproduct!(self.broadcast.viewers, 0..TRACKS.len()).try_for_each(|(viewer, index)| {
+            check_starts(simulation, viewer, &self.tracks.map(|tracks| tracks[index]), expected)
+        })
+    }
+}
+
+fn publish_track(
+    simulation: &mut Simulation,
+    publisher: NodeId,
+    path: &str,
+    pattern: TrackPattern,
+) -> TrackId {
+    let options = TrackOptions::default().with_continuous(path != CATALOG);
+    simulation.publish_track_with(publisher, path, pattern, options)
+}
+
+fn run_encoder(simulation: &mut Simulation, publisher: NodeId) -> Result<[TrackId; 3]> {
+    let tracks = TRACKS.map(|(path, pattern)| publish_track(simulation, publisher, path, pattern));
+    simulation.run_for(millis(2_700))?;
+    Ok(tracks)
+}
+
+fn iter_main_first_layouts() -> impl Iterator<Item = Layout> + Clone {
+    iter_layouts().filter(|layout| !layout.is_backup_first)
+}
+
+#[test]
+fn backup_replaces_all_tracks_until_the_lost_track_is_steady_again() {
+    let durations =
+        run_cases(iproduct!(iter_main_first_layouts(), [VIDEO, AUDIO]), |simulation, &(layout, index)| {
+            let encoders = Encoders::start(simulation, layout)?;
+            let (lost_track, failure_time) = (encoders.tracks[MAIN][index], simulation.world.now());
+            for outage in [14_000, 900, 900, 5_000].map(millis) {
+                simulation.set_track_frozen(lost_track, true);
+                simulation.run_for(outage)?;
+                encoders.check_starts(simulation, &[MAIN, BACKUP])?;
+                simulation.set_track_frozen(lost_track, false);
+                simulation.run_for(millis(300))?;
+            }
+            simulation.run_for(seconds(4))?;
+            encoders.check_starts(simulation, &[MAIN, BACKUP, MAIN])?;
+
+            let mut failover_time = Duration::ZERO;
+            for (viewer, index) in iproduct!(encoders.broadcast.viewers, [VIDEO, AUDIO]) {
+                let reception = Reception::new(simulation, viewer, encoders.tracks[BACKUP][index])?;
+                failover_time = failover_time
+                    .max(reception.find_arrival_after(failure_time)?.duration_since(failure_time));
+            }
+            check_at_most("failover time", failover_time, millis(700) + layout.compute_propagation_time())
+        });
+    print_maximum("failover after the loss of one track", durations);
+}
+
+#[test]
+fn encoder_without_a_backup_stays_live_until_one_starts() {
+    run_cases(iter_main_first_layouts(), |simulation, &layout| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let main = run_encoder(simulation, broadcast.main)?;
+        simulation.set_track_frozen(main[AUDIO], true);
+        simulation.run_for(seconds(14))?;
+        let backup_time = simulation.world.now();
+        let encoders = Encoders { tracks: [main, run_encoder(simulation, broadcast.backup)?], broadcast };
+
+        for viewer in encoders.broadcast.viewers {
+            Reception::new(simulation, viewer, main[VIDEO])?.check_delivered(..backup_time)?;
+        }
+        encoders.check_starts(simulation, &[MAIN, BACKUP])
+    });
+}
+
+/// Both encoders lose their common audio feed, and then one of them freezes.
+#[test]
+fn encoder_with_a_lost_track_is_preferred_to_a_frozen_one() {
+    run_cases(
+        iproduct!(iter_main_first_layouts(), [MAIN, BACKUP]),
+        |simulation, &(layout, running_index)| {
+            let encoders = Encoders::start(simulation, layout)?;
+            encoders.tracks.iter().for_each(|tracks| simulation.set_track_frozen(tracks[AUDIO], true));
+            simulation.run_for(seconds(8))?;
+            encoders.check_starts(simulation, &[MAIN, BACKUP])?;
+
+            let Broadcast { main, backup, viewers, .. } = encoders.broadcast;
+            let freeze_time = simulation.world.now();
+            simulation.set_frozen(if running_index == MAIN { backup } else { main }, true);
+            simulation.run_for(seconds(16))?;
+
+            for viewer in viewers {
+                Reception::new(simulation, viewer, encoders.tracks[running_index][VIDEO])?
+                    .check_delivered(freeze_time + seconds(2)..freeze_time + seconds(15))?;
+            }
+            encoders.check_starts(
+                simulation,
+                if running_index == MAIN { &[MAIN, BACKUP, MAIN] } else { &[MAIN, BACKUP] },
+            )
+        },
+    );
+}
+
+#[test]
+fn backup_replaces_an_encoder_whose_video_stops_before_it_has_a_history() {
+    run_cases(iproduct!(iter_main_first_layouts(), [0, 3]), |simulation, &(layout, max_frame_count)| {
+        let encoders = Encoders::start(simulation, layout)?;
+        let pattern = TrackPattern { max_frame_count, ..TrackPattern::VIDEO };
+        let track =
+            publish_track(simulation, encoders.broadcast.main, "/league/match-17/cam-4/1080p", pattern);
+        simulation.run_for(millis(200))?;
+        simulation.set_track_frozen(track, true);
+        simulation.run_for(seconds(4))?;
+
+        encoders.check_starts(simulation, &[MAIN, BACKUP])
+    });
+}
+
+#[test]
+fn stopped_scoreboard_slow_track_and_ended_track_cause_no_switch() {
+    run_cases(iter_main_first_layouts(), |simulation, &layout| {
+        let encoders = Encoders::start(simulation, layout)?;
+        let Broadcast { main, backup, .. } = encoders.broadcast;
+        for (publisher, max_frame_count) in [(main, 100), (backup, usize::MAX)] {
+            let pattern = TrackPattern { max_frame_count, ..TrackPattern::VIDEO };
+            simulation.publish_track(publisher, "/league/match-17/cam-4/clock", pattern);
+        }
+        let pattern = TrackPattern { frame_interval: seconds(2), group_frames: 1, ..TrackPattern::VIDEO };
+        publish_track(simulation, main, "/league/match-17/cam-4/thumbnail", pattern);
+        let rendition = publish_track(simulation, main, "/league/match-17/cam-4/1080p", TrackPattern::VIDEO);
+        simulation.run_for(seconds(6))?;
+        simulation.end_track(rendition);
+        simulation.run_for(seconds(14))?;
+
+        encoders.check_starts(simulation, &[MAIN])
+    });
+}
