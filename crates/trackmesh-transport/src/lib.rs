@@ -1,4 +1,4 @@
-//! Dialling, TLS settings, socket options and the clock that trackmesh clients and relays share.
+//! Dialling, TLS settings, socket options, the clock and the CPU monitor that trackmesh clients and relays share.
 //!
 //! This crate has no stable interface. Applications use the `trackmesh` crate.
 
@@ -10,6 +10,7 @@ mod clock;
 mod congestion;
 mod congestion_control;
 mod connector;
+mod cpu_monitor;
 mod dial;
 mod memory;
 mod socket;
@@ -20,6 +21,7 @@ pub use clock::{read_clock, to_instant};
 pub use congestion::BbrSupervisor;
 pub use congestion_control::{CongestionControl, warn_if_bbr_unavailable};
 pub use connector::{Connector, DialEvent};
+pub use cpu_monitor::report_cpu_shortage;
 pub use dial::{dial_plaintext, dial_tls};
 pub use memory::{compute_default_cache_bytes, read_memory_limit};
 pub use socket::{configure_socket, create_socket};

@@ -12,7 +12,7 @@ use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trackmesh_proto::{CloseReason, Endpoint, RelayCore, RelayId, SessionOptions, Timestamp};
-use trackmesh_transport::read_clock;
+use trackmesh_transport::{read_clock, report_cpu_shortage};
 
 use super::pool::TransferPool;
 use super::scheduler::{Job, Scheduler};
@@ -100,7 +100,9 @@ impl IoDriver {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
                 timeout = Duration::ZERO;
             }
-            self.scheduler.lock().finish_poll(&events);
+            let mut scheduler = self.scheduler.lock();
+            report_cpu_shortage(&mut scheduler.core, read_clock());
+            scheduler.finish_poll(&events);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 use trackmesh_proto::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
-use trackmesh_transport::read_clock;
+use trackmesh_transport::{read_clock, report_cpu_shortage};
 
 use super::dialler::Stream;
 use super::session::{ReadStatus, Session};
@@ -47,9 +47,11 @@ impl SessionSet {
     /// yields, so that the application gets the events.
     pub fn poll_event<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> Poll<StepEvent> {
         let mut state = shared.lock();
+        let now = read_clock();
+        report_cpu_shortage(state.role.get_endpoint(), now);
         let should_read = !(state.role.is_input_paused() || state.is_timeout_due);
         // An edit travels to the relay while the input is processed.
-        self.encode_output(&mut state, read_clock());
+        self.encode_output(&mut state, now);
         drop(state);
         let mut read_status = ReadStatus::Empty;
         for session in &mut self.sessions {
