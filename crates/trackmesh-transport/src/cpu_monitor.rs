@@ -95,22 +95,37 @@ mod tests {
     fn detects_a_contended_or_saturated_thread_in_each_sample() {
         let (mut monitor, mut times) = (CpuMonitor::default(), ThreadTimes::default());
         // The first sample has the totals from before the monitor started.
-        let samples =
-            [(900, 2_000, false), (1, 3, false), (10, 30, true), (100, 60, false), (210, 0, true), (0, 0, false)];
+        let samples = [
+            (900, 2_000, false),
+            (1, 3, false),
+            (10, 30, true),
+            (100, 60, false),
+            (210, 0, true),
+            (0, 0, false),
+        ];
         for (index, (run_ms, wait_ms, expected)) in samples.into_iter().enumerate() {
             times.run_time += Duration::from_millis(run_ms);
             times.wait_time += Duration::from_millis(wait_ms);
             let now = to_timestamp(250 * index as u64);
-            assert_eq!(monitor.detect_shortage(now, Timestamp::MAX, || Some(times)), expected, "sample {index}");
+            assert_eq!(
+                monitor.detect_shortage(now, Timestamp::MAX, || Some(times)),
+                expected,
+                "sample {index}"
+            );
             let read_times = || panic!("the times were read within `SAMPLE_INTERVAL`");
-            assert_eq!(monitor.detect_shortage(now + SAMPLE_INTERVAL / 2, Timestamp::MAX, read_times), expected);
+            assert_eq!(
+                monitor.detect_shortage(now + SAMPLE_INTERVAL / 2, Timestamp::MAX, read_times),
+                expected
+            );
         }
     }
 
     #[test]
     fn late_timer_counts_until_the_next_sample_without_thread_times() {
         let mut monitor = CpuMonitor::default();
-        for (now_ms, deadline_ms, expected) in [(10, 8, false), (110, 20, true), (120, 200, true), (260, 260, false)] {
+        for (now_ms, deadline_ms, expected) in
+            [(10, 8, false), (110, 20, true), (120, 200, true), (260, 260, false)]
+        {
             let actual = monitor.detect_shortage(to_timestamp(now_ms), to_timestamp(deadline_ms), || None);
             assert_eq!(actual, expected, "at {now_ms} ms");
         }

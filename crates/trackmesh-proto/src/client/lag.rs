@@ -8,7 +8,7 @@ use crate::Timestamp;
 /// A keyframe on a link that is not full waits for less.
 pub(crate) const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
 /// A queue with less lag counts as empty. A send window (L7) allows 100 ms.
-pub(crate) const MIN_QUEUE_LAG: Duration = Duration::from_millis(150);
+const MIN_QUEUE_LAG: Duration = Duration::from_millis(150);
 /// The lag of a keyframe stops growing sooner.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(1100);
 /// The same for the backlog of a join, a move or a pause.
@@ -104,10 +104,5 @@ impl LagTrend {
             && now >= (self.started_at + MIN_OVERLOAD_DURATION).max(backlog_start + BACKLOG_DURATION);
         self.is_overloaded |= is_growing;
         self.is_overloaded.then_some(if is_growing { LagState::Growing } else { LagState::Remaining })
-    }
-
-    /// Returns whether no sample with a lag of up to `max_lag` can continue the period.
-    pub fn has_ended(&self, now: Timestamp, max_lag: Duration) -> bool {
-        now > self.ends_at + max_lag
     }
 }

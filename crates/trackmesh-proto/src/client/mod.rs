@@ -7,7 +7,7 @@ mod overloads;
 mod selection;
 mod token;
 
-pub(crate) use self::lag::{Backlogs, LagState, LagTrend, MIN_OVERLOAD_LAG, MIN_QUEUE_LAG};
+pub(crate) use self::lag::{Backlogs, LagState, LagTrend, MIN_OVERLOAD_LAG};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 use self::token::Renewal;
@@ -161,22 +161,24 @@ impl Client {
     /// Updates the lag of the session in `slot` itself, if that is active.
     pub fn sample_session_lag(
         &mut self,
-        now: Timestamp,
+        context: &Context,
         slot: Slot,
         add_sample: impl FnOnce(&mut LagTrend) -> Option<LagState>,
     ) {
         let link = self.get_link(slot);
         if let Some(state) = link.activated_at.and_then(|_| add_sample(&mut link.lag)) {
-            self.report_overload(now, slot, Overload::Session, state);
+            self.report_overload(context, slot, Overload::Session, state);
         }
     }
 
     /// Records `overload` on the session in `slot`. Only one that grows causes another trial of a relay (L8).
-    pub fn report_overload(&mut self, now: Timestamp, slot: Slot, overload: Overload, state: LagState) {
+    pub fn report_overload(&mut self, context: &Context, slot: Slot, overload: Overload, state: LagState) {
+        let now = context.now;
         let Link { relay_index, throughput, change_at, activated_at, .. } = *self.get_link(slot);
         // Around a move, a session has the backlog of the other one, or shares a bottleneck with it.
         if activated_at.is_none_or(|time| now < time + lag::BACKLOG_DURATION)
             || change_at.is_some()
+            || !context.local_health.is_healthy_since(now.saturating_sub(lag::BACKLOG_DURATION))
             || (state == LagState::Remaining && !self.overloads.contains(relay_index, overload))
         {
             return;
@@ -193,7 +195,7 @@ impl Client {
         // A standby session with that relay needs no path, so it is tried first.
         self.links.sort_by_key(|link| (!link.is_active()).then(|| get_origin(link) != Some(relay)));
         if let Some(link) = self.links.iter().find(|link| link.is_active() && get_origin(link) == origin) {
-            self.report_overload(node.now(), link.slot, Overload::Relay(relay), LagState::Growing);
+            self.report_overload(&node.context, link.slot, Overload::Relay(relay), LagState::Growing);
             // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
             if let Some(link) =
                 self.links.iter().find(|link| link.is_active() && get_origin(link) == Some(relay))

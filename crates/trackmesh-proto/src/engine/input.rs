@@ -76,7 +76,7 @@ impl<R: Role> Engine<R> {
         let (delay, progress) = (&session.link_delay, session.get_progress(self.node.now()));
         let outbound_delay = session.send_window.bound_delay(progress, Chunk::decode_delay(delay.outbound));
         self.role.handle_link_delays(
-            self.node.now(),
+            &self.node.context,
             slot,
             delay.inbound.saturating_add(ack_delay),
             Chunk::encode_delay(outbound_delay),

@@ -86,7 +86,14 @@ pub(crate) trait Role {
     fn handle_stall(&mut self, _node: &mut Node, _session: SessionId, _start: Timestamp) {}
 
     /// Reports how long bytes wait between the two ends, in [`Chunk::DELAY_UNIT`] (L6).
-    fn handle_link_delays(&mut self, _now: Timestamp, _slot: Slot, _inbound_delay: u8, _outbound_delay: u8) {}
+    fn handle_link_delays(
+        &mut self,
+        _context: &Context,
+        _slot: Slot,
+        _inbound_delay: u8,
+        _outbound_delay: u8,
+    ) {
+    }
 
     /// Called after each slice of input.
     fn finish_input(&mut self, context: &mut Context, slot: Slot);

@@ -364,11 +364,13 @@ impl Role for Publisher {
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
         let now = node.now();
-        self.client
-            .sample_session_lag(now, session.into(), |trend| trend.add_stall(now, Backlogs::default()));
+        self.client.sample_session_lag(&node.context, session.into(), |trend| {
+            trend.add_stall(now, Backlogs::default())
+        });
     }
 
-    fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, _inbound_delay: u8, outbound_delay: u8) {
+    fn handle_link_delays(&mut self, context: &Context, slot: Slot, _inbound_delay: u8, outbound_delay: u8) {
+        let now = context.now;
         let PublisherSession { responder, confirmations, .. } = get_session(&mut self.sessions, slot);
         responder.set_link_delay(outbound_delay);
         // A `CLOCK` shows a queue only once it has passed through it.
@@ -376,7 +378,8 @@ impl Role for Publisher {
             .get_oldest_unread_time()
             .map(|time| now.duration_since(time + self.client.get_config().timers.unusable_timeout));
         let lag = responder.estimate_lag(now, self.tracks.get_store()).max(unread_time.unwrap_or_default());
-        self.client.sample_session_lag(now, slot, |trend| trend.add_sample(now, lag, Backlogs::default()));
+        self.client
+            .sample_session_lag(context, slot, |trend| trend.add_sample(now, lag, Backlogs::default()));
     }
 
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
@@ -407,8 +410,9 @@ impl Role for Publisher {
                     }
                     ResponderEvent::RecordsSkipped(reason) => {
                         let now = node.now();
-                        self.client
-                            .sample_session_lag(now, *slot, |trend| trend.add_skip(now, Backlogs::default()));
+                        self.client.sample_session_lag(&node.context, *slot, |trend| {
+                            trend.add_skip(now, Backlogs::default())
+                        });
                         self.has_lost_records |= reason == GapReason::Overload
                             || self.tracks.get_store().has_evicted_unread_records()
                     }

@@ -339,7 +339,7 @@ impl Role for Relay {
         }
     }
 
-    fn handle_link_delays(&mut self, _now: Timestamp, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
+    fn handle_link_delays(&mut self, _context: &Context, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
         self.forwarder.get_requester_mut(slot).set_link_delay(inbound_delay);
         self.forwarder.get_responder_mut(slot).set_link_delay(outbound_delay);
     }
@@ -426,10 +426,7 @@ impl Role for Relay {
             Timer::Scan => self.forwarder.advance_scans(context),
             Timer::Claims(scope) => self.forwarder.expand_claims(context, scope),
             Timer::Listings => self.forwarder.examine_released_listings(context),
-            Timer::Failover(scope) => {
-                self.forwarder.check_failover(context, scope);
-                self.report_overdue_listing(context, scope);
-            }
+            Timer::Failover(scope) => self.forwarder.check_failover(context, scope),
             Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),

@@ -267,7 +267,7 @@ impl<C: Consumer> Role for Receiver<C> {
             && let QueryBody::Overload { source_id, .. } = query.body
         {
             let overload = Overload::Source(source_id);
-            self.client.report_overload(node.now(), session.into(), overload, LagState::Growing);
+            self.client.report_overload(&node.context, session.into(), overload, LagState::Growing);
         }
         match message {
             SessionMessage::Grant(grant) => {
@@ -296,12 +296,15 @@ impl<C: Consumer> Role for Receiver<C> {
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
         let now = node.now();
-        self.client.sample_session_lag(now, session.into(), |trend| trend.add_stall(now, self.feed.backlogs));
+        self.client.sample_session_lag(&node.context, session.into(), |trend| {
+            trend.add_stall(now, self.feed.backlogs)
+        });
     }
 
-    fn handle_link_delays(&mut self, now: Timestamp, slot: Slot, inbound_delay: u8, _outbound_delay: u8) {
+    fn handle_link_delays(&mut self, context: &Context, slot: Slot, inbound_delay: u8, _outbound_delay: u8) {
+        let now = context.now;
         self.feed.set_link_delay(slot, inbound_delay);
-        self.client.sample_session_lag(now, slot, |trend| {
+        self.client.sample_session_lag(context, slot, |trend| {
             trend.add_sample(now, Chunk::decode_delay(inbound_delay), self.feed.backlogs)
         });
     }
@@ -332,13 +335,6 @@ impl<C: Consumer> Role for Receiver<C> {
                 FeedEvent::TrackChanged(id) => {
                     context.budget.spend(Work::Change, 1);
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
-                }
-                FeedEvent::SourceOverloaded(slot, source_id, state) => {
-                    let overload = match self.feed.get_requester(slot).map_or(0, Requester::get_link_delay) {
-                        0 => Overload::Source(source_id),
-                        _ => Overload::Session,
-                    };
-                    self.client.report_overload(context.now, slot, overload, state);
                 }
                 FeedEvent::EditApplied(slot) => {
                     // The application learns of the edit before the client visits the tracks that it uncovers.

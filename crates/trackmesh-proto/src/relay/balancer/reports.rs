@@ -3,12 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::load::{IDLE_TIMEOUT, Load, iter_sampled_tracks};
-use crate::budget::{SLICE_LENGTH, Work};
+use crate::budget::Work;
 use crate::client::MIN_OVERLOAD_LAG;
 use crate::context::Context;
-use crate::interest::Availability;
 use crate::relay::role::Relay;
-use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Chunk, Query, QueryBody, RouteState};
@@ -54,25 +52,6 @@ impl Relay {
                 is_behind || iter_routes().any(|(scope, state)| state == RouteState::Live && !is_late(scope));
             for (scope, _) in iter_routes().filter(|(scope, _)| is_late(*scope)) {
                 self.report_track(context, &mut reports, inbound.id, scope, is_supplied);
-            }
-        }
-    }
-
-    /// Reports the known tracks within the claims of an origin whose listing of `scope` is overdue (E7).
-    pub fn report_overdue_listing(&self, context: &mut Context, scope: Scope) {
-        let (supply, class, mut reports) =
-            (self.forwarder.get_supply(), scope.get_class(), Reports::default());
-        let origin =
-            scope.get_origin().filter(|_| scope.has_records() && supply.overdue_scopes.contains_key(&scope));
-        let claims = origin.and_then(|origin| self.router.get_claims(origin)).unwrap_or_default();
-        let ids =
-            claims.iter().flat_map(|claim| supply.store.get_index().iter_range(Scope::ANY, claim.to_range()));
-        for id in ids.take(SLICE_LENGTH) {
-            context.budget.spend(Work::Visit, 1);
-            if class.includes(supply.store[id].share) && !supply.store[id].has_end_record() {
-                let is_supplied =
-                    supply.get_availability(id, Scope::ANY.with_class(class)) >= Availability::Held;
-                self.report_track(context, &mut reports, id, scope, is_supplied);
             }
         }
     }

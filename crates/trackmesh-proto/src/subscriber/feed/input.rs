@@ -2,7 +2,6 @@
 
 use super::{Feed, FeedEvent, find_requester};
 use crate::CloseReason;
-use crate::GapReason;
 use crate::PrefixSet;
 use crate::Scope;
 use crate::Timestamp;
@@ -85,7 +84,6 @@ impl Feed {
         if is_repair {
             self.handle_requester_events(context.now, slot);
         }
-        self.sample_lag(context.now, slot, id);
         Ok(())
     }
 
@@ -95,12 +93,6 @@ impl Feed {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
-        if let TrackMessage::Gap { fetch_id: None, alias, gap } = &message
-            && matches!(gap.reason, GapReason::Overload | GapReason::Expired)
-        {
-            let (id, _) = find_requester(&mut self.links, slot)?.resolve_alias(*alias)?;
-            self.update_lag(slot, id, |trend, backlogs| trend.add_skip(context.now, backlogs));
-        }
         let result = find_requester(&mut self.links, slot)?.handle_message(context, &mut self.store, message);
         self.handle_requester_events(context.now, slot);
         result

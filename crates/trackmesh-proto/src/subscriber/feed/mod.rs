@@ -1,14 +1,13 @@
 //! The tracks that a subscriber or watcher has received, and their routes on its active sessions (E7, D5).
 
 mod input;
-mod lag;
 
 use crate::CloseReason;
 use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
 use crate::batch::Batch;
-use crate::client::{Backlogs, LagState};
+use crate::client::Backlogs;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::Requester;
@@ -37,7 +36,6 @@ pub(super) struct Feed {
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
     is_reconnecting: bool,
     events: VecDeque<FeedEvent>,
-    lags: lag::TrackLags,
     pub backlogs: Backlogs,
 }
 
@@ -58,8 +56,6 @@ pub(super) enum FeedEvent {
     TrackChanged(TrackId),
     /// A record or gap of the track arrived, or a fetch for it ended.
     TrackReadable(TrackId),
-    /// The path of the source with this id through this session is overloaded (L8).
-    SourceOverloaded(Slot, u64, LagState),
 }
 
 impl Feed {
@@ -70,7 +66,6 @@ impl Feed {
             links: Vec::new(),
             is_reconnecting: false,
             events: VecDeque::new(),
-            lags: Default::default(),
             backlogs: Backlogs::default(),
         }
     }
@@ -266,10 +261,8 @@ impl Feed {
     }
 
     pub fn advance_sweep(&mut self, context: &mut Context, consumer: &impl Consumer) {
-        self.lags.retain(|_, trend| !trend.has_ended(context.now, context.timers.retention));
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
-            self.sample_wait(context.now, id);
             if !consumer.needs_records(id) {
                 self.store.expire_records(context, &(), id);
             }
