@@ -1,108 +1,68 @@
-//! Whether a queue keeps growing, from its lag alone (L8).
+//! Whether the queue of a session keeps growing, from its lag alone (L8).
 
 use std::ops::Range;
 use std::time::Duration;
 
+use super::overloads::REPORT_LIFETIME;
 use crate::Timestamp;
 
-/// A keyframe on a link that is not full waits for less.
+/// A keyframe on a link that is not full waits for less than this.
 pub(crate) const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
 /// A queue with less lag counts as empty. A send window (L7) allows 100 ms.
 const MIN_QUEUE_LAG: Duration = Duration::from_millis(150);
-/// The lag of a keyframe stops growing sooner.
-const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(1100);
-/// The same for the backlog of a join, a move or a pause.
-pub(super) const BACKLOG_DURATION: Duration = Duration::from_secs(2);
-/// A skip empties a queue. If that is overloaded, it lags again within this time.
-const SKIP_INTERVAL: Duration = Duration::from_secs(4);
-/// The same for a relay that catches up between stalls.
-const STALL_INTERVAL: Duration = Duration::from_millis(1100);
+/// The lag that a keyframe, a join, a move or a pause causes stops growing within this time.
+pub(super) const BACKLOG_DURATION: Duration = Duration::from_millis(2250);
+
+/// One observation of a session's queue.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LagSample {
+    /// The time for which bytes have waited for the session's own link.
+    Link(Duration),
+    /// The time for which a record has waited on its whole path. A send window (L7) keeps the link's queue at the relay.
+    Path(Duration),
+    /// Groups were skipped or have expired.
+    Skip,
+    /// The relay has missed a heartbeat, and was silent from this time until now.
+    Stall(Timestamp),
+}
 
 /// The latest period in which one queue has not been empty.
 #[derive(Debug, Default)]
-pub(crate) struct LagTrend {
-    started_at: Timestamp,
-    /// The period lasts at least until this time.
-    ends_at: Timestamp,
-    /// The highest since the last skip.
-    max_lag: Duration,
-    emptied_at: Option<Timestamp>,
-    is_overloaded: bool,
-}
-
-/// When the client itself last caused a backlog, whose growing lag is no overload.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Backlogs {
-    /// When the application last resumed the input, or [`Timestamp::MAX`] while that is paused.
-    pub resumed_at: Timestamp,
-    /// When a route was last activated.
-    pub joined_at: Timestamp,
-}
-
-/// The state of an overloaded queue.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum LagState {
-    Growing,
-    /// It still lags, but may be draining.
-    Remaining,
+pub(super) struct LagTrend {
+    period: Range<Timestamp>,
+    /// The highest lag since the last skip or stall.
+    max_lag: Option<Duration>,
+    /// When the link itself last had any delay. In a period without one, the queue is upstream of the relay.
+    link_delayed_at: Timestamp,
 }
 
 impl LagTrend {
-    /// Returns the queue's state if it is overloaded.
-    pub fn add_sample(&mut self, now: Timestamp, lag: Duration, backlogs: Backlogs) -> Option<LagState> {
-        if lag < MIN_QUEUE_LAG {
-            if now >= self.ends_at {
-                *self = Self::default();
+    /// Returns whether `sample` shows growth, in a period that has lasted for [`BACKLOG_DURATION`].
+    pub fn add_sample(&mut self, now: Timestamp, sample: LagSample) -> bool {
+        if !matches!(sample, LagSample::Link(Duration::ZERO) | LagSample::Path(_) | LagSample::Skip) {
+            self.link_delayed_at = now;
+        }
+        // The period lasts until the next such sample is due, although the queue may be empty meanwhile.
+        let span = match sample {
+            LagSample::Link(lag) | LagSample::Path(lag) if lag >= MIN_QUEUE_LAG => {
+                now.saturating_sub(lag)..now + lag
             }
-            return None;
+            LagSample::Link(_) | LagSample::Path(_) => return false,
+            LagSample::Skip => now.saturating_sub(self.max_lag.unwrap_or_default())..now + REPORT_LIFETIME,
+            LagSample::Stall(start) => start..now + now.duration_since(start),
+        };
+        if span.start > self.period.end {
+            (self.period, self.max_lag) = (span.clone(), None);
         }
-        self.extend_period(now.saturating_sub(lag)..now);
-        // Slow growth shows only at each keyframe, so a lag that lasts counts too, unless the client has caused it.
-        // The burst after a short outage starts with an old record, and must not count at once.
-        let is_lasting = !self.is_overloaded
-            && now >= self.started_at + MIN_OVERLOAD_DURATION + lag / 2
-            && self.started_at >= backlogs.resumed_at.max(backlogs.joined_at) + BACKLOG_DURATION;
-        let is_growing =
-            !self.max_lag.is_zero() && lag >= MIN_OVERLOAD_LAG && (lag > self.max_lag || is_lasting);
-        self.max_lag = self.max_lag.max(lag);
-        self.update_state(now, is_growing, backlogs)
-    }
-
-    /// Like [`Self::add_sample`], for groups that were skipped or have expired. A second skip counts as growth.
-    pub fn add_skip(&mut self, now: Timestamp, backlogs: Backlogs) -> Option<LagState> {
-        self.empty_queue(now, SKIP_INTERVAL, backlogs)
-    }
-
-    /// Like [`Self::add_skip`], for input from a relay that has missed a heartbeat.
-    pub fn add_stall(&mut self, now: Timestamp, backlogs: Backlogs) -> Option<LagState> {
-        self.empty_queue(now, STALL_INTERVAL, backlogs)
-    }
-
-    fn empty_queue(
-        &mut self,
-        now: Timestamp,
-        max_interval: Duration,
-        backlogs: Backlogs,
-    ) -> Option<LagState> {
-        self.extend_period(now.saturating_sub(self.max_lag)..now + max_interval);
-        self.max_lag = Duration::ZERO;
-        let is_growing = self.emptied_at.replace(now) > Some(backlogs.resumed_at);
-        self.update_state(now, is_growing, backlogs)
-    }
-
-    fn extend_period(&mut self, span: Range<Timestamp>) {
-        if span.start > self.ends_at {
-            *self = Self { started_at: span.start, ..Self::default() };
-        }
-        self.ends_at = self.ends_at.max(span.end);
-    }
-
-    fn update_state(&mut self, now: Timestamp, is_growing: bool, backlogs: Backlogs) -> Option<LagState> {
-        // Later joins do not count, so a client that keeps joining still detects an overload.
-        let backlog_start = backlogs.resumed_at.max(backlogs.joined_at.min(self.started_at));
-        let is_growing = is_growing
-            && now >= (self.started_at + MIN_OVERLOAD_DURATION).max(backlog_start + BACKLOG_DURATION);
-        self.is_overloaded |= is_growing;
-        self.is_overloaded.then_some(if is_growing { LagState::Growing } else { LagState::Remaining })
+        self.period.end = self.period.end.max(span.end);
+        let (max_lag, is_growing) = match sample {
+            LagSample::Link(lag) | LagSample::Path(lag) => (
+                self.max_lag.max(Some(lag)),
+                lag >= MIN_OVERLOAD_LAG && self.max_lag.is_some_and(|max_lag| lag > max_lag),
+            ),
+            LagSample::Skip | LagSample::Stall(_) => (None, true),
+        };
+        self.max_lag = max_lag;
+        is_growing && self.link_delayed_at >= self.period.start && now >= self.period.start + BACKLOG_DURATION
     }
 }

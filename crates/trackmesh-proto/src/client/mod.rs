@@ -3,11 +3,14 @@
 //! The driver redials after `SessionEvent::Closed`. Every method of a client also works while there is no session.
 
 mod lag;
+mod move_budget;
 mod overloads;
 mod selection;
 mod token;
 
-pub(crate) use self::lag::{Backlogs, LagState, LagTrend, MIN_OVERLOAD_LAG};
+use self::lag::{BACKLOG_DURATION, LagTrend};
+pub(crate) use self::lag::{LagSample, MIN_OVERLOAD_LAG};
+use self::move_budget::{MoveBudget, REFILL_INTERVAL, TRIAL_TOKEN_COUNT};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 use self::token::Renewal;
@@ -35,6 +38,9 @@ pub(crate) struct Client {
     renewal: Renewal,
     has_changed: bool,
     overloads: Overloads,
+    move_budget: MoveBudget,
+    /// When the client returns to its first relay, unless there is another overload.
+    return_at: Option<Timestamp>,
     sampled_at: Timestamp,
 }
 
@@ -80,6 +86,8 @@ impl Client {
             renewal: Renewal::Done,
             has_changed: false,
             overloads: Overloads::default(),
+            move_budget: MoveBudget::default(),
+            return_at: None,
             sampled_at: Timestamp::ZERO,
         }
     }
@@ -158,34 +166,34 @@ impl Client {
         self.links.iter_mut().find(|link| link.slot == slot).expect("each open session has a link")
     }
 
-    /// Updates the lag of the session in `slot` itself, if that is active.
-    pub fn sample_session_lag(
-        &mut self,
-        context: &Context,
-        slot: Slot,
-        add_sample: impl FnOnce(&mut LagTrend) -> Option<LagState>,
-    ) {
+    /// Adds `sample` to the lag of the session in `slot`, if that is active, and reports a lag that keeps growing.
+    pub fn sample_session_lag(&mut self, context: &Context, slot: Slot, sample: LagSample) {
         let link = self.get_link(slot);
-        if let Some(state) = link.activated_at.and_then(|_| add_sample(&mut link.lag)) {
-            self.report_overload(context, slot, Overload::Session, state);
+        if link.is_active() && link.lag.add_sample(context.now, sample) {
+            self.report_overload(context, slot, Overload::Session);
         }
     }
 
-    /// Records `overload` on the session in `slot`. Only one that grows causes another trial of a relay (L8).
-    pub fn report_overload(&mut self, context: &Context, slot: Slot, overload: Overload, state: LagState) {
-        let now = context.now;
+    /// Records `overload` on the session in `slot`, and lets old reports of the standby sessions expire (L8).
+    pub fn report_overload(&mut self, context: &Context, slot: Slot, overload: Overload) {
+        let (now, start) = (context.now, context.now.saturating_sub(BACKLOG_DURATION));
         let Link { relay_index, throughput, change_at, activated_at, .. } = *self.get_link(slot);
-        // Around a move, a session has the backlog of the other one, or shares a bottleneck with it.
-        if activated_at.is_none_or(|time| now < time + lag::BACKLOG_DURATION)
+        // The client's own move, pause or shortage of CPU causes a backlog, which is no evidence against a relay.
+        if activated_at.is_none_or(|time| time > start)
             || change_at.is_some()
-            || !context.local_health.is_healthy_since(now.saturating_sub(lag::BACKLOG_DURATION))
-            || (state == LagState::Remaining && !self.overloads.contains(relay_index, overload))
+            || !context.local_health.is_healthy_since(start)
         {
             return;
         }
-        self.has_changed |= self.overloads.insert(now, relay_index, overload, throughput);
-        for link in self.links.iter().filter(|link| state == LagState::Growing && !link.is_active()) {
-            self.has_changed |= self.overloads.expire_standby(now, link.relay_index);
+        self.has_changed |= !self.overloads.contains(relay_index, overload);
+        self.overloads.insert(now, relay_index, overload, throughput);
+        // Clients that left together return at different times, because their clocks differ.
+        let jitter = fastrand::Rng::with_seed(now.as_micros()).f64() * 0.4;
+        self.return_at = Some(now + REFILL_INTERVAL.mul_f64(2.0 - jitter));
+        if self.move_budget.has_tokens(now, TRIAL_TOKEN_COUNT) {
+            for link in self.links.iter().filter(|link| !link.is_active()) {
+                self.overloads.expire_reports(now, link.relay_index);
+            }
         }
     }
 
@@ -195,7 +203,7 @@ impl Client {
         // A standby session with that relay needs no path, so it is tried first.
         self.links.sort_by_key(|link| (!link.is_active()).then(|| get_origin(link) != Some(relay)));
         if let Some(link) = self.links.iter().find(|link| link.is_active() && get_origin(link) == origin) {
-            self.report_overload(&node.context, link.slot, Overload::Relay(relay), LagState::Growing);
+            self.report_overload(&node.context, link.slot, Overload::Relay(relay));
             // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
             if let Some(link) =
                 self.links.iter().find(|link| link.is_active() && get_origin(link) == Some(relay))

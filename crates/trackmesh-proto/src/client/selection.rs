@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use super::token::Renewal;
-use super::{Client, Link, close_unused_session};
+use super::{Client, Link, Overloads, TRIAL_TOKEN_COUNT, close_unused_session};
 use crate::node::Node;
 use crate::statistics::Counter;
 use crate::timer::Timer;
 use crate::{PeerKind, Timestamp};
 
 /// The shortest time between two samples of throughput. Heartbeats cause them, so they need no timer.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(750);
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(750);
 
 impl Client {
     /// Activates and closes sessions. Returns whether anything has changed since the last call.
@@ -21,7 +21,7 @@ impl Client {
         }
         let has_changed = self.has_changed;
         while std::mem::take(&mut self.has_changed) {
-            (0..self.links.len()).for_each(|index| self.review_link(node, index));
+            (0..self.links.len()).for_each(|index| self.reconcile_link(node, index));
             let deadline = self.links.iter().filter_map(|link| link.change_at).min();
             node.context.timer_table.set(Timer::Standby, deadline.unwrap_or(Timestamp::MAX));
             self.primary = match self.renewal {
@@ -42,10 +42,10 @@ impl Client {
             let byte_count = session.bytes_read + session.detector.count_acknowledged_bytes();
             link.throughput = (byte_count - link.byte_count) as f64 / duration.as_secs_f64();
             link.byte_count = byte_count;
-            if let Some(activated_at) = link.activated_at {
-                // The reports may expire, or the client may have earned a move.
+            if link.is_active() {
+                // The reports may expire, or the client may have gained a token.
                 self.has_changed |= self.overloads.has_reports(link.relay_index);
-                self.overloads.expire_active(now, link.relay_index, activated_at);
+                self.overloads.expire_reports(now, link.relay_index);
             }
         }
 
@@ -54,9 +54,11 @@ impl Client {
             .iter()
             .enumerate()
             .filter(|(_, link)| node.sessions[link.slot].is_working() && !link.is_draining);
-        if self.overloads.take_return(now)
+        if self.move_budget.has_tokens(now, 1 + TRIAL_TOKEN_COUNT)
+            && self.return_at.take_if(|time| now >= *time).is_some()
             && let Some((index, _)) = candidates.min_by_key(|(_, link)| link.relay_index)
         {
+            self.overloads = Overloads::default();
             // As the oldest active session, it makes the others redundant.
             self.links[..=index].rotate_right(1);
             self.activate_link(node, 0);
@@ -72,7 +74,7 @@ impl Client {
             && session.is_working()
             && !link.is_degraded
             && match link.is_draining == other.is_draining {
-                true if !other.is_active() && !self.overloads.may_move(node.now(), other.relay_index) => true,
+                true if !other.is_active() && !self.may_move_to(node, other) => true,
                 true => self
                     .overloads
                     .is_better(link.relay_index, other.relay_index)
@@ -81,7 +83,13 @@ impl Client {
             }
     }
 
-    fn review_link(&mut self, node: &mut Node, index: usize) {
+    /// Returns whether an overload may activate the standby session of `link`.
+    fn may_move_to(&self, node: &Node, link: &Link) -> bool {
+        let token_count = if self.overloads.has_reports(link.relay_index) { 1 } else { TRIAL_TOKEN_COUNT };
+        self.move_budget.has_tokens(node.now(), token_count)
+    }
+
+    fn reconcile_link(&mut self, node: &mut Node, index: usize) {
         let (now, link) = (node.now(), &self.links[index]);
         let is_working = |link: &Link| node.sessions[link.slot].is_working();
         let indices = (0..self.links.len()).filter(|other| self.is_preferable(node, *other, index));
@@ -132,10 +140,12 @@ impl Client {
         let link = &mut self.links[index];
         if !link.is_active() {
             if is_overloaded {
-                self.overloads.count_move(node.now());
+                self.move_budget.take_token(node.now());
                 node.context.statistics.increment(Counter::LoadMoves);
             }
             link.activated_at = Some(node.now());
+            // The session needs `BACKLOG_DURATION` to repeat them.
+            self.overloads.renew_reports(node.now(), link.relay_index);
             let session = &mut node.sessions[link.slot];
             session.is_standby = false;
             node.context.statistics.add(Counter::StandbySessionsActivated, session.peer.is_some().into());

@@ -63,6 +63,7 @@ impl<R: Role> Engine<R> {
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
         self.advance_clock(now);
         if std::mem::replace(&mut self.is_input_paused, is_paused) {
+            self.node.context.local_health.record_pause(now);
             self.discount_local_stall(Duration::MAX);
         }
     }

@@ -12,7 +12,7 @@ use crate::SessionId;
 use crate::Timestamp;
 use crate::TrackOptions;
 use crate::batch::Batch;
-use crate::client::{Backlogs, Client};
+use crate::client::{Client, LagSample};
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::engine::Role;
@@ -362,11 +362,8 @@ impl Role for Publisher {
         }
     }
 
-    fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
-        let now = node.now();
-        self.client.sample_session_lag(&node.context, session.into(), |trend| {
-            trend.add_stall(now, Backlogs::default())
-        });
+    fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {
+        self.client.sample_session_lag(&node.context, session.into(), LagSample::Stall(start));
     }
 
     fn handle_link_delays(&mut self, context: &Context, slot: Slot, _inbound_delay: u8, outbound_delay: u8) {
@@ -378,8 +375,7 @@ impl Role for Publisher {
             .get_oldest_unread_time()
             .map(|time| now.duration_since(time + self.client.get_config().timers.unusable_timeout));
         let lag = responder.estimate_lag(now, self.tracks.get_store()).max(unread_time.unwrap_or_default());
-        self.client
-            .sample_session_lag(context, slot, |trend| trend.add_sample(now, lag, Backlogs::default()));
+        self.client.sample_session_lag(context, slot, LagSample::Link(lag));
     }
 
     fn prepare_input(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {
@@ -409,10 +405,7 @@ impl Role for Publisher {
                         responder.allow_synced(&mut node.context, scope, prefix, &[])
                     }
                     ResponderEvent::RecordsSkipped(reason) => {
-                        let now = node.now();
-                        self.client.sample_session_lag(&node.context, *slot, |trend| {
-                            trend.add_skip(now, Backlogs::default())
-                        });
+                        self.client.sample_session_lag(&node.context, *slot, LagSample::Skip);
                         self.has_lost_records |= reason == GapReason::Overload
                             || self.tracks.get_store().has_evicted_unread_records()
                     }

@@ -426,7 +426,10 @@ impl Role for Relay {
             Timer::Scan => self.forwarder.advance_scans(context),
             Timer::Claims(scope) => self.forwarder.expand_claims(context, scope),
             Timer::Listings => self.forwarder.examine_released_listings(context),
-            Timer::Failover(scope) => self.forwarder.check_failover(context, scope),
+            Timer::Failover(scope) => {
+                self.forwarder.check_failover(context, scope);
+                self.report_blocked_request(context, scope);
+            }
             Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),

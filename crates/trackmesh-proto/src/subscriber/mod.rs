@@ -89,8 +89,6 @@ impl SubscriberCore {
     /// application is slow, so that silence and lag are not blamed on the relay.
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
         self.0.set_input_paused(now, is_paused);
-        self.0.role.get_consumer_and_feed().1.backlogs.resumed_at =
-            if is_paused { Timestamp::MAX } else { now };
     }
 
     pub fn get_session_status(&self, now: Timestamp) -> Option<SessionStatus> {

@@ -10,7 +10,7 @@ use super::interest::{Interest, Request};
 use super::recalls::Recalls;
 use crate::batch::Batch;
 use crate::budget::Work;
-use crate::client::{Client, LagState, Overload};
+use crate::client::{Client, LagSample, Overload};
 use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::node::Node;
@@ -20,7 +20,7 @@ use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
 use crate::timer::Timer;
 use crate::wire::{Edit, Hello, SessionMessage, TrackMessage};
-use crate::{ClientConfig, CloseReason, PeerKind, Prefix, PrefixSet, SessionId, Timestamp};
+use crate::{ClientConfig, CloseReason, GapReason, PeerKind, Prefix, PrefixSet, SessionId, Timestamp};
 
 /// What turns a [`Feed`] into the events of an application.
 pub(super) trait Consumer: Default {
@@ -243,6 +243,11 @@ impl<C: Consumer> Role for Receiver<C> {
     ) -> Result<(), CloseReason> {
         // The cut may be that of another session.
         self.finish_cut(context);
+        if chunk.queue_delay > 0 {
+            let link_delay = self.feed.get_requester(slot).map_or(0, Requester::get_link_delay);
+            let lag = Chunk::decode_delay(chunk.queue_delay.saturating_add(link_delay));
+            self.client.sample_session_lag(context, slot, LagSample::Path(lag));
+        }
         self.feed.handle_chunk(context, slot, chunk, encoded_bytes)
     }
 
@@ -253,6 +258,11 @@ impl<C: Consumer> Role for Receiver<C> {
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
         self.finish_cut(context);
+        if let TrackMessage::Gap { fetch_id: None, gap, .. } = &message
+            && matches!(gap.reason, GapReason::Overload | GapReason::Expired)
+        {
+            self.client.sample_session_lag(context, slot, LagSample::Skip);
+        }
         self.feed.handle_message(context, slot, message)
     }
 
@@ -267,7 +277,7 @@ impl<C: Consumer> Role for Receiver<C> {
             && let QueryBody::Overload { source_id, .. } = query.body
         {
             let overload = Overload::Source(source_id);
-            self.client.report_overload(&node.context, session.into(), overload, LagState::Growing);
+            self.client.report_overload(&node.context, session.into(), overload);
         }
         match message {
             SessionMessage::Grant(grant) => {
@@ -294,19 +304,24 @@ impl<C: Consumer> Role for Receiver<C> {
         Ok(())
     }
 
-    fn handle_stall(&mut self, node: &mut Node, session: SessionId, _start: Timestamp) {
-        let now = node.now();
-        self.client.sample_session_lag(&node.context, session.into(), |trend| {
-            trend.add_stall(now, self.feed.backlogs)
-        });
+    fn handle_ack(&mut self, context: &mut Context, slot: Slot, _bytes_read: u64) {
+        if self
+            .feed
+            .iter_unlisted_prefixes(slot)
+            .any(|prefix| self.interest.applied.contains(prefix) && !self.unsynced.contains(prefix))
+            && self.unfinished_cut.is_none()
+        {
+            self.client.report_overload(context, slot, Overload::Listing);
+        }
+    }
+
+    fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {
+        self.client.sample_session_lag(&node.context, session.into(), LagSample::Stall(start));
     }
 
     fn handle_link_delays(&mut self, context: &Context, slot: Slot, inbound_delay: u8, _outbound_delay: u8) {
-        let now = context.now;
         self.feed.set_link_delay(slot, inbound_delay);
-        self.client.sample_session_lag(context, slot, |trend| {
-            trend.add_sample(now, Chunk::decode_delay(inbound_delay), self.feed.backlogs)
-        });
+        self.client.sample_session_lag(context, slot, LagSample::Link(Chunk::decode_delay(inbound_delay)));
     }
 
     fn finish_input(&mut self, context: &mut Context, _slot: Slot) {

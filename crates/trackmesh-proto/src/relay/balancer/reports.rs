@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use super::load::{IDLE_TIMEOUT, Load, iter_sampled_tracks};
-use crate::budget::Work;
+use crate::budget::{SLICE_LENGTH, Work};
 use crate::client::MIN_OVERLOAD_LAG;
 use crate::context::Context;
+use crate::interest::Availability;
 use crate::relay::role::Relay;
+use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Chunk, Query, QueryBody, RouteState};
@@ -52,6 +54,28 @@ impl Relay {
                 is_behind || iter_routes().any(|(scope, state)| state == RouteState::Live && !is_late(scope));
             for (scope, _) in iter_routes().filter(|(scope, _)| is_late(*scope)) {
                 self.report_track(context, &mut reports, inbound.id, scope, is_supplied);
+            }
+        }
+    }
+
+    /// Reports the known tracks within the claims of the origin of `scope`, if its listing has been overdue (E7) for
+    /// another pending timeout. The request then waits on a path that is full toward the origin, which no sample shows.
+    pub fn report_blocked_request(&self, context: &mut Context, scope: Scope) {
+        let (supply, class, mut reports) =
+            (self.forwarder.get_supply(), scope.get_class(), Reports::default());
+        let start = context.now.saturating_sub(context.timers.get_pending_timeout());
+        let is_blocked = supply.overdue_scopes.get(&scope).is_some_and(|overdue_at| *overdue_at <= start)
+            && context.local_health.is_healthy_since(start);
+        let origin = scope.get_origin().filter(|_| scope.has_records() && is_blocked);
+        let claims = origin.and_then(|origin| self.router.get_claims(origin)).unwrap_or_default();
+        let ids =
+            claims.iter().flat_map(|claim| supply.store.get_index().iter_range(Scope::ANY, claim.to_range()));
+        for id in ids.take(SLICE_LENGTH) {
+            context.budget.spend(Work::Visit, 1);
+            if class.includes(supply.store[id].share) && !supply.store[id].has_end_record() {
+                let is_supplied =
+                    supply.get_availability(id, Scope::ANY.with_class(class)) >= Availability::Held;
+                self.report_track(context, &mut reports, id, scope, is_supplied);
             }
         }
     }

@@ -111,7 +111,6 @@ impl Feed {
                     self.events.push_back(FeedEvent::Synced(prefix));
                 }
                 RequesterEvent::RouteActivated { track, .. } => {
-                    self.backlogs.joined_at = now;
                     self.observe_predecessor(now, track);
                     self.events.push_back(FeedEvent::TrackChanged(track));
                 }

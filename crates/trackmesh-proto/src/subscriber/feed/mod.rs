@@ -7,7 +7,6 @@ use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
 use crate::batch::Batch;
-use crate::client::Backlogs;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::Requester;
@@ -36,7 +35,6 @@ pub(super) struct Feed {
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
     is_reconnecting: bool,
     events: VecDeque<FeedEvent>,
-    pub backlogs: Backlogs,
 }
 
 /// An active session.
@@ -66,7 +64,6 @@ impl Feed {
             links: Vec::new(),
             is_reconnecting: false,
             events: VecDeque::new(),
-            backlogs: Backlogs::default(),
         }
     }
 
@@ -136,6 +133,14 @@ impl Feed {
     pub fn is_synced(&self, prefix: &Prefix) -> bool {
         self.links.iter().any(|link| self.is_link_synced(link, prefix))
             && self.links.iter().all(|link| !link.is_working || self.is_link_synced(link, prefix))
+    }
+
+    /// Iterates over the prefixes in force on the session in `slot` whose listing there is incomplete.
+    pub fn iter_unlisted_prefixes(&self, slot: Slot) -> impl Iterator<Item = &Prefix> {
+        self.get_requester(slot).map(Requester::get_state).into_iter().flat_map(|state| {
+            let synced = state.get_synced().get(self.scope);
+            state.get_interest().get(self.scope).iter().filter(|prefix| !synced.covers(prefix))
+        })
     }
 
     fn is_link_synced(&self, link: &Link, prefix: &Prefix) -> bool {
