@@ -65,8 +65,9 @@ pub(super) struct Delivery {
     frame_index: Option<u64>,
     /// The fragments so far of that frame.
     fragments: Vec<u8>,
-    /// The first group and the reason of a loss that is not yet reported, because it may grow.
-    pending_gap: Option<(u64, GapReason)>,
+    /// The first group and the reason of each run of lost groups that is not yet reported, because the last may grow.
+    /// Each ends where the next begins, and the last before `next_group`.
+    pending_gaps: Vec<(u64, GapReason)>,
 }
 
 impl Delivery {
@@ -257,8 +258,8 @@ impl Delivery {
     /// Closes the current group, and counts the groups from `first_group` to before `end_group` as lost.
     fn skip_groups(&mut self, first_group: u64, end_group: u64, reason: GapReason) {
         self.next_group = self.next_group.max(end_group);
-        if first_group < self.next_group {
-            self.pending_gap.get_or_insert((first_group, reason));
+        if first_group < self.next_group && self.pending_gaps.last().is_none_or(|gap| gap.1 != reason) {
+            self.pending_gaps.push((first_group, reason));
         }
         (self.frame_index, self.fragments) = (None, Vec::new());
     }
@@ -279,17 +280,18 @@ impl Delivery {
     }
 
     pub fn has_pending_gap(&self) -> bool {
-        self.pending_gap.is_some()
+        !self.pending_gaps.is_empty()
     }
 
     pub fn report_gap(&mut self, track: &Track, queue: &mut EventQueue) {
-        if let Some((first_group, reason)) = self.pending_gap.take() {
+        let mut gaps = std::mem::take(&mut self.pending_gaps).into_iter().peekable();
+        while let Some((first_group, reason)) = gaps.next() {
             self.report_start(track, first_group, queue);
             let gap = Gap {
                 track: track.path.clone(),
                 epoch: track.epoch,
                 first_group,
-                last_group: self.next_group - 1,
+                last_group: gaps.peek().map_or(self.next_group, |next| next.0) - 1,
                 reason,
             };
             queue.events.push_back(Event::Gap(gap));
