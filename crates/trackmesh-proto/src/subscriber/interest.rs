@@ -17,7 +17,8 @@ pub(super) struct Request {
     pub edit: Edit,
 }
 
-/// The primary session gets the requests, and its markers apply them. Other active sessions follow the applied set.
+/// Every active session gets each request, and the first marker for it applies it. No session therefore cuts a
+/// route that the applied set still needs, and none waits for a slower one (P3).
 #[derive(Debug, Default)]
 pub(super) struct Interest {
     /// The set in force.
@@ -25,18 +26,15 @@ pub(super) struct Interest {
     /// The set after all valid requests.
     pub requested: PrefixSet,
     requests: VecDeque<Request>,
-    primary: Option<Slot>,
-    /// How many of `requests` the primary session has been given.
-    sent_count: usize,
     sessions: BTreeMap<Slot, SessionInterest>,
     last_edit_id: u64,
 }
 
 #[derive(Debug)]
 struct SessionInterest {
-    /// The set after the session's edits. The primary session's follows from the requests.
-    prefixes: Option<PrefixSet>,
-    /// Its next markers that answer no request.
+    /// How many of `requests` the session has been given.
+    sent_count: usize,
+    /// Its next markers, whose edits are already applied.
     ignored_marker_count: usize,
 }
 
@@ -50,53 +48,33 @@ impl Interest {
     }
 
     pub fn has_edits_in_flight(&self, slot: Slot) -> bool {
-        self.sent_count > 0
+        self.sessions.values().any(|session| session.sent_count > 0)
             || self.sessions.get(&slot).is_some_and(|session| session.ignored_marker_count > 0)
-    }
-
-    pub fn set_primary(&mut self, slot: Option<Slot>) {
-        let old_slot = std::mem::replace(&mut self.primary, slot).filter(|old_slot| Some(*old_slot) != slot);
-        if let Some(session) = old_slot.and_then(|old_slot| self.sessions.get_mut(&old_slot)) {
-            let prefixes = session.prefixes.get_or_insert_with(|| self.applied.clone());
-            for Request { edit, .. } in self.requests.range(..self.sent_count) {
-                prefixes.apply_edit(&edit.remove, &edit.add).ok();
-            }
-            session.ignored_marker_count += std::mem::take(&mut self.sent_count);
-        }
     }
 
     /// Brings the active session in `slot` up to date.
     pub fn send_edits(&mut self, slot: Slot, mut send_edit: impl FnMut(Edit)) {
-        let session = self
-            .sessions
-            .entry(slot)
-            .or_insert(SessionInterest { prefixes: Some(PrefixSet::new()), ignored_marker_count: 0 });
-        if let Some(prefixes) = &mut session.prefixes {
-            // A removal does not wait for the marker of a slow primary session (P3).
-            let target = match self.primary == Some(slot) {
-                true => self.applied.clone(),
-                false => self.applied.intersect(&self.requested),
-            };
-            if *prefixes != target {
-                send_edit(Edit::between(Scope::ANY, prefixes, &target));
-                *prefixes = target;
-                session.ignored_marker_count += 1;
+        let session = self.sessions.entry(slot).or_insert_with(|| {
+            let has_prefixes = !self.applied.is_empty();
+            if has_prefixes {
+                send_edit(Edit::between(Scope::ANY, &PrefixSet::new(), &self.applied));
             }
-        }
-        if self.primary == Some(slot) {
-            session.prefixes = None;
-            self.requests.range(self.sent_count..).for_each(|request| send_edit(request.edit.clone()));
-            self.sent_count = self.requests.len();
-        }
+            SessionInterest { sent_count: 0, ignored_marker_count: has_prefixes.into() }
+        });
+        self.requests.range(session.sent_count..).for_each(|request| send_edit(request.edit.clone()));
+        session.sent_count = self.requests.len();
     }
 
-    /// Returns the request that a marker of the session in `slot` answers, if any.
+    /// Returns the request that a marker of the session in `slot` is the first to answer, if any.
     pub fn handle_marker(&mut self, slot: Slot) -> Option<Request> {
         if let count @ 1.. = &mut self.sessions.get_mut(&slot)?.ignored_marker_count {
             *count -= 1;
             return None;
         }
-        self.sent_count -= 1;
+        for (other_slot, session) in self.sessions.iter_mut().filter(|(_, session)| session.sent_count > 0) {
+            session.sent_count -= 1;
+            session.ignored_marker_count += usize::from(*other_slot != slot);
+        }
         self.apply_oldest_request()
     }
 
@@ -109,19 +87,12 @@ impl Interest {
 
     pub fn handle_closed(&mut self, slot: Slot) {
         self.sessions.remove(&slot);
-        if self.primary == Some(slot) {
-            (self.primary, self.sent_count) = (None, 0);
-        }
     }
 
     /// Cuts the applied set to `grant`, and returns that change if there is one. Queued requests
     /// lose the revoked coverage too; whatever else they ask for is left for the relay to judge.
+    /// That relay has made the same cut, and the other sessions are closing.
     pub fn restrict(&mut self, now: Timestamp, grant: &PrefixSet) -> Option<Request> {
-        // The relay of the primary session has cut its set too.
-        if let Some(prefixes) = self.primary.and_then(|slot| self.sessions.get_mut(&slot)?.prefixes.as_mut())
-        {
-            *prefixes = prefixes.intersect(grant);
-        }
         let permitted = self.applied.intersect(grant);
         if permitted == self.applied {
             return None;

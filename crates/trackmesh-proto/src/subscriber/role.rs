@@ -335,7 +335,6 @@ impl<C: Consumer> Role for Receiver<C> {
             for slot in self.client.iter_active_slots() {
                 self.feed.update_link(&mut node.context, slot, node.sessions[slot].is_working());
             }
-            self.interest.set_primary(self.client.get_primary());
             if !std::mem::take(&mut self.is_refused) {
                 self.advance_requests(&mut node.context);
             }
