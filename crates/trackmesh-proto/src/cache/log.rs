@@ -115,6 +115,11 @@ impl Log {
         freed_bytes
     }
 
+    /// Frees the unused capacity of the segments, and returns its size.
+    pub fn trim_capacity(&mut self) -> usize {
+        self.segments.iter_mut().map(Segment::trim_capacity).sum()
+    }
+
     /// Returns the bytes of the newest segments, and the time in which they have arrived.
     pub fn measure_arrivals(&self, now: Timestamp) -> (u64, Duration) {
         let old_count =

@@ -6,4 +6,4 @@ mod segment;
 
 pub(crate) use group_index::GroupIndex;
 pub(crate) use log::Log;
-pub(crate) use segment::{CachedRecord, MAX_SEGMENT_BYTES, RecordRun};
+pub(crate) use segment::{CachedRecord, MAX_SEGMENT_BYTES, RecordRun, Segment};

@@ -108,6 +108,16 @@ impl Segment {
         size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
+    /// Frees the unused capacity if that exceeds a third of the used, and returns its size.
+    pub(super) fn trim_capacity(&mut self) -> usize {
+        let old_bytes = self.count_allocated_bytes();
+        if self.bytes.capacity() - self.bytes.len() > self.bytes.len() / 3 {
+            self.bytes.shrink_to_fit();
+            self.entries.shrink_to_fit();
+        }
+        old_bytes - self.count_allocated_bytes()
+    }
+
     /// Counts the bytes of the records that have arrived since `time`.
     pub(super) fn count_bytes_since(&self, time: Timestamp) -> usize {
         if self.first_arrival() >= time {

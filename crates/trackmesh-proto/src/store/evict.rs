@@ -1,4 +1,10 @@
 //! Which cached records to drop, at retention and when the cache is over budget (D1).
+//!
+//! The order is that of [`STEPS`], and within a step the oldest segments of a sample of tracks go first, whatever
+//! the size of their tracks. After the first step, which takes nothing that a reader or a join needs:
+//!
+//! - A publisher has the only copy. It frees unused capacity before any record, and then evicts only the excess.
+//! - Any other endpoint can fetch again. It evicts whole backlogs in rotation, which frees space for those fetches.
 
 use crate::store::Eviction;
 use std::time::Duration;
@@ -6,6 +12,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::candidates::{Candidates, Tier};
+use super::protection::{Protection, SegmentFilter};
 use super::{Track, TrackId, TrackStore};
 use crate::budget::{Work, WorkBudget};
 use crate::context::Context;
@@ -38,23 +45,6 @@ pub(crate) trait Readers {
 }
 
 impl Readers for () {}
-
-/// The records that eviction spares whatever their age, from most to fewest.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub(super) enum Protection {
-    /// The open group, and every record that a reader has yet to send.
-    UnreadRecords,
-    /// Every record that a reader has yet to send.
-    UnreadRecordsOnly,
-    /// The open group, and the records that a reader can send without another fetch.
-    ContiguousRecords,
-    /// The open group, and the rest of the group that each reader is sending (D11).
-    OpenAndCurrentGroups,
-    /// The segment that each reader is sending, so that every fetch makes progress.
-    CurrentSegments,
-    /// Only the end record, which no gap can replace.
-    EndRecord,
-}
 
 /// Eviction takes each step only when the one before it frees nothing more.
 const STEPS: [(Tier, Protection); 8] = [
@@ -103,7 +93,7 @@ struct Step {
 }
 
 #[inline]
-fn get_max_bytes(limits: &Limits) -> usize {
+pub(super) fn get_max_bytes(limits: &Limits) -> usize {
     limits.cache_bytes.max(MIN_CACHE_BYTES)
 }
 
@@ -169,10 +159,8 @@ impl TrackStore {
                     continue;
                 }
                 drawn_count += ids.len();
-                let get_oldest_write =
-                    |id: TrackId| Some(self.tracks[id.index()].log.iter_segments().next()?.written_at);
-                let sample = ids.iter().filter_map(|id| Some((get_oldest_write(*id)?, *id))).collect();
-                if self.evict_sample(context, readers, step, sample) {
+                let ids = SmallVec::<[TrackId; SAMPLE_LENGTH]>::from_slice(ids);
+                if self.evict_sample(context, readers, step, &ids) {
                     return true;
                 }
             }
@@ -180,20 +168,55 @@ impl TrackStore {
         false
     }
 
-    /// `sample` has the oldest write of each track. Returns whether enough has been evicted for one call.
+    /// Returns whether enough has been evicted for one call.
+    fn has_reached_target(&self, step: &Step) -> bool {
+        self.cache_bytes
+            <= if step.budget.has_capacity() { step.target_bytes } else { self.evictor.max_bytes }
+    }
+
+    /// Frees the unused capacity of the tracks `ids`. Returns whether so many had some that other tracks will too.
+    fn trim_sample(&mut self, step: &mut Step, ids: &[TrackId]) -> bool {
+        let mut trimmed_count = 0;
+        for id in ids {
+            let freed_bytes = self.tracks[id.index()].log.trim_capacity();
+            self.cache_bytes -= freed_bytes;
+            trimmed_count += usize::from(freed_bytes > 0);
+        }
+        // Each is an allocation and a copy.
+        step.budget.spend(Work::Change, trimmed_count);
+        trimmed_count > ids.len() / 8
+    }
+
+    /// Returns whether enough has been evicted for one call.
     fn evict_sample(
         &mut self,
         context: &mut Context,
         readers: &impl Readers,
         step: &mut Step,
-        mut sample: SmallVec<[(Timestamp, TrackId); SAMPLE_LENGTH]>,
+        ids: &[TrackId],
     ) -> bool {
-        context.statistics.add(Counter::EvictionVisits, sample.len() as u64);
-        step.budget.spend(Work::Visit, sample.len() / 4);
-        // Age gives way before protection does. Of a publisher's open groups, the oldest is the nearest to its end.
-        let is_by_age = step.protection == Protection::UnreadRecords
-            || (step.protection == Protection::UnreadRecordsOnly && !readers.can_refetch_records());
-        let ignores_age = !is_by_age || step.protected_count > MAX_PROTECTED_COUNT / 4;
+        context.statistics.add(Counter::EvictionVisits, ids.len() as u64);
+        step.budget.spend(Work::Visit, ids.len() / 4);
+        let is_first_step = step.protection == Protection::UnreadRecords;
+        let loses_records = !is_first_step && !readers.can_refetch_records();
+        if loses_records && self.trim_sample(step, ids) {
+            return self.has_reached_target(step);
+        }
+        let find_oldest_write = |id: TrackId| {
+            let track = &self.tracks[id.index()];
+            let mut filter = loses_records
+                .then(|| SegmentFilter::new(&context.limits, readers, id, track, step.protection));
+            let mut segments = track.log.iter_segments();
+            segments
+                .find(|segment| filter.as_mut().is_none_or(|filter| !filter.check_protected(segment)))
+                .map(|segment| segment.written_at)
+        };
+        let mut sample: SmallVec<[_; SAMPLE_LENGTH]> =
+            ids.iter().filter_map(|id| Some((find_oldest_write(*id)?, *id))).collect();
+        step.protected_count += ids.len() - sample.len();
+        step.budget.spend(Work::Visit, if loses_records { sample.len() } else { 0 });
+        // Age gives way before protection does.
+        let ignores_age = !(is_first_step || loses_records) || step.protected_count > MAX_PROTECTED_COUNT / 4;
         let next_index = self.evictor.next_indexes[step.protection as usize];
         sample.sort_unstable_by_key(|(written_at, id)| {
             ((!ignores_age).then_some(*written_at), id.0.wrapping_sub(next_index))
@@ -208,7 +231,7 @@ impl TrackStore {
             }
             // An `age_limit` of zero evicts the track's whole backlog, which frees space for a relay's refetches.
             // A publisher cannot refetch, so it evicts only the excess.
-            let quota_bytes = if ignores_age && !readers.can_refetch_records() {
+            let quota_bytes = if loses_records || (ignores_age && !readers.can_refetch_records()) {
                 self.cache_bytes.saturating_sub(step.target_bytes)
             } else {
                 usize::MAX
@@ -226,9 +249,7 @@ impl TrackStore {
                     Some(if readers.can_refetch_records() { Eviction::Budget } else { Eviction::OnlyCopy });
                 self.evictor.next_indexes[step.protection as usize] = id.0 + 1;
             }
-            if self.cache_bytes
-                <= if step.budget.has_capacity() { step.target_bytes } else { self.evictor.max_bytes }
-            {
+            if self.has_reached_target(step) {
                 return true;
             }
         }
@@ -256,50 +277,14 @@ impl TrackStore {
         protection: Protection,
         mut quota_bytes: usize,
     ) -> usize {
-        let (track, mut cursors) = (&mut self.tracks[id.index()], Vec::new());
+        let track = &mut self.tracks[id.index()];
         if track.log.get_first_arrival().is_none_or(|arrival| context.now < arrival + age_limit) {
             return 0;
         }
-        readers.list_read_seqs(id, track, &mut cursors);
-        cursors.sort_unstable();
-        let is_joinable = track.is_joinable(context.limits.max_group_bytes);
-        let keeps_open_group = is_joinable
-            && matches!(
-                protection,
-                Protection::UnreadRecords | Protection::ContiguousRecords | Protection::OpenAndCurrentGroups
-            );
-        let (mut cursors, mut is_after_cursor) = (cursors.into_iter().peekable(), false);
-        let (mut contiguous_end, mut contiguous_bytes) = (None, 0);
-        // Of a fetch that exceeds the cache, a relay keeps the start.
-        let max_contiguous_bytes =
-            if readers.can_refetch_records() { get_max_bytes(&context.limits) / 2 } else { usize::MAX };
+        let mut filter = SegmentFilter::new(&context.limits, readers, id, track, protection);
         let freed_bytes = track.log.retain(|segment| {
-            let seqs = segment.seqs();
-            let last_cursor = std::iter::from_fn(|| cursors.next_if(|cursor| *cursor < seqs.end)).last();
-            let has_cursor = last_cursor.is_some_and(|cursor| cursor >= seqs.start);
-            contiguous_bytes =
-                segment.count_allocated_bytes() + if has_cursor { 0 } else { contiguous_bytes };
-            let is_contiguous =
-                contiguous_end == Some(seqs.start) && contiguous_bytes <= max_contiguous_bytes;
-            contiguous_end = (has_cursor || is_contiguous).then_some(seqs.end);
-            let is_needed = match protection {
-                Protection::UnreadRecords | Protection::UnreadRecordsOnly => {
-                    is_after_cursor |= last_cursor.is_some();
-                    is_after_cursor
-                }
-                Protection::ContiguousRecords => contiguous_end.is_some(),
-                Protection::OpenAndCurrentGroups => {
-                    let continues_group = has_cursor || (is_after_cursor && !segment.has_boundary());
-                    std::mem::replace(&mut is_after_cursor, continues_group) || has_cursor
-                }
-                Protection::CurrentSegments => has_cursor,
-                Protection::EndRecord => false,
-            };
-            self.evictor.has_unread_hole |= is_after_cursor && contiguous_end.is_none();
-            let is_kept = is_needed
+            let is_kept = filter.check_protected(segment)
                 || quota_bytes == 0
-                || (keeps_open_group && seqs.end > track.join.seq)
-                || (track.is_ended && seqs.contains(&track.join.seq))
                 || context.now < segment.written_at + age_limit;
             if !is_kept {
                 quota_bytes = quota_bytes.saturating_sub(segment.count_allocated_bytes());
@@ -308,6 +293,7 @@ impl TrackStore {
             }
             is_kept
         });
+        self.evictor.has_unread_hole |= filter.has_unread_hole;
         self.cache_bytes -= freed_bytes;
         self.update_tier(id);
         freed_bytes

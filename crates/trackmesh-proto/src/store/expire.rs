@@ -4,7 +4,7 @@ use crate::store::Eviction;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::evict::Protection;
+use super::protection::Protection;
 use super::{Readers, TrackId, TrackStore};
 use crate::Scope;
 use crate::budget::Work;

@@ -6,6 +6,7 @@ mod evict;
 mod expire;
 mod gaps;
 mod index;
+mod protection;
 mod rates;
 mod shortfall;
 mod side_tables;
