@@ -117,6 +117,11 @@ fn encodes_session_messages() {
             SessionMessage::Deny { path: path.clone(), epoch: Epoch(5), is_denied: true },
             b"\x50\x0c\x02/a\x05\0\0\0\0\0\0\0\x01",
         ),
+        (SessionMessage::OriginReset { origin: OriginId(9), age: AGE }, b"\x56\x09\x09\0\0\0\0\0\0\0\x64"),
+        (
+            SessionMessage::LastPartition { partition: Some(OriginId(9)), age: AGE },
+            b"\x57\x09\x09\0\0\0\0\0\0\0\x64",
+        ),
         (SessionMessage::OriginStop { origin: OriginId(9), age: AGE }, b"\x4d\x09\x09\0\0\0\0\0\0\0\x64"),
         (
             SessionMessage::Expiry(trackmesh_proto::wire::Expiry {

@@ -2,9 +2,11 @@
 
 use super::confirmations::{Checkpoint, Confirmations};
 use super::tracks::{PublishedTracks, SessionTracks};
+use crate::CloseCode;
 use crate::CloseReason;
 use crate::Epoch;
 use crate::GapReason;
+use crate::OriginId;
 use crate::Path;
 use crate::Scope;
 use crate::Seq;
@@ -66,6 +68,8 @@ pub(super) struct Publisher {
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
     /// The tracks that have been released (D12).
     pub tombstones: TombstoneLog,
+    /// The last origin whose host closed an active session's connection, and when (D12).
+    pub last_reset: Option<(OriginId, Timestamp)>,
 }
 
 pub(super) struct PublisherSession {
@@ -134,6 +138,7 @@ impl Publisher {
             running_track_count,
             ended_tracks,
             tombstones: TombstoneLog::default(),
+            last_reset: None,
         }
     }
 
@@ -296,7 +301,13 @@ impl Role for Publisher {
         self.client.mark_changed();
     }
 
-    fn handle_closed(&mut self, node: &mut Node, session: &Session, _reason: &CloseReason) {
+    fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
+        if let Some(origin) = session.peer.as_ref().and_then(|peer| peer.origin)
+            && reason.code == CloseCode::ConnectionLost
+            && !session.is_standby
+        {
+            self.last_reset = Some((origin, node.now()));
+        }
         self.client.handle_closed(&mut node.context, session.id.into());
         self.sessions.remove(&session.id.into());
     }
@@ -393,6 +404,7 @@ impl Role for Publisher {
                 if self.sessions[&slot].activated_at.is_none() {
                     self.activate_session(node, slot);
                     self.send_tombstones(&mut node.context, slot, 0);
+                    self.report_reset(node, slot);
                 }
             }
             self.check_flush(node);

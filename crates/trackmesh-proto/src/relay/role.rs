@@ -74,7 +74,7 @@ impl Relay {
             hold_down_deadlines: BTreeMap::default(),
             unsent_messages: BTreeMap::new(),
             forwarder: Forwarder::new(&node.context, origin),
-            recalls: Recalls::new(node.now()),
+            recalls: Recalls::new(&node.context),
             seek_allowances: BTreeMap::new(),
             absences: Absences::default(),
             balancer: Balancer::new(origin.0),
@@ -133,13 +133,7 @@ impl Relay {
             if origin != self.origin {
                 self.forwarder.follow_router(&mut node.context, &self.router, origin, has_new_claims);
             }
-            self.recalls.follow_router(
-                &mut node.context,
-                &self.router,
-                self.forwarder.get_supply(),
-                origin,
-                self.neighbours.len(),
-            );
+            self.recalls.follow_router(&mut node.context, &self.router, self.forwarder.get_supply(), origin);
         }
         self.forwarder.check_assignments(&mut node.context, &self.router);
         let partition = self.router.get_partition();
@@ -276,7 +270,17 @@ impl Role for Relay {
             (SessionMessage::OriginStop { origin, age }, true) => {
                 self.recalls.handle_origin_stop(node, &self.router, Some(id), origin, age)
             }
-            (SessionMessage::Expiry(expiry), true) => self.recalls.handle_expiry(node, id, expiry),
+            (SessionMessage::Expiry(expiry), true) => {
+                self.recalls.handle_expiry(node, &self.router, id, expiry)
+            }
+            (SessionMessage::OriginReset { origin, age }, _)
+                if session.get_peer().kind != PeerKind::Subscriber =>
+            {
+                self.recalls.handle_origin_reset(node, id, origin, age)
+            }
+            (SessionMessage::LastPartition { partition, age }, false) => {
+                self.recalls.handle_last_partition(&node.context, id, partition, age)
+            }
             (SessionMessage::GoAway { .. }, true) => self.recalls.handle_goaway(id),
             (SessionMessage::Deny { path, epoch, is_denied }, true) => {
                 self.forwarder.observe_denial(&path, epoch, is_denied)
@@ -390,7 +394,7 @@ impl Role for Relay {
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
             }
 
-            if reason.code == CloseCode::Shutdown {
+            if reason.code == CloseCode::Shutdown && session.is_closed_by_peer {
                 self.recalls.handle_shutdown(node, &self.router, session.id, origin);
             }
             self.router.remove_neighbour(node.now(), session.id);
@@ -445,7 +449,11 @@ impl Role for Relay {
                 self.apply_routing_events(node);
             }
             Timer::Recall => {
-                self.recalls.report_isolation(context, self.isolated_at.filter(|_| !self.is_standalone()));
+                self.recalls.report_isolation(
+                    node,
+                    &self.forwarder,
+                    self.isolated_at.filter(|_| !self.is_standalone()),
+                );
                 self.recalls.advance(node, &self.forwarder, &self.router, &self.origin_tracks)
             }
             Timer::Balance => self.balance_load(node),

@@ -24,6 +24,7 @@ mod tests;
 mod upstream;
 
 pub(crate) use self::cover::compute_exact_claim;
+pub(crate) use self::upstream::FORGET_DELAY;
 
 use std::collections::BTreeSet;
 use std::collections::VecDeque;

@@ -52,6 +52,8 @@ pub(crate) struct Session {
     pub is_usable: bool,
     /// Whether a client keeps it only in case its other sessions fail (L5).
     pub is_standby: bool,
+    /// Whether the peer has sent `CLOSE`.
+    pub is_closed_by_peer: bool,
     pub is_ack_due: bool,
     /// Whether the driver has been told that there is output.
     pub is_writable: bool,
@@ -80,6 +82,7 @@ impl Session {
             shares: LinkShares::default(),
             is_usable: true,
             is_standby: false,
+            is_closed_by_peer: false,
             is_ack_due: false,
             is_writable: false,
         }

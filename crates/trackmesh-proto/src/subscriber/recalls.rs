@@ -8,8 +8,8 @@ use crate::client::Client;
 use crate::context::Context;
 use crate::session::{Session, SessionTable};
 use crate::slot::Slot;
-use crate::wire::{Query, QueryBody};
-use crate::{PrefixSet, Scope, Timestamp};
+use crate::wire::{Query, QueryBody, SessionMessage};
+use crate::{OriginId, PrefixSet, Scope, Timestamp};
 
 /// The previous relay may have been in a break that its subscribers could not see, so every session that follows
 /// or joins another sends one `RECALL`, as does the first if its listing is late.
@@ -21,6 +21,10 @@ pub(super) struct Recalls {
     interested_since: Option<Timestamp>,
     /// The active sessions that need no further `RECALL`, each with the absence that its own has covered.
     sessions: BTreeMap<Slot, Option<Range<Timestamp>>>,
+    /// The last partition that the primary session has had (L5), and when.
+    partition: Option<(OriginId, Range<Timestamp>)>,
+    /// The last `partition` that lasted for one `retention`, by when its relays have reported their gaps.
+    settled_partition: Option<OriginId>,
 }
 
 impl Recalls {
@@ -50,6 +54,8 @@ impl Recalls {
         client: &Client,
         feed: &Feed,
     ) {
+        let primary = client.get_primary().filter(|slot| self.sessions.contains_key(slot));
+        self.update_partition(context, primary.map(|slot| &sessions[slot]));
         let scope = feed.get_scope();
         for slot in client.iter_active_slots().filter(|_| scope.has_records()) {
             let Some(requester) = feed.get_requester(slot).filter(|_| !self.sessions.contains_key(&slot))
@@ -71,9 +77,30 @@ impl Recalls {
             };
             self.sessions.insert(slot, absent_since.map(|time| time..context.now));
             if let Some(time) = absent_since {
+                let until = self.partition.as_ref().map(|(_, span)| span.end).max(self.interested_since);
+                let (partition, age) =
+                    (self.settled_partition, context.now.duration_since(until.unwrap_or(time)));
+                context.send_message(slot, SessionMessage::LastPartition { partition, age });
                 let body = QueryBody::Recall { prefix, max_age: context.now.duration_since(time), cursor: 0 };
                 context.send_message(slot, Query::new(0, Scope::ANY, body).into());
             }
+            if Some(slot) == client.get_primary() {
+                self.update_partition(context, Some(&sessions[slot]));
+            }
+        }
+    }
+
+    fn update_partition(&mut self, context: &Context, primary: Option<&Session>) {
+        if let Some((origin, span)) = &mut self.partition {
+            span.end = span.end.min(context.now);
+            if span.start + context.timers.retention <= span.end {
+                self.settled_partition = Some(*origin);
+            }
+        }
+        if let Some(origin) = primary.and_then(|session| session.get_peer().partition) {
+            let previous = self.partition.take().filter(|previous| previous.0 == origin);
+            self.partition =
+                Some((origin, previous.map_or(context.now, |(_, span)| span.start)..Timestamp::MAX));
         }
     }
 }

@@ -115,6 +115,14 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             origin: OriginId(reader.read_u64()?),
             age: reader.read_duration("age")?,
         }),
+        MessageType::OriginReset => Message::Session(SessionMessage::OriginReset {
+            origin: OriginId(reader.read_u64()?),
+            age: reader.read_duration("age")?,
+        }),
+        MessageType::LastPartition => Message::Session(SessionMessage::LastPartition {
+            partition: reader.read_origin()?,
+            age: reader.read_duration("age")?,
+        }),
         MessageType::Expiry => Message::Session(SessionMessage::Expiry(super::Expiry {
             origin: OriginId(reader.read_u64()?),
             prefix: reader.read_path()?,

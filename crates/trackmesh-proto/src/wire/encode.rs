@@ -129,6 +129,16 @@ impl SessionMessage<'_> {
                 body.write_duration(*age);
                 MessageType::OriginStop
             }
+            Self::OriginReset { origin, age } => {
+                body.write_u64(origin.0);
+                body.write_duration(*age);
+                MessageType::OriginReset
+            }
+            Self::LastPartition { partition, age } => {
+                body.write_u64(partition.map_or(0, |origin| origin.0));
+                body.write_duration(*age);
+                MessageType::LastPartition
+            }
             Self::Expiry(super::Expiry { origin, prefix, claims_version, age, is_missed, lifetime }) => {
                 body.write_u64(origin.0);
                 body.write_text(prefix.as_str());

@@ -54,6 +54,8 @@ pub(super) enum MessageType {
     Rate = 0x49,
     OriginStop = 0x4d,
     Expiry = 0x4e,
+    OriginReset = 0x56,
+    LastPartition = 0x57,
     Lag = 0x4a,
     Deny = 0x50,
 }
@@ -139,6 +141,16 @@ pub enum SessionMessage<'a> {
         age: Duration,
     },
     Expiry(Expiry),
+    /// The host of `origin` closed a publisher's connection `age` ago, without `CLOSE` (D12).
+    OriginReset {
+        origin: OriginId,
+        age: Duration,
+    },
+    /// A subscriber's relay last reached an origin `age` ago, and last kept `partition` for one retention (D12).
+    LastPartition {
+        partition: Option<OriginId>,
+        age: Duration,
+    },
     /// An optional message of a later version.
     Unknown {
         message_type: u8,

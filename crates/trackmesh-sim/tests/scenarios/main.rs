@@ -41,6 +41,7 @@ mod missed_tracks;
 mod oracle_checks;
 mod outages;
 mod partitions;
+mod prefix_gaps;
 mod publisher_exit;
 mod rare_cases;
 mod recalls;

@@ -8,7 +8,7 @@ use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
 
-const CLIP: &str = "/league/match-17/clips/goal";
+pub const CLIP: &str = "/league/match-17/clips/goal";
 
 fn is_clip_notice(event: &Event) -> bool {
     match event {
@@ -17,7 +17,7 @@ fn is_clip_notice(event: &Event) -> bool {
     }
 }
 
-fn publish_clip(world: &mut World, publisher: NodeId, path: &str) {
+pub fn publish_clip(world: &mut World, publisher: NodeId, path: &str) {
     world.update_publisher(publisher, |core, now| {
         let track = core.create_track(now, parse_path(path)).unwrap();
         core.write_frame(now, track, true, b"frame").unwrap();
@@ -89,7 +89,7 @@ fn clip_is_named_if_the_restart_of_the_edge_ends_the_break() {
     assert!(count_events(&observations, subscriber, is_clip_notice) > 0);
 }
 
-fn is_prefix_gap(event: &Event) -> bool {
+pub fn is_prefix_gap(event: &Event) -> bool {
     matches!(event, Event::PrefixGap { .. })
 }
 

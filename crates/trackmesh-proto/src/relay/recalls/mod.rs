@@ -1,10 +1,9 @@
 //! Telling subscribers of the tracks that began and expired during a break (D12).
 
-mod expiries;
 mod outages;
 mod pages;
 
-use self::outages::{Gap, Outages};
+use self::outages::Outages;
 use crate::OriginId;
 use crate::Prefix;
 use crate::PrefixGapReason;
@@ -32,7 +31,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Recalls {
-    started_at: Timestamp,
     outages: Outages,
     /// For each origin: the recall that is in progress, and one that combines all later requests.
     recalls: BTreeMap<OriginId, VecDeque<Recall>>,
@@ -112,6 +110,15 @@ impl Request {
     }
 }
 
+/// Tracks that began within `prefixes` over `age` before `time` may have been missed, and cannot be named.
+#[derive(Debug)]
+struct Gap {
+    prefixes: Vec<Prefix>,
+    time: Timestamp,
+    age: Duration,
+    reason: PrefixGapReason,
+}
+
 /// Iterates over the scopes in which subscribers can want the records of `origin`.
 fn iter_record_scopes(supply: &Supply, origin: OriginId) -> impl Iterator<Item = Scope> {
     let classes =
@@ -156,12 +163,11 @@ fn send_prefix_gap(node: &mut Node, forwarder: &Forwarder, session: Option<Sessi
 }
 
 impl Recalls {
-    pub fn new(now: Timestamp) -> Self {
-        let (outages, recalls, changed_origins, served_sessions, last_query_id) = Default::default();
+    pub fn new(context: &Context) -> Self {
+        let (recalls, changed_origins, served_sessions, last_query_id) = Default::default();
         let (paused_requests, listed_cursors) = Default::default();
         Self {
-            started_at: now,
-            outages,
+            outages: Outages::new(context),
             recalls,
             paused_requests,
             listed_cursors,
@@ -248,22 +254,7 @@ impl Recalls {
             let request = Request::new(prefix.clone(), None, Some(absent_since));
             self.add_request(context, (origin, Some(session)), request);
         }
-        // This relay knows nothing of the origins that were lost, or whose claims expired, before then.
-        let limits = [
-            (context.now.duration_since(self.started_at), PrefixGapReason::OriginLost),
-            (context.timers.tombstone_duration, PrefixGapReason::Expired),
-        ];
-        let limit = limits
-            .into_iter()
-            .filter(|(age, _)| {
-                absence > age.saturating_add(context.timers.retention / 2).max(context.timers.retention)
-            })
-            .min_by_key(|limit| limit.0);
-        let gap =
-            limit.map(|(age, reason)| Gap { prefixes: vec![prefix.clone()], time: context.now, age, reason });
-        for gap in self.outages.iter_gaps(absent_since).chain(&gap) {
-            send_prefix_gap(node, forwarder, Some(session), gap);
-        }
+        self.outages.send_absence_gaps(node, forwarder, router, (session, prefix), absence);
     }
 
     pub fn remove_session(&mut self, session: SessionId) {
@@ -304,7 +295,7 @@ impl Recalls {
         router: &Router,
         origin_tracks: &OriginTracks,
     ) {
-        self.outages.send_gaps(node, forwarder);
+        self.outages.send_gaps(node, forwarder, router);
         self.report_changed_origins(node, forwarder);
         self.resume_requests(&mut node.context);
         self.remove_obsolete_recalls(node, forwarder, router);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::outages::Gap;
+use super::Gap;
 use super::{Recall, Recalls, Request, send_prefix_gap};
 use crate::budget::Work;
 use crate::context::Context;

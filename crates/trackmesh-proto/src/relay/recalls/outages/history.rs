@@ -1,0 +1,231 @@
+//! What a relay knows of one origin's past, and the gap that follows from it (D12).
+//!
+//! Every time in this module is on the clock of [`get_time`].
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Gap;
+use crate::context::Context;
+use crate::limits::MAX_SEQ;
+use crate::routing::{FORGET_DELAY, Router, Upstream};
+use crate::wire::{Expiry, SessionMessage};
+use crate::{OriginId, Prefix, PrefixGapReason, Timestamp};
+
+/// Returns the time on a clock whose zero precedes any event that a peer can report.
+pub(super) fn get_time(context: &Context) -> Timestamp {
+    context.now + Duration::from_micros(MAX_SEQ)
+}
+
+/// Returns the shortest break that counts. A track stays announced for one `retention` after its end, and a break
+/// begins before it is detected.
+pub(super) fn get_min_break(context: &Context) -> Duration {
+    context.timers.retention / 2
+}
+
+#[derive(Debug, Default)]
+pub(super) struct OriginHistory {
+    /// Contains every claim that the origin has had.
+    ancestor: Option<Prefix>,
+    /// The highest version of its claims (R5).
+    claims_version: u64,
+    /// Its claims at this relay's last outage of it. Without them, a gap names `ancestor`.
+    pub lost_claims: Vec<Prefix>,
+    /// When any relay is known to have reached it. The end is [`Timestamp::MAX`] while this one does.
+    lifetime: Range<Timestamp>,
+    reachable_since: Timestamp,
+    /// Whether it still had claims at the end of `lifetime`.
+    pub is_lost: bool,
+    /// A time by which the process had stopped.
+    pub stopped_at: Timestamp,
+    /// When its host last closed a publisher's connection, as it does if the process crashes.
+    pub reset_at: Timestamp,
+    /// When the router last forgot it with no known stop.
+    pub forgotten_at: Timestamp,
+    /// This relay has reached it, or has reported its gaps, until this time.
+    pub observed_until: Timestamp,
+    /// The last break for which this relay has reported a gap. The end is [`Timestamp::MAX`] before the report.
+    pub missed: Range<Timestamp>,
+    /// When the gap is next evaluated.
+    pub check_at: Option<Timestamp>,
+}
+
+impl OriginHistory {
+    fn add_claim(&mut self, claim: &Prefix) {
+        let ancestor = self.ancestor.get_or_insert_with(|| claim.clone());
+        if !ancestor.contains(claim) {
+            *ancestor = ancestor.find_common_ancestor(claim);
+        }
+    }
+
+    fn extend_lifetime(&mut self, span: Range<Timestamp>) {
+        let Range { start, end } = if self.lifetime.end == Timestamp::ZERO { &span } else { &self.lifetime };
+        self.lifetime = span.start.min(*start)..span.end.max(*end);
+    }
+
+    fn is_reachable(&self) -> bool {
+        self.lifetime.end == Timestamp::MAX
+    }
+
+    pub fn get_last_contact(&self, context: &Context) -> Timestamp {
+        self.lifetime.end.min(get_time(context))
+    }
+
+    /// Returns whether none of its tombstones can have expired, although another relay may have known it for longer.
+    pub fn is_brief(&self, context: &Context) -> bool {
+        self.lifetime.end < self.lifetime.start + context.timers.tombstone_duration / 2
+    }
+
+    /// If it stayed reachable after `stopped_at`, the relay that seemed to replace it only has the same id.
+    pub fn has_stopped(&self, context: &Context) -> bool {
+        self.get_last_contact(context) <= self.stopped_at + context.timers.retention
+    }
+
+    /// Returns whether the relays lost it when its host closed a publisher's connection.
+    fn has_crashed(&self, context: &Context) -> bool {
+        let start = self.reset_at.saturating_sub(get_min_break(context));
+        self.is_lost && (start..self.reset_at + get_min_break(context)).contains(&self.lifetime.end)
+    }
+
+    pub fn mark_reachable(&mut self, context: &Context, claims: &[Prefix], claims_version: u64) {
+        // In sorted order, the others lie between these two.
+        claims.iter().min().into_iter().chain(claims.iter().max()).for_each(|claim| self.add_claim(claim));
+        if !self.is_reachable() {
+            (self.reachable_since, self.lost_claims) = (get_time(context), Vec::new());
+            self.extend_lifetime(get_time(context)..Timestamp::MAX);
+        }
+        (self.is_lost, self.claims_version) = (false, claims_version);
+    }
+
+    pub fn mark_unreachable(&mut self, context: &Context) {
+        if self.is_reachable() {
+            self.lifetime.end = get_time(context);
+            if self.check_at.is_none() || self.lifetime.end >= self.reachable_since + get_min_break(context) {
+                self.observed_until = self.lifetime.end;
+            }
+        }
+    }
+
+    /// Merges a neighbour's `expiry`. Returns whether it was new.
+    pub fn merge_expiry(&mut self, context: &Context, expiry: &Expiry) -> bool {
+        let (end, duration) =
+            (get_time(context).saturating_sub(expiry.age), context.timers.tombstone_duration);
+        let start = end.saturating_sub(expiry.lifetime.unwrap_or(duration));
+        let is_later = end > self.get_last_contact(context) + get_min_break(context);
+        let is_new = match expiry.lifetime {
+            Some(_) if self.is_reachable() => false,
+            Some(_) if expiry.claims_version > self.claims_version => {
+                // A new claim proves a new track, however short the break was.
+                self.observed_until = self.observed_until.min(end.saturating_sub(get_min_break(context)));
+                self.lost_claims.clear();
+                true
+            }
+            // Otherwise this relay has seen it drop those claims.
+            Some(_) => is_later && (self.is_lost || self.reachable_since == Timestamp::ZERO),
+            None => is_later || self.find_expiry_time(context).is_none() && start < self.lifetime.start,
+        };
+        if is_new {
+            self.is_lost = expiry.lifetime.is_some() || self.is_lost && !is_later;
+            if self.is_lost || self.reachable_since == Timestamp::ZERO {
+                self.claims_version = self.claims_version.max(expiry.claims_version);
+            }
+            self.add_claim(&expiry.prefix);
+            self.extend_lifetime(start..end);
+        }
+        is_new
+    }
+
+    /// Iterates over the messages for a new neighbour. It needs `EXPIRY` only if it `joins_partition`.
+    pub fn iter_messages(
+        &self,
+        context: &Context,
+        router: &Router,
+        origin: OriginId,
+        joins_partition: bool,
+    ) -> impl Iterator<Item = SessionMessage<'static>> + use<> {
+        let (now, end, claims_version) =
+            (get_time(context), self.get_last_contact(context), self.claims_version);
+        let age = now.duration_since(end);
+        let build_expiry = |lifetime| {
+            let prefix = self.ancestor.clone().filter(|_| joins_partition)?;
+            Some(SessionMessage::Expiry(Expiry {
+                origin,
+                prefix,
+                claims_version,
+                age,
+                is_missed: false,
+                lifetime,
+            }))
+        };
+        let stop = SessionMessage::OriginStop { origin, age: now.duration_since(self.stopped_at) };
+        let reset = SessionMessage::OriginReset { origin, age: now.duration_since(self.reset_at) };
+        let lifetime = self.is_lost.then(|| end.duration_since(self.lifetime.start));
+        let messages = [
+            // The neighbour gets no path to a pending origin, and would otherwise never hear of it.
+            build_expiry(Some(Duration::ZERO)).filter(|_| router.get_upstream(origin) == Upstream::Pending),
+            build_expiry(lifetime).filter(|_| self.is_lost || self.find_expiry_time(context).is_some()),
+            (age < FORGET_DELAY && self.has_stopped(context)).then_some(stop),
+            (age < FORGET_DELAY && self.has_crashed(context)).then_some(reset),
+        ];
+        messages.into_iter().flatten()
+    }
+
+    /// Returns when the newest tombstone that may have expired was created.
+    fn find_expiry_time(&self, context: &Context) -> Option<Timestamp> {
+        let time = self.get_last_contact(context).saturating_sub(context.timers.tombstone_duration);
+        (time >= self.lifetime.start).then_some(time)
+    }
+
+    /// Returns until when a lost origin may have had publishers.
+    fn find_loss_time(&self) -> Option<Timestamp> {
+        self.is_lost.then(|| self.lifetime.end.max(self.stopped_at).max(self.forgotten_at))
+    }
+
+    /// Returns whether tombstones that a receiver has lacked since `time` may be gone.
+    pub fn may_hide_tracks(&self, context: &Context, time: Timestamp) -> bool {
+        Some(time) <= self.find_expiry_time(context)
+            || Some(time + get_min_break(context)) <= self.find_loss_time()
+    }
+
+    /// Returns whether it may hide tracks from this relay. Its path can arrive shortly before the `EXPIRY`.
+    pub fn is_unobserved(&self, context: &Context) -> bool {
+        let is_followed =
+            self.is_reachable() && self.reachable_since + context.timers.retention < get_time(context);
+        !is_followed && self.may_hide_tracks(context, self.observed_until)
+    }
+
+    /// Returns the gap of a receiver that has had no path to the origin since `absent_since`. A loss counts only
+    /// if it `is_loss_final`.
+    pub fn find_gap(
+        &self,
+        context: &Context,
+        router: &Router,
+        absent_since: Timestamp,
+        is_loss_final: bool,
+    ) -> Option<Gap> {
+        let min_end = absent_since + get_min_break(context);
+        let build_gap = |prefixes, end, reason| {
+            Some(Gap { prefixes, time: context.now, age: get_time(context).duration_since(end), reason })
+        };
+        let expiry_time = self.find_expiry_time(context).filter(|time| absent_since <= *time);
+        let Some(end) = self.find_loss_time().filter(|end| is_loss_final && min_end <= *end) else {
+            let end = expiry_time?;
+            return build_gap(Vec::from_iter(self.ancestor.clone()), end, PrefixGapReason::Expired);
+        };
+        let mut prefixes = match self.lost_claims.is_empty() || expiry_time.is_some() {
+            true => Vec::from_iter(self.ancestor.clone()),
+            false => self.lost_claims.clone(),
+        };
+        // It had no publisher after its crash. A publisher that has found no other relay still misses tracks.
+        if self.has_crashed(context) && self.lifetime.end < min_end {
+            let is_reachable = |origin| router.get_upstream(origin) != Upstream::Unreachable;
+            prefixes.retain(|claim| !router.find_origins(claim).into_iter().any(is_reachable));
+        }
+        build_gap(prefixes, end, PrefixGapReason::OriginLost).filter(|gap| !gap.prefixes.is_empty())
+    }
+
+    /// Returns when the break began for a subscriber that left at `time`: earlier, if this relay was in a break then.
+    pub fn extend_absence(&self, time: Timestamp) -> Timestamp {
+        if self.missed.contains(&time) { self.missed.start } else { time }
+    }
+}

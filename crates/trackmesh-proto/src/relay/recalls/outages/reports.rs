@@ -1,0 +1,188 @@
+//! The messages from which a relay learns what it could not observe of an origin or a subscriber (D12).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::history::get_time;
+use super::{REPORT_DELAY, Recalls, Report};
+use crate::context::Context;
+use crate::node::Node;
+use crate::routing::{FORGET_DELAY, Router, Upstream};
+use crate::wire::{Expiry, SessionMessage};
+use crate::{OriginId, SessionId, Timestamp};
+
+/// Beyond this many, `Outages::incarnations` keeps only those that are origins or neighbours.
+const MAX_INCARNATIONS: usize = 4096;
+
+/// Sends `message` to each neighbour but `sender`.
+fn flood_message(node: &mut Node, sender: Option<SessionId>, message: &SessionMessage<'static>) {
+    for session in
+        node.sessions.iter().filter(|session| session.has_relay_peer() && Some(session.id) != sender)
+    {
+        node.context.send_message(session.id.into(), message.clone());
+    }
+}
+
+impl Recalls {
+    /// Follows the establishment of a link.
+    pub fn handle_neighbour(
+        &mut self,
+        node: &mut Node,
+        router: &Router,
+        session: SessionId,
+        origin: OriginId,
+    ) {
+        let (peer, outages) = (node.sessions[session.into()].get_peer(), &mut self.outages);
+        let joins_partition = peer.partition.is_none() || peer.partition != router.get_partition();
+        for (&origin, history) in &outages.histories {
+            for message in history.iter_messages(&node.context, router, origin, joins_partition) {
+                node.context.send_message(session.into(), message);
+            }
+        }
+        match outages.incarnations.insert(peer.name.clone(), origin) {
+            Some(previous) if previous != origin => {
+                self.handle_origin_stop(node, router, None, previous, Duration::ZERO)
+            }
+            None if outages.incarnations.len() % MAX_INCARNATIONS == 0 => {
+                let neighbours = BTreeSet::from_iter(
+                    node.sessions.iter().filter_map(|session| session.peer.as_ref()?.origin),
+                );
+                outages
+                    .incarnations
+                    .retain(|_, origin| neighbours.contains(origin) || router.get_claims(*origin).is_some());
+            }
+            _ => {}
+        }
+        self.outages.first_link_at.get_or_insert(get_time(&node.context));
+    }
+
+    pub fn handle_goaway(&mut self, session: SessionId) {
+        self.outages.reports.insert(session, Report::Drain);
+    }
+
+    /// Handles `LAST_PARTITION`, which precedes a subscriber's `RECALL`.
+    pub fn handle_last_partition(
+        &mut self,
+        context: &Context,
+        session: SessionId,
+        partition: Option<OriginId>,
+        age: Duration,
+    ) {
+        self.outages
+            .reports
+            .insert(session, Report::Partition(partition, get_time(context).saturating_sub(age)));
+    }
+
+    /// Follows the close of the link with `origin`. Without `GOAWAY`, a shutdown may only remove the link.
+    pub fn handle_shutdown(
+        &mut self,
+        node: &mut Node,
+        router: &Router,
+        session: SessionId,
+        origin: OriginId,
+    ) {
+        if self.outages.reports.get(&session) == Some(&Report::Drain) {
+            self.handle_origin_stop(node, router, None, origin, Duration::ZERO);
+        }
+    }
+
+    /// Records that the process of `origin` had stopped `age` ago, and passes that on once.
+    pub fn handle_origin_stop(
+        &mut self,
+        node: &mut Node,
+        router: &Router,
+        sender: Option<SessionId>,
+        origin: OriginId,
+        age: Duration,
+    ) {
+        let time = get_time(&node.context).saturating_sub(age.saturating_add(FORGET_DELAY));
+        let history = self.outages.histories.get(&origin);
+        // The gap of a forgotten origin has been reported.
+        if (router.get_claims(origin).is_some()
+            || history.is_some_and(|history| time < history.get_last_contact(&node.context)))
+            && router.get_upstream(origin) != Upstream::Local
+            && self.outages.record_stop(&mut node.context, origin, age)
+        {
+            flood_message(node, sender, &SessionMessage::OriginStop { origin, age });
+        }
+    }
+
+    /// Handles the `ORIGIN_RESET` of a publisher or a neighbour, and passes it on once.
+    pub fn handle_origin_reset(
+        &mut self,
+        node: &mut Node,
+        sender: SessionId,
+        origin: OriginId,
+        age: Duration,
+    ) {
+        let (context, time) = (&node.context, get_time(&node.context).saturating_sub(age));
+        if !node.sessions[sender.into()].has_relay_peer() {
+            self.outages.reports.insert(sender, Report::Reset(origin, time));
+        }
+        if let Some(history) = self.outages.histories.get_mut(&origin)
+            && age < context.timers.tombstone_duration
+            && time > history.reset_at + REPORT_DELAY
+        {
+            history.reset_at = time;
+            flood_message(node, Some(sender), &SessionMessage::OriginReset { origin, age });
+        }
+    }
+
+    /// Handles `EXPIRY`, and passes it on if it is new.
+    pub fn handle_expiry(&mut self, node: &mut Node, router: &Router, sender: SessionId, expiry: Expiry) {
+        let (context, outages, origin) = (&mut node.context, &mut self.outages, expiry.origin);
+        let (now, retention) = (get_time(context), context.timers.retention);
+        let (end, is_known) = (now.saturating_sub(expiry.age), outages.histories.contains_key(&origin));
+        if !is_known {
+            // Transit shortens an age by less than `retention`.
+            if end <= outages.evicted_until + retention
+                || expiry.lifetime.is_some()
+                    && !expiry.is_missed
+                    && Some(end) <= outages.find_forget_time(origin)
+            {
+                return;
+            }
+            outages.push_forgotten_origin(router, origin, end);
+        }
+        let history = outages.histories.entry(origin).or_default();
+        let is_new = history.merge_expiry(context, &expiry);
+        let is_young = outages.first_link_at.is_none_or(|time| now <= time + retention);
+        // This relay may have started on the side that has missed the origin, or on that of the origin.
+        let is_new_miss = expiry.is_missed && is_young && history.missed.is_empty();
+        let is_unobserved = (is_new || is_new_miss) && history.is_unobserved(context);
+        // A relay's first links bring the histories of its own partition, except for the old and brief ones.
+        let is_late = match end > outages.started_at {
+            true => now > outages.started_at + retention,
+            false => !is_young && (expiry.age < FORGET_DELAY || !history.is_brief(context)),
+        };
+        let is_missed = is_unobserved
+            && (expiry.is_missed || is_late || history.may_hide_tracks(context, outages.started_at));
+        if is_unobserved {
+            let time = if is_missed { now } else { now + REPORT_DELAY };
+            // A lost origin that returns within `retention` is recalled instead.
+            let time = expiry.lifetime.map_or(time, |_| time.max(end + retention));
+            let missed_since = is_missed.then_some(history.observed_until);
+            outages.schedule_check(context, origin, time, missed_since);
+        } else if is_new_miss {
+            history.missed = Timestamp::ZERO..now;
+        }
+        if is_new || is_new_miss {
+            // A sender that has started since cannot tell that it is on this side of the partition.
+            let sender = (is_missed <= expiry.is_missed).then_some(sender);
+            flood_message(
+                node,
+                sender,
+                &SessionMessage::Expiry(Expiry { is_missed: is_missed || is_new_miss, ..expiry }),
+            );
+        }
+        if !is_known && expiry.lifetime.is_some() {
+            let resets = outages.reports.iter().filter_map(|(session, report)| match *report {
+                Report::Reset(other, time) if other == origin => Some((time, *session)),
+                _ => None,
+            });
+            if let Some((time, session)) = resets.max() {
+                self.handle_origin_reset(node, session, origin, now.duration_since(time));
+            }
+        }
+    }
+}

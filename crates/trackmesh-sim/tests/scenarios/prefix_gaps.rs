@@ -1,0 +1,259 @@
+//! A subscriber gets `PrefixGap` if restarts can have hidden a track, and otherwise none (P4, D12).
+
+use std::time::Duration;
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+use crate::recalls::{CLIP, is_prefix_gap, publish_clip};
+
+/// Exceeds the 60 s after which an unreachable origin is forgotten.
+const FORGET_TIME: Duration = seconds(70);
+
+fn add_league_subscriber(world: &mut World, relay: NodeId) -> NodeId {
+    let subscriber = add_linked_subscriber(world, relay, LinkConfig::default(), None);
+    request_interest(world, subscriber, &["/league"]);
+    subscriber
+}
+
+fn add_camera(world: &mut World, relays: &[NodeId], path: &str) -> NodeId {
+    let publisher = world.add_publisher(path, relays);
+    world.update_publisher(publisher, |core, now| core.create_track(now, parse_path(path))).unwrap();
+    publisher
+}
+
+/// Runs for `FORGET_TIME`, and checks for each subscriber whether it has ever had a prefix gap.
+fn check_gaps(world: &mut World, expectations: &[(NodeId, bool)]) -> Result<()> {
+    let observations = collect_observations(world, FORGET_TIME);
+    for &(subscriber, expects_gap) in expectations {
+        let gap_count = count_events(&observations, subscriber, is_prefix_gap);
+        ensure!((gap_count > 0) == expects_gap, "`gap_count` of {subscriber:?} is {gap_count}");
+    }
+    Ok(())
+}
+
+#[test]
+fn crashed_origin_causes_no_gap_if_its_publisher_reconnects() {
+    let cases = iproduct!([8, 20, 50, 100].map(seconds), [true, false], [5, 400].map(seconds));
+    let cases = cases.filter(|(downtime, has_fallback, _)| *has_fallback || *downtime < seconds(60));
+    run_cases(cases, |simulation, &(downtime, has_fallback, uptime)| {
+        let world = &mut simulation.world;
+        let relays @ [origin, _, _, edge] = add_chain(world, LinkConfig::default());
+        add_camera(world, &relays[..1 + usize::from(has_fallback)], CAMERA);
+        let subscriber = add_league_subscriber(world, edge);
+        world.run_for(uptime);
+        world.crash_node(origin);
+        world.run_for(downtime);
+        world.restart_node(origin);
+        check_gaps(world, &[(subscriber, false)])
+    });
+}
+
+/// The camera uses its fallback, but the origin still runs, and takes a clip from another publisher.
+#[test]
+fn gap_covers_a_clip_on_a_partitioned_origin_whose_other_publisher_has_moved() {
+    let breaks = [(None, CLIP), (Some(Break::Silent), CLIP), (Some(Break::Reset), "/league/match-18/goal")];
+    run_cases(
+        iproduct!(BREAKS, breaks, [true, false]),
+        |simulation, &(kind, (camera_break, path), is_restarted)| {
+            let world = &mut simulation.world;
+            let [origin, fallback, edge] = add_chain(world, LinkConfig::default());
+            let camera = add_camera(world, &[origin, fallback], CAMERA);
+            let publisher = world.add_publisher("publisher", &[origin]);
+            let subscriber = add_league_subscriber(world, edge);
+            publish_clip(world, publisher, &format!("{path}-earlier"));
+            world.run_for(seconds(15));
+            kind.inject(world, [origin, fallback]);
+            camera_break.inspect(|kind| kind.inject(world, [origin, camera]));
+            world.run_for(seconds(3));
+            publish_clip(world, publisher, path);
+            world.run_for(seconds(12));
+            world.crash_node(publisher);
+            (if is_restarted { World::restart_node } else { World::crash_node })(world, origin);
+            kind.repair(world, [origin, fallback]);
+            check_gaps(world, &[(subscriber, true)])
+        },
+    );
+}
+
+#[test]
+fn short_break_causes_no_gap_at_a_restarted_edge() {
+    run_cases(
+        iproduct!([15, 400].map(seconds), (0..5_000).step_by(500)),
+        |simulation, &(uptime, delay_ms)| {
+            let world = &mut simulation.world;
+            let [origin, hub, edge] = add_chain(world, LinkConfig::default());
+            add_camera(world, &[origin], CAMERA);
+            let subscriber = add_league_subscriber(world, edge);
+            world.run_for(uptime);
+            [origin, edge].into_iter().for_each(|relay| world.cut_link(hub, relay));
+            world.run_for(millis(500));
+            world.restart_node(edge);
+            world.run_for(millis(delay_ms));
+            world.heal_link(hub, edge);
+            world.run_for(seconds(2));
+            world.heal_link(hub, origin);
+            check_gaps(world, &[(subscriber, false)])
+        },
+    );
+}
+
+/// The edge has no link when `ORIGIN_STOP` is flooded, and the new process has no claim until later.
+#[test]
+fn quick_restart_of_an_origin_causes_no_gap_behind_a_short_break() {
+    run_cases([2, 3].map(seconds), |simulation, &duration| {
+        let world = &mut simulation.world;
+        let [origin, hub, edge] = add_chain(world, LinkConfig::default());
+        let camera = add_camera(world, &[origin], CAMERA);
+        let subscriber = add_league_subscriber(world, edge);
+        world.run_for(seconds(5));
+        Break::Reset.inject(world, [hub, edge]);
+        world.crash_node(camera);
+        world.restart_node(origin);
+        world.run_for(duration);
+        world.heal_link(hub, edge);
+        world.run_for(seconds(15));
+        add_camera(world, &[origin], "/other/camera");
+        check_gaps(world, &[(subscriber, false)])
+    });
+}
+
+/// Each wave drains one hub, one origin and one edge, and restarts them in the order of `offsets`.
+#[test]
+fn rolling_restart_causes_no_gap() {
+    let offsets = [0, 300, 1_500].into_iter().permutations(3);
+    let cases = iproduct!([3, 20, 400].map(seconds), [3_000, 6_000, 12_000], offsets, [1, 40].map(millis));
+    run_cases(cases, |simulation, (uptime, downtime_ms, offsets, delay)| {
+        let world = &mut simulation.world;
+        let tiers @ [hubs, origins, edges] = ["hub", "origin", "edge"]
+            .map(|name| [0, 1].map(|index| world.add_relay(&format!("{name}-{index}"))));
+        for (relay, hub) in iproduct!(origins.into_iter().chain(edges), hubs) {
+            world.add_link(relay, hub, LinkConfig::with_delay(*delay));
+        }
+        add_camera(world, &origins, CAMERA);
+        add_camera(world, &[origins[1], origins[0]], "/league/match-18/camera");
+        let roaming_subscriber = world.add_subscriber("roaming", &edges);
+        request_interest(world, roaming_subscriber, &["/league"]);
+        let [first, second] = edges.map(|edge| add_league_subscriber(world, edge));
+        world.run_for(*uptime);
+        for (wave, time_ms) in iproduct!([0, 1], (0..2 * downtime_ms).step_by(100)) {
+            for (tier, offset_ms) in tiers.iter().zip(offsets) {
+                if time_ms == *offset_ms {
+                    world.drain_relay(tier[wave], seconds(15));
+                } else if time_ms == offset_ms + downtime_ms {
+                    world.restart_node(tier[wave]);
+                }
+            }
+            world.run_for(millis(100));
+        }
+        // A subscriber with one relay has a break of its own, which can hide a track from 5 s.
+        let subscribers = [roaming_subscriber, first, second].map(|subscriber| (subscriber, false));
+        check_gaps(world, &subscribers[..if *downtime_ms < 5_000 { 3 } else { 1 }])
+    });
+}
+
+/// The exit of the hub closes its link with the origin, whose slow viewer prolongs the drain.
+#[test]
+fn exit_of_a_hub_is_not_the_stop_of_its_draining_origin() {
+    run_cases([15, 30].map(seconds), |simulation, &drain_timeout| {
+        let world = &mut simulation.world;
+        let [edge, hub, origin, other_hub] = add_chain(world, LinkConfig::default());
+        world.add_link(edge, other_hub, LinkConfig::default());
+        let camera = add_camera(world, &[origin], CAMERA);
+        let link = LinkConfig { bytes_per_second: Some(10_000), ..LinkConfig::default() };
+        let viewer = add_linked_subscriber(world, origin, link, None);
+        request_interest(world, viewer, &["/league"]);
+        let subscriber = add_league_subscriber(world, edge);
+        let track = create_idle_tracks(world, camera, "/league/match-17", 1)[0];
+        world.run_for(seconds(5));
+        world.update_publisher(camera, |core, now| core.write_frame(now, track, true, &[0; 400_000]))?;
+        world.drain_relay(origin, drain_timeout);
+        world.run_for(millis(100));
+        world.shut_down_node(hub);
+        world.run_for(seconds(11));
+        ensure!(world.has_process(origin), "the drain has ended within one retention");
+        world.run_for(drain_timeout);
+        check_gaps(world, &[(subscriber, false)])
+    });
+}
+
+/// Two relays are cut off together. Both restart `interval` apart, and the second `lead_time` before the repair.
+#[test]
+fn gap_covers_a_clip_if_every_relay_of_a_long_partition_restarts() {
+    let times = iproduct!([0, 3, 20].map(seconds), [0, 3, 50].map(seconds), [true, false]);
+    let cases = iproduct!(times, [None, Some(0), Some(1)], [true, false], [true, false]);
+    run_cases(cases, |simulation, &((interval, lead_time, is_reversed), local_index, has_camera, is_cut)| {
+        let world = &mut simulation.world;
+        let [origin, hub, border, edge] = add_chain(world, LinkConfig::with_delay(millis(10)));
+        let publisher = world.add_publisher("publisher", &[origin]);
+        if let Some(index) = local_index {
+            add_camera(world, &[[border, edge][index]], "/other/camera");
+        }
+        let subscribers = [hub, border, edge].map(|relay| add_league_subscriber(world, relay));
+        world.run_for(seconds(15));
+        if is_cut {
+            world.cut_link(hub, border);
+        }
+        world.run_for(seconds(3));
+        publish_clip(world, publisher, CLIP);
+        if has_camera {
+            add_camera(world, &[origin], CAMERA);
+        }
+        world.run_for(seconds(400));
+        let relays = if is_reversed { [edge, border] } else { [border, edge] };
+        for (relay, delay) in relays.into_iter().zip([interval, lead_time]) {
+            world.restart_node(relay);
+            world.run_for(delay);
+        }
+        if is_cut {
+            world.heal_link(hub, border);
+        }
+        check_gaps(world, &Vec::from_iter(subscribers.into_iter().zip([false, is_cut, is_cut])))
+    });
+}
+
+#[test]
+fn gap_covers_a_clip_if_its_subscriber_leaves_a_long_partition() {
+    run_cases([true, false], |simulation, &has_local_origin| {
+        let world = &mut simulation.world;
+        let [origin, hub, border, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        if has_local_origin {
+            add_camera(world, &[border], "/other/camera");
+        }
+        let subscriber = world.add_subscriber("subscriber", &[edge, hub]);
+        request_interest(world, subscriber, &["/league"]);
+        world.run_for(seconds(15));
+        [border, subscriber].into_iter().for_each(|node| world.cut_link(hub, node));
+        world.run_for(seconds(3));
+        publish_clip(world, publisher, CLIP);
+        world.run_for(seconds(400));
+        world.crash_node(edge);
+        world.heal_link(hub, subscriber);
+        check_gaps(world, &[(subscriber, true)])
+    });
+}
+
+#[test]
+fn gap_covers_an_origin_that_appears_and_dies_while_a_cut_off_edge_restarts() {
+    let cases = iproduct!([1, 2], [4, 8, 15].map(seconds), [20, 100].map(seconds));
+    run_cases(cases, |simulation, &(cut_index, restart_time, duration)| {
+        let world = &mut simulation.world;
+        let relays @ [origin, _, _, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = add_league_subscriber(world, edge);
+        world.run_for(seconds(5));
+        world.cut_link(relays[cut_index], relays[cut_index + 1]);
+        publish_clip(world, publisher, CLIP);
+        for time in (0..duration.as_secs()).map(seconds) {
+            if time == restart_time {
+                world.restart_node(edge);
+            } else if time == seconds(5) {
+                [publisher, origin].into_iter().for_each(|node| world.crash_node(node));
+            }
+            world.run_for(seconds(1));
+        }
+        world.heal_link(relays[cut_index], relays[cut_index + 1]);
+        check_gaps(world, &[(subscriber, true)])
+    });
+}
