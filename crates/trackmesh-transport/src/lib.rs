@@ -5,11 +5,13 @@
 #![warn(missing_docs)]
 
 mod address;
+mod cgroup;
 mod clock;
 #[cfg_attr(not(target_os = "linux"), path = "congestion/unsupported.rs")]
 mod congestion;
 mod congestion_control;
 mod connector;
+mod cpu_limit;
 mod cpu_monitor;
 mod dial;
 mod memory;
@@ -21,6 +23,7 @@ pub use clock::{read_clock, to_instant};
 pub use congestion::BbrSupervisor;
 pub use congestion_control::{CongestionControl, warn_if_bbr_unavailable};
 pub use connector::{Connector, DialEvent};
+pub use cpu_limit::read_cpu_limit;
 pub use cpu_monitor::report_cpu_shortage;
 pub use dial::{dial_plaintext, dial_tls};
 pub use memory::{compute_default_cache_bytes, read_memory_limit};

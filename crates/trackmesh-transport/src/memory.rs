@@ -1,10 +1,11 @@
 //! The memory that this process may use, and the default cache size that follows from it
 //! (`journal/cache-size.md`).
 
-use std::fs;
 use std::path::Path;
 
 use trackmesh_proto::Limits;
+
+use crate::cgroup::{list_cgroup_directories, read_number, read_text};
 
 /// The rest is for tables, socket buffers, allocator overhead and the host's other processes.
 const MEMORY_TO_CACHE_RATIO: u64 = 4;
@@ -23,47 +24,50 @@ pub fn read_memory_limit() -> Option<u64> {
 }
 
 fn read_limit_below(root: &Path) -> Option<u64> {
-    let memberships = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
-    let cgroup_limits = memberships.lines().filter_map(|membership| read_cgroup_limit(root, membership));
-    cgroup_limits.chain(read_physical_memory(root)).min()
+    let directories = list_cgroup_directories(root, "memory");
+    directories
+        .iter()
+        .filter_map(|directory| read_cgroup_limit(directory))
+        .chain(read_physical_memory(root))
+        .min()
 }
 
 fn read_physical_memory(root: &Path) -> Option<u64> {
-    let text = fs::read_to_string(root.join("proc/meminfo")).ok()?;
-    let value = text.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
-    value.trim().parse::<u64>().ok()?.checked_mul(1024)
+    read_field(root, "proc/meminfo", "MemTotal:")?.checked_mul(1024)
 }
 
-/// `membership` is a line of `/proc/self/cgroup`. A container may have its own cgroup mounted as the
-/// root of the hierarchy, which is the last ancestor.
-fn read_cgroup_limit(root: &Path, membership: &str) -> Option<u64> {
-    let (controllers, cgroup) = membership.split_once(':')?.1.split_once(":/")?;
-    let (mount_point, file_names): (_, &[_]) = match controllers {
-        "" => ("sys/fs/cgroup", &["memory.max", "memory.high"]),
-        "memory" => ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"]),
-        _ => return None,
-    };
-    let directories = Path::new(cgroup).ancestors().map(|ancestor| root.join(mount_point).join(ancestor));
-    directories
-        .flat_map(|directory| file_names.iter().map(move |name| directory.join(name)))
-        .filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok())
+/// Version 1 also reports the limit of ancestors that a container cannot see.
+fn read_cgroup_limit(directory: &Path) -> Option<u64> {
+    let limits =
+        ["memory.max", "memory.high", "memory.limit_in_bytes"].map(|name| read_number(directory, name));
+    limits
+        .into_iter()
+        .flatten()
+        .chain(read_field(directory, "memory.stat", "hierarchical_memory_limit "))
         .min()
+}
+
+/// Returns the number that follows `key` at the start of a line.
+fn read_field(directory: &Path, file_name: &str, key: &str) -> Option<u64> {
+    read_text(directory, file_name)
+        .lines()
+        .find_map(|line| line.strip_prefix(key)?.split_whitespace().next()?.parse().ok())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cgroup::create_file_tree;
 
     const MEMINFO: (&str, &str) = ("proc/meminfo", "MemTotal:        8192 kB\nMemFree:  1 kB\n");
+    const MOUNTS: (&str, &str) = (
+        "proc/self/mountinfo",
+        "1 0 0:1 / /sys/fs/cgroup rw shared:4 - cgroup2 cgroup2 rw\n\
+         2 0 0:2 /docker/1f /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n",
+    );
 
     fn read_limit_from(files: &[(&str, &str)]) -> Option<u64> {
-        let root = tempfile::tempdir().unwrap();
-        for (name, content) in files {
-            let path = root.path().join(name);
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, content).unwrap();
-        }
-        read_limit_below(root.path())
+        read_limit_below(create_file_tree(&[&[MOUNTS], files].concat()).path())
     }
 
     #[test]
@@ -78,5 +82,25 @@ mod tests {
         assert_eq!(read_limit_from(&[MEMINFO, service, unlimited]), Some(8 << 20));
         assert_eq!(read_limit_from(&[MEMINFO, service, unlimited, slice_limit]), Some(4096));
         assert_eq!(read_limit_from(&[MEMINFO, container, container_limit]), Some(2048));
+    }
+
+    #[test]
+    fn finds_an_ancestor_inside_or_outside_a_mounted_subtree() {
+        let nested = ("proc/self/cgroup", "4:memory:/docker/1f/media/relay\n");
+        let inner_limit = ("sys/fs/cgroup/memory/media/memory.limit_in_bytes", "2048\n");
+        let outer_limit = ("sys/fs/cgroup/memory/memory.stat", "rss 1\nhierarchical_memory_limit 1024\n");
+
+        assert_eq!(read_limit_from(&[MEMINFO, nested, inner_limit]), Some(2048));
+        assert_eq!(read_limit_from(&[MEMINFO, nested, outer_limit]), Some(1024));
+    }
+
+    #[test]
+    fn follows_a_shared_hierarchy_at_any_mount_point() {
+        let mounts =
+            ("proc/self/mountinfo", r"2 0 0:2 /a\134x2db /my\040cgroup rw - cgroup none rw,cpu,memory");
+        let (member, limit) =
+            (("proc/self/cgroup", r"4:cpu,memory:/a\x2db/relay"), ("my cgroup/memory.limit_in_bytes", "512"));
+
+        assert_eq!(read_limit_from(&[MEMINFO, mounts, member, limit]), Some(512));
     }
 }
