@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::{Deserialize, Deserializer, Serialize};
-use trackmesh_proto::status::Metrics;
+use trackmesh_proto::status::{LostOrigin, Metrics};
 use trackmesh_proto::{CacheShortfall, Path, Prefix, RelayCore, SessionListing, TrackScan};
 
 use crate::links::{LinkMonitor, LinkStatus};
@@ -39,7 +39,7 @@ pub struct RelayStatus {
     pub certificate_expiry: Option<u64>,
     /// The TCP algorithm of new sessions, if it is known.
     pub congestion_control: Option<String>,
-    /// Conditions that may cost frames, as sentences.
+    /// Conditions that need an operator, as sentences.
     pub warnings: Vec<String>,
     pub counters: BTreeMap<String, u64>,
     pub gauges: BTreeMap<String, u64>,
@@ -48,8 +48,9 @@ pub struct RelayStatus {
 /// The body of `GET /v1/last-record`.
 #[derive(Deserialize, Serialize)]
 pub(crate) struct LastRecord {
-    /// `None` if the relay has neither a record nor a tombstone of the path.
+    /// `None` if the relay has neither a record nor a tombstone at or below the path.
     pub idle_ms: Option<u64>,
+    pub lost_origin: Option<LostOrigin>,
 }
 
 /// The query of the endpoints that concern one track.
@@ -78,11 +79,20 @@ pub(crate) struct Selection {
     pub offset: usize,
     #[serde(deserialize_with = "deserialize_limit")]
     pub limit: usize,
+    /// The number of whole track paths that a listing adds.
+    #[serde(deserialize_with = "deserialize_limit")]
+    pub example_count: usize,
 }
 
 impl Default for Selection {
     fn default() -> Self {
-        Self { prefix: Prefix::root(), search: String::new(), offset: 0, limit: DEFAULT_LIMIT }
+        Self {
+            prefix: Prefix::root(),
+            search: String::new(),
+            offset: 0,
+            limit: DEFAULT_LIMIT,
+            example_count: 0,
+        }
     }
 }
 
@@ -142,6 +152,9 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
 
 fn list_warnings(relay: &dyn Relay, congestion_control: Option<&str>) -> Vec<String> {
     let mut warnings = Vec::new();
+    if trackmesh_service::has_reload_failed() {
+        warnings.push("the last reload failed; the log names the file".into());
+    }
     if let Some(name) = congestion_control.filter(|name| *name != "bbr") {
         warnings.push(format!("congestion control is {name}, not BBR: packet loss will slow long links"));
     }
@@ -188,8 +201,10 @@ async fn list_tracks(State(relay): RelayState, Query(query): Query<Selection>) -
 }
 
 async fn get_last_record(State(relay): RelayState, Query(query): Query<PathQuery>) -> Json<LastRecord> {
-    let idle_time = relay.read_core(|core, now| core.find_idle_time(now, &query.path));
-    Json(LastRecord { idle_ms: idle_time.map(|time| time.as_millis() as u64) })
+    let (idle_time, lost_origin) = relay.read_core(|core, now| {
+        (core.find_idle_time(now, &query.path), core.find_lost_origin(now, &query.path))
+    });
+    Json(LastRecord { idle_ms: idle_time.map(|time| time.as_millis() as u64), lost_origin })
 }
 
 async fn list_origins(State(relay): RelayState, Query(query): Query<Selection>) -> Response {

@@ -21,6 +21,7 @@ use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, validate_addre
 use crate::api::{LastRecord, RelayStatus};
 use crate::http::is_loopback_authority;
 use crate::links::LinkStatus;
+use crate::listing::Listing;
 use crate::preference::Preference;
 
 /// Bounds one request, from name resolution to the end of the body.
@@ -127,6 +128,18 @@ impl AdminClient {
         path: &Path,
     ) -> Result<LastRecord, AdminError> {
         self.get_json(address, &format!("/v1/last-record?{}", encode_path("path", path))).await
+    }
+
+    pub(crate) async fn get_listing(
+        &self,
+        address: &AdminAddress,
+        prefix: &Prefix,
+    ) -> Result<Listing, AdminError> {
+        self.get_json(
+            address,
+            &format!("/v1/listing?limit=0&example_count=10&{}", encode_path("prefix", prefix)),
+        )
+        .await
     }
 
     /// Returns the epochs of `path` for which the relay has a route. The one that a subscriber would get is first.

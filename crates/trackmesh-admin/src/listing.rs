@@ -1,13 +1,13 @@
 //! `GET /v1/listing`: one level of the mesh's track tree, whether or not this relay carries it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use trackmesh::{ClientOptions, ListingEvent, Watcher};
@@ -21,17 +21,20 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(15);
 /// Allows one watch at a time, because each one pulls announcements across the mesh.
 pub(crate) type WatchLock = Arc<Mutex<()>>;
 
-#[derive(Serialize)]
+#[derive(Deserialize, Serialize)]
 pub(crate) struct Listing {
     /// Live tracks within the prefix whose path contains `search`.
-    track_count: u64,
+    pub track_count: u64,
     /// The number of children before `offset` and `limit` were applied.
     child_count: usize,
     children: Vec<Child>,
+    /// The paths of up to `example_count` of the tracks, at any depth.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub example_tracks: BTreeSet<String>,
 }
 
 /// A path one segment below the prefix, or the prefix itself if it is a track.
-#[derive(Serialize)]
+#[derive(Deserialize, Serialize)]
 struct Child {
     path: String,
     is_track: bool,
@@ -72,11 +75,12 @@ async fn connect_watcher(relay: &dyn Relay) -> Result<Watcher, trackmesh::Error>
 #[deny(clippy::wildcard_enum_match_arm)]
 async fn collect_listing(
     watcher: &mut Watcher,
-    Selection { prefix, search, offset, limit }: &Selection,
+    Selection { prefix, search, offset, limit, example_count }: &Selection,
 ) -> Result<Listing, trackmesh::Error> {
     watcher.set_interest([prefix.clone()].into_iter().collect());
     let child_depth = prefix.segments().count() + 1;
     let mut children: BTreeMap<(String, String), Child> = BTreeMap::new();
+    let mut example_tracks = BTreeSet::new();
     loop {
         let (track, is_live) = match watcher.receive_event().await? {
             ListingEvent::Added { track, .. } => (track, true),
@@ -87,6 +91,11 @@ async fn collect_listing(
         };
         if !track.as_str().contains(search) {
             continue;
+        }
+        if !is_live {
+            example_tracks.remove(track.as_str());
+        } else if example_tracks.len() < *example_count {
+            example_tracks.insert(track.to_string());
         }
         let path = track.truncate(child_depth).to_string();
         let child = children.entry((pad_numbers(&path), path)).or_insert_with_key(|(_, path)| Child {
@@ -104,6 +113,7 @@ async fn collect_listing(
         track_count: children.values().map(|child| child.track_count).sum(),
         child_count: children.len(),
         children: children.into_values().skip(*offset).take(*limit).collect(),
+        example_tracks,
     })
 }
 

@@ -43,8 +43,8 @@ pub async fn rank_links(client: &AdminClient, addresses: &[AdminAddress], link_c
         .partition(|entry| entry.link.state == LinkState::Down);
     open.sort_by_key(|entry| Reverse(entry.link.outbound.bits_per_second));
     let fullest = open.iter().take(link_count).cloned().collect();
-    open.retain(|entry| entry.link.state != LinkState::Up || entry.link.outbound.lag_ms > 0);
-    open.sort_by_key(|entry| (entry.link.state, Reverse(entry.link.outbound.lag_ms)));
+    open.retain(|entry| entry.link.state == LinkState::Silent || entry.link.outbound.lag_ms > 0);
+    open.sort_by_key(|entry| (entry.link.state != LinkState::Silent, Reverse(entry.link.outbound.lag_ms)));
     open.truncate(link_count);
     Ranking { relay_count, fullest, slowest: open, down, unreachable }
 }

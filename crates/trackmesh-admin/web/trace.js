@@ -1,12 +1,12 @@
 // The selected track's diagnosis, hops and sources, as `trackmesh trace` gives them.
 
-import { computeTrackLag, createLagCell, createStateBadge } from "./cells.js";
+import { createLagCell, createStateBadge } from "./cells.js";
 import { getElement, renderTable, setTexts } from "./shared/dom.js";
 import { formatDuration } from "./shared/format.js";
 import { getJson, runTask, startPolling } from "./shared/http.js";
 
 const POLL_DELAY_MS = 2000;
-const DIAGNOSIS_TONES = { flowing: "accent", tracing: "secondary", not_requested: "warning", admin_unreachable: "warning" };
+const DIAGNOSIS_TONES = { flowing: "accent", tracing: "secondary", prefix: "warning", not_requested: "warning", admin_unreachable: "warning" };
 
 const HOP_COLUMNS = [
   { title: "Relay", className: "path", getCell: (hop) => hop.relay },
@@ -17,7 +17,7 @@ const HOP_COLUMNS = [
   {
     title: "Lag so far",
     className: "number",
-    getCell: ({ track, downstream }) => (downstream ? createLagCell(computeTrackLag(track, [downstream])) : "–"),
+    getCell: ({ lagMs }) => (lagMs === undefined ? "–" : createLagCell(lagMs)),
   },
 ];
 
@@ -49,9 +49,18 @@ async function updateTrace() {
   if (path === tracedPath) renderTrace(trace);
 }
 
+/** Sets each hop's `lagMs`. Its own `queue_delay_ms` saturates, and is stale while no record arrives. */
+function accumulateLags(hops) {
+  let upstreamLagMs = 0;
+  for (const hop of hops.toReversed().filter((hop) => hop.downstream)) {
+    upstreamLagMs = hop.lagMs = Math.max(upstreamLagMs, hop.track.queue_delay_ms) + hop.downstream.lag_ms;
+  }
+}
+
 function renderTrace({ hops, sources, diagnosis: { state }, message }) {
   getElement("trace-state").className = `badge ${DIAGNOSIS_TONES[state] ?? "danger"}`;
   setTexts({ "trace-state": state, "trace-path": `${tracedPath}:`, diagnosis: message });
+  accumulateLags(hops);
   renderTable(getElement("trace-hops"), HOP_COLUMNS, hops, "");
   renderTable(getElement("trace-sources"), SOURCE_COLUMNS, sources, "");
   getElement("trace-sources").hidden = sources.every((source) => source.is_selected);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::Deserialize;
 use trackmesh_proto::{Authorizer, CloseCode, CloseReason, Grant, TokenIdentity};
 
+use crate::token::KeyFiles;
 use crate::{AuthError, DenyList, TokenVerifier};
 
 /// The sources of an [`AccessPolicy`], as flags or as an `[auth]` table.
@@ -18,7 +19,7 @@ pub struct AccessSettings {
     #[arg(value_delimiter = ',', help_heading = "Credentials")]
     pub token_keys: Vec<PathBuf>,
 
-    /// Accept tokens whose `aud` claim has this value; repeatable
+    /// Accept only tokens whose `aud` claim has this value; repeatable
     #[arg(long = "token-audience", env = "TRACKMESH_TOKEN_AUDIENCE", value_name = "AUDIENCE")]
     #[arg(value_delimiter = ',', help_heading = "Credentials")]
     pub token_audiences: Vec<String>,
@@ -35,12 +36,13 @@ impl AccessSettings {
     }
 }
 
-/// The content of the files of [`AccessSettings`]. A reload replaces it as a whole.
+/// The content of the files of [`AccessSettings`].
 #[derive(Clone, Debug, Default)]
 pub struct AccessPolicy {
     /// `None` without a token key. It applies the audiences and the deny list.
     pub token_verifier: Option<Arc<TokenVerifier>>,
     pub deny_list: Arc<DenyList>,
+    key_files: KeyFiles,
 }
 
 impl AccessPolicy {
@@ -50,14 +52,30 @@ impl AccessPolicy {
 
     /// The second step of [`Self::load`], for a caller that reports which setting an error concerns.
     pub fn load_token_keys(settings: &AccessSettings, deny_list: DenyList) -> Result<Self, AuthError> {
-        let deny_list = Arc::new(deny_list);
-        if settings.token_keys.is_empty() {
-            return Ok(Self { token_verifier: None, deny_list });
+        let mut errors = Vec::new();
+        let key_files = KeyFiles::default().reload_files(&settings.token_keys, &mut errors);
+        errors.into_iter().next().map_or_else(|| Ok(Self::new(settings, key_files, deny_list)), Err)
+    }
+
+    /// Reads each file of `settings` by itself, so that no error blocks a revocation. A file that fails
+    /// keeps its content in `self`, and its error is returned.
+    pub fn reload_files(&self, settings: &AccessSettings) -> (Self, Vec<AuthError>) {
+        let (mut deny_list, mut errors) = (DenyList::default(), Vec::new());
+        if let Some(path) = &settings.deny_list {
+            deny_list.clone_from(&self.deny_list);
+            errors.extend(deny_list.reload_file(path).err());
         }
-        let verifier = TokenVerifier::load_files(&settings.token_keys)?
-            .with_audiences(settings.token_audiences.clone())
-            .with_deny_list(deny_list.clone());
-        Ok(Self { token_verifier: Some(Arc::new(verifier)), deny_list })
+        let key_files = self.key_files.reload_files(&settings.token_keys, &mut errors);
+        (Self::new(settings, key_files, deny_list), errors)
+    }
+
+    fn new(settings: &AccessSettings, key_files: KeyFiles, deny_list: DenyList) -> Self {
+        let deny_list = Arc::new(deny_list);
+        let token_verifier = (!settings.token_keys.is_empty()).then(|| {
+            let verifier = key_files.build_verifier().with_audiences(settings.token_audiences.clone());
+            Arc::new(verifier.with_deny_list(deny_list.clone()))
+        });
+        Self { token_verifier, deny_list, key_files }
     }
 
     /// Fails with `unauthenticated` if there is no token key.

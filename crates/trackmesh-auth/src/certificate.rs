@@ -29,7 +29,7 @@ pub struct CertificatePair {
     pub private_key: Pem,
 }
 
-/// Issues relay certificates. Relays need only its certificate, never its private key.
+/// Issues relay and gateway certificates. Relays need only its certificate, never its private key.
 pub struct CertificateAuthority {
     pub pem: CertificatePair,
     issuer: Issuer<'static, KeyPair>,
@@ -74,18 +74,48 @@ impl CertificateAuthority {
         hosts: &[String],
         lifetime: Duration,
     ) -> Result<CertificatePair, AuthError> {
-        if let Some(host) = hosts.iter().find(|host| ServerName::try_from(host.as_str()).is_err()) {
-            return Err(AuthError::InvalidHost { host: host.clone() });
-        }
+        check_hosts(hosts)?;
         let mut params = build_params(id.as_str(), [&[RELAY_SERVER_NAME.into()], hosts].concat(), lifetime)?;
         params.subject_alt_names.push(SanType::URI(format!("{RELAY_URI_PREFIX}{id}").try_into()?));
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        self.sign_server_certificate(&format!("relay {id}"), params)
+    }
+
+    /// Issues a certificate with which a gateway serves `hosts`. Its key can neither dial a relay as a peer
+    /// nor answer as one.
+    pub fn issue_gateway_certificate(
+        &self,
+        hosts: &[String],
+        lifetime: Duration,
+    ) -> Result<CertificatePair, AuthError> {
+        check_hosts(hosts)?;
+        if hosts.iter().any(|host| host.trim_end_matches('.').eq_ignore_ascii_case(RELAY_SERVER_NAME)) {
+            return Err(AuthError::ReservedHost);
+        }
+        self.sign_server_certificate(
+            "a gateway",
+            build_params("trackmesh gateway", hosts.to_vec(), lifetime)?,
+        )
+    }
+
+    fn sign_server_certificate(
+        &self,
+        owner: &str,
+        mut params: CertificateParams,
+    ) -> Result<CertificatePair, AuthError> {
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.extended_key_usages.insert(0, ExtendedKeyUsagePurpose::ServerAuth);
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
-        Ok(CertificatePair::new(&format!("relay {id}"), &params.signed_by(&key, &self.issuer)?, &key))
+        Ok(CertificatePair::new(owner, &params.signed_by(&key, &self.issuer)?, &key))
+    }
+}
+
+fn check_hosts(hosts: &[String]) -> Result<(), AuthError> {
+    match hosts.iter().find(|host| ServerName::try_from(host.as_str()).is_err()) {
+        Some(host) => Err(AuthError::InvalidHost { host: host.clone() }),
+        None => Ok(()),
     }
 }
 

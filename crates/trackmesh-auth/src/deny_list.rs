@@ -1,12 +1,15 @@
 //! The deny list: tokens, relay certificates and prefixes that an operator has revoked.
 
 use std::collections::HashSet;
-use std::fmt::Display;
+use std::fmt::{self, Display};
+use std::marker::PhantomData;
 use std::path::Path;
 use std::str::FromStr;
 
-use serde::de::Error;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use toml::de::DeTable;
 use trackmesh_proto::{CloseCode, CloseReason, Prefix, PrefixSet, RelayId, TokenIdentity};
 
 use crate::file::read_text_file;
@@ -16,10 +19,12 @@ use crate::{AuthError, PeerCertificate};
 const MAX_FILE_BYTES: u64 = 4 << 20;
 
 /// The content of a deny list file. The default denies nothing.
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DenyList {
+    #[serde(deserialize_with = "parse_entries::<_, String, _>")]
     token_ids: HashSet<String>,
+    #[serde(deserialize_with = "parse_entries::<_, String, _>")]
     subjects: HashSet<String>,
     #[serde(deserialize_with = "parse_entries::<_, RelayId, _>")]
     relay_ids: HashSet<RelayId>,
@@ -33,7 +38,33 @@ pub struct DenyList {
 impl DenyList {
     /// Reads a TOML file. An error names the line of the invalid entry.
     pub fn read_file(path: &Path) -> Result<Self, AuthError> {
-        toml::from_str(&read_text_file(path, MAX_FILE_BYTES)?).map_err(|error| AuthError::InvalidContent {
+        Self::parse_text(path, &read_text_file(path, MAX_FILE_BYTES)?)
+    }
+
+    /// Replaces the list with the file's. An invalid file lifts nothing, and its valid entries are added.
+    pub(crate) fn reload_file(&mut self, path: &Path) -> Result<(), AuthError> {
+        let text = read_text_file(path, MAX_FILE_BYTES)?;
+        *self = Self::parse_text(path, &text).inspect_err(|_| self.add_valid_entries(&text))?;
+        Ok(())
+    }
+
+    /// Parses each entry by itself, because error recovery would read an unterminated `"/league/match-1` as a prefix.
+    fn add_valid_entries(&mut self, text: &str) {
+        let mut prefixes = Vec::from_iter(self.prefixes.iter().cloned());
+        // Recovery drops a repeated key, which is what appending a line to the file gives.
+        let documents = std::iter::once(text).chain(text.lines()).flat_map(split_entries);
+        for list in documents.filter_map(|document| toml::from_str::<Self>(&document).ok()) {
+            self.token_ids.extend(list.token_ids);
+            self.subjects.extend(list.subjects);
+            self.relay_ids.extend(list.relay_ids);
+            self.certificate_serials.extend(list.certificate_serials);
+            prefixes.extend(list.prefixes.iter().cloned());
+        }
+        self.prefixes = prefixes.into_iter().collect();
+    }
+
+    fn parse_text(path: &Path, text: &str) -> Result<Self, AuthError> {
+        toml::from_str(text).map_err(|error| AuthError::InvalidContent {
             file_name: format!("deny list {}", path.display()),
             cause: error.to_string().trim_end().into(),
         })
@@ -69,13 +100,25 @@ impl DenyList {
     }
 }
 
+/// Returns a TOML document for each array entry that the parser can locate in the invalid document `text`.
+fn split_entries(text: &str) -> Vec<String> {
+    let (get_text, mut documents) = (|span| text.get(span).unwrap_or(""), Vec::new());
+    for (key, value) in DeTable::parse_recoverable(text).0.get_ref() {
+        let entries = value.get_ref().as_array().map_or(std::slice::from_ref(value), |array| array);
+        documents.extend(
+            entries.iter().map(|entry| format!("{} = [{}]", get_text(key.span()), get_text(entry.span()))),
+        );
+    }
+    documents
+}
+
 fn build_refusal(entry: &str) -> CloseReason {
     CloseReason::new(CloseCode::Unauthenticated, format!("{entry} is on the deny list"))
 }
 
 /// Lower-case hexadecimal digits without leading zeros. A fingerprint would not do: the holder of
 /// an ECDSA certificate can change that without the CA (`journal/revocation.md`).
-#[derive(Debug, Eq, Hash, PartialEq)]
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
 struct SerialNumber(String);
 
 impl FromStr for SerialNumber {
@@ -96,22 +139,79 @@ impl FromStr for SerialNumber {
     }
 }
 
-/// Parses each string of an array as a `T`.
+/// The type of a list's entries.
+trait EntryValue: FromStr<Err: Display> {
+    /// Returns whether `text` has the syntax of a pattern. Entries match literally, so it would deny nothing.
+    fn is_pattern(text: &str) -> bool {
+        text.contains('*')
+    }
+}
+
+impl EntryValue for String {}
+impl EntryValue for RelayId {}
+impl EntryValue for SerialNumber {}
+
+impl EntryValue for Prefix {
+    /// Globs, regular expressions, and the wildcard segments of MQTT, NATS and Go.
+    fn is_pattern(text: &str) -> bool {
+        text.contains(['*', '?', '[', '{', '|', '^', '$'])
+            || text.split('/').any(|segment| matches!(segment, "#" | "+" | ">" | "..."))
+    }
+}
+
+/// A string, or a table whose `literal` is not checked for a pattern. An error has the position of the entry.
+struct Entry<T>(T);
+
+impl<T: EntryValue> Entry<T> {
+    fn parse_text<E: Error>(text: &str) -> Result<Self, E> {
+        text.parse().map(Self).map_err(|error| E::custom(format!("entry {text:?}: {error}")))
+    }
+}
+
+impl<'de, T: EntryValue> Deserialize<'de> for Entry<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(EntryVisitor(PhantomData))
+    }
+}
+
+struct EntryVisitor<T>(PhantomData<T>);
+
+impl<'de, T: EntryValue> Visitor<'de> for EntryVisitor<T> {
+    type Value = Entry<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Entry<T>, E> {
+        let fault = if T::is_pattern(text) {
+            "is a pattern, but names match exactly and a prefix already covers every path below it"
+        } else if text.trim() != text {
+            "begins or ends with white space"
+        } else {
+            return Entry::parse_text(text);
+        };
+        Err(E::custom(format!(
+            "entry {text:?} {fault}; if that is the exact name, write {{ literal = {text:?} }}"
+        )))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Entry<T>, A::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Table {
+            literal: String,
+        }
+
+        Entry::parse_text(&Table::deserialize(MapAccessDeserializer::new(map))?.literal)
+    }
+}
+
 fn parse_entries<'de, D, T, Collection>(deserializer: D) -> Result<Collection, D::Error>
 where
     D: Deserializer<'de>,
-    T: FromStr<Err: Display>,
+    T: EntryValue,
     Collection: FromIterator<T>,
 {
-    /// Gives an error the position of the string instead of that of the array.
-    struct Entry<T>(T);
-
-    impl<'de, T: FromStr<Err: Display>> Deserialize<'de> for Entry<T> {
-        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-            let text = String::deserialize(deserializer)?;
-            text.parse().map(Self).map_err(|error| D::Error::custom(format!("entry {text:?}: {error}")))
-        }
-    }
-
     Ok(Vec::<Entry<T>>::deserialize(deserializer)?.into_iter().map(|entry| entry.0).collect())
 }

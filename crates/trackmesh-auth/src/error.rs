@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use trackmesh_proto::limits::MAX_TOKEN_BYTES;
+use trackmesh_transport::RELAY_SERVER_NAME;
 
 /// A credential that cannot be made, stored or used.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +20,8 @@ pub enum AuthError {
     InvalidContent { file_name: String, cause: String },
     #[error("host {host:?} is neither a DNS name nor an IP address")]
     InvalidHost { host: String },
+    #[error("host `{RELAY_SERVER_NAME}` would let a gateway answer as a relay")]
+    ReservedHost,
     #[error("lifetime is {lifetime}, the limit is 100 years")]
     LifetimeTooLong { lifetime: humantime::Duration },
     #[error("token has {byte_count} bytes, the limit is {MAX_TOKEN_BYTES}; grant fewer prefixes")]

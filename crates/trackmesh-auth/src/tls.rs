@@ -29,6 +29,7 @@ pub struct RelayTls {
     /// Dials relays, and presents the certificate.
     pub client_config: Arc<ClientConfig>,
     certificate: Pem,
+    private_key: Pem,
     client_verifier: Arc<dyn ClientCertVerifier>,
     server_verifier: Arc<WebPkiServerVerifier>,
 }
@@ -83,9 +84,15 @@ impl RelayTls {
             server_config,
             client_config,
             certificate: certificate.clone(),
+            private_key: private_key.clone(),
             client_verifier,
             server_verifier,
         })
+    }
+
+    /// Returns the same certificate and key with the CAs in `ca_path`, one of which must have issued it.
+    pub fn reload_authorities(&self, ca_path: &Path) -> Result<Self, AuthError> {
+        Self::new(&Pem::read_file(ca_path)?, &self.certificate, &self.private_key)
     }
 
     /// Fails if no current CA issued the certificate of an established session. Validity periods are

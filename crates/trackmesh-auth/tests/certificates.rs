@@ -66,6 +66,25 @@ fn proves_the_exact_relay_id_in_a_full_handshake_every_time() {
 }
 
 #[test]
+fn gateway_certificate_is_refused_at_either_end_of_a_link() {
+    let authority = generate_authority();
+    let relay = load_tls(&authority.pem.certificate, &issue_pair(&authority, "eu-1")).unwrap();
+    let pair = authority.issue_gateway_certificate(&["watch.example.net".into()], LIFETIME).unwrap();
+    let key = trackmesh_auth::parse_certified_key(&pair.certificate, &pair.private_key).unwrap();
+    let (mut gateway, resolver) = (relay.clone(), Arc::new(rustls::sign::SingleCertAndKey::from(key)));
+    Arc::make_mut(&mut gateway.client_config).client_auth_cert_resolver = resolver.clone();
+    Arc::make_mut(&mut gateway.server_config).cert_resolver = resolver;
+
+    for (client, server) in [(&gateway, &relay), (&relay, &gateway)] {
+        assert!(matches!(
+            run_handshake(&client.client_config, server),
+            Err(rustls::Error::InvalidCertificate(_))
+        ));
+    }
+    assert!(authority.issue_gateway_certificate(&["Relay.trackmesh".into()], LIFETIME).is_err());
+}
+
+#[test]
 fn generates_p256_keys() {
     let authority = generate_authority();
     for pair in [issue_pair(&authority, "eu-1"), authority.pem] {

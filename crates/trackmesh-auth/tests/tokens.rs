@@ -53,9 +53,9 @@ fn accepts_the_claim_forms_of_other_issuers() {
         |claims: &Value| verifier.verify_token(&(sign_claims(&signer, "EdDSA", claims) + "\r\n"));
 
     for claims in [
-        json!({"exp": later, "nbf": now + 3, "iat": now + 3}),
-        json!({"exp": later as f64 + 0.5}),
-        json!({"exp": later, "publish": null, "admin": null, "aud": null, "nbf": null}),
+        json!({"exp": later, "nbf": now + 3, "iat": now + 3, "aud": "media"}),
+        json!({"exp": later as f64 + 0.5, "aud": "media"}),
+        json!({"exp": later, "publish": null, "admin": null, "aud": "media", "nbf": null}),
         json!({"exp": later, "aud": "media"}),
         json!({"exp": later, "aud": ["billing", "media"]}),
     ] {
@@ -65,8 +65,24 @@ fn accepts_the_claim_forms_of_other_issuers() {
             "{claims}"
         );
     }
-    assert_eq!(verify_claims(&json!({"exp": later, "sub": 17})).unwrap().identity.subject.unwrap(), "17");
+    assert_eq!(
+        verify_claims(&json!({"exp": later, "sub": 17, "aud": "media"})).unwrap().identity.subject.unwrap(),
+        "17"
+    );
     assert!(verify_claims(&json!({"exp": later, "aud": "billing"})).unwrap_err().detail.contains("`aud`"));
+}
+
+#[test]
+fn requires_the_audience_claim_only_if_an_audience_is_set() {
+    let (signer, verifier) = generate_keys();
+    let (strict_verifier, later) =
+        (verifier.clone().with_audiences(vec!["media".into()]), get_current_timestamp() + 3600);
+
+    for claims in [json!({"exp": later}), json!({"exp": later, "aud": null})] {
+        let token = sign_claims(&signer, "EdDSA", &claims);
+        verifier.verify_token(&token).unwrap();
+        assert!(strict_verifier.verify_token(&token).unwrap_err().detail.contains("no `aud`"));
+    }
 }
 
 /// Node.js made these files. The JWKS also has keys for encryption and for unsupported curves.
@@ -152,6 +168,8 @@ fn refuses_invalid_tokens_without_quoting_them() {
         (sign_token(json!({"exp": later, "subscribe": ["/a/.."]})), Unauthenticated, "`..` segment"),
         (sign_claims(&signer, "HS256", &json!({"exp": later})), Unauthenticated, "`alg`"),
         (sign_claims(&signer, "none", &json!({"exp": later})), Unauthenticated, "not a JWT"),
+        (sign_token(json!({"exp": later, "max_source_priority": 256})), Unauthenticated, "0 to 255"),
+        (sign_token(json!({"exp": later, "max_source_priority": "50"})), Unauthenticated, "0 to 255"),
         (altered, Unauthenticated, "signature"),
         (String::new(), Unauthenticated, "requires a token"),
     ];

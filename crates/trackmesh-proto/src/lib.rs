@@ -57,7 +57,7 @@ pub use path::{Path, PathError, Prefix};
 pub use publisher::{PublishError, PublisherCore, PublisherHealth, TrackHandle, TrackOptions};
 pub use relay::{Authorizer, Grant, RelayCore, TokenIdentity, TrackScan, TrackView};
 pub use scope::{InterestClass, Scope};
-pub use source::{DEFAULT_PRIORITY, Source};
+pub use source::{DEFAULT_PRIORITY, Source, SourceHistory, check_source_priority};
 pub use store::CacheShortfall;
 pub use subscriber::{
     EndReason, Event, FetchError, Frame, Gap, ListingEvent, PrefixGapReason, SourceState, SubscriberCore,

@@ -1,10 +1,22 @@
 //! Sources, and their order (S1).
 
+use crate::{CloseCode, CloseReason};
+
 /// The `source_priority` of a source, and the `priority` of a track, unless one is given.
 pub const DEFAULT_PRIORITY: u8 = 128;
 
 /// Two epochs of a path that are both live for this long are concurrent. Otherwise the end of one is in flight (S3).
 pub(crate) const OVERLAP_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// Fails with `unauthorized` if `priority` exceeds `max_priority`, which is that of a [`crate::Grant`].
+pub fn check_source_priority(priority: u8, max_priority: u8) -> Result<(), CloseReason> {
+    if priority <= max_priority {
+        return Ok(());
+    }
+    let detail =
+        format!("source priority {priority} exceeds the token's `max_source_priority` {max_priority}");
+    Err(CloseReason::new(CloseCode::Unauthorized, detail))
+}
 
 /// One encoder: a publisher, or one broadcast at a gateway. Of two live sources of a path, the greater is delivered.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -18,4 +30,28 @@ pub struct Source {
 
 impl Source {
     pub(crate) const MAX: Self = Self { priority: u8::MAX, start_time: u64::MAX, id: u64::MAX };
+}
+
+/// The sources that have been on air for one path or broadcast, for logs and metrics.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SourceHistory {
+    current: Option<Source>,
+    greatest: Option<Source>,
+}
+
+impl SourceHistory {
+    pub fn is_empty(&self) -> bool {
+        self.current.is_none()
+    }
+
+    /// Records that `source` is on air. Returns the previous source if that is a switch.
+    pub fn record_source(&mut self, source: Source) -> Option<Source> {
+        self.greatest = self.greatest.max(Some(source));
+        self.current.replace(source).filter(|previous| *previous != source)
+    }
+
+    /// Returns whether a greater source than the current one has been on air.
+    pub fn is_backup_on_air(&self) -> bool {
+        self.current < self.greatest
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::Path;
+use crate::{Path, Source, TokenIdentity};
 
 macro_rules! define_snapshots {
     ($($item:item)*) => {$(
@@ -85,7 +85,7 @@ define_snapshots! {
         pub state: String,
         pub source_priority: u8,
         pub priority: u8,
-        /// How long the newest records had waited at earlier hops, in steps of 50 ms.
+        /// How long the newest records had waited at earlier hops, in steps of 50 ms up to 12,750.
         pub queue_delay_ms: u64,
         /// The start of the newest group.
         pub join_seq: u64,
@@ -105,7 +105,7 @@ define_snapshots! {
         pub origin: String,
         /// The `seq` of the next live record on the session.
         pub cursor: u64,
-        /// How long the record at `cursor` has waited in this relay's cache.
+        /// How long the record at `cursor` has waited at this relay. It is an estimate if the record has left the cache.
         pub lag_ms: u64,
     }
 
@@ -121,6 +121,31 @@ define_snapshots! {
         pub hop_count: u64,
         pub claims: Vec<String>,
     }
+
+    /// An origin that has been unreachable for so long that it has left the routing table.
+    pub struct LostOrigin {
+        pub relay_id: String,
+        /// A prefix within which it had tracks.
+        pub claim: String,
+        /// Time since it became unreachable.
+        pub lost_ms: u64,
+    }
+}
+
+/// A change of the source that is on air for `path`. The relay is the origin of at least one of the two.
+#[derive(Clone, Debug)]
+pub struct SourceSwitch {
+    /// The number of the relay's earlier switches.
+    pub index: u64,
+    pub path: Path,
+    pub previous_source: Source,
+    pub source: Source,
+    /// Whether a greater source than `source` has been on air.
+    pub is_backup: bool,
+    /// The client name of `source`, if this relay is its origin.
+    pub publisher: Option<String>,
+    /// That of `publisher`.
+    pub token_identity: Option<Box<TokenIdentity>>,
 }
 
 /// One reading of a session with a relay.
@@ -136,6 +161,8 @@ pub struct LinkSample {
     pub sent_bytes: u64,
     /// How long records wait for the link, in the cache and in the buffers between the two ends.
     pub outbound_lag: Duration,
+    /// The peer's `outbound_lag`, or zero if it has not reported one lately.
+    pub inbound_lag: Duration,
 }
 
 /// What one track contributes to the links that carry it.

@@ -137,6 +137,7 @@ fn encodes_session_messages() {
         (SessionMessage::PrefixGap { prefixes: vec![path], age: AGE, reason }, b"\x46\x06\x01\x02/a\x64\0"),
         (SessionMessage::Clock { time_ms: 300, delay: 255 }, b"\x48\x03\xac\x02\xff"),
         (SessionMessage::Lag { scope: Scope(7), delay: 9 }, b"\x4a\x09\x07\0\0\0\0\0\0\0\x09"),
+        (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
         (SessionMessage::Rate { alias: Alias(4), rate: Rate(100) }, b"\x49\x02\x04\x64"),
         (SessionMessage::Unknown { message_type: 0x60, body: b"" }, b"\x60\0"),
         (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),

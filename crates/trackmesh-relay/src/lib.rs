@@ -13,6 +13,7 @@ mod acceptor;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod allocator;
 mod config;
+mod diagnostics;
 mod dialler;
 mod handshake;
 mod io;

@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::time::{sleep, timeout};
 use trackmesh_proto::{CloseCode, CloseReason, RelayCore};
-use trackmesh_service::{Signal, Signals, monitor_cache, raise_descriptor_limit};
+use trackmesh_service::{Signal, Signals, monitor_cache, raise_descriptor_limit, report_reload};
 use trackmesh_transport::warn_if_bbr_unavailable;
 
 use crate::Config;
 use crate::acceptor::{accept_connections, bind_listener};
+use crate::diagnostics::{log_source_switches, report_link_lags};
 use crate::dialler::Diallers;
 use crate::relay::Relay;
 use crate::session::LINGER_TIMEOUT;
@@ -58,6 +59,8 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
     tokio::spawn(monitor_cache("limits.cache_bytes", move || {
         driver.read_core(RelayCore::find_cache_shortfall)
     }));
+    tokio::spawn(log_source_switches(relay.driver.clone()));
+    tokio::spawn(report_link_lags(relay.driver.clone()));
     let acceptor = tokio::spawn(accept_connections(relay.clone(), listener, descriptor_limit));
     let mut diallers = Diallers::default();
     let signal = loop {
@@ -89,17 +92,11 @@ async fn serve_until_signal(config: Config) -> anyhow::Result<()> {
 }
 
 fn reload_config(relay: &Relay) {
-    match relay.get_config().reload() {
-        Ok(config) => {
-            let (peer_count, deny_list_entries) =
-                (config.peers.len(), config.access.deny_list.count_entries());
-            relay.set_config(config);
-            tracing::info!(peer_count, deny_list_entries, "configuration reloaded");
-        }
-        Err(error) => tracing::error!(
-            error = format!("{error:#}"),
-            "reload failed; keeping the last good configuration"
-        ),
+    let (config, errors) = relay.get_config().reload();
+    let (peer_count, deny_list_entries) = (config.peers.len(), config.access.deny_list.count_entries());
+    relay.set_config(config);
+    if report_reload(errors) {
+        tracing::info!(peer_count, deny_list_entries, "configuration reloaded");
     }
 }
 

@@ -1,9 +1,9 @@
 //! The state that the tasks of the main thread share.
 
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::{io, thread};
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
@@ -13,7 +13,7 @@ use trackmesh_proto::{
     Authorizer, CloseReason, Grant, RelayConfig, RelayCore, RelayId, SessionId, Timestamp, TokenIdentity,
 };
 use trackmesh_service::log_limited;
-use trackmesh_transport::read_clock;
+use trackmesh_transport::{read_clock, read_cpu_limit};
 
 use crate::Config;
 use crate::io::IoDriver;
@@ -40,8 +40,7 @@ impl Relay {
         bound_listen_address: SocketAddr,
         bound_admin_address: SocketAddr,
     ) -> io::Result<Arc<Self>> {
-        let max_threads =
-            config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+        let max_threads = config.threads.map_or_else(|| read_cpu_limit().ceil() as usize, NonZeroUsize::get);
         let protocol_config = build_protocol_config(&config, bound_admin_address);
         let config = Arc::new(CurrentConfig(watch::Sender::new(Arc::new(config))));
         let mut core = RelayCore::new(read_clock(), protocol_config, getrandom::u64()?);

@@ -13,7 +13,7 @@ pub(crate) use self::monitor::LinkMonitor;
 pub use self::outages::Outages;
 
 /// A keyframe on a link that is not full waits for less. `deploy/alerts.yml` and the page use the same value.
-const LAGGING_THRESHOLD: Duration = Duration::from_millis(500);
+pub const LAGGING_THRESHOLD: Duration = Duration::from_millis(500);
 
 /// One entry of `GET /v1/links`.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -41,7 +41,7 @@ pub enum LinkState {
     Down,
     /// The session is open but unusable (L1).
     Silent,
-    /// The outbound lag is at least 500 ms.
+    /// Records wait at least 500 ms for this link, in either direction.
     Lagging,
     Up,
 }

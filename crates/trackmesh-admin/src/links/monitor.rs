@@ -120,14 +120,14 @@ fn build_status(sample: LinkSample, oldest: &LinkSample, summaries: &TrackSummar
     LinkStatus {
         state: match sample.is_usable {
             false => LinkState::Silent,
-            true if sample.outbound_lag >= LAGGING_THRESHOLD => LinkState::Lagging,
+            true if sample.outbound_lag.max(sample.inbound_lag) >= LAGGING_THRESHOLD => LinkState::Lagging,
             true => LinkState::Up,
         },
         duration_ms: sample.uptime.as_millis() as u64,
         inbound: build_traffic(
             sample.received_bytes,
             oldest.received_bytes,
-            inbound.max_queue_delay,
+            inbound.max_queue_delay.max(sample.inbound_lag),
             inbound.content,
         ),
         outbound: build_traffic(sample.sent_bytes, oldest.sent_bytes, sample.outbound_lag, outbound.content),

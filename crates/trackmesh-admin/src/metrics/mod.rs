@@ -69,6 +69,11 @@ impl Writer<'_> {
             let name = "trackmesh_certificate_expiry_timestamp_seconds";
             self.write_value(name, "When the loaded certificate expires.", ConstGauge::new(expiry))?;
         }
+        self.write_value(
+            "trackmesh_reload_failed",
+            "1 while a file is invalid and its last good content is in use.",
+            ConstGauge::new(u64::from(trackmesh_service::has_reload_failed())),
+        )?;
         let dropped_lines = ConstCounter::new(trackmesh_service::get_dropped_log_line_count());
         self.write_value(
             "trackmesh_log_lines_dropped",

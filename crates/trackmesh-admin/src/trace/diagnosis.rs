@@ -26,6 +26,18 @@ pub enum Diagnosis {
         relay: String,
         origin_relay: String,
     },
+    /// `relay` has removed `origin_relay`, which had tracks within `claim`, as unreachable.
+    OriginLost {
+        relay: String,
+        origin_relay: String,
+        claim: String,
+        lost_ms: u64,
+    },
+    /// The path is no track, and has `track_count` live tracks below it. `tracks` are up to ten of them.
+    Prefix {
+        track_count: u64,
+        tracks: Vec<String>,
+    },
     SilentPeer {
         relay: String,
         peer: String,
@@ -107,6 +119,15 @@ impl fmt::Display for Diagnosis {
             }
             Self::OriginUnreachable { relay, origin_relay } => {
                 format!("{relay} has no path to {origin_relay}, the track's origin")
+            }
+            Self::OriginLost { relay, origin_relay, claim, lost_ms } => format!(
+                "{relay} lost {origin_relay}, an origin of {claim:?}, {} s ago, and no relay has the track now",
+                lost_ms / 1000
+            ),
+            Self::Prefix { track_count, tracks } => {
+                let paths = Vec::from_iter(tracks.iter().map(|path| format!("{path:?}"))).join(", ");
+                let ellipsis = if *track_count > tracks.len() as u64 { ", ..." } else { "" };
+                format!("the path is a prefix, not a track; live tracks below it ({track_count}): {paths}{ellipsis}")
             }
             Self::SilentPeer { relay, peer } => format!("{relay} hears nothing from its upstream {peer:?}"),
             Self::AdminUnreachable { relay, error } => {

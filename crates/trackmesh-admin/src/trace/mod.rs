@@ -2,13 +2,16 @@
 
 mod diagnosis;
 mod endpoint;
+mod unknown_path;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use trackmesh_proto::status::{DirectionStatus, OriginStatus, RouteStatus, SessionStatus, TrackStatus};
+use trackmesh_proto::status::{
+    DirectionStatus, LostOrigin, OriginStatus, RouteStatus, SessionStatus, TrackStatus,
+};
 use trackmesh_proto::{Path, Prefix, Scope};
 
 pub use self::diagnosis::Diagnosis;
@@ -79,6 +82,16 @@ pub async fn trace_track(
             best = branch;
         }
     }
+    if best.hops.iter().all(|hop| hop.track.is_none())
+        && matches!(
+            best.diagnosis,
+            Diagnosis::Unclaimed { .. }
+                | Diagnosis::NotPublished { .. }
+                | Diagnosis::OriginUnreachable { .. }
+        )
+    {
+        best = tracer.explain_unknown_path(address, &start, best).await;
+    }
     let sources = tracer.list_sources(&best.hops);
     Ok(Trace { hops: best.hops, sources, message: best.diagnosis.to_string(), diagnosis: best.diagnosis })
 }
@@ -121,6 +134,7 @@ struct RelaySnapshot {
     sessions: Vec<SessionStatus>,
     /// The time since the last record of a path that has no epoch.
     idle_ms: Option<u64>,
+    lost_origin: Option<LostOrigin>,
 }
 
 impl Tracer<'_> {
@@ -139,7 +153,14 @@ impl Tracer<'_> {
             }
         }
         let idle_ms = last_record.idle_ms.filter(|_| epochs.is_empty());
-        Ok(Arc::new(RelaySnapshot { id, epochs, origins, sessions, idle_ms }))
+        Ok(Arc::new(RelaySnapshot {
+            id,
+            epochs,
+            origins,
+            sessions,
+            idle_ms,
+            lost_origin: last_record.lost_origin,
+        }))
     }
 
     /// Reads the relay at the other end of `session`, once for all origins.

@@ -28,6 +28,7 @@ impl Claims {
             ("aud", json!(labels.audience)),
             ("publish", json!(list_prefixes(&permissions.publish))),
             ("subscribe", json!(list_prefixes(&permissions.subscribe))),
+            ("max_source_priority", json!(labels.max_source_priority)),
             ("admin", json!(permissions.is_admin.then_some(true))),
         ];
         let present_claims = claims.into_iter().filter(|(_, value)| !value.is_null());
@@ -59,6 +60,12 @@ impl Claims {
         })
     }
 
+    pub fn parse_max_source_priority(&self) -> Result<Option<u8>, CloseReason> {
+        self.parse_claim("max_source_priority", "an integer from 0 to 255", |value| {
+            u8::deserialize(value).ok()
+        })
+    }
+
     pub fn parse_identity(&self, key_digest: [u8; 32]) -> Result<TokenIdentity, CloseReason> {
         // Some issuers use a database key as it is.
         let to_text = |value: &Value| match value {
@@ -77,7 +84,7 @@ impl Claims {
         })
     }
 
-    fn parse_time(&self, name: &str) -> Result<Option<Duration>, CloseReason> {
+    pub fn parse_time(&self, name: &str) -> Result<Option<Duration>, CloseReason> {
         match self.parse_claim(name, "a number", Value::as_f64)? {
             Some(MAX_UNIX_SECONDS..) => Err(build_refusal(format!(
                 "the token's `{name}` is too large; it must be Unix time in seconds, not milliseconds"

@@ -2,14 +2,16 @@
 
 mod claims;
 mod jwt_provider;
+mod key_files;
 mod public_key;
 mod signer;
 mod verifier;
 
 use std::time::Duration;
 
+pub(crate) use key_files::KeyFiles;
 pub use signer::{TokenLabels, TokenSigner};
-use trackmesh_proto::{CloseCode, CloseReason, PrefixSet, TokenIdentity};
+use trackmesh_proto::{CloseCode, CloseReason, DEFAULT_PRIORITY, PrefixSet, TokenIdentity};
 pub use verifier::TokenVerifier;
 
 /// What a token allows.
@@ -33,6 +35,7 @@ impl Permissions {
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct VerifiedToken {
     pub permissions: Permissions,
+    pub max_source_priority: Option<u8>,
     /// Time until the token expires; never zero.
     pub lifetime: Duration,
     pub identity: TokenIdentity,
@@ -45,8 +48,23 @@ pub fn trim_token(text: &str) -> &str {
 
 /// Returns what `token` claims to allow, for its own holder. It verifies nothing.
 pub fn parse_unverified_permissions(token: &str) -> Option<Permissions> {
-    let claims: claims::Claims = jsonwebtoken::dangerous::insecure_decode_claims(trim_token(token)).ok()?;
-    claims.parse_permissions().ok()
+    decode_claims(token)?.parse_permissions().ok()
+}
+
+/// Returns the `exp` claim of `token` as Unix time, for its own holder. It verifies nothing.
+pub fn parse_unverified_expiry(token: &str) -> Option<Duration> {
+    decode_claims(token)?.parse_time("exp").ok()?
+}
+
+/// Returns the source priority of a publisher that sets none: 128, or the `max_source_priority` of its `token`
+/// if that is lower. It verifies nothing.
+pub fn compute_default_source_priority(token: Option<&str>) -> u8 {
+    let max_priority = token.and_then(|token| decode_claims(token)?.parse_max_source_priority().ok()?);
+    max_priority.unwrap_or(u8::MAX).min(DEFAULT_PRIORITY)
+}
+
+fn decode_claims(token: &str) -> Option<claims::Claims> {
+    jsonwebtoken::dangerous::insecure_decode_claims(trim_token(token)).ok()
 }
 
 fn build_refusal(detail: impl Into<String>) -> CloseReason {

@@ -15,7 +15,7 @@ use crate::{AuthError, Pem};
 const SUPPORTED_KEYS: &str = "an Ed25519 (EdDSA), P-256 (ES256) or RSA (RS256) key";
 
 #[derive(Clone, Debug)]
-pub(super) struct PublicKey {
+pub(crate) struct PublicKey {
     /// The only algorithm for which the key is used.
     pub algorithm: Algorithm,
     pub key: DecodingKey,
@@ -24,14 +24,29 @@ pub(super) struct PublicKey {
 }
 
 impl PublicKey {
-    /// Returns the keys in `file`, of which there is at least one.
+    /// Returns the usable keys in `file`, of which there is at least one. An invalid key is skipped with a
+    /// warning (RFC 7517, section 5), so that it cannot block the removal of another.
     pub fn parse_file(file: &Pem) -> Result<Vec<Self>, AuthError> {
-        let keys = if file.as_str().trim_start().starts_with('{') {
-            parse_key_set(file.as_str())
+        let entries = if file.as_str().trim_start().starts_with('{') {
+            parse_key_set(file.as_str()).map_err(|cause| file.build_error(cause))?
         } else {
-            file.parse_sections("PUBLIC KEY")?.iter().map(Self::from_der).collect()
+            file.parse_sections("PUBLIC KEY")?.iter().map(|der| Self::from_der(der).map(Some)).collect()
         };
-        keys.map_err(|cause| file.build_error(cause))
+        let (mut keys, mut causes) = (Vec::new(), Vec::new());
+        for (index, entry) in entries.into_iter().enumerate() {
+            match entry {
+                Ok(key) => keys.extend(key),
+                Err(cause) => causes.push(format!("the key at index {index} is invalid: {cause}")),
+            }
+        }
+        if keys.is_empty() {
+            causes.push(format!("no signature key in the JWKS is {SUPPORTED_KEYS}"));
+            return Err(file.build_error(&causes[0]));
+        }
+        for cause in causes {
+            tracing::warn!(file = file.name(), cause, "skipping a token key");
+        }
+        Ok(keys)
     }
 
     fn new(algorithm: Algorithm, key: &DecodingKey) -> Result<Self, String> {
@@ -77,20 +92,11 @@ impl PublicKey {
 }
 
 /// Parses a JWKS, or a single JWK. An issuer's set may also have keys for other purposes, which are skipped.
-fn parse_key_set(text: &str) -> Result<Vec<PublicKey>, String> {
+fn parse_key_set(text: &str) -> Result<Vec<Result<Option<PublicKey>, String>>, String> {
     let document: Value =
         serde_json::from_str(text).map_err(|error| format!("the JWKS is not valid JSON: {error}"))?;
     let entries = document["keys"].as_array().map_or(std::slice::from_ref(&document), Vec::as_slice);
-    let mut keys = Vec::new();
-    for (index, entry) in entries.iter().enumerate() {
-        keys.extend(
-            parse_web_key(entry).map_err(|cause| format!("the key at index {index} is invalid: {cause}"))?,
-        );
-    }
-    if keys.is_empty() {
-        return Err(format!("no signature key in the JWKS is {SUPPORTED_KEYS}"));
-    }
-    Ok(keys)
+    Ok(entries.iter().map(parse_web_key).collect())
 }
 
 /// Returns `None` for a key whose type, algorithm or use is unsupported.

@@ -25,6 +25,8 @@ pub struct TokenLabels {
     pub subject: Option<String>,
     /// The `aud` claim.
     pub audience: Option<String>,
+    /// The `max_source_priority` claim.
+    pub max_source_priority: Option<u8>,
 }
 
 /// Issues tokens.

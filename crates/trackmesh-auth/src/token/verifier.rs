@@ -15,6 +15,15 @@ use crate::{AuthError, DenyList, Pem};
 /// Bounds the signature checks that one forged token causes. A rotation needs two keys.
 const MAX_PUBLIC_KEYS: usize = 16;
 
+/// `key_count` includes the keys of `file_name` and of the files before it.
+pub(crate) fn check_key_count(key_count: usize, file_name: &str) -> Result<(), AuthError> {
+    if key_count <= MAX_PUBLIC_KEYS {
+        return Ok(());
+    }
+    let cause = format!("there are {key_count} token keys, the limit is {MAX_PUBLIC_KEYS}");
+    Err(AuthError::InvalidContent { file_name: file_name.into(), cause })
+}
+
 /// Checks tokens against a set of public keys, any of which may have signed.
 #[derive(Clone, Debug)]
 pub struct TokenVerifier {
@@ -31,19 +40,20 @@ impl TokenVerifier {
 
     /// Each of `key_files` holds one or more public keys, as PEM or as a JWKS.
     pub fn new(key_files: &[Pem]) -> Result<Self, AuthError> {
-        install_provider();
         let mut keys = Vec::new();
         for file in key_files {
             keys.extend(PublicKey::parse_file(file)?);
-            if keys.len() > MAX_PUBLIC_KEYS {
-                let cause = format!("there are {} token keys, the limit is {MAX_PUBLIC_KEYS}", keys.len());
-                return Err(file.build_error(cause));
-            }
+            check_key_count(keys.len(), file.name())?;
         }
-        Ok(Self { keys, audiences: Vec::new(), deny_list: Arc::default() })
+        Ok(Self::from_keys(keys))
     }
 
-    /// Also accepts tokens whose `aud` claim names one of `audiences`.
+    pub(crate) fn from_keys(keys: Vec<PublicKey>) -> Self {
+        install_provider();
+        Self { keys, audiences: Vec::new(), deny_list: Arc::default() }
+    }
+
+    /// Accepts only tokens whose `aud` claim names one of `audiences`. With none, a token must have no `aud`.
     #[must_use]
     pub fn with_audiences(self, audiences: Vec<String>) -> Self {
         Self { audiences, ..self }
@@ -62,7 +72,12 @@ impl TokenVerifier {
             .map_err(|_| build_refusal("the token's payload is not a JSON object"))?;
         let (lifetime, identity) = (claims.compute_lifetime()?, claims.parse_identity(key.digest)?);
         self.check_identity(&identity)?;
-        Ok(VerifiedToken { permissions: claims.parse_permissions()?, lifetime, identity })
+        Ok(VerifiedToken {
+            permissions: claims.parse_permissions()?,
+            max_source_priority: claims.parse_max_source_priority()?,
+            lifetime,
+            identity,
+        })
     }
 
     /// Returns the key that signed `token`.
@@ -98,10 +113,12 @@ impl TokenVerifier {
 
 impl Authorizer for TokenVerifier {
     fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
-        let VerifiedToken { permissions, lifetime, identity } = self.verify_token(token)?;
+        let VerifiedToken { permissions, max_source_priority, lifetime, identity } =
+            self.verify_token(token)?;
         Ok(Grant {
             publish: permissions.publish,
             subscribe: permissions.subscribe,
+            max_source_priority: max_source_priority.unwrap_or(u8::MAX),
             lifetime: Some(lifetime),
             identity,
         })
@@ -110,6 +127,11 @@ impl Authorizer for TokenVerifier {
     fn check_identity(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
         if !self.keys.iter().any(|key| key.digest == identity.key_digest) {
             return Err(build_refusal("the key that signed the token has been removed"));
+        }
+        if identity.audiences.is_none() && !self.audiences.is_empty() {
+            return Err(build_refusal(
+                "the token has no `aud` claim, and an audience is configured (--token-audience)",
+            ));
         }
         if identity
             .audiences

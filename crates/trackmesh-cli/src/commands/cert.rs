@@ -9,7 +9,7 @@ use trackmesh_proto::RelayId;
 use crate::error::CliError;
 use crate::output::print_line;
 
-/// Create the mesh's certificate authority, and certificates for its relays
+/// Create the mesh's certificate authority, and certificates for its relays and gateways
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -43,6 +43,19 @@ enum Command {
         #[arg(required = true, value_name = "ID")]
         ids: Vec<RelayId>,
     },
+    /// Write gateway.pem and gateway.key for a gateway's --listen-cert and --listen-key; they cannot act as a relay
+    Gateway {
+        /// Directory that contains ca.pem and ca.key
+        #[arg(long = "ca-dir", default_value = ".", value_name = "DIR")]
+        ca_directory: PathBuf,
+
+        /// A DNS name or IP address in the URLs of MoQ clients; repeatable
+        #[arg(long = "host", value_name = "HOST", required = true)]
+        hosts: Vec<String>,
+
+        #[arg(long, default_value = "90days", value_name = "DURATION")]
+        lifetime: humantime::Duration,
+    },
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
@@ -71,16 +84,22 @@ fn generate_pairs(command: Command) -> anyhow::Result<Vec<(String, CertificatePa
     match command {
         Command::Ca { lifetime } => Ok(vec![("ca".into(), CertificateAuthority::generate(*lifetime)?.pem)]),
         Command::Issue { ca_directory, hosts, lifetime, ids } => {
-            let read_file = |name| {
-                Pem::read_file(ca_directory.join(name))
-                    .context("no CA in --ca-dir; run `trackmesh cert ca` first")
-            };
-            let pair =
-                CertificatePair { certificate: read_file("ca.pem")?, private_key: read_file("ca.key")? };
-            let authority = CertificateAuthority::from_pem(pair)?;
+            let authority = load_authority(&ca_directory)?;
             ids.iter()
                 .map(|id| Ok((id.to_string(), authority.issue_relay_certificate(id, &hosts, *lifetime)?)))
                 .collect()
         }
+        Command::Gateway { ca_directory, hosts, lifetime } => Ok(vec![(
+            "gateway".into(),
+            load_authority(&ca_directory)?.issue_gateway_certificate(&hosts, *lifetime)?,
+        )]),
     }
+}
+
+fn load_authority(directory: &Path) -> anyhow::Result<CertificateAuthority> {
+    let read_file = |name| {
+        Pem::read_file(directory.join(name)).context("no CA in --ca-dir; run `trackmesh cert ca` first")
+    };
+    let pair = CertificatePair { certificate: read_file("ca.pem")?, private_key: read_file("ca.key")? };
+    Ok(CertificateAuthority::from_pem(pair)?)
 }

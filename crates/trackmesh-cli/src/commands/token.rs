@@ -52,6 +52,10 @@ enum Command {
         #[arg(long, value_parser = NonEmptyStringValueParser::new())]
         audience: Option<String>,
 
+        /// The highest source priority with which the holder may publish [default: any]
+        #[arg(long, value_name = "0-255", allow_negative_numbers = true)]
+        max_source_priority: Option<u8>,
+
         #[arg(long, default_value = "12h", value_name = "DURATION")]
         lifetime: humantime::Duration,
 
@@ -104,14 +108,14 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 [("token.pub".into(), public_key), ("token.key".into(), private_key)],
             )
         }
-        Command::Issue { key, grant, id, subject, audience, lifetime, output } => {
+        Command::Issue { key, grant, id, subject, audience, max_source_priority, lifetime, output } => {
             let permissions = Permissions {
                 publish: grant.publish.into_iter().collect(),
                 subscribe: grant.subscribe.into_iter().collect(),
                 is_admin: grant.admin,
             };
             let signer = Pem::read_file(key).and_then(TokenSigner::from_pem).map_err(CliError::usage)?;
-            let labels = TokenLabels { id, subject, audience };
+            let labels = TokenLabels { id, subject, audience, max_source_priority };
             let token =
                 signer.issue_labelled_token(&permissions, labels, *lifetime).map_err(CliError::usage)?;
             let Some(path) = output else { return print_line(token) };
@@ -125,7 +129,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
             let token =
                 credentials.read_token().and_then(|token| token.context("pass --token-file or --token"));
             let token = token.map_err(CliError::Usage)?;
-            let VerifiedToken { permissions, lifetime, identity } =
+            let VerifiedToken { permissions, max_source_priority, lifetime, identity } =
                 policy.get_verifier()?.verify_token(&token)?;
             let list_prefixes = |set: PrefixSet| set.iter().map(Prefix::to_string).collect::<Vec<_>>();
             print_json(&serde_json::json!({
@@ -134,6 +138,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 "publish": list_prefixes(permissions.publish),
                 "subscribe": list_prefixes(permissions.subscribe),
                 "admin": permissions.is_admin,
+                "max_source_priority": max_source_priority,
                 "remaining_seconds": lifetime.as_secs(),
             }))
         }

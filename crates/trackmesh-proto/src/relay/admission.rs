@@ -16,6 +16,8 @@ use crate::{CloseCode, CloseReason, Credential, OriginId, PrefixSet, RelayId, Se
 pub struct Grant {
     pub publish: PrefixSet,
     pub subscribe: PrefixSet,
+    /// The highest [`crate::Source::priority`] with which it may publish.
+    pub max_source_priority: u8,
     /// Time until the session closes with `token_expired`, unless the token is renewed.
     pub lifetime: Option<Duration>,
     pub identity: TokenIdentity,
@@ -40,6 +42,7 @@ impl Grant {
         Self {
             publish: PrefixSet::all(),
             subscribe: PrefixSet::all(),
+            max_source_priority: u8::MAX,
             lifetime: None,
             identity: TokenIdentity::default(),
         }

@@ -11,6 +11,7 @@ mod fan_in;
 mod fan_out;
 mod forwarder;
 mod lifecycle;
+mod link_snapshot;
 mod listing_waits;
 mod local_tracks;
 mod origin;

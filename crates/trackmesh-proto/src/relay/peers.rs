@@ -8,7 +8,7 @@ use crate::responder::ResponderPolicy;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::wire::{Hello, SessionMessage};
-use crate::{CloseCode, CloseReason, PeerKind, SessionId};
+use crate::{CloseCode, CloseReason, PeerKind, SessionId, check_source_priority};
 
 /// Holds the resume cursors of about 20,000 tracks.
 const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
@@ -43,6 +43,7 @@ impl Relay {
         if let Some(grant) = self.admission.get_grant(id) {
             inbound = RequesterPolicy {
                 publish: grant.publish.clone(),
+                max_source_priority: grant.max_source_priority,
                 max_routes: limits.max_client_routes,
                 omits_resume_cursors: true,
                 is_client: true,
@@ -117,11 +118,14 @@ impl Relay {
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
         let supply = self.forwarder.get_supply();
-        let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
-        if let Some(path) = tracks
-            .filter(|track| !track.is_ended && !grant.publish.covers(&track.path))
-            .map(|track| &track.path)
-            .min()
+        let iter_tracks = || {
+            let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
+            tracks.filter(|track| !track.is_ended)
+        };
+        let source_priority = iter_tracks().map(|track| track.metadata.source.priority).max();
+        check_source_priority(source_priority.unwrap_or(0), grant.max_source_priority)?;
+        if let Some(path) =
+            iter_tracks().map(|track| &track.path).filter(|path| !grant.publish.covers(path)).min()
         {
             return Err(CloseReason::new(
                 CloseCode::Unauthorized,

@@ -177,12 +177,16 @@ impl Relay {
                 if self.origin_tracks.update_track(context, &mut self.forwarder, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }
+                self.origin_tracks.switches.update_track(node, self.forwarder.get_supply(), id);
             }
             ForwarderEvent::InterestRemoved(slot, origin, prefix) => {
                 self.absences.record_removal(context, slot, origin, prefix)
             }
             ForwarderEvent::WatchSynced(prefix) => self.origin_tracks.handle_watch_synced(context, &prefix),
-            ForwarderEvent::TrackFreed(id) => self.origin_tracks.holds.remove_track(context, id),
+            ForwarderEvent::TrackFreed(id) => {
+                self.origin_tracks.holds.remove_track(context, id);
+                self.origin_tracks.switches.remove_track(id);
+            }
             ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
             ForwarderEvent::ClaimsExpanded(origin, prefix) => {
                 self.recalls.recall_claims(context, origin, prefix)
@@ -262,6 +266,9 @@ impl Role for Relay {
             }
             (SessionMessage::Rate { alias, rate }, true) => {
                 return self.forwarder.handle_rate(id.into(), alias, rate);
+            }
+            (SessionMessage::LinkLag(lag), true) => {
+                node.sessions[Slot::from(id)].reported_lag = (lag, node.now())
             }
             (SessionMessage::Lag { scope, delay }, true) => {
                 self.forwarder.handle_lag(&mut node.context, id.into(), scope, delay)

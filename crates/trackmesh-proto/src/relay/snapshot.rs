@@ -4,10 +4,9 @@ use std::ops::ControlFlow;
 
 use super::RelayCore;
 use crate::budget::Work;
-use crate::engine::Role;
 use crate::engine::create_snapshot_budget;
-use crate::status::{LinkSample, Metrics, OriginStatus, SessionStatus};
-use crate::{OriginId, PeerKind, Prefix, SessionListing, Timestamp};
+use crate::status::{LostOrigin, Metrics, OriginStatus, SessionStatus, SourceSwitch};
+use crate::{OriginId, Prefix, SessionListing, Timestamp};
 
 impl RelayCore {
     pub fn list_sessions(&self, now: Timestamp) -> Vec<SessionStatus> {
@@ -19,23 +18,15 @@ impl RelayCore {
         self.0.advance_session_listing(now, listing)
     }
 
-    /// Returns the totals and the lag of each session with a relay.
-    pub fn sample_links(&self, now: Timestamp) -> Vec<LinkSample> {
-        let samples = self.0.node.sessions.iter().filter_map(|session| {
-            let peer = session.peer.as_ref().filter(|peer| peer.kind == PeerKind::Relay)?;
-            let responder = self.0.role.get_responder(session.id.into())?;
-            Some(LinkSample {
-                session: session.id.0,
-                peer: peer.name.clone(),
-                admin_address: peer.admin_address.clone(),
-                is_usable: session.is_usable,
-                uptime: now.duration_since(session.opened_at),
-                received_bytes: session.bytes_read,
-                sent_bytes: session.detector.count_acknowledged_bytes(),
-                outbound_lag: responder.estimate_lag(now, self.0.role.get_store()),
-            })
-        });
-        samples.collect()
+    /// Lists the recent switches whose index is at least `first_index`.
+    pub fn list_source_switches(&self, first_index: u64) -> Vec<SourceSwitch> {
+        let switches = self.0.role.origin_tracks.switches.iter_recent();
+        switches.filter(|switch| switch.index >= first_index).cloned().collect()
+    }
+
+    /// Returns the origin of tracks near `prefix` that was last removed as unreachable, within `tombstone_duration`.
+    pub fn find_lost_origin(&self, now: Timestamp, prefix: &Prefix) -> Option<LostOrigin> {
+        self.0.role.router.find_lost_origin(now, prefix)
     }
 
     /// Returns the origins whose claims overlap `prefix`, in ascending order.
@@ -71,7 +62,9 @@ impl RelayCore {
         let mut metrics = self.0.get_metrics();
         let relay = &self.0.role;
         relay.router.add_metrics(&mut metrics);
+        metrics.counters.insert("source_switches", relay.origin_tracks.switches.count_switches());
         metrics.gauges.extend([
+            ("backups_on_air", relay.origin_tracks.switches.count_backups() as u64),
             ("tombstones", relay.origin_tracks.tombstones.get_log().len() as u64),
             ("detours", relay.balancer.count_detours() as u64),
             ("cache_shortfall", self.find_cache_shortfall(self.0.node.context.now).is_some().into()),

@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use super::RelayCore;
-use crate::budget::{Work, WorkBudget};
+use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::engine::create_snapshot_budget;
 use crate::interest::Routes;
 use crate::responder::TrackProvider;
@@ -76,11 +76,11 @@ impl RelayCore {
         tracks
     }
 
-    /// Returns the time since the last record of `path`, if this relay still caches it or has its tombstone (D12).
+    /// Returns the time since the last record at or below `path`, if this relay still caches it or has its tombstone (D12).
     pub fn find_idle_time(&self, now: Timestamp, path: &Path) -> Option<Duration> {
         let store = &self.0.role.forwarder.get_supply().store;
-        let last_write =
-            store.get_index().iter_epochs(path).filter_map(|id| store[id].log.get_last_write()).max();
+        let keys = store.get_index().iter_keys(Scope::ANY, to_key_range(path.to_range())).take(SLICE_LENGTH);
+        let last_write = keys.filter_map(|(_, id)| store[*id].log.get_last_write()).max();
         let time =
             last_write.or_else(|| self.0.role.origin_tracks.tombstones.get_log().find_end_time(path))?;
         Some(now.duration_since(time))
@@ -131,7 +131,7 @@ impl<'a> TrackView<'a> {
                 peer: session.get_peer().name.clone(),
                 origin: origin.to_string(),
                 cursor: next_seq.0,
-                lag_ms: track.log.get(next_seq).map_or(0, |record| elapsed_ms(record.get_arrival())),
+                lag_ms: track.estimate_wait(now, next_seq).as_millis() as u64,
             };
             let list = if is_outbound { &mut downstreams } else { &mut upstreams };
             list.extend(routes.iter_active().filter(|(scope, _)| scope.has_records()).map(to_status));

@@ -55,6 +55,7 @@ pub(crate) struct Requester {
 pub(crate) struct RequesterPolicy {
     /// The prefixes within which the peer may announce routes.
     pub publish: PrefixSet,
+    pub max_source_priority: u8,
     pub max_routes: usize,
     /// Whether to omit resume cursors, which reveal the paths of cached tracks.
     pub omits_resume_cursors: bool,
@@ -65,7 +66,12 @@ pub(crate) struct RequesterPolicy {
 impl RequesterPolicy {
     /// Returns the policy for a peer that is a relay, which is trusted with every path.
     pub fn for_relay(limits: &Limits) -> Self {
-        Self { publish: PrefixSet::all(), max_routes: limits.max_relay_entries, ..Self::default() }
+        Self {
+            publish: PrefixSet::all(),
+            max_source_priority: u8::MAX,
+            max_routes: limits.max_relay_entries,
+            ..Self::default()
+        }
     }
 }
 

@@ -51,6 +51,11 @@ impl Requester {
             }
             None => {
                 let id = store.insert(context, announce);
+                // A cached epoch keeps its source, whatever `announce` says.
+                crate::check_source_priority(
+                    store[id].metadata.source.priority,
+                    self.policy.max_source_priority,
+                )?;
                 self.tracks.find(id).is_none().then(|| {
                     let entry =
                         self.tracks.insert(InboundTrack { id, alias, next_seq, routes: Routes::default() });
@@ -73,7 +78,10 @@ impl Requester {
         Ok(())
     }
 
-    fn check_announce(&self, Announce { scope, path, alias, .. }: &Announce) -> Result<(), CloseReason> {
+    fn check_announce(
+        &self,
+        Announce { scope, path, alias, metadata, .. }: &Announce,
+    ) -> Result<(), CloseReason> {
         let (code, detail) = if path.is_root() {
             (CloseCode::MalformedPath, "`/` is not a track path".into())
         } else if !self.state.get_interest().get(*scope).covers(path) {
@@ -88,7 +96,7 @@ impl Requester {
                 format!("track {path} exceeds the limit of {} routes", self.policy.max_routes),
             )
         } else {
-            return Ok(());
+            return crate::check_source_priority(metadata.source.priority, self.policy.max_source_priority);
         };
         Err(CloseReason::new(code, detail))
     }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::Responder;
-use crate::Timestamp;
-use crate::store::TrackStore;
+use crate::store::{Track, TrackStore};
 use crate::wire::Chunk;
+use crate::{Seq, Timestamp};
 
 /// The number of cursors that are examined at the head of each of the scheduler's queues.
 const SAMPLE_LENGTH: usize = 8;
@@ -21,5 +21,32 @@ impl Responder {
             Some(now.duration_since(record.get_arrival().max(cursor.changed_at)))
         });
         waits.max().unwrap_or_default() + Chunk::decode_delay(self.link_delay)
+    }
+
+    /// As [`Self::estimate_lag`], but examines `sample_length` cursors, and counts records that have left the cache.
+    pub fn measure_lag(&self, now: Timestamp, store: &TrackStore, sample_length: usize) -> Duration {
+        let cursors =
+            self.scheduler.iter_oldest(sample_length.max(SAMPLE_LENGTH)).map(|entry| &self.cursors[entry]);
+        let waits = cursors.filter(|cursor| cursor.routes.has_live_stream()).map(|cursor| {
+            store[cursor.track].estimate_wait(now, cursor.next_seq).min(now.duration_since(cursor.changed_at))
+        });
+        waits.max().unwrap_or_default() + Chunk::decode_delay(self.link_delay)
+    }
+}
+
+impl Track {
+    /// Returns the time since record `seq` arrived, or zero if it is still to come. If it has left the cache,
+    /// the time is extrapolated from the mean interval of the later records.
+    pub fn estimate_wait(&self, now: Timestamp, seq: Seq) -> Duration {
+        let find_wait = |seq| Some(now.duration_since(self.log.get(seq)?.get_arrival()));
+        let extrapolate_wait = || {
+            let next_seq = self.log.find_next_cached(seq)?;
+            let (next_wait, last_seq) = (find_wait(next_seq)?, Seq(self.head_seq.0 - 1));
+            let span = next_wait.saturating_sub(find_wait(last_seq).unwrap_or_default());
+            let ratio = (next_seq.0 - seq.0) as f64 / (last_seq.0 - next_seq.0).max(1) as f64;
+            let max_seconds = self.get_age(now).saturating_sub(next_wait).as_secs_f64();
+            Some(next_wait + Duration::from_secs_f64((span.as_secs_f64() * ratio).min(max_seconds)))
+        };
+        find_wait(seq).or_else(extrapolate_wait).unwrap_or_default()
     }
 }

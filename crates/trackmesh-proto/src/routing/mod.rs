@@ -10,6 +10,7 @@ mod cover;
 mod hops;
 mod id_conflict;
 mod input;
+mod lost_claims;
 mod message;
 mod metrics;
 mod neighbour;
@@ -33,6 +34,7 @@ use self::claims::ClaimIndex;
 use self::cover::Cover;
 use self::hops::{HopTable, HopTag};
 use self::id_conflict::IdConflictDetector;
+use self::lost_claims::LostClaims;
 use self::metrics::Counters;
 use self::neighbour::Neighbour;
 use self::neighbour_table::{NeighbourIndex, NeighbourTable};
@@ -85,6 +87,7 @@ pub struct Router {
     cover: Cover,
     claim_index: ClaimIndex,
     claim_pacer: ClaimPacer,
+    lost_claims: LostClaims,
     /// Origins with an unanswered `CLAIMS_REQUEST`.
     claims_request_count: usize,
     /// When any origin last lost or regained its next hop.
@@ -113,6 +116,7 @@ impl Router {
             cover: Cover::new(),
             claim_index: ClaimIndex::default(),
             claim_pacer: ClaimPacer::default(),
+            lost_claims: LostClaims::new(),
             claims_request_count: 0,
             last_outage_at: None,
             id_conflict_detector: IdConflictDetector::new(),

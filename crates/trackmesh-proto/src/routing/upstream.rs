@@ -102,7 +102,7 @@ impl Router {
     pub(super) fn handle_origin_timer(&mut self, now: Timestamp, origin: OriginIndex, timer: OriginTimer) {
         match (timer, self.origins[origin].next_hop) {
             (OriginTimer::Forget, _) if self.is_origin_referenced(origin) => {}
-            (OriginTimer::Forget, _) => return self.forget_origin(origin),
+            (OriginTimer::Forget, _) => return self.forget_origin(now, origin),
             (OriginTimer::Hold, _) => return self.select_path(now, origin, None),
             // The stable time moved while the timer ran.
             (OriginTimer::Rebalance, Some(next_hop)) if now < self.compute_stable_time(origin, next_hop) => {}
@@ -163,9 +163,10 @@ impl Router {
             })
     }
 
-    fn forget_origin(&mut self, origin: OriginIndex) {
+    fn forget_origin(&mut self, now: Timestamp, origin: OriginIndex) {
         self.neighbours.clear_origin(origin);
         let mut state = self.origins.remove(origin);
+        self.record_lost_claims(now, &state);
         state.claims.clear(origin, &mut self.claim_index, 0);
         self.events.push_back(RoutingEvent::OriginForgotten { origin: state.id });
         self.counters.increment(Counter::OriginsForgotten);

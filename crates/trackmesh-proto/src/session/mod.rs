@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub last_output_at: Timestamp,
     pub detector: FailureDetector,
     pub link_delay: LinkDelay,
+    /// The last `LINK_LAG`, and when it arrived.
+    pub reported_lag: (Duration, Timestamp),
     pub send_window: SendWindow,
     pub shares: LinkShares,
     pub is_usable: bool,
@@ -78,6 +80,7 @@ impl Session {
             last_output_at: now,
             detector: FailureDetector::new(now),
             link_delay: LinkDelay::default(),
+            reported_lag: (Duration::ZERO, now),
             send_window: SendWindow::default(),
             shares: LinkShares::default(),
             is_usable: true,

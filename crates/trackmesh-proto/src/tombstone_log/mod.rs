@@ -85,11 +85,11 @@ impl TombstoneLog {
         self.entries.len()
     }
 
-    /// Returns when the newest epoch of `path` had its last record.
-    pub fn find_end_time(&self, path: &Path) -> Option<Timestamp> {
+    /// Returns when the newest epoch within `prefix` had its last record.
+    pub fn find_end_time(&self, prefix: &Path) -> Option<Timestamp> {
         self.entries
             .values()
-            .rfind(|entry| entry.path == *path)
+            .rfind(|entry| prefix.contains(&entry.path))
             .map(|entry| entry.created_at.saturating_sub(entry.end_age))
     }
 

@@ -84,6 +84,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Lag => {
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }
+        MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
         MessageType::Clock => Message::Session(SessionMessage::Clock {
             time_ms: reader.read_varint()?,
             delay: reader.read_u8()?,

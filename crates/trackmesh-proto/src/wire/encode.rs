@@ -112,6 +112,10 @@ impl SessionMessage<'_> {
                 body.push(*delay);
                 MessageType::Lag
             }
+            Self::LinkLag(lag) => {
+                body.write_duration(*lag);
+                MessageType::LinkLag
+            }
             Self::Clock { time_ms, delay } => {
                 body.write_varint(*time_ms);
                 body.push(*delay);

@@ -58,6 +58,7 @@ pub(super) enum MessageType {
     LastPartition = 0x57,
     Lag = 0x4a,
     Deny = 0x50,
+    LinkLag = 0x5a,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -124,6 +125,8 @@ pub enum SessionMessage<'a> {
         scope: Scope,
         delay: u8,
     },
+    /// How long the sender's records wait for this link. Only between relays, and only for their status.
+    LinkLag(Duration),
     /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
     Clock {
         time_ms: u64,

@@ -22,7 +22,7 @@ use super::values::{ListenAddress, RemoteAddress};
 const MAX_FILE_BYTES: u64 = 4 << 20;
 
 /// The settings as written, before defaults and checks that involve several of them.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Settings {
     #[serde(deserialize_with = "parse_optional")]
@@ -61,7 +61,7 @@ pub(crate) struct PeerConfig {
     pub max_lag: Option<Duration>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a `[tls]` table")]
 pub(super) struct TlsSettings {
     pub ca: Option<PathBuf>,

@@ -2,6 +2,7 @@
 
 mod file;
 mod flags;
+mod reload;
 mod values;
 
 use std::fmt;
@@ -26,6 +27,8 @@ const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Validated settings, with the certificates and keys loaded. `Display` gives a one-line summary.
 pub struct Config {
     flags: Flags,
+    /// What a reload falls back to if the file is invalid.
+    settings: Settings,
     /// `admin_address` is empty unless `admin_advertise` is set.
     pub(crate) protocol: RelayConfig,
     pub(crate) listen: SocketAddr,
@@ -51,39 +54,59 @@ impl SettingError {
     }
 }
 
-impl Config {
-    /// Reads the file that `flags` names, applies `flags`, and loads the credentials. An error about
-    /// a value from the file names its line.
-    pub fn load(flags: Flags) -> anyhow::Result<Self> {
+/// The settings of the file and the flags, and where each came from.
+struct SettingSources<'a> {
+    settings: Settings,
+    file: Option<ConfigFile<'a>>,
+    overridden_keys: Vec<&'static str>,
+}
+
+impl<'a> SettingSources<'a> {
+    fn read(flags: &'a Flags) -> anyhow::Result<Self> {
         let file = flags.config.as_deref().map(ConfigFile::read).transpose()?;
         let mut settings = file.as_ref().map(ConfigFile::parse_settings).transpose()?.unwrap_or_default();
         if file.as_ref().and_then(|file| file.locate_key("limits.cache_bytes")).is_none() {
             settings.limits.cache_bytes = compute_default_cache_bytes();
         }
         let overridden_keys = flags.clone().override_settings(&mut settings);
-        Self::from_settings(settings, flags.clone()).map_err(|SettingError { key, error }| {
-            let is_from_file = !overridden_keys.iter().any(|overridden| key.starts_with(overridden));
-            match file.filter(|_| is_from_file).and_then(|file| file.locate_key(&key)) {
-                Some(location) => error.context(location),
-                None => error,
-            }
-        })
+        Ok(Self { settings, file, overridden_keys })
     }
 
-    /// Loads the same sources again. Fails if a setting that requires a restart has changed.
-    pub(crate) fn reload(&self) -> anyhow::Result<Self> {
-        let config = Self::load(self.flags.clone())?;
-        let changes = [
-            ("`id`", config.protocol.id != self.protocol.id),
-            ("`listen`", config.listen != self.listen),
-            ("`admin`", config.admin != self.admin),
-            ("`threads`", config.threads != self.threads),
-            ("whether TLS is in use", config.tls.is_some() != self.tls.is_some()),
-        ];
-        match changes.into_iter().find(|(_, has_changed)| *has_changed) {
-            Some((setting, _)) => Err(anyhow!("changing {setting} requires a restart")),
-            None => Ok(config),
+    /// Adds the line of a value that came from the file.
+    fn locate_error(&self, SettingError { key, error }: SettingError) -> anyhow::Error {
+        let is_from_file = !self.overridden_keys.iter().any(|overridden| key.starts_with(overridden));
+        match self.file.as_ref().filter(|_| is_from_file).and_then(|file| file.locate_key(&key)) {
+            Some(location) => error.context(location),
+            None => error,
         }
+    }
+}
+
+/// The content of the files that the settings name.
+struct Credentials {
+    tls: Option<RelayTls>,
+    access: AccessPolicy,
+}
+
+impl Credentials {
+    fn load(settings: &Settings) -> Result<Self, SettingError> {
+        let tls = load_tls(&settings.tls)?;
+        let deny_list =
+            settings.auth.read_deny_list().map_err(|error| SettingError::new("auth.deny_list", error))?;
+        let access = AccessPolicy::load_token_keys(&settings.auth, deny_list)
+            .map_err(|error| SettingError::new("auth.token_keys", error))?;
+        Ok(Self { tls, access })
+    }
+}
+
+impl Config {
+    /// Reads the file that `flags` names, applies `flags`, and loads the credentials. An error about
+    /// a value from the file names its line.
+    pub fn load(flags: Flags) -> anyhow::Result<Self> {
+        let sources = SettingSources::read(&flags)?;
+        Credentials::load(&sources.settings)
+            .and_then(|credentials| Self::from_settings(sources.settings.clone(), credentials, flags.clone()))
+            .map_err(|error| sources.locate_error(error))
     }
 
     /// Returns the name of the TCP congestion control algorithm that new sessions get, if it is known.
@@ -91,13 +114,12 @@ impl Config {
         Some(self.congestion_control.clone().or_else(CongestionControl::detect_default)?.as_str().into())
     }
 
-    fn from_settings(settings: Settings, flags: Flags) -> Result<Self, SettingError> {
-        let tls = load_tls(&settings.tls)?;
-        let deny_list =
-            settings.auth.read_deny_list().map_err(|error| SettingError::new("auth.deny_list", error))?;
-        let access = AccessPolicy::load_token_keys(&settings.auth, deny_list)
-            .map_err(|error| SettingError::new("auth.token_keys", error))?;
-        let id = settings.id.or_else(|| Some(tls.as_ref()?.id.clone()));
+    fn from_settings(
+        settings: Settings,
+        Credentials { tls, access }: Credentials,
+        flags: Flags,
+    ) -> Result<Self, SettingError> {
+        let id = settings.id.clone().or_else(|| Some(tls.as_ref()?.id.clone()));
         let id = id.ok_or_else(|| {
             SettingError::new("id", anyhow!("`id` is missing; set --id, TRACKMESH_ID or `id` in the file"))
         })?;
@@ -107,6 +129,7 @@ impl Config {
         let defaults = RelayConfig::new(id);
         let config = Self {
             flags,
+            settings: settings.clone(),
             protocol: RelayConfig {
                 transit_cost: settings.transit_cost.unwrap_or_default(),
                 peer_count: settings.peers.len(),

@@ -10,6 +10,7 @@ mod common;
 mod continuous_tracks;
 mod control_bytes;
 mod denials;
+mod diagnostics;
 mod dialling;
 mod edits;
 mod epoch_counts;

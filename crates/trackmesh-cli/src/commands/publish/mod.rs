@@ -32,8 +32,9 @@ pub struct Args {
     #[arg(long, conflicts_with = "SyntheticArgs")]
     json: bool,
     /// Of two live publishers of a path, subscribers get the higher; of equal ones, the later
-    #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY, allow_negative_numbers = true)]
-    source_priority: u8,
+    /// [default: 128, or the token's `max_source_priority` if that is lower]
+    #[arg(long, value_name = "0-255", allow_negative_numbers = true)]
+    source_priority: Option<u8>,
     /// The priority of each track. A full link serves higher ones first
     #[arg(long, value_name = "0-255", default_value_t = DEFAULT_PRIORITY, allow_negative_numbers = true)]
     priority: u8,
@@ -47,7 +48,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
-    let mut options = args.client.build_options("pub")?.with_source_priority(args.source_priority);
+    let mut options = args.client.build_options("pub")?;
+    options.source_priority = args
+        .source_priority
+        .or(Some(trackmesh_auth::compute_default_source_priority(options.token.as_deref())));
     options.limits.cache_bytes = args.cache_bytes.unwrap_or(options.limits.cache_bytes);
     let track_options = TrackOptions::default().with_priority(args.priority);
     let synthetic_paths =

@@ -235,3 +235,26 @@ fn status_warns_of_a_congestion_control_other_than_bbr_and_of_a_small_cache() {
     assert!(report.contains("\nwarning: `cache_bytes` is 1048576, which holds "), "{report}");
     assert!(relay.request_admin("/metrics").unwrap().1.contains(r#",congestion_control="reno"} 1"#));
 }
+
+#[test]
+fn trace_of_a_prefix_lists_its_tracks_or_says_why_it_has_none() {
+    let [mut origin, edge] = start_chain();
+    let mut publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+    let prefixes = ["/league", "/league/match-17/cam-4"];
+
+    for prefix in prefixes {
+        let expected = json!({"state": "prefix", "track_count": 1, "tracks": [TRACK]});
+        assert_eq!(wait_for_diagnosis(&edge, prefix, "prefix")["diagnosis"], expected);
+    }
+    publisher.kill();
+    for prefix in prefixes {
+        assert!(wait_for_diagnosis(&edge, prefix, "not_published")["diagnosis"]["idle_ms"].is_u64());
+    }
+    origin.process.kill();
+    for prefix in prefixes {
+        assert_eq!(
+            wait_for_diagnosis(&edge, prefix, "origin_unreachable")["diagnosis"]["origin_relay"],
+            "r0"
+        );
+    }
+}

@@ -107,6 +107,7 @@ fn names_a_full_link_and_its_main_content_before_any_gap() {
         });
     }
     wait_for_line("status", &hub, "edge lagging", &["Mbit/s", HEAVY_PREFIX]);
+    wait_for_line("status", &edge, "r1 lagging", &["Mbit/s", HEAVY_PREFIX]);
     wait_for_line("top", &origin, "r1 edge lagging", &["Mbit/s", HEAVY_PREFIX]);
     let top = run_command(&["top", "--json", "--count=1", "--admin", &edge.admin_address]).assert_success();
     let top: Value = serde_json::from_str(&top).unwrap();

@@ -8,3 +8,4 @@ mod grants;
 mod identity;
 mod links;
 mod revocation;
+mod source_switches;

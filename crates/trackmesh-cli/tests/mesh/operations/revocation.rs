@@ -3,11 +3,12 @@
 use std::fs;
 
 use nix::sys::signal::Signal;
+use trackmesh_auth::{Permissions, TokenLabels};
 
 use super::credentials::{Credentials, Flags};
 use crate::harness::{
-    ConfigDirectory, JsonPublisher, JsonSubscriber, Process, Relay, reload_relay, run_command,
-    spawn_synthetic_publisher, wait_until,
+    ConfigDirectory, Issuer, JsonPublisher, JsonSubscriber, Process, Relay, TIMEOUT, reload_relay,
+    run_command, spawn_synthetic_publisher, wait_until,
 };
 
 const TRACKS: [&str; 2] = ["/league/match-1/cam-1", "/league/match-17/cam-1"];
@@ -212,4 +213,58 @@ fn applies_the_list_of_a_configuration_file_from_start_up() {
     publisher.process.close_stdin();
 
     publisher.process.wait_for_exit().assert_failure(1, &[TRACKS[0], "deny list"]);
+}
+
+#[test]
+fn revokes_a_subject_whichever_file_is_invalid() {
+    let issuer = Issuer::generate();
+    let directory = ConfigDirectory::create_with_tls("hub", &issuer, "auth.deny_list = 'deny.toml'");
+    fs::write(directory.get_path("deny.toml"), "").unwrap();
+    let (relay, [_, token_flag]) = (directory.start_relay("hub"), directory.get_client_flags());
+    issuer.authority.pem.certificate.write_file(directory.get_path("client-ca.pem")).unwrap();
+    let ca_flag = format!("--ca={}", directory.get_path("client-ca.pem"));
+
+    for name in [
+        "relay.toml",
+        "deny.toml",
+        "current/token.pub",
+        "current/ca.pem",
+        "current/relay.pem",
+        "current/relay.key",
+    ] {
+        let labels = TokenLabels { subject: Some(name.into()), ..TokenLabels::default() };
+        let token =
+            issuer.signer.issue_labelled_token(&Permissions::all_tracks(), labels, 10 * TIMEOUT).unwrap();
+        let mut viewer = JsonSubscriber::spawn(&[&relay], &[&ca_flag, "--token", &token, "/"]);
+        viewer.wait_for_event("synced");
+        fs::write(directory.get_path("deny.toml"), format!("subjects = ['{name}']")).unwrap();
+        let content = fs::read_to_string(directory.get_path(name)).unwrap();
+
+        fs::write(directory.get_path(name), format!("invalid\nsubjects = ['{name}']")).unwrap();
+        reload_relay(&relay, "reload failed");
+
+        viewer.process.wait_for_exit().assert_failure(1, &["deny list"]);
+        run_command(&["ls", "--relay", &relay.address, &ca_flag, &token_flag]).assert_success();
+        assert_eq!(relay.get_metric("reload_failed"), 1);
+        fs::write(directory.get_path(name), content).unwrap();
+        reload_relay(&relay, "reloaded");
+        assert_eq!(relay.get_metric("reload_failed"), 0);
+    }
+}
+
+#[test]
+fn removes_a_ca_although_the_key_file_is_invalid() {
+    let [own, other] = [(); 2].map(|()| Credentials::generate());
+    let (own_ca, both_cas) = (own.read_file("ca.pem"), own.read_file("ca.pem") + &other.read_file("ca.pem"));
+    [&own, &other]
+        .iter()
+        .for_each(|credentials| fs::write(credentials.get_path("ca.pem"), &both_cas).unwrap());
+    let hub = own.start_relay("hub", &[]);
+    let _edge = other.start_relay("edge", &[&hub]);
+
+    fs::write(own.get_path("ca.pem"), own_ca).unwrap();
+    fs::write(own.get_path("hub.key"), "").unwrap();
+    reload_relay(&hub, "reload failed");
+
+    hub.process.wait_for_stderr("is no longer trusted");
 }

@@ -3,11 +3,13 @@
 mod confirmations;
 mod holds;
 mod local_watch;
+mod switches;
 mod tombstones;
 
 pub(super) use self::confirmations::Confirmations;
 use self::holds::Holds;
 use self::local_watch::LocalWatch;
+use self::switches::Switches;
 use self::tombstones::Tombstones;
 use crate::Prefix;
 use crate::Seq;
@@ -27,6 +29,7 @@ pub(super) struct OriginTracks {
     local_watch: LocalWatch,
     pub holds: Holds,
     pub confirmations: Confirmations,
+    pub switches: Switches,
     pub tombstones: Tombstones,
 }
 

@@ -1,0 +1,97 @@
+//! The figures that the admin API shows after faults that last for a minute or more.
+
+use std::time::Duration;
+
+use trackmesh_proto::Prefix;
+
+use crate::common::*;
+use crate::fixtures::add_viewer;
+use crate::grid::Result;
+use crate::load_fixtures::limit_link;
+
+/// Sends 8 Mbit/s in tracks of one frame a second over 4 Mbit/s. The first `starved_count` have a low priority.
+fn check_lag_figures(group_frames: usize, starved_count: usize) -> Result<()> {
+    let mut simulation = Simulation::new(1);
+    let relays @ [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
+    let publisher = simulation.world.add_publisher("encoder", &[origin]);
+    add_viewer(&mut simulation, edge, "/league");
+    simulation.run_for(seconds(3))?;
+    for index in 0..100 {
+        let (priority, frame_interval) = (u8::from(index >= starved_count), seconds(1));
+        let pattern =
+            TrackPattern { priority, frame_interval, group_frames, ..TrackPattern::with_frame_bytes(10_000) };
+        simulation.publish_track(publisher, &format!("/league/{index}"), pattern);
+    }
+    simulation.oracle.conditions.allows_loss = true;
+    limit_link(&mut simulation, relays, Some(4_000));
+
+    for _ in 0..10 {
+        simulation.run_for(millis(9_700))?;
+        let world = &mut simulation.world;
+        let (tracks, sample) = world.update_relay(origin, |core, now| {
+            let sample = core.sample_links(now).remove(0);
+            core.report_link_lag(now, &sample);
+            (core.list_tracks(now, &Prefix::root(), 100), sample)
+        });
+        let mut max_lag_ms = 0;
+        for track in &tracks {
+            let route = &track.downstreams[0];
+            let expected_ms = (track.head_seq - route.cursor)
+                .checked_sub(1)
+                .map_or(0, |count| count * 1000 + track.idle_ms);
+            assert!(route.lag_ms.abs_diff(expected_ms) <= 200, "expected {expected_ms} ms in {track:?}");
+            max_lag_ms = max_lag_ms.max(expected_ms);
+        }
+        assert_at_most(
+            "error of the link's lag",
+            sample.outbound_lag.abs_diff(millis(max_lag_ms)),
+            millis(500),
+        );
+        simulation.run_for(seconds(1))?;
+        assert_eq!(get_inbound_lag(&mut simulation.world, edge).as_millis(), sample.outbound_lag.as_millis());
+    }
+    simulation.run_for(seconds(3))?;
+    assert_eq!(get_inbound_lag(&mut simulation.world, edge), Duration::ZERO);
+    Ok(())
+}
+
+fn get_inbound_lag(world: &mut World, relay: NodeId) -> Duration {
+    world.update_relay(relay, |core, now| core.sample_links(now)[0].inbound_lag)
+}
+
+#[test]
+fn both_ends_of_a_link_show_the_lag_of_its_slowest_track() -> Result<()> {
+    check_lag_figures(30, 0)
+}
+
+#[test]
+fn route_shows_its_lag_after_its_next_record_has_expired() -> Result<()> {
+    check_lag_figures(1, 50)
+}
+
+#[test]
+fn relay_remembers_the_claims_of_a_forgotten_origin() {
+    let mut world = World::new(1);
+    let [origin, _, edge] = add_chain(&mut world, LinkConfig::default());
+    let publisher = world.add_publisher("encoder", &[origin]);
+    create_idle_tracks(&mut world, publisher, "/league", 1);
+    world.run_for(seconds(3));
+    let find_lost_origin = |world: &mut World, path| {
+        world.update_relay(edge, |core, now| core.find_lost_origin(now, &parse_path(path)))
+    };
+
+    world.crash_node(origin);
+    world.run_for(seconds(70));
+
+    assert_eq!(world.get_relay(edge).list_origins(&Prefix::root()), []);
+    for path in ["/league", "/league/match-0/cam-0/240p"] {
+        let lost_origin = find_lost_origin(&mut world, path).unwrap();
+        assert!(
+            lost_origin.relay_id == "r0" && lost_origin.lost_ms.abs_diff(70_000) < 1_500,
+            "{lost_origin:?}"
+        );
+    }
+    assert_eq!(find_lost_origin(&mut world, "/leage/match-0/cam-0/240p"), None);
+    world.run_for(seconds(240));
+    assert_eq!(find_lost_origin(&mut world, "/league"), None);
+}
