@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use trackmesh::transport::{AddressError, validate_address};
 use trackmesh::{ClientOptions, CloseReason, Error, TlsConfig};
-use trackmesh_auth::trim_token;
+use trackmesh_auth::{parse_unverified_expiry, trim_token};
+use trackmesh_service::{ReloadTarget, set_reload_failed};
 
 use crate::error::CliError;
 
@@ -69,14 +70,21 @@ impl CredentialArgs {
         if !self.token_file.as_ref().is_some_and(|path| path.is_file()) {
             return std::future::pending().await;
         }
+        // A relay without credentials accepts any text.
+        let is_jwt = token.as_deref().and_then(parse_unverified_expiry).is_some();
         loop {
             tokio::time::sleep(TOKEN_POLL_INTERVAL).await;
             // The file may be missing or empty while it is being replaced.
             if let Ok(Some(new_token)) = self.read_token()
                 && token.as_ref() != Some(&new_token)
-                && let Err(error) = renew_token(token.insert(new_token))
             {
-                tracing::warn!(%error, "`--token-file` is invalid; keeping the previous token");
+                let token = token.insert(new_token);
+                let result = if is_jwt { check_expiry(token) } else { Ok(()) };
+                let result = result.and_then(|()| Ok(renew_token(token)?));
+                set_reload_failed(ReloadTarget::Token, result.is_err());
+                if let Err(error) = result {
+                    tracing::warn!(%error, "`--token-file` is invalid; keeping the previous token");
+                }
             }
         }
     }
@@ -91,6 +99,13 @@ impl CredentialArgs {
         ensure!(!token.is_empty(), "token file {path:?} is empty");
         Ok(Some(token.to_owned()))
     }
+}
+
+/// Fails for a token whose renewal would close the session at once.
+fn check_expiry(token: &str) -> anyhow::Result<()> {
+    let expiry = parse_unverified_expiry(token).context("the token is not a JWT with an `exp` claim")?;
+    ensure!(UNIX_EPOCH.elapsed()? < expiry, "the token has expired");
+    Ok(())
 }
 
 fn parse_address(text: &str) -> Result<String, AddressError> {

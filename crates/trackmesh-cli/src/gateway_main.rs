@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use trackmesh_moq::{CertificateFiles, Gateway, GatewayConfig, GatewayError};
 use trackmesh_service::{Signals, raise_descriptor_limit};
-use trackmesh_transport::{read_memory_limit, warn_if_bbr_unavailable};
+use trackmesh_transport::{read_cpu_limit, read_memory_limit, warn_if_bbr_unavailable};
 
 use crate::client_args::convert_error;
 use crate::error::CliError;
@@ -31,11 +31,19 @@ struct Cli {
     command: Option<String>,
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     let cli = Cli::parse();
     cli.logging.install_subscriber();
-    error::finish_command(serve_clients(cli.gateway).await)
+    error::finish_command(run_gateway(cli.gateway))
+}
+
+fn run_gateway(args: GatewayArgs) -> Result<(), CliError> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // tokio's default rounds a fractional CPU quota down.
+    if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+        builder.worker_threads(read_cpu_limit().ceil() as usize);
+    }
+    builder.enable_all().build()?.block_on(serve_clients(args))
 }
 
 async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {

@@ -4,16 +4,15 @@ use hyper::HeaderMap;
 use hyper::header::ORIGIN;
 use moq_net::{Pattern, Patterns, setup};
 use percent_encoding::percent_decode_str;
-use trackmesh::{CloseCode, DEFAULT_PRIORITY, Prefix, PrefixSet};
+use trackmesh::{CloseCode, Prefix, PrefixSet};
 use trackmesh_admin::http::is_loopback_authority;
-use trackmesh_proto::{Authorizer, Grant};
+use trackmesh_auth::compute_default_source_priority;
+use trackmesh_proto::{Authorizer, Grant, check_source_priority};
 
 use crate::context::Context;
 use crate::names::parse_broadcast_prefix;
-use crate::refusal::Refusal;
-
-/// Bounds a refused value in the log.
-const MAX_LOGGED_CHARS: usize = 256;
+use crate::refusal::{Refusal, truncate_text};
+use crate::url_query::UrlQuery;
 
 /// What an accepted client has requested and been granted.
 pub(crate) struct Access {
@@ -40,11 +39,7 @@ impl Context {
         } else {
             config.allowed_origins.iter().any(|allowed| allowed.eq_ignore_ascii_case(&origin))
         };
-        if is_allowed {
-            Ok(())
-        } else {
-            Err(Refusal::ForbiddenOrigin(origin.chars().take(MAX_LOGGED_CHARS).collect()))
-        }
+        if is_allowed { Ok(()) } else { Err(Refusal::ForbiddenOrigin(truncate_text(&origin))) }
     }
 
     /// `target` is the percent-encoded path and query of the client's URL. Its `jwt` overrides `setup_token`.
@@ -54,16 +49,15 @@ impl Context {
         setup_token: Option<&setup::Token>,
     ) -> Result<Access, Refusal> {
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let get_parameter = |name| {
-            form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name).map(|(_, value)| value)
-        };
+        let query = UrlQuery::parse(query)?;
         let verifier = self.policy.borrow().token_verifier.clone();
         let (grant, token) = match &verifier {
             Some(verifier) => {
-                let token = get_parameter("jwt")
-                    .or(setup_token.map(|token| String::from_utf8_lossy(&token.value)))
+                let token = query
+                    .token
+                    .or(setup_token.map(|token| String::from_utf8_lossy(&token.value).into()))
                     .unwrap_or_default();
-                (verifier.authorize(&token)?, Some(token.into()))
+                (verifier.authorize(&token)?, Some(token))
             }
             None => (Grant::unrestricted(), self.token.lock().clone()),
         };
@@ -74,10 +68,9 @@ impl Context {
             let detail = format!("the token grants nothing below path {root}");
             return Err(Refusal::from_close_code(CloseCode::Unauthorized, detail));
         }
-        let source_priority = get_parameter("source_priority").map_or(Ok(DEFAULT_PRIORITY), |text| {
-            text.parse()
-                .map_err(|_| Refusal::InvalidSourcePriority(text.chars().take(MAX_LOGGED_CHARS).collect()))
-        })?;
+        let source_priority =
+            query.source_priority.unwrap_or_else(|| compute_default_source_priority(token.as_deref()));
+        check_source_priority(source_priority, grant.max_source_priority)?;
         Ok(Access {
             grant,
             token,

@@ -69,14 +69,21 @@ async fn list_sessions(State(context): State<Arc<Context>>) -> Json<Vec<SessionS
 async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
     let mut totals = context.sessions.get_totals();
     // `rate` misses the first increase of a series that does not start at 0.
-    for refusal in [Refusal::Overloaded, Refusal::TooManySessions { max_sessions: 0 }] {
+    let unauthenticated = Refusal::from_close_code(trackmesh::CloseCode::Unauthenticated, "");
+    for refusal in [unauthenticated, Refusal::Overloaded, Refusal::TooManySessions { max_sessions: 0 }] {
         totals.refusal_counts.entry(refusal.get_name()).or_default();
     }
     let expiry = context.certificate.get_expiry().duration_since(UNIX_EPOCH).unwrap_or_default();
     // A generated certificate renews itself.
     let expiry = context.certificate.files.is_some().then_some(expiry.as_secs());
     let uptime = Duration::from_micros(trackmesh_transport::read_clock().as_micros());
+    let switches = &context.egress.switches;
     let gauges = [
+        (
+            "backups_on_air",
+            "Broadcasts whose source has replaced a greater one.",
+            switches.count_backups() as f64,
+        ),
         ("sessions", "Established sessions.", context.sessions.count_sessions() as f64),
         ("viewers", "Established sessions that are not encoders.", context.sessions.count_viewers() as f64),
         (
@@ -86,12 +93,21 @@ async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
         ),
     ];
     let counters = [
+        ("source_switches", "Changes of a broadcast's source.", switches.count_switches()),
         ("accepted_sessions", "Sessions established.", totals.accepted_count),
         ("sent_bytes", "Bytes sent to clients over QUIC.", totals.bytes_sent),
         ("received_bytes", "Bytes received from clients over QUIC.", totals.bytes_received),
     ];
     encode_response(move |writer| {
         writer.write_process_metrics(check_readiness(&context).is_ok(), uptime, expiry)?;
+        if let Some(expiry) = context.get_token_expiry() {
+            let name = "trackmesh_gateway_token_expiry_timestamp_seconds";
+            writer.write_value(
+                name,
+                "When the gateway's own token expires.",
+                ConstGauge::new(expiry.as_secs()),
+            )?;
+        }
         for (name, help, value) in gauges {
             writer.write_value(&format!("trackmesh_gateway_{name}"), help, ConstGauge::new(value))?;
         }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use trackmesh_auth::{AuthError, Pem, find_chain_expiry, parse_certified_key};
+use trackmesh_auth::{AuthError, Pem, find_chain_expiry, parse_certified_key, parse_relay_id};
 
 /// A browser pins only a certificate that is valid for at most 14 days.
 const GENERATED_LIFETIME: Duration = Duration::from_hours(12 * 24);
@@ -31,7 +31,14 @@ pub(crate) struct Certificate {
 
 impl Certificate {
     pub(crate) fn load(files: Option<CertificateFiles>) -> Result<Self, AuthError> {
-        Ok(Self { key: Mutex::new(load_key(files.as_ref())?.into()), files })
+        let key = load_key(files.as_ref())?;
+        if let Some(id) = parse_relay_id(&key.cert[0]) {
+            tracing::warn!(
+                relay_id = id.as_str(),
+                "`--listen-key` is a relay's key, which can read and publish every track; use `trackmesh cert gateway`"
+            );
+        }
+        Ok(Self { key: Mutex::new(key.into()), files })
     }
 
     /// Reads the files again, or renews a generated certificate if that is due. An error changes nothing.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use trackmesh_auth::AccessPolicy;
+use trackmesh_auth::{AccessPolicy, parse_unverified_expiry};
 
 use crate::certificate::Certificate;
 use crate::config::GatewayConfig;
@@ -23,6 +23,13 @@ pub(crate) struct Context {
     pub egress: EgressHandle,
     pub sessions: SessionTable,
     pub load: Load,
+}
+
+impl Context {
+    /// Returns the Unix time at which the gateway's own token expires, and the gateway exits.
+    pub(crate) fn get_token_expiry(&self) -> Option<Duration> {
+        self.token.lock().as_deref().and_then(parse_unverified_expiry)
+    }
 }
 
 #[derive(Clone, Copy, Default, Eq, PartialEq)]

@@ -18,9 +18,11 @@ mod names;
 mod origin;
 mod quic;
 mod refusal;
+mod reload;
 mod server;
 mod session;
 mod session_table;
+mod url_query;
 mod web;
 mod websocket;
 

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use trackmesh_transport::read_cpu_limit;
 
 use crate::context::Context;
 use crate::refusal::Refusal;
@@ -48,8 +49,8 @@ impl Samples {
         self.0.front().map_or(0.0, |last| last.max(self.0.iter().sum::<f64>() / self.0.len() as f64))
     }
 
-    fn count_admissions(&self, core_count: usize) -> usize {
-        ((TARGET_UTILIZATION - self.get_utilization()) * core_count as f64 * ADMISSIONS_PER_CORE) as usize
+    fn count_admissions(&self, core_count: f64) -> usize {
+        ((TARGET_UTILIZATION - self.get_utilization()) * core_count * ADMISSIONS_PER_CORE) as usize
     }
 
     /// Returns how many of `viewer_count` to close. Samples from before that cannot cause it again.
@@ -87,11 +88,13 @@ impl Load {
 
 pub(crate) async fn follow_load(context: Arc<Context>) {
     let (Context { load, sessions, .. }, metrics) = (&*context, Handle::current().metrics());
-    let core_count = metrics.num_workers();
+    let worker_count = metrics.num_workers();
+    // A quota of 1.5 cores has two threads, and throttles them once they are 75% busy.
+    let core_count = read_cpu_limit().min(worker_count as f64);
     let read_clocks = || {
         (
             Instant::now(),
-            (0..core_count).map(|index| metrics.worker_total_busy_duration(index)).sum::<Duration>(),
+            (0..worker_count).map(|index| metrics.worker_total_busy_duration(index)).sum::<Duration>(),
         )
     };
     loop {
@@ -101,9 +104,8 @@ pub(crate) async fn follow_load(context: Arc<Context>) {
         sleep(SAMPLE_INTERVAL).await;
         let (end_time, end_busy_time) = read_clocks();
         let mut samples = load.samples.lock();
-        samples.push_sample(
-            (end_busy_time - start_busy_time).div_duration_f64(end_time - start_time) / core_count as f64,
-        );
+        let busy_core_count = (end_busy_time - start_busy_time).div_duration_f64(end_time - start_time);
+        samples.push_sample(busy_core_count / core_count);
         sessions.close_newest_viewers(samples.take_excess_count(sessions.count_viewers()));
     }
 }
@@ -119,7 +121,7 @@ mod tests {
             samples.push_sample((viewer_count as f64 * cores_per_viewer / 2.0).min(1.0));
             let excess_count = samples.take_excess_count(viewer_count);
             closed_count += excess_count;
-            viewer_count = viewer_count + samples.count_admissions(2) - excess_count;
+            viewer_count = viewer_count + samples.count_admissions(2.0) - excess_count;
         }
         (closed_count, samples.get_utilization())
     }

@@ -33,6 +33,13 @@ pub(crate) enum Refusal {
     InvalidSourcePriority(String),
     #[error("forbidden_origin: `--allow-origin` does not list the page's origin {0:?}")]
     ForbiddenOrigin(String),
+    #[error("invalid_parameter: URL parameter {0}")]
+    InvalidParameter(String),
+}
+
+/// Bounds a refused value for the log.
+pub(crate) fn truncate_text(text: &str) -> String {
+    text.chars().take(256).collect()
 }
 
 impl Refusal {
@@ -60,6 +67,7 @@ impl Refusal {
             Self::TooManySessions { .. } => Error::App(8),
             Self::Draining => Error::App(9),
             Self::InvalidSourcePriority(_) => Error::App(10),
+            Self::InvalidParameter(_) => Error::App(11),
         }
     }
 }

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use tracing::field::{Empty, display};
-use trackmesh_auth::{AccessPolicy, AuthError};
+use trackmesh_auth::AccessPolicy;
 use trackmesh_service::{Signal, Signals, log_limited};
 use web_transport_moq::noq;
 
@@ -21,6 +21,7 @@ use crate::context::{Context, Phase};
 use crate::egress::Egress;
 use crate::listeners::{bind_listeners, bind_tcp_listener, bind_udp_socket};
 use crate::refusal::Refusal;
+use crate::reload::{follow_certificate, reload_until_stop};
 use crate::session::{ClientSession, HandshakeError};
 use crate::web::WebServer;
 use crate::{admin, load, quic};
@@ -31,7 +32,6 @@ const MAX_PENDING_CONNECTIONS: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keeps the accept loop from spinning while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The time in which closes reach the clients, before the UDP port is released.
 const CLOSE_DURATION: Duration = Duration::from_millis(100);
@@ -79,7 +79,8 @@ impl Gateway {
         }
         services.spawn(load::follow_load(context.clone()));
         services.spawn(follow_certificate(context.certificate.clone()));
-        tracing::info!(%address, admin, "gateway is listening");
+        let token_expiry = context.get_token_expiry().map(|time| time.as_secs());
+        tracing::info!(%address, admin, token_expiry, "gateway is listening");
         let egress = JoinSet::from_iter([egress.serve_tracks()]);
         Ok(Self { context, endpoint, tcp_listener, egress, services, connections: JoinSet::new() })
     }
@@ -160,12 +161,8 @@ impl Gateway {
 
 /// Returns when the gateway is to stop.
 async fn follow_signals(context: &Context, signals: &mut Signals, drain_timeout: Duration) {
-    loop {
-        match signals.receive_signal().await {
-            Signal::Reload => reload_credentials(context),
-            Signal::Drain if !drain_timeout.is_zero() => break,
-            Signal::Drain | Signal::Stop => return,
-        }
+    if reload_until_stop(context, signals).await == Signal::Stop || drain_timeout.is_zero() {
+        return;
     }
     context.phase.send_replace(Phase::Draining(drain_timeout));
     tracing::info!(?drain_timeout, "draining");
@@ -176,37 +173,7 @@ async fn follow_signals(context: &Context, signals: &mut Signals, drain_timeout:
     };
     tokio::select! {
         _ = timeout(drain_timeout, wait_until_drained) => {}
-        () = signals.wait_for_stop() => {}
+        // A draining gateway still serves clients, so it still applies revocations.
+        _ = reload_until_stop(context, signals) => {}
     }
-}
-
-/// A bad certificate does not delay a revocation.
-fn reload_credentials(context: &Context) {
-    let result =
-        AccessPolicy::load(&context.config.access).map(|policy| drop(context.policy.send_replace(policy)));
-    match result.and(context.certificate.reload_key()) {
-        Ok(()) => tracing::info!("configuration reloaded"),
-        Err(error) => {
-            tracing::error!(error = format_error(error), "reload failed; keeping the last good configuration")
-        }
-    }
-}
-
-async fn follow_certificate(certificate: Arc<Certificate>) {
-    let mut has_failed = false;
-    loop {
-        sleep(CERTIFICATE_POLL_INTERVAL).await;
-        let result = certificate.reload_key();
-        // One failure may be a read between the replacements of the two files.
-        if std::mem::replace(&mut has_failed, result.is_err())
-            && let Err(error) = result
-        {
-            log_limited!(error, 1, error = format_error(error), "keeping the last good certificate");
-        }
-    }
-}
-
-/// Returns `error` and its causes.
-fn format_error(error: AuthError) -> String {
-    format!("{:#}", anyhow::Error::new(error))
 }

@@ -108,7 +108,9 @@ impl WebServer {
             access.inspect_err(|refusal| self.context.sessions.record_refusal(refusal)).map_err(
                 |refusal| match refusal {
                     Refusal::ForbiddenOrigin(_) => StatusCode::FORBIDDEN,
-                    Refusal::InvalidSourcePriority(_) => StatusCode::BAD_REQUEST,
+                    Refusal::InvalidSourcePriority(_) | Refusal::InvalidParameter(_) => {
+                        StatusCode::BAD_REQUEST
+                    }
                     _ => StatusCode::UNAUTHORIZED,
                 },
             )?;

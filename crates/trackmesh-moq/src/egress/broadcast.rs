@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use tokio::sync::mpsc;
 use trackmesh::{Epoch, Path, Source};
+use trackmesh_proto::SourceHistory;
 
 use super::sources::Sources;
 use crate::names::TrackName;
@@ -17,6 +18,7 @@ pub(super) struct Broadcast {
     pub tracks: HashMap<Path, Option<Epoch>>,
     /// The sources of its catalogs. Those are the only tracks that two encoders are sure to share.
     pub sources: Sources,
+    pub history: SourceHistory,
     /// For each encoder of the broadcast on this gateway, the channel that requests a track from it.
     pub local_encoders: Vec<mpsc::Sender<TrackName>>,
     bound_source: Option<Source>,

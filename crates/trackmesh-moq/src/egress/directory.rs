@@ -1,6 +1,7 @@
 //! Turns the mesh's listing into MoQ announcements: the parent of a live track is a broadcast.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use moq_net::{kio, origin};
 use tokio::sync::mpsc;
@@ -8,10 +9,12 @@ use trackmesh::{Path, Prefix, PrefixSet};
 
 use super::announcement::{Announcement, TrackRequest};
 use super::broadcast::Broadcast;
+use super::switches::SwitchCounters;
 use crate::names::{TrackName, get_broadcast_name, get_broadcast_prefix};
 
 pub(super) struct Directory {
     pub origin: origin::Producer,
+    pub switches: Arc<SwitchCounters>,
     request_sender: mpsc::Sender<TrackRequest>,
     /// A broadcast has no announcement while it is new or denied, or if MoQ cannot express its name.
     broadcasts: HashMap<Prefix, (Broadcast, Option<Announcement>)>,
@@ -25,6 +28,7 @@ impl Directory {
     pub(super) fn new(origin: origin::Producer, request_sender: mpsc::Sender<TrackRequest>) -> Self {
         Self {
             origin,
+            switches: Arc::default(),
             request_sender,
             broadcasts: HashMap::new(),
             denied_prefixes: PrefixSet::default(),
@@ -77,6 +81,7 @@ impl Directory {
             Default::default()
         });
         let result = update(broadcast);
+        self.switches.observe_broadcast(prefix, broadcast);
         if let Some(announcement) = announcement {
             announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
         }

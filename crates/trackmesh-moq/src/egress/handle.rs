@@ -1,9 +1,12 @@
 //! What sessions and the admin API need from the task that serves viewers.
 
+use std::sync::Arc;
+
 use moq_net::origin;
 use tokio::sync::{mpsc, watch};
 use trackmesh::{Prefix, SubscriberHandle, WatcherHandle};
 
+use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
 use crate::names::TrackName;
 
@@ -13,6 +16,7 @@ pub(super) type LocalEncoder = (Prefix, mpsc::Sender<TrackName>);
 pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
     pub origin: origin::Consumer,
+    pub switches: Arc<SwitchCounters>,
     pub subscriber: SubscriberHandle,
     pub(super) watcher: WatcherHandle,
     pub(super) encoder_sender: mpsc::UnboundedSender<LocalEncoder>,

@@ -7,6 +7,7 @@ mod fetch;
 mod handle;
 mod open_group;
 mod sources;
+mod switches;
 mod track;
 mod writer;
 
@@ -84,6 +85,7 @@ impl Egress {
         let unlisted_prefix_count = watch::Sender::new(config.prefixes.len());
         let handle = EgressHandle {
             origin: directory.origin.consume(),
+            switches: directory.switches.clone(),
             subscriber: subscriber.handle(),
             watcher: watcher.handle(),
             encoder_sender,

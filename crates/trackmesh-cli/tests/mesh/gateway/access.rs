@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use moq_tokio::moq_net::Timestamp;
 use nix::sys::signal::Signal;
-use trackmesh_auth::Permissions;
+use trackmesh_auth::{Permissions, TokenLabels};
 
 use super::clients::{Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group};
 use crate::harness::{
@@ -45,6 +45,10 @@ impl SecuredGateway {
             &token_key,
         ];
         Self { gateway: Gateway::start(&relay, &flags), issuer, directory, relay }
+    }
+
+    fn issue_labelled_token(&self, labels: TokenLabels) -> String {
+        self.issuer.signer.issue_labelled_token(&Permissions::all_tracks(), labels, TOKEN_LIFETIME).unwrap()
     }
 
     fn load_deny_list(&self, content: &str) {
@@ -214,4 +218,55 @@ async fn ends_denied_tracks_and_closes_revoked_clients() {
         .load_deny_list(&format!("token_ids = [{}, {}]", sessions[0]["token_id"], sessions[1]["token_id"]));
     encoder.assert_closed("Unauthorized").await;
     viewer.assert_closed("Unauthorized").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn revokes_a_subject_although_the_other_files_are_invalid() {
+    let secured = SecuredGateway::start();
+    let labels = TokenLabels { subject: Some("fan-7".into()), ..TokenLabels::default() };
+    let viewer = secured.connect_client("https", "/", &secured.issue_labelled_token(labels));
+    secured.gateway.process.wait_for_stderr("session established");
+    for name in ["current/token.pub", "current/relay.key"] {
+        std::fs::write(secured.directory.get_path(name), "").unwrap();
+    }
+
+    secured.load_deny_list("subjects = ['fan-7']");
+
+    viewer.assert_closed("Unauthorized").await;
+    secured.gateway.wait_for_metric("reload_failed", 1);
+    secured.directory.install_credentials("r0", &secured.issuer);
+    secured.load_deny_list("");
+    secured.gateway.wait_for_metric("reload_failed", 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refuses_an_excessive_or_misspelled_source_priority() {
+    let secured = SecuredGateway::start();
+    let token = secured
+        .issue_labelled_token(TokenLabels { max_source_priority: Some(100), ..TokenLabels::default() });
+    let connect_client = |query| secured.connect_client("https", "/", &format!("{token}{query}"));
+
+    connect_client("&source_priority=101").assert_closed("Unauthorized").await;
+    connect_client("&source-priority=50").assert_closed("App(11)").await;
+
+    let (encoder, viewer) = (connect_client(""), connect_client(""));
+    let _camera = encoder.publish_camera("cam");
+    viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    assert!(secured.relay.list_tracks().iter().all(|track| track.source_priority == 100));
+}
+
+#[test]
+fn reports_the_expiry_of_its_last_valid_token() {
+    let SecuredGateway { gateway, issuer, directory, relay: _relay } = SecuredGateway::start();
+    let token = issue_token(&issuer, &[], &["/"], 100 * TOKEN_LIFETIME);
+    let expiry = trackmesh_auth::parse_unverified_expiry(&token).unwrap().as_secs();
+
+    for (content, has_failed) in
+        [(&*token, 0), ("truncated", 1), (&token, 0), (&issue_token(&issuer, &[], &["/"], Duration::ZERO), 1)]
+    {
+        std::fs::write(directory.get_path("current/client.token"), content).unwrap();
+        gateway.wait_for_metric("reload_failed", has_failed);
+        gateway.wait_for_metric("gateway_token_expiry_timestamp_seconds", expiry);
+    }
+    gateway.process.wait_for_stderr("`--listen-key` is a relay's key");
 }

@@ -66,6 +66,18 @@ impl Gateway {
             .read_to_string()
     }
 
+    /// `series` has no `trackmesh_` prefix.
+    #[track_caller]
+    pub fn wait_for_metric(&self, series: &str, expected: u64) {
+        let line = format!("trackmesh_{series} {expected}");
+        crate::harness::wait_until(&line, || {
+            self.request_admin("/metrics")
+                .unwrap()
+                .lines()
+                .any(|actual| actual.trim_end_matches(".0") == line)
+        });
+    }
+
     /// Connects by WebTransport, and pins the certificate whose fingerprint the gateway serves.
     pub fn connect_client(&self) -> MoqClient {
         self.connect_url("http", "/")

@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 
 use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout};
-use crate::harness::{Process, Relay, wait_until};
+use crate::harness::{Process, Relay, spawn_synthetic_publisher, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn lists_sessions_and_counts_refusals() {
@@ -65,6 +65,29 @@ async fn drains_until_its_clients_have_left() {
     // A client that does not reconnect ends without an error at `GOAWAY`.
     await_with_timeout("GOAWAY", viewer.connection.closed()).await.unwrap();
     gateway.process.wait_for_exit().assert_success();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reports_each_switch_of_a_broadcast_without_viewers() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let spawn_source = |priority| {
+        spawn_synthetic_publisher(&[&relay], &["/cam/catalog.json", "--source-priority", priority])
+    };
+    let (_camera, observer) = (spawn_source("200"), gateway.connect_client());
+    await_with_timeout("the broadcast", observer.viewed.routed_broadcast("cam")).await.unwrap();
+    wait_until("the camera is on air", || relay.list_tracks().iter().any(|track| track.head_seq > 30));
+
+    let mut replacement = spawn_source("255");
+    gateway
+        .process
+        .wait_for_stderr(r#""broadcast":"/cam","source_priority":255,"previous_source_priority":200"#);
+    replacement.kill();
+
+    gateway.wait_for_metric("gateway_backups_on_air", 1);
+    gateway.wait_for_metric("gateway_source_switches_total", 2);
+    let _replacement = spawn_source("255");
+    gateway.wait_for_metric("gateway_backups_on_air", 0);
 }
 
 #[cfg(target_os = "linux")]
