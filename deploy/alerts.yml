@@ -108,3 +108,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: TrackmeshReloadFailed
+        expr: trackmesh_reload_failed == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} could not reload a file, so a revocation may not be in force"
+
+      - alert: TrackmeshBackupOnAir
+        expr: trackmesh_backups_on_air > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "A backup source at {{ $labels.instance }} is on air for {{ $value }} tracks"

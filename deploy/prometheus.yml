@@ -1,8 +1,9 @@
 rule_files:
   - alerts.yml
+  - gateway-alerts.yml
 
 scrape_configs:
-  # The rules and the dashboard select this job name.
+  # The rules and the dashboard select these job names.
   - job_name: trackmesh
     scrape_interval: 5s
     scheme: https
@@ -14,3 +15,14 @@ scrape_configs:
       credentials_file: prometheus.jwt
     file_sd_configs:
       - files: [three-regions/targets.yml]
+
+  - job_name: trackmesh-gateway
+    scrape_interval: 5s
+    scheme: https
+    # A target's host must be a name in its --listen-cert. Remove `tls_config` if that is from a public CA.
+    tls_config:
+      ca_file: ca.pem
+    authorization:
+      credentials_file: prometheus.jwt
+    file_sd_configs:
+      - files: [three-regions/gateway-targets.yml]

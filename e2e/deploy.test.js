@@ -5,14 +5,22 @@ import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { it } from "node:test";
 
-import { CREDENTIAL_FLAGS, TRACKMESH, copyWithCredentials, spawnProcess, startProxy, startRelay, waitUntil } from "./harness.js";
+import { CREDENTIAL_FLAGS, REPOSITORY, TRACKMESH, copyWithCredentials, spawnProcess, startProxy, startRelay, waitUntil } from "./harness.js";
 
 it("accepts each file of the three-region example", () => {
   const cwd = copyWithCredentials("deploy/three-regions");
-  const fileNames = readdirSync(cwd).filter((name) => name.endsWith(".toml"));
+  const fileNames = readdirSync(cwd).filter((name) => name.endsWith(".toml") && name !== "deny.toml");
 
   assert.equal(fileNames.length, 4);
   for (const name of fileNames) execFileSync(TRACKMESH, ["config", "check", name], { cwd });
+  writeFileSync(join(cwd, "deny.toml"), 'prefixes = ["/league/*"]');
+  for (const name of fileNames) {
+    assert.throws(() => execFileSync(TRACKMESH, ["config", "check", name], { cwd, stdio: "pipe" }), /is a pattern/);
+  }
+});
+
+it("raises the alerts for a failed reload, a backup on air and an expiring gateway token", () => {
+  execFileSync("promtool", ["test", "rules", join(REPOSITORY, "e2e/alerts.test.yml")]);
 });
 
 it("accepts a token that OpenSSL signed with the generated key", async (test) => {
@@ -31,6 +39,12 @@ it("gives Prometheus every metric that the rules and the dashboard name, and an 
   const cwd = copyWithCredentials("deploy");
   const relay = await startRelay(test, "relay", ["--admin", "0.0.0.0:0", ...CREDENTIAL_FLAGS], { cwd });
   writeFileSync(join(cwd, "three-regions/targets.yml"), `- targets: ["${relay.adminAddress}"]`);
+  execFileSync(TRACKMESH, ["cert", "gateway", "--host", "127.0.0.1"], { cwd });
+  execFileSync(TRACKMESH, ["token", "issue", "--subscribe", "/", "--output", "gateway.jwt"], { cwd });
+  const gatewayFlags = "--listen=127.0.0.1:0 --admin=0.0.0.0:0 --listen-cert=gateway.pem --listen-key=gateway.key";
+  const gatewayCommand = `gateway --relay=${relay.address} --ca=ca.pem --token-file=gateway.jwt --token-key=token.pub ${gatewayFlags}`;
+  const gatewayPort = await spawnProcess(test, TRACKMESH, gatewayCommand.split(" "), { cwd }).waitForOutput(/admin=\S+:(\d+)\s/);
+  writeFileSync(join(cwd, "three-regions/gateway-targets.yml"), `- targets: ["127.0.0.1:${gatewayPort}"]`);
   execFileSync("promtool", ["check", "config", "--lint-fatal", "prometheus.yml"], { cwd });
   const prometheusFlags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0"];
   const prometheus = spawnProcess(test, "prometheus", prometheusFlags, { cwd });
@@ -42,9 +56,10 @@ it("gives Prometheus every metric that the rules and the dashboard name, and an 
     return answer.data;
   };
   const hasSeries = async (query) => (await requestApi("query", { query })).result.length > 0;
-  await waitUntil("a scrape succeeds", () => hasSeries("up == 1"));
+  await waitUntil("both scrapes succeed", () => hasSeries("sum(up) == 2"));
 
-  const [{ rules }] = (await requestApi("rules")).groups;
+  const rules = (await requestApi("rules")).groups.flatMap((group) => group.rules);
+  assert(rules.some((rule) => rule.name === "TrackmeshGatewayDown"));
   assert(await hasSeries(rules.find((rule) => rule.name === "TrackmeshRelayIsolated").query));
 
   execFileSync(TRACKMESH, ["cert", "issue", "edge"], { cwd });

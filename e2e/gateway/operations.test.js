@@ -28,13 +28,9 @@ test("the encoder and the player return after a restart", async (test) => {
   await page.waitForFunction(() => decoded.VideoDecoder.length >= 10);
 });
 
-test("the gateway has each metric and variable that the deployment files name", async (test) => {
-  const gateway = await startGateway(test, await startRelay(test, "relay"), ["--listen=127.0.0.1:0", "--admin=127.0.0.1:0"]);
-  const metrics = await (await fetch(`http://${await gateway.waitForOutput(/admin=(\S+)\s/)}/metrics`)).text();
+test("the gateway has each variable that the deployment file names", () => {
   const help = execFileSync(TRACKMESH, ["gateway", "--help"], { encoding: "utf8" });
-  const [alerts, settings] = ["gateway-alerts.yml", "gateway.env"].map((name) => join(REPOSITORY, "deploy", name));
+  const settings = readFileSync(join(REPOSITORY, "deploy/gateway.env"), "utf8");
 
-  execFileSync("promtool", ["check", "rules", "--lint-fatal", alerts]);
-  for (const name of readFileSync(alerts, "utf8").match(/trackmesh_\w+/g)) assert(metrics.includes(`\n${name}`), name);
-  for (const name of readFileSync(settings, "utf8").match(/^\w+=/gm)) assert(help.includes(`env: ${name}`), name);
+  for (const name of settings.match(/^\w+=/gm)) assert(help.includes(`env: ${name}`), name);
 });
