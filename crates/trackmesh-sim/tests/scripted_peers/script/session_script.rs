@@ -8,9 +8,9 @@ use trackmesh_proto::{
 };
 use trackmesh_sim::world::take_message;
 
-use crate::values::*;
+use super::values::*;
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum ScriptedSessionMessage {
     Ping,
     Token,
@@ -72,7 +72,7 @@ pub enum ScriptedSessionMessage {
     },
 }
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum ScriptedQueryBody {
     SeekAge(Number),
     SeekGroup(Number),

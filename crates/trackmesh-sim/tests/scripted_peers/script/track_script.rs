@@ -4,12 +4,12 @@ use arbitrary::Arbitrary;
 use trackmesh_proto::wire::*;
 use trackmesh_proto::{Alias, EditId, Epoch, FetchId, GapReason, Seq, Source};
 
-use crate::values::*;
+use super::values::*;
 
 const STATES: [RouteState; 4] =
     [RouteState::Live, RouteState::Held, RouteState::Stalled, RouteState::Detached];
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum ScriptedTrackMessage {
     Edit { is_last: bool, remove: Option<ScriptedPath>, add: Option<u8>, parameters: u8 },
     Marker,
@@ -24,7 +24,7 @@ pub enum ScriptedTrackMessage {
     Cancelled { fetch_id: Number },
 }
 
-#[derive(Arbitrary, Debug, Default)]
+#[derive(Arbitrary, Clone, Debug, Default)]
 pub struct ScriptedAnnounce {
     pub alias: Number,
     pub state: u8,

@@ -6,11 +6,11 @@ use trackmesh_proto::wire::*;
 use trackmesh_proto::{Alias, Epoch, InterestClass, OriginId, Path, PeerKind, Scope, Seq};
 use trackmesh_sim::world::RawPeer;
 
-use crate::session_script::ScriptedSessionMessage;
-use crate::track_script::{EditIds, ScriptedTrackMessage};
-use crate::values::*;
+use super::session_script::ScriptedSessionMessage;
+use super::track_script::{EditIds, ScriptedTrackMessage};
+use super::values::*;
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum ScriptedMessage<'a> {
     Bytes(&'a [u8]),
     Ack,
@@ -38,15 +38,17 @@ pub enum ScriptedMessage<'a> {
     Track(ScriptedSubject, ScriptedTrackMessage),
 }
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub struct ScriptedSubject {
+    /// Replaces the other fields but `origin` by those of the route that a session starts with.
+    pub is_initial_route: bool,
     pub origin: u8,
     pub class: u8,
     pub path: ScriptedPath,
     pub epoch: u8,
 }
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub struct ScriptedRecord {
     kind: u8,
     group: Number,
@@ -70,7 +72,7 @@ impl ScriptedRecord {
     }
 }
 
-#[derive(Arbitrary, Debug, Default)]
+#[derive(Arbitrary, Clone, Debug, Default)]
 pub struct ScriptedHello {
     heartbeat_interval: Option<Number>,
     max_lag: Option<Number>,
@@ -108,7 +110,7 @@ impl Peer {
         }
         match message {
             ScriptedMessage::Bytes(bytes) => {
-                output.extend(bytes.iter().filter(|byte| **byte != crate::RESERVED_BYTE))
+                output.extend(bytes.iter().filter(|byte| **byte != super::RESERVED_BYTE))
             }
             ScriptedMessage::Ack => SessionMessage::Ack { bytes_read: raw.input.len() as u64 }.encode(output),
             ScriptedMessage::Routing(body) => SessionMessage::Routing(body).encode(output),
@@ -151,6 +153,14 @@ impl Peer {
     }
 
     fn build_subject(&self, subject: ScriptedSubject) -> Subject {
+        if subject.is_initial_route {
+            let scope = if self.kind == PeerKind::Relay {
+                choose_item(&self.origins, subject.origin)
+            } else {
+                Scope::ANY
+            };
+            return Subject { scope, path: ScriptedPath(3).to_path(), epoch: self.epochs[2] };
+        }
         let classes = [
             InterestClass::ALL_RECORDS,
             InterestClass::ROUTES_ONLY,

@@ -46,14 +46,21 @@ pub fn build_parameters(selector: u8) -> Parameters {
         .map_or_else(Parameters::default, |byte_count| Parameters::new(200, &vec![0; byte_count]))
 }
 
-/// A number near zero, or just below the limit of a `seq`.
+/// A number near zero, or at or just below a large power of two or the limit of a `seq`.
 #[derive(Arbitrary, Clone, Copy, Debug, Default)]
 pub struct Number(pub u8);
 
 impl Number {
     pub fn to_u64(self) -> u64 {
         let offset = u64::from(self.0 % 8);
-        if self.0 < 240 { offset } else { MAX_SEQ - offset }
+        match self.0 {
+            ..64 => offset,
+            64..128 => 0,
+            128..176 => 1,
+            176..192 => (1 << 32) - offset,
+            192..224 => (1 << 40) - offset,
+            224.. => MAX_SEQ - offset,
+        }
     }
 
     pub fn to_duration(self) -> Duration {

@@ -1,0 +1,52 @@
+//! Seeded scripts in which peers send every kind of message, with extreme numbers in every field.
+
+mod script;
+
+use arbitrary::{Arbitrary, Unstructured};
+use rayon::prelude::*;
+
+use crate::script::{PEER_COUNT, Script, ScriptedMessage, Step};
+
+/// Each step is followed by a run of the whole script.
+const STEPS_PER_SEED: usize = 60;
+const DEFAULT_SEED_COUNT: u64 = 6 * PEER_COUNT as u64;
+
+/// Most steps are well-formed messages of `peer`.
+fn generate_step<'a>(peer: u8, input: &mut Unstructured<'a>) -> arbitrary::Result<Step<'a>> {
+    let message = match input.int_in_range(0..=9)? {
+        0..=4 => ScriptedMessage::Track(input.arbitrary()?, input.arbitrary()?),
+        5..=7 => ScriptedMessage::Session(input.arbitrary()?, input.arbitrary()?),
+        8 => input.arbitrary()?,
+        _ => return Step::arbitrary(input),
+    };
+    Ok(Step::Send { peer, message })
+}
+
+/// Grows a script, and keeps each step that closes no session, so that later ones meet the state that it has left.
+fn check_seed(seed: u64) {
+    let mut bytes = vec![0; 256 * STEPS_PER_SEED];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    let (peer, variant) = ((seed % PEER_COUNT as u64) as u8, seed / PEER_COUNT as u64);
+    let mut script = Script { has_routes: true, expiry_index: u8::MAX, steps: Vec::new() };
+    if variant % 2 == 1 {
+        script.steps.push(Step::DetachTracks);
+    }
+    for input in bytes.chunks(256) {
+        script.steps.push(generate_step(peer, &mut Unstructured::new(input)).unwrap());
+        match std::panic::catch_unwind(|| script.check_properties()) {
+            Ok(0) => {}
+            Ok(_) => _ = script.steps.pop(),
+            Err(_) => panic!("seed {seed} fails: {script:?}"),
+        }
+    }
+}
+
+#[test]
+fn no_message_causes_unbounded_work_or_output() {
+    let seed_count = std::env::var("SCRIPT_SEED_COUNT")
+        .map_or(DEFAULT_SEED_COUNT, |text| text.parse().expect("`SCRIPT_SEED_COUNT` is a number"));
+    (0..seed_count).into_par_iter().for_each(|seed| {
+        let peak_bytes = allocation_counter::measure(|| check_seed(seed)).bytes_max;
+        assert!(peak_bytes <= 32 << 20, "seed {seed} uses {peak_bytes} heap bytes, expected at most 32 MiB");
+    });
+}
