@@ -147,6 +147,10 @@ impl Log {
         })
     }
 
+    pub fn count_records(&self) -> usize {
+        self.segments.iter().map(|segment| (segment.seqs().end - segment.seqs().start) as usize).sum()
+    }
+
     pub fn count_allocated_bytes(&self) -> usize {
         self.segments.iter().map(Segment::count_allocated_bytes).sum()
     }

@@ -15,7 +15,7 @@ use crate::publisher::role::PublisherSession;
 use crate::slot::Slot;
 use crate::timer::Timer;
 use crate::wire::SessionMessage;
-use crate::wire::{Query, Tombstone};
+use crate::wire::{Query, QueryBody, Tombstone};
 use std::time::Duration;
 
 /// How often ended tracks that no relay has read are examined again.
@@ -52,7 +52,11 @@ impl Publisher {
     /// Sends the page from `cursor`, because an earlier origin may have been cut off from the subscribers (D12).
     pub(super) fn send_tombstones(&self, context: &mut Context, slot: Slot, cursor: u64) {
         if self.tombstones.len() > 0 {
-            let page = self.tombstones.list_page(context, &Prefix::root(), Duration::MAX, cursor);
+            let mut page = self.tombstones.list_page(context, &Prefix::root(), Duration::MAX, cursor);
+            // An origin has had each evicted tombstone, unless a track was released before a relay had read it.
+            if let QueryBody::Tombstones { entries, .. } = &mut page {
+                entries.retain(|entry| self.has_lost_records || !entry.is_eviction_marker());
+            }
             context.try_send_query(slot, Query::new(0, Scope::ANY, page).into());
         }
     }

@@ -356,7 +356,7 @@ impl Role for Publisher {
                 if let QueryBody::Seek { path, epoch, target } = &query.body
                     && let Some(id) = store.find(path, *epoch)
                 {
-                    query.body = store[id].answer_seek(node.now(), *target);
+                    query.body = store[id].answer_seek(&mut node.context, *target);
                     node.context.try_send_query(slot, query);
                 } else if let QueryBody::Recall { cursor, .. } = query.body {
                     self.send_tombstones(&mut node.context, slot, cursor);

@@ -71,3 +71,29 @@ impl Relay {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::outbox::MAX_OUTBOX_BYTES;
+    use crate::{CloseCode, Endpoint, RelayConfig, RelayCore, SessionEvent, SessionOptions, Timestamp};
+
+    #[test]
+    fn session_is_closed_only_if_messages_that_cannot_be_dropped_overflow() {
+        let mut relay = RelayCore::new(Timestamp::ZERO, RelayConfig::new("relay".parse().unwrap()), 1);
+        let [kept, closed] = [(); 2].map(|()| relay.open_session(Timestamp::ZERO, SessionOptions::default()));
+        let (context, message) =
+            (&mut relay.0.node.context, SessionMessage::Unknown { message_type: 0x7f, body: &[0; 1024] });
+        for _ in 0..MAX_OUTBOX_BYTES / 1024 {
+            context.try_send_message(kept.into(), message.clone());
+            context.send_message(closed.into(), message.clone());
+        }
+        let now = Timestamp::ZERO + context.timers.heartbeat_interval;
+        relay.handle_timeout(now);
+        let closes = std::iter::from_fn(|| relay.poll_session_event()).filter_map(|event| match event {
+            SessionEvent::Closed { session, reason, .. } => Some((session, reason.code)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(closes), [(closed, CloseCode::SendTimeout)]);
+    }
+}

@@ -114,13 +114,16 @@ impl Relay {
     pub fn renew_token(&mut self, node: &mut Node, id: SessionId, token: &str) -> Result<(), CloseReason> {
         let slot = Slot::from(id);
         self.forwarder.get_responder_mut(slot).check_edit_rate(node.now())?;
+        let old_rights =
+            self.admission.get_grant(id).map(|grant| (grant.publish.clone(), grant.max_source_priority));
         self.admission.authorize_client(&mut node.context, &mut node.sessions[slot], token)?;
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
         let supply = self.forwarder.get_supply();
+        let has_new_rights = old_rights != Some((grant.publish.clone(), grant.max_source_priority));
         let iter_tracks = || {
             let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
-            tracks.filter(|track| !track.is_ended)
+            tracks.take_while(|_| has_new_rights).filter(|track| !track.is_ended)
         };
         let source_priority = iter_tracks().map(|track| track.metadata.source.priority).max();
         check_source_priority(source_priority.unwrap_or(0), grant.max_source_priority)?;
@@ -134,6 +137,8 @@ impl Relay {
         }
         self.forwarder.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
         self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));
+        // A signature check, or a visit of every track, takes as long as a whole slice of other input.
+        node.context.budget.exhaust();
         Ok(())
     }
 }

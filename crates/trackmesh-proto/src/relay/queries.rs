@@ -3,6 +3,7 @@
 use crate::CloseReason;
 use crate::PeerKind;
 use crate::Prefix;
+use crate::PrefixSet;
 use crate::Scope;
 use crate::Seq;
 use crate::SessionId;
@@ -153,7 +154,7 @@ impl Relay {
                 }
                 match route {
                     Some(route) => query.scope = route.scope,
-                    None => query.body = supply.store[id].answer_seek(context.now, *target),
+                    None => query.body = supply.store[id].answer_seek(context, *target),
                 }
                 route.map(|route| route.slot)
             }
@@ -235,8 +236,17 @@ impl Relay {
         let (context, supply) = (&mut node.context, self.forwarder.get_supply());
         context.budget.spend(Work::Change, entries.len());
         for entry @ Tombstone { path, epoch, .. } in entries {
-            if !path.is_root()
-                && !entry.is_eviction_marker()
+            if entry.is_eviction_marker() {
+                // Every page has the same markers.
+                if let Some(grant) =
+                    self.admission.get_grant(node.sessions[slot].id).filter(|_| next_cursor == 0)
+                {
+                    for prefix in grant.publish.intersect(&PrefixSet::from_iter([path.clone()])).iter() {
+                        self.origin_tracks.tombstones.import_eviction(context, prefix);
+                        self.recalls.handle_new_tombstones(context, self.origin);
+                    }
+                }
+            } else if !path.is_root()
                 && supply.fan_in[slot].may_publish(path)
                 && !self.config.denied_prefixes.covers(path)
                 && supply.store.find(path, *epoch).is_none_or(|id| !supply.is_local(id))

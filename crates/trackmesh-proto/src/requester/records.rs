@@ -155,8 +155,12 @@ impl Requester {
         store: &mut TrackStore,
         fetch_id: Option<FetchId>,
         alias: Alias,
-        gap: GapRange,
+        mut gap: GapRange,
     ) -> Result<(), CloseReason> {
+        // No other route has a record that its publisher lacks, so that `NOT_CACHED` is final (D2).
+        if self.policy.is_client && gap.reason == GapReason::PublisherLost {
+            gap.reason = GapReason::Expired;
+        }
         let (id, entry) = self.resolve_alias(alias)?;
         let next_seq = &mut self.tracks[entry].next_seq;
         if let Some(fetch_id) = fetch_id {

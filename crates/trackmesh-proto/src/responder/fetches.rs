@@ -93,12 +93,20 @@ impl Responder {
     ) {
         let id = self.cursors[entry].track;
         let mut jobs = self.fetches.by_track.remove(&id).unwrap_or_default();
+        // Every new record wakes the fetches beyond `known_end`, so the first that has to wait decides for its scope.
+        let (known_end, mut waiting_scope) = (provider.get_store()[id].known_end, None);
         jobs.retain_mut(|job| {
             if !(self.cursors[entry].routes.is_active(job.scope) && job.scope.has_records()) {
                 self.cancel_fetch(context, job.fetch_id);
                 return false;
             }
+            if job.seqs.start >= known_end && waiting_scope == Some(job.scope) {
+                return true;
+            }
             self.write_repair(context, provider, entry, job, batch);
+            if job.seqs.start >= known_end && !job.seqs.is_empty() {
+                waiting_scope = Some(job.scope);
+            }
             self.fetches.count -= usize::from(job.seqs.is_empty());
             !job.seqs.is_empty()
         });

@@ -15,8 +15,10 @@ use std::time::Duration;
 
 use super::PathId;
 use super::candidates::Tier;
+use crate::budget::Work;
 use crate::cache::Log;
 use crate::collections::CompactList;
+use crate::context::Context;
 use crate::wire::{JoinPoint, Record, RecordKind};
 use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
 
@@ -189,7 +191,9 @@ impl Track {
     }
 
     /// Returns the `POSITION` of `target` in the cache (D10).
-    pub fn answer_seek(&self, now: Timestamp, target: SeekTarget) -> QueryBody {
+    pub fn answer_seek(&self, context: &mut Context, target: SeekTarget) -> QueryBody {
+        context.budget.spend(Work::Read, self.log.count_records());
+        let now = context.now;
         let boundaries = || self.log.iter_boundaries(Seq::ZERO);
         let found = match target {
             SeekTarget::Age(age) => boundaries().take_while(|(_, arrival)| *arrival + age <= now).last(),

@@ -23,8 +23,8 @@ const PAGE_BYTES: usize = 16 * 1024;
 const ENTRY_BYTES: usize = 29;
 /// This many eviction markers fit in a message, after a full page and the longest return path.
 const MAX_EVICTED_PREFIXES: usize = 6;
-/// The greatest duration on the wire. No subscriber has covered a path for so long, so none reports such an entry.
-const EVICTION_MARKER_AGE: Duration = Duration::from_micros(MAX_SEQ);
+/// No subscriber has covered a path for so long, so none reports an entry with this `end_age` as a track.
+const EVICTION_MARKER_AGE: Duration = Duration::from_micros(MAX_SEQ - 1);
 
 #[derive(Debug, Default)]
 pub(crate) struct TombstoneLog {
@@ -65,7 +65,7 @@ impl Tombstone {
     }
 
     pub(crate) fn is_eviction_marker(&self) -> bool {
-        self.end_age >= EVICTION_MARKER_AGE
+        self.end_age == EVICTION_MARKER_AGE
     }
 
     pub(crate) fn from_track(now: Timestamp, track: &Track) -> Self {
@@ -114,12 +114,18 @@ impl TombstoneLog {
     fn evict_entry(&mut self, context: &mut Context) -> Entry {
         let (prefix, number) = self.subtrees.select_eviction(&self.entries);
         let entry = self.remove_entry(context, number);
-        let prefix = if prefix.is_root() { entry.path.clone() } else { prefix };
+        self.record_eviction(context, if prefix.is_root() { &entry.path } else { &prefix }, entry.created_at);
+        entry
+    }
+
+    /// Records the loss of a tombstone within `prefix`. With [`MAX_EVICTED_PREFIXES`] others, it widens the nearest.
+    pub fn record_eviction(&mut self, context: &mut Context, prefix: &Prefix, created_at: Timestamp) {
+        context.budget.spend(Work::Visit, 1);
         self.evictions.retain(|(_, time)| context.now < *time + context.timers.tombstone_duration);
         if self.evictions.len() < MAX_EVICTED_PREFIXES
-            && !self.evictions.iter().any(|(other, _)| other.contains(&prefix))
+            && !self.evictions.iter().any(|(other, _)| other.contains(prefix))
         {
-            self.evictions.push((prefix.clone(), entry.created_at));
+            self.evictions.push((prefix.clone(), created_at));
         }
         let count_shared_segments = |other: &Prefix| {
             other.segments().zip(prefix.segments()).take_while(|(left, right)| left == right).count()
@@ -127,10 +133,9 @@ impl TombstoneLog {
         let nearest = self
             .evictions
             .iter_mut()
-            .max_by_key(|(other, _)| (other.contains(&prefix), count_shared_segments(other)));
+            .max_by_key(|(other, _)| (other.contains(prefix), count_shared_segments(other)));
         let (ancestor, time) = nearest.expect("`evictions` is not empty");
-        (*ancestor, *time) = (ancestor.find_common_ancestor(&prefix), entry.created_at.max(*time));
-        entry
+        (*ancestor, *time) = (ancestor.find_common_ancestor(prefix), created_at.max(*time));
     }
 
     fn remove_entry(&mut self, context: &mut Context, number: u64) -> Entry {

@@ -23,7 +23,7 @@ pub fn build_limited_link() -> LinkConfig {
 pub struct Bystander {
     publisher: NodeId,
     track: TrackHandle,
-    viewer: NodeId,
+    pub viewer: NodeId,
     written_count: u32,
     received_count: u32,
     /// The most frames that have been written and not received.
@@ -180,4 +180,41 @@ fn fetches_of_expired_records_do_not_delay_a_viewer() {
         assert!(world.get_metrics(relays[1]).counters["fetches_sent"] > 10_000);
         bystander.assert_max_delay(millis(200));
     }
+}
+
+#[test]
+fn fetches_of_future_records_are_not_each_resolved_for_every_new_record() {
+    let allocated_bytes = [1, limits::MAX_FETCHES_PER_TRACK].map(|fetch_count| {
+        let world = &mut World::new(1);
+        let ([_, edge], mut bystander) = start_chain(world);
+        let subscriber = add_raw_subscriber(world, edge, VIDEO_PATH);
+        bystander.run_for(world, millis(400), |_| {});
+        let fetch = encode_fetch(VIDEO_PATH, bystander.track.epoch(), 1 << 40..1 << 41);
+        send_raw(world, subscriber, &fetch.repeat(fetch_count));
+        let write_frames = || bystander.run_for(world, seconds(4), |world| send_raw(world, subscriber, &[]));
+        allocation_counter::measure(write_frames).bytes_total
+    });
+    assert_at_most("allocated bytes", allocated_bytes[1], allocated_bytes[0] + 200_000);
+}
+
+/// Returns a relay, and its session with a publisher.
+fn open_publisher_session() -> (RelayCore, SessionId) {
+    let mut relay = RelayCore::new(Timestamp::ZERO, RelayConfig::new("relay".parse().unwrap()), 1);
+    let options = SessionOptions { credential: Credential::Trusted, ..SessionOptions::default() };
+    let session = relay.open_session(Timestamp::ZERO, options);
+    relay.handle_input(Timestamp::ZERO, session, &encode_hello(PeerKind::Publisher));
+    (relay, session)
+}
+
+#[test]
+fn one_call_handles_one_token() {
+    let (mut relay, session) = open_publisher_session();
+    let token = encode_message(Message::Session(SessionMessage::Token(Token::default())));
+    relay.handle_input(Timestamp::ZERO, session, &token.repeat(100));
+    let mut output = Vec::new();
+    relay.poll_output(Timestamp::ZERO, session, &mut output, limits::MAX_BATCH_BYTES);
+    let bytes_read = (encode_hello(PeerKind::Publisher).len() + token.len()) as u64;
+    let mut output = &output[..];
+    let mut messages = std::iter::from_fn(|| world::take_message(&mut output));
+    assert!(messages.any(|message| message == Message::Session(SessionMessage::Ack { bytes_read })));
 }

@@ -121,3 +121,65 @@ fn tombstones_of_one_prefix_do_not_evict_those_of_another() {
         assert_eq!(world.get_metrics(relays[0]).gauges["tombstones"], MAX_TOMBSTONES as u64);
     }
 }
+
+#[test]
+fn tombstones_that_a_slow_viewer_has_not_had_are_reported_if_their_origin_stops() {
+    let world = &mut World::new(1);
+    let ([origin, _], mut bystander) = start_chain(world);
+    let publisher = add_raw_peer(world, origin, encode_hello(PeerKind::Publisher));
+    send_tombstones(world, publisher, "/live", 0..60_000);
+    bystander.run_for(world, seconds(1), |_| {});
+    world.restart_node(origin);
+    let observations = collect_observations(world, RELEASE_TIME);
+    assert_eq!(
+        count_events(&observations, bystander.viewer, |event| matches!(event, Event::PrefixGap { .. })),
+        1
+    );
+}
+
+#[test]
+fn recall_is_served_while_tombstones_arrive_faster_than_they_are_listed() {
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::with_delay(millis(10)));
+    let [viewer, other_viewer] = ["viewer", "other"].map(|name| world.add_subscriber(name, &[edge]));
+    request_interest(world, viewer, &["/live"]);
+    request_interest(world, other_viewer, &["/other"]);
+    world.run_for(seconds(3));
+    world.cut_link(viewer, edge);
+    world.run_for(seconds(3));
+    let publisher = add_raw_peer(world, origin, encode_hello(PeerKind::Publisher));
+    send_tombstones(world, publisher, "/live", 0..1);
+    let mut skip_count = 0;
+    for index in 0..100 {
+        send_tombstones(world, publisher, "/other", 2_000 * index..2_000 * (index + 1));
+        if index == 5 {
+            world.heal_link(viewer, edge);
+        }
+        let observations = collect_observations(world, millis(100));
+        skip_count +=
+            count_events(&observations, viewer, |event| matches!(event, Event::TrackSkipped { .. }));
+    }
+    assert_eq!(skip_count, 1);
+}
+
+#[test]
+fn tombstones_that_a_publisher_has_evicted_unread_are_reported() {
+    let world = &mut World::new(1);
+    let origin = world.add_relay("origin");
+    let (publisher, viewer) =
+        (world.add_publisher("archive", &[origin]), world.add_subscriber("viewer", &[origin]));
+    request_interest(world, viewer, &["/live/clips/0"]);
+    world.run_for(seconds(3));
+    world.cut_link(publisher, origin);
+    world.update_publisher(publisher, |core, now| {
+        for index in 0..=2 * MAX_TOMBSTONES {
+            let track = core.create_track(now, parse_path(&format!("/live/clips/{index}"))).unwrap();
+            core.write_frame(now, track, true, b"frame").unwrap();
+            core.end_track(now, track).unwrap();
+        }
+    });
+    world.run_for(seconds(16));
+    world.heal_link(publisher, origin);
+    let observations = collect_observations(world, seconds(4));
+    assert!(count_events(&observations, viewer, |event| matches!(event, Event::PrefixGap { .. })) > 0);
+}

@@ -41,7 +41,7 @@ use crate::responder::{Responder, TrackProvider};
 use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
 use crate::wire::TrackMessage;
-use crate::{CloseReason, GapReason, OriginId, PrefixSet, Scope, Timestamp};
+use crate::{CloseReason, OriginId, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Forwarder {
     supply: Supply,
@@ -193,15 +193,8 @@ impl Forwarder {
         &mut self,
         context: &mut Context,
         slot: Slot,
-        mut message: TrackMessage,
+        message: TrackMessage,
     ) -> Result<(), CloseReason> {
-        // No route has what a publisher lacks, and a subscriber repeats the fetch that a live route has missed (D2).
-        if let TrackMessage::Gap { gap, .. } = &mut message
-            && gap.reason == GapReason::PublisherLost
-            && self.supply.fan_in.is_publisher(slot)
-        {
-            gap.reason = GapReason::Expired;
-        }
         if message.is_request() {
             self.handle_request(context, slot, message)
         } else {

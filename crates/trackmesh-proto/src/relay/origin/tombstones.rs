@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::routing::Router;
 use crate::tombstone_log::{Entry, TombstoneLog};
 use crate::wire::Tombstone;
-use crate::{Epoch, Path, Timestamp};
+use crate::{Epoch, Path, Prefix, Timestamp};
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Tombstones {
@@ -41,6 +41,11 @@ impl Tombstones {
             self.insert(context, router, tombstone);
         }
         is_new
+    }
+
+    /// Records that a publisher has evicted tombstones within `prefix`, which would otherwise be imported now.
+    pub fn import_eviction(&mut self, context: &mut Context, prefix: &Prefix) {
+        self.log.record_eviction(context, prefix, context.now);
     }
 
     /// Handles [`crate::timer::Timer::Tombstones`].
