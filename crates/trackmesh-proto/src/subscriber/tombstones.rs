@@ -5,17 +5,26 @@ use crate::Epoch;
 use crate::Path;
 use crate::Timestamp;
 use crate::context::Context;
+use crate::limits::MAX_TOMBSTONES;
 use crate::subscriber::epochs::EpochStart;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// Beyond this many tombstones, those that have outlived the first origin's are dropped.
 const MAX_OLD_TOMBSTONES: usize = 16_384;
+/// While there are this many that are too young to drop, further missed tracks are reported as a prefix gap.
+const MAX_YOUNG_TOMBSTONES: usize = 8 * MAX_TOMBSTONES;
+
+/// A publisher, and then its origin, each announce an ended track for one retention.
+fn get_min_lifetime(context: &Context) -> Duration {
+    context.timers.tombstone_duration.saturating_add(context.timers.retention.saturating_mul(3))
+}
 
 /// Keeps a track that returns from being delivered or reported twice (D7).
 #[derive(Debug, Default)]
 pub(super) struct Tombstones {
     by_track: BTreeMap<(Epoch, Path), Entry>,
-    by_age: BTreeMap<(Timestamp, Epoch), Path>,
+    by_age: BTreeSet<(Timestamp, Epoch, Path)>,
     /// For each path: the latest of its started epochs that have a tombstone.
     latest_starts: BTreeMap<Path, (Epoch, EpochStart)>,
     /// When the newest dropped tombstone was created.
@@ -44,22 +53,19 @@ impl Tombstones {
         if let Some(Entry { created_at, .. }) =
             self.by_track.insert((epoch, path.clone()), Entry { created_at: now, covered_since, progress })
         {
-            self.by_age.remove(&(created_at, epoch));
+            self.by_age.remove(&(created_at, epoch, path.clone()));
         }
-        self.by_age.insert((now, epoch), path.clone());
+        self.by_age.insert((now, epoch, path.clone()));
         if let Some(start) =
             start.filter(|start| self.get_latest_start(path).is_none_or(|latest| latest.precedes(*start)))
         {
             self.latest_starts.insert(path.clone(), (epoch, start));
         }
-        // A publisher, and then its origin, each announce an ended track for one retention.
-        let min_lifetime =
-            context.timers.tombstone_duration.saturating_add(context.timers.retention.saturating_mul(3));
+        let min_lifetime = get_min_lifetime(context);
         while self.by_age.len() > MAX_OLD_TOMBSTONES
-            && let Some(oldest) =
-                self.by_age.first_entry().filter(|entry| now >= entry.key().0 + min_lifetime)
+            && self.by_age.first().is_some_and(|(created_at, ..)| now >= *created_at + min_lifetime)
+            && let Some((created_at, epoch, path)) = self.by_age.pop_first()
         {
-            let ((created_at, epoch), path) = oldest.remove_entry();
             self.dropped_until = Some(created_at);
             if self.latest_starts.get(&path).is_some_and(|latest| latest.0 == epoch) {
                 self.latest_starts.remove(&path);
@@ -78,6 +84,12 @@ impl Tombstones {
         Some(end_time) <= self.dropped_until
     }
 
+    /// Returns whether an insertion would exceed [`MAX_YOUNG_TOMBSTONES`].
+    pub fn is_full(&self, context: &Context) -> bool {
+        let oldest = self.by_age.first().filter(|_| self.by_track.len() >= MAX_YOUNG_TOMBSTONES);
+        oldest.is_some_and(|(created_at, ..)| context.now < *created_at + get_min_lifetime(context))
+    }
+
     pub fn get_latest_start(&self, path: &Path) -> Option<EpochStart> {
         self.latest_starts.get(path).map(|latest| latest.1)
     }
@@ -85,7 +97,7 @@ impl Tombstones {
     /// Removes a track's tombstone. That of an unfinished track counts only if the path has been covered ever since.
     pub fn remove(&mut self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> Option<Progress> {
         let entry = self.by_track.remove(&(epoch, path.clone()))?;
-        self.by_age.remove(&(entry.created_at, epoch));
+        self.by_age.remove(&(entry.created_at, epoch, path.clone()));
         (entry.covered_since == Some(covered_since) || entry.progress.is_final()).then_some(entry.progress)
     }
 }

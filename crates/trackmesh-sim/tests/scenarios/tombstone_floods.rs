@@ -26,6 +26,16 @@ fn send_tombstones(world: &mut World, publisher: NodeId, prefix: &str, indices: 
     }
 }
 
+fn iter_subscriber_events(
+    observations: &[(NodeId, Observation)],
+    subscriber: NodeId,
+) -> impl Iterator<Item = &Event> + Clone {
+    observations.iter().filter_map(move |(node, observation)| match observation {
+        Observation::Subscriber(event) if *node == subscriber => Some(event),
+        _ => None,
+    })
+}
+
 /// Returns the numbers of `TrackSkipped` and of `PrefixGap` events.
 fn count_notices<'a>(events: impl Iterator<Item = &'a Event> + Clone) -> [usize; 2] {
     [
@@ -108,10 +118,7 @@ fn tombstones_of_one_prefix_do_not_evict_those_of_another() {
         world.heal_link(absent_viewer, relays[relay_index]);
         let observations = collect_observations(world, seconds(6));
         for subscriber in [absent_viewer, viewer] {
-            let events = observations.iter().filter_map(|(node, observation)| match observation {
-                Observation::Subscriber(event) if *node == subscriber => Some(event),
-                _ => None,
-            });
+            let events = iter_subscriber_events(&observations, subscriber);
             assert_eq!(
                 count_notices(events),
                 [100, 0],
@@ -182,4 +189,25 @@ fn tombstones_that_a_publisher_has_evicted_unread_are_reported() {
     world.heal_link(publisher, origin);
     let observations = collect_observations(world, seconds(4));
     assert!(count_events(&observations, viewer, |event| matches!(event, Event::PrefixGap { .. })) > 0);
+}
+
+#[test]
+fn subscriber_remembers_a_bounded_number_of_tombstones() {
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::default());
+    let viewer = world.add_subscriber("viewer", &[edge]);
+    request_interest(world, viewer, &["/live"]);
+    world.run_for(seconds(3));
+    // The origin evicts only tombstones that it has listed over one retention ago.
+    let count_round_notices = |world: &mut World, indices| {
+        let publisher = add_raw_peer(world, origin, encode_hello(PeerKind::Publisher));
+        send_tombstones(world, publisher, "/live", indices);
+        count_notices(iter_subscriber_events(&collect_observations(world, seconds(12)), viewer))
+    };
+    for start in (0..8).map(|round| round * MAX_TOMBSTONES) {
+        assert_eq!(count_round_notices(world, start..start + MAX_TOMBSTONES), [MAX_TOMBSTONES, 0]);
+    }
+    assert_eq!(count_round_notices(world, 1_000_000..1_000_001), [0, 1]);
+    world.run_for(RELEASE_TIME);
+    assert_eq!(count_round_notices(world, 1_000_001..1_000_002), [1, 0]);
 }

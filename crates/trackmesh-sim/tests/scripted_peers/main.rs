@@ -5,17 +5,20 @@ mod script;
 use arbitrary::{Arbitrary, Unstructured};
 use rayon::prelude::*;
 
-use crate::script::{PEER_COUNT, Script, ScriptedMessage, Step};
+use crate::script::{NEIGHBOUR, Script, ScriptedMessage, ScriptedSubject, Step};
 
 /// Each step is followed by a run of the whole script.
 const STEPS_PER_SEED: usize = 60;
-const DEFAULT_SEED_COUNT: u64 = 6 * PEER_COUNT as u64;
+const DEFAULT_SEED_COUNT: u64 = 80;
+/// The peer of each seed, in rotation. The subscriber (0) and the publisher (1) are not trusted, so they get the most.
+const PEER_INDICES: [u8; 10] = [0, 0, 0, 1, 1, 1, 2, 3, 4, 5];
 
 /// Most steps are well-formed messages of `peer`.
 fn generate_step<'a>(peer: u8, input: &mut Unstructured<'a>) -> arbitrary::Result<Step<'a>> {
+    let subject = ScriptedSubject { is_initial_route: input.ratio(4, 5)?, ..input.arbitrary()? };
     let message = match input.int_in_range(0..=9)? {
-        0..=4 => ScriptedMessage::Track(input.arbitrary()?, input.arbitrary()?),
-        5..=7 => ScriptedMessage::Session(input.arbitrary()?, input.arbitrary()?),
+        0..=4 => ScriptedMessage::Track(subject, input.arbitrary()?),
+        5..=7 => ScriptedMessage::Session(subject, input.arbitrary()?),
         8 => input.arbitrary()?,
         _ => return Step::arbitrary(input),
     };
@@ -26,9 +29,14 @@ fn generate_step<'a>(peer: u8, input: &mut Unstructured<'a>) -> arbitrary::Resul
 fn check_seed(seed: u64) {
     let mut bytes = vec![0; 256 * STEPS_PER_SEED];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
-    let (peer, variant) = ((seed % PEER_COUNT as u64) as u8, seed / PEER_COUNT as u64);
+    let (peer, variant) =
+        (PEER_INDICES[seed as usize % PEER_INDICES.len()], seed as usize / PEER_INDICES.len());
     let mut script = Script { has_routes: true, expiry_index: u8::MAX, steps: Vec::new() };
-    if variant % 2 == 1 {
+    // The scripted neighbour announces the same track as the scripted publisher.
+    if variant % 4 != 0 && usize::from(peer) != NEIGHBOUR {
+        script.steps.push(Step::Reconnect { peer: NEIGHBOUR as u8, hello: Default::default() });
+    }
+    if variant % 4 == 1 {
         script.steps.push(Step::DetachTracks);
     }
     for input in bytes.chunks(256) {

@@ -124,9 +124,10 @@ impl Subscriber {
                 }
             }
             QueryBody::Tombstones { entries, .. } => {
-                // Such a track may have been delivered, so a skip could be false.
+                // Such a track may have been delivered, or cannot be remembered, so a skip could be false or repeated.
                 let (old_entries, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| {
-                    self.tombstones.may_have_dropped(context.now.saturating_sub(entry.end_age))
+                    (self.tombstones.is_full(context)
+                        || self.tombstones.may_have_dropped(context.now.saturating_sub(entry.end_age)))
                         && !self.tombstones.is_reported(&entry.path, entry.epoch)
                 });
                 if let Some(age) = old_entries.iter().map(|entry| entry.end_age).min() {

@@ -12,8 +12,8 @@ mod values;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-pub use peer::ScriptedMessage;
-use peer::{Peer, ScriptedHello, ScriptedSubject};
+use peer::{Peer, ScriptedHello};
+pub use peer::{ScriptedMessage, ScriptedSubject};
 use session_script::ScriptedSessionMessage;
 use track_script::{ScriptedAnnounce, ScriptedTrackMessage};
 use trackmesh_proto::{
@@ -69,9 +69,9 @@ pub enum Step<'a> {
     DetachTracks,
 }
 
-pub const PEER_COUNT: usize = 9;
+const PEER_COUNT: usize = 9;
 /// The index of the peer that dials the real relay as a relay.
-const NEIGHBOUR: usize = 2;
+pub const NEIGHBOUR: usize = 2;
 
 impl Step<'_> {
     fn may_refuse_interest(&self) -> bool {

@@ -58,6 +58,12 @@ pub enum ScriptedSessionMessage {
         is_missed: bool,
         lifetime: Option<Number>,
     },
+    OriginReset {
+        age: Number,
+    },
+    LastPartition {
+        age: Number,
+    },
     Shutdown,
     Query {
         query_id: Number,
@@ -117,6 +123,12 @@ impl ScriptedSessionMessage {
                 is_missed,
                 lifetime: lifetime.map(Number::to_duration),
             }),
+            Self::OriginReset { age } => {
+                SessionMessage::OriginReset { origin: get_origin(scope), age: age.to_duration() }
+            }
+            Self::LastPartition { age } => {
+                SessionMessage::LastPartition { partition: scope.get_origin(), age: age.to_duration() }
+            }
             Self::Shutdown => SessionMessage::Close(CloseReason::new(CloseCode::Shutdown, "")),
             Self::Refuse => SessionMessage::Refuse { scope, path },
             Self::PrefixGap { paths, age, reason } => SessionMessage::PrefixGap {
