@@ -11,8 +11,9 @@ mod plan;
 mod report;
 mod run;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::sync::{Arc, Mutex};
 use std::{env, fs, thread};
@@ -22,6 +23,7 @@ use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::cases::Case;
+use crate::run::Binaries;
 
 /// Checks the promises of trackmesh on real processes, under load and faults
 #[derive(Parser)]
@@ -31,7 +33,10 @@ struct Arguments {
     /// The `trackmesh` executable [default: build it with Cargo]
     #[arg(long)]
     binary: Option<PathBuf>,
-    /// Determines topologies, edits and fault times
+    /// Another `trackmesh` executable, which half of the relays and clients run
+    #[arg(long)]
+    other_binary: Option<PathBuf>,
+    /// Determines topologies, edits, fault times and the processes that run --other-binary
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Cases to run at once [default: the available cores, from 4 to 12]
@@ -55,9 +60,13 @@ fn main() -> Result<ExitCode> {
         cases.iter().for_each(|case| println!("{}", case.name));
         return Ok(ExitCode::SUCCESS);
     }
-    let binary = arguments.binary.clone().map_or_else(build_binary, Ok)?;
-    let binary =
-        binary.canonicalize().with_context(|| format!("cannot find the binary {}", binary.display()))?;
+    let find_binary = |path: PathBuf| {
+        path.canonicalize().with_context(|| format!("cannot find the binary {}", path.display()))
+    };
+    let binaries = Binaries {
+        main: find_binary(arguments.binary.clone().map_or_else(build_binary, Ok)?)?,
+        other: arguments.other_binary.clone().map(find_binary).transpose()?,
+    };
     let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
 
@@ -67,7 +76,7 @@ fn main() -> Result<ExitCode> {
     let take_case = || queue.lock().expect("`next` does not panic").next();
     let run_job = || {
         let failed_cases =
-            std::iter::from_fn(take_case).filter(|case| !check_case(case, &binary, &arguments));
+            std::iter::from_fn(take_case).filter(|case| !check_case(case, &binaries, &arguments));
         failed_cases.map(|case| case.name).collect::<Vec<_>>()
     };
     let failed_names: Vec<_> = thread::scope(|scope| {
@@ -99,16 +108,18 @@ fn build_binary() -> Result<PathBuf> {
 }
 
 /// Runs `case`, prints its result, and returns whether it passed.
-fn check_case(case: &Case, binary: &Path, arguments: &Arguments) -> bool {
+fn check_case(case: &Case, binaries: &Binaries, arguments: &Arguments) -> bool {
     let mut lines = Vec::new();
-    let has_passed = run_case(case, binary, arguments, &mut lines).unwrap_or_else(|error| {
+    let has_passed = run_case(case, binaries, arguments, &mut lines).unwrap_or_else(|error| {
         lines.insert(0, format!("the run did not complete: {error:#}"));
         false
     });
     if !has_passed {
+        let other_flag = binaries.other.as_ref().map(|path| format!(" --other-binary {}", path.display()));
         lines.push(format!(
-            "repeat: cargo run --release -p trackmesh-promise-check -- --binary {} --seed {} {}",
-            binary.display(),
+            "repeat: cargo run --release -p trackmesh-promise-check -- --binary {}{} --seed {} {}",
+            binaries.main.display(),
+            other_flag.unwrap_or_default(),
             arguments.seed,
             case.name
         ));
@@ -118,12 +129,23 @@ fn check_case(case: &Case, binary: &Path, arguments: &Arguments) -> bool {
 }
 
 /// Runs and judges `case`, adds its report to `lines`, and returns whether it passed.
-fn run_case(case: &Case, binary: &Path, arguments: &Arguments, lines: &mut Vec<String>) -> Result<bool> {
-    let plan = Arc::new((case.build_plan)(&mut fastrand::Rng::with_seed(arguments.seed)));
+fn run_case(
+    case: &Case,
+    binaries: &Binaries,
+    arguments: &Arguments,
+    lines: &mut Vec<String>,
+) -> Result<bool> {
+    let mut plan = (case.build_plan)(&mut fastrand::Rng::with_seed(arguments.seed));
+    if binaries.other.is_some() {
+        // Many cases have the same topology, so the name varies their draws.
+        let seed = BuildHasherDefault::<DefaultHasher>::new().hash_one((arguments.seed, case.name));
+        plan.mix_binaries(&mut fastrand::Rng::with_seed(seed));
+    }
+    let plan = Arc::new(plan);
     let output_directory = tempfile::TempDir::with_prefix(format!("promise-check-{}-", case.name))?.keep();
     let log_line = format!("logs: {}", output_directory.display());
     let history =
-        run::run_plan(&plan, binary, &output_directory).inspect_err(|_| lines.push(log_line.clone()))?;
+        run::run_plan(&plan, binaries, &output_directory).inspect_err(|_| lines.push(log_line.clone()))?;
     let violations = judge::judge_history(&plan, &history);
     lines.push(report::format_measurements(&plan, &history));
     lines.extend(report::summarize_violations(&violations));

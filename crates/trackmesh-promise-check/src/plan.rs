@@ -31,6 +31,8 @@ pub struct Plan {
     pub relay_settings: &'static str,
     /// Delays sampling of the admin API, whose answers are a load of their own for huge interest sets.
     pub sampling_start: Seconds,
+    /// The relays and clients that run `--other-binary`, also after a restart.
+    pub other_binary_nodes: Vec<Node>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize)]
@@ -216,6 +218,20 @@ impl Plan {
         }
     }
 
+    /// Gives the other binary to a random half of the relays, of the publishers and of the subscribers.
+    pub fn mix_binaries(&mut self, rng: &mut fastrand::Rng) {
+        let groups: [Vec<_>; 3] = [
+            (0..self.relay_count).map(Node::Relay).collect(),
+            (0..self.publishers.len()).map(Node::Publisher).collect(),
+            (0..self.subscribers.len()).map(Node::Subscriber).collect(),
+        ];
+        for mut nodes in groups {
+            rng.shuffle(&mut nodes);
+            nodes.truncate((nodes.len() + rng.usize(..2)) / 2);
+            self.other_binary_nodes.extend(nodes);
+        }
+    }
+
     /// Lists the links that `node` dials, with their indices.
     pub fn list_links(&self, node: Node) -> impl Iterator<Item = (usize, &Link)> {
         self.links.iter().enumerate().filter(move |(_, link)| link.dialler == node)
@@ -300,4 +316,27 @@ pub fn is_covered(path: &str, prefix: &str) -> bool {
 
 fn to_strings(prefixes: &[&str]) -> Vec<String> {
     prefixes.iter().map(ToString::to_string).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn mixed_plan_has_relays_of_both_binaries_and_every_pair_of_clients() {
+        let client_binaries = (0..32).map(|seed| {
+            let mut plan = Plan { relay_count: 2, ..Plan::default() };
+            let clients = [
+                Node::Publisher(plan.add_publisher(&[0])),
+                Node::Subscriber(plan.add_subscriber(&[1], &["/"])),
+            ];
+            plan.mix_binaries(&mut fastrand::Rng::with_seed(seed));
+            let has_other_binary = |node| plan.other_binary_nodes.contains(&node);
+            assert_ne!(has_other_binary(Node::Relay(0)), has_other_binary(Node::Relay(1)));
+            clients.map(has_other_binary)
+        });
+        assert_eq!(client_binaries.collect::<HashSet<_>>().len(), 4);
+    }
 }

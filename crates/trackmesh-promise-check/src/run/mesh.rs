@@ -76,7 +76,7 @@ impl Mesh {
             .map(|(index, link)| (self.proxies[index].port.address, link.relay))
             .unzip();
         let arguments = format!("{arguments} --name {node} {}", self.format_client_flags(&addresses));
-        let mut child = self.launcher.spawn_command(&node.to_string(), &arguments, Stdio::piped())?;
+        let mut child = self.launcher.spawn_node(&self.plan, node, &arguments, Stdio::piped())?;
         let pipes = child.stdin.take().zip(child.stdout.take()).expect("stdin and stdout are piped");
         self.processes.insert(node, Process::new(child, node, self.recorder.clone()));
         self.wait_for_session(node, relays[0]).await?;
@@ -146,7 +146,7 @@ impl Mesh {
             self.format_relay_config(relay)?,
         )?;
         let arguments = format!("relay --config {node}.toml --log-level debug");
-        let child = self.launcher.spawn_command(&node.to_string(), &arguments, Stdio::null())?;
+        let child = self.launcher.spawn_node(&self.plan, node, &arguments, Stdio::null())?;
         self.processes.insert(node, Process::new(child, node, self.recorder.clone()));
         let admin = &self.relays[relay].admin;
         wait_until(&format!("{node} listens"), async || Ok(admin.list_sessions().await?.is_some())).await?;

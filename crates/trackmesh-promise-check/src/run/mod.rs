@@ -8,7 +8,6 @@ mod proxy;
 mod recorder;
 
 use std::path::Path;
-use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use anyhow::{Result, ensure};
 use tokio::task::JoinSet;
 
 use self::mesh::Mesh;
+pub use self::process::Binaries;
 use self::process::Launcher;
 use self::recorder::Recorder;
 use crate::history::History;
@@ -27,8 +27,8 @@ const DELIVERY_TIMEOUT: Seconds = RETENTION + 5.0;
 
 type Tasks = JoinSet<Result<()>>;
 
-pub fn run_plan(plan: &Arc<Plan>, binary: &Path, output_directory: &Path) -> Result<History> {
-    let launcher = Arc::new(Launcher::new(binary, output_directory)?);
+pub fn run_plan(plan: &Arc<Plan>, binaries: &Binaries, output_directory: &Path) -> Result<History> {
+    let launcher = Arc::new(Launcher::new(binaries, output_directory)?);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     runtime.block_on(async {
         let recorder = Recorder::new(plan);
@@ -105,7 +105,7 @@ fn start_load_clients(
         tasks.spawn(async move {
             recorder.sleep_until(client.start).await;
             // Starting hundreds of processes on the worker threads would stall the proxies.
-            let spawn_client = move || launcher.spawn_command("load", &arguments, Stdio::null());
+            let spawn_client = move || launcher.spawn_command("load", &arguments);
             let child = tokio::task::spawn_blocking(spawn_client).await??;
             clients::drive_load_client(child, &client.input, recorder).await
         });

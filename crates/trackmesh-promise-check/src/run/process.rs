@@ -13,14 +13,22 @@ use tokio::task::JoinHandle;
 
 use super::recorder::Recorder;
 use crate::history::Exit;
-use crate::plan::Node;
+use crate::plan::{Node, Plan};
+
+/// The `trackmesh` executables of a run.
+#[derive(Clone)]
+pub struct Binaries {
+    pub main: PathBuf,
+    /// For [`Plan::other_binary_nodes`].
+    pub other: Option<PathBuf>,
+}
 
 /// Starts `trackmesh` commands in one process group.
 ///
 /// The group's leader is a shell that kills the group when its stdin closes. That happens when the
 /// launcher is dropped, and also when the check panics or receives any fatal signal.
 pub struct Launcher {
-    binary: PathBuf,
+    binaries: Binaries,
     pub output_directory: PathBuf,
     group_leader: std::process::Child,
 }
@@ -32,7 +40,7 @@ pub struct Process {
 }
 
 impl Launcher {
-    pub fn new(binary: &Path, output_directory: &Path) -> Result<Self> {
+    pub fn new(binaries: &Binaries, output_directory: &Path) -> Result<Self> {
         // An orphaned group with a stopped member receives SIGHUP, which the leader must survive.
         let group_leader = std::process::Command::new("sh")
             .args(["-c", "trap '' HUP; read -r line; kill -s KILL 0"])
@@ -40,16 +48,27 @@ impl Launcher {
             .process_group(0)
             .spawn()
             .context("cannot start `sh`")?;
-        Ok(Self { binary: binary.into(), output_directory: output_directory.into(), group_leader })
+        Ok(Self { binaries: binaries.clone(), output_directory: output_directory.into(), group_leader })
     }
 
-    /// Starts `trackmesh` with space-separated `arguments`, and appends its stderr to `NAME.log`.
-    pub fn spawn_command(&self, name: &str, arguments: &str, stdout: Stdio) -> Result<Child> {
+    /// Starts the binary that `plan` gives to `node`.
+    pub fn spawn_node(&self, plan: &Plan, node: Node, arguments: &str, stdout: Stdio) -> Result<Child> {
+        let other_binary = self.binaries.other.as_ref().filter(|_| plan.other_binary_nodes.contains(&node));
+        self.spawn_binary(other_binary.unwrap_or(&self.binaries.main), &node.to_string(), arguments, stdout)
+    }
+
+    /// Starts the main binary.
+    pub fn spawn_command(&self, name: &str, arguments: &str) -> Result<Child> {
+        self.spawn_binary(&self.binaries.main, name, arguments, Stdio::null())
+    }
+
+    /// Starts `binary` with space-separated `arguments`, and appends its stderr to `NAME.log`.
+    fn spawn_binary(&self, binary: &Path, name: &str, arguments: &str, stdout: Stdio) -> Result<Child> {
         let log = File::options()
             .create(true)
             .append(true)
             .open(self.output_directory.join(format!("{name}.log")))?;
-        Command::new(&self.binary)
+        Command::new(binary)
             .args(arguments.split_whitespace())
             .env_clear()
             .current_dir(&self.output_directory)
@@ -58,11 +77,11 @@ impl Launcher {
             .stdout(stdout)
             .stderr(log)
             .spawn()
-            .with_context(|| format!("cannot start `{} {arguments}`", self.binary.display()))
+            .with_context(|| format!("cannot start `{} {arguments}`", binary.display()))
     }
 
     pub async fn run_command(&self, arguments: &str) -> Result<()> {
-        let status = self.spawn_command("setup", arguments, Stdio::null())?.wait().await?;
+        let status = self.spawn_command("setup", arguments)?.wait().await?;
         ensure!(status.success(), "`trackmesh {arguments}` failed: {status}");
         Ok(())
     }
