@@ -45,6 +45,10 @@ impl World {
         self.now
     }
 
+    pub fn get_seed(&self) -> u64 {
+        self.seed
+    }
+
     /// Returns a hash of every byte written and every observation, and of their times.
     pub fn get_digest(&self) -> u64 {
         self.digest.finish()

@@ -9,6 +9,7 @@ use trackmesh_proto::{
     SessionOptions, Timestamp,
 };
 
+use super::cpu_cost::{ITERATION_COST, TRANSFER_COST, Transfer};
 use super::pipe::{compute_segment_bytes, compute_transfer_time};
 use super::{Core, LinkConfig, NodeId, Observation, SocketId, Task, World};
 
@@ -24,11 +25,19 @@ impl World {
         if !self.is_running(node) {
             return;
         }
+        self.add_work(node, ITERATION_COST);
+        self.report_cpu_shortage(node);
         for dialler in mem::take(&mut self.get_process_mut(node).driver.due_diallers) {
             self.run_dialler(dialler);
         }
         for socket in mem::take(&mut self.get_process_mut(node).driver.backlog) {
             self.open_session(node, socket);
+        }
+        if self.has_host(node) {
+            // Each segment that has arrived since the last iteration has added an entry.
+            let readable = &mut self.get_process_mut(node).driver.readable;
+            readable.sort_unstable();
+            readable.dedup();
         }
         while let Some(socket) = self.get_process_mut(node).driver.readable.pop() {
             self.read_socket(node, socket);
@@ -102,8 +111,11 @@ impl World {
         }
         let max_bytes = read_rate.map_or(usize::MAX, compute_segment_bytes);
         let session = self.get_socket_mut(socket).session.expect("a readable socket has a session");
+        self.add_work(node, TRANSFER_COST);
+        let mut remaining_bytes = self.get_transfer_limit(node);
         while self.get_socket_mut(socket).next_read_at <= now
-            && let Some(segment) = self.get_socket_mut(peer).output.read_segment(now, max_bytes)
+            && let Some(segment) =
+                self.get_socket_mut(peer).output.read_segment(now, max_bytes.min(remaining_bytes))
         {
             if segment.is_empty() {
                 let reason = CloseReason::new(CloseCode::ConnectionLost, "end of stream");
@@ -115,6 +127,12 @@ impl World {
                 let next_read_at = now + compute_transfer_time(segment.len(), rate);
                 self.get_socket_mut(socket).next_read_at = next_read_at;
                 self.schedule_task(next_read_at, Task::Read(socket));
+            }
+            self.add_message_work(socket, Transfer::Read, &segment);
+            remaining_bytes -= segment.len();
+            if remaining_bytes == 0 {
+                self.schedule_task(now, Task::Read(socket));
+                break;
             }
         }
         self.transmit_segments(peer);
@@ -142,7 +160,7 @@ impl World {
     fn write_session(&mut self, node: NodeId, clock: Timestamp, session: SessionId) {
         let Some(&socket) = self.get_process_mut(node).driver.sockets.get(&session) else { return };
         let config = self.get_link(socket).config;
-        let max_bytes = config.send_buffer_bytes.min(MAX_BATCH_BYTES);
+        let max_bytes = config.send_buffer_bytes.min(MAX_BATCH_BYTES).min(self.get_transfer_limit(node));
         for _ in 0..MAX_ITERATIONS {
             if self.get_socket_mut(socket).output.get_room(&config) == 0 {
                 self.get_socket_mut(socket).is_blocked = true;
@@ -163,6 +181,10 @@ impl World {
             self.batch = batch;
             if status == OutputStatus::Idle {
                 return;
+            }
+            if is_full && self.has_host(node) {
+                self.get_socket_mut(socket).is_blocked = true;
+                return self.schedule_task(self.now, Task::Transmit(socket));
             }
             if HAS_SLICE_DELAY && !is_full {
                 return self.get_process_mut(node).driver.writable.push(session);

@@ -14,7 +14,7 @@ pub(crate) struct LinkState {
     pub is_working: bool,
     /// The same, but a draining relay counts.
     pub carries_bytes: bool,
-    /// Whether a process at either end limits its read rate.
+    /// Whether a process at either end limits its read rate, or has limited CPU.
     pub has_slow_reader: bool,
 }
 
@@ -34,11 +34,9 @@ impl World {
                 is_working: link.cut_counts == [0; 2] && link.nodes.into_iter().all(is_serving),
                 carries_bytes: link.cut_counts == [0; 2]
                     && link.nodes.iter().all(|node| self.is_running(*node)),
-                has_slow_reader: link
-                    .nodes
-                    .into_iter()
-                    .filter_map(get_driver)
-                    .any(|driver| driver.read_rate.is_some()),
+                has_slow_reader: link.nodes.into_iter().any(|node| {
+                    self.has_host(node) || get_driver(node).is_some_and(|driver| driver.read_rate.is_some())
+                }),
             }
         })
     }

@@ -1,14 +1,16 @@
 //! The virtual network, and the drivers of the state machines on it.
 //!
 //! The world is event-driven: a node runs only when input arrives, a socket gains room, its timer
-//! is due or a script changes it. Computation takes no virtual time, except that with the feature
-//! `small-slices`, unfinished work continues after a random delay.
+//! is due or a script changes it. Computation takes virtual time only on a host with limited cores.
+//! With the feature `small-slices`, unfinished work continues after a random delay.
 
 mod access;
 mod attempt;
+mod cpu_cost;
 mod dialler;
 mod driver;
 mod faults;
+mod host;
 mod inspection;
 mod later_version;
 mod node;
@@ -28,6 +30,8 @@ use slab::Slab;
 use trackmesh_proto::{ClientConfig, Event, RelayConfig, Timestamp};
 
 use dialler::DiallerId;
+use host::{Host, ThreadId};
+pub use host::{HostConfig, HostId};
 use node::{Core, DriverState, Node, Process};
 pub use node::{NodeConfig, NodeId, Observation};
 pub use pipe::LinkConfig;
@@ -42,6 +46,7 @@ enum Task {
     Read(SocketId),
     Dial(DiallerId),
     Timer(NodeId),
+    SliceEnd(HostId, ThreadId),
 }
 
 /// Makes one call, and returns a deterministic measure of its work.
@@ -50,8 +55,10 @@ pub type CallMeter = fn(&mut dyn FnMut()) -> u64;
 /// Nodes, links and a clock. The seed and the calls made determine everything that happens.
 pub struct World {
     now: Timestamp,
+    seed: u64,
     rng: fastrand::Rng,
     nodes: Vec<Node>,
+    hosts: Vec<Host>,
     links: Vec<Link>,
     connections: Slab<Connection>,
     tasks: BinaryHeap<Reverse<(Timestamp, Task)>>,
@@ -61,6 +68,7 @@ pub struct World {
     observations: VecDeque<(NodeId, Observation)>,
     batch: Vec<u8>,
     digest: FxHasher,
+    has_permanent_cpu_shortage: bool,
     is_verbose: bool,
     is_profiling: bool,
     call_meter: CallMeter,
@@ -72,8 +80,10 @@ impl World {
     pub fn new(seed: u64) -> Self {
         Self {
             now: Timestamp::ZERO,
+            seed,
             rng: fastrand::Rng::with_seed(seed),
             nodes: Vec::new(),
+            hosts: Vec::new(),
             links: Vec::new(),
             connections: Slab::new(),
             tasks: BinaryHeap::new(),
@@ -82,6 +92,7 @@ impl World {
             observations: VecDeque::new(),
             batch: Vec::new(),
             digest: FxHasher::default(),
+            has_permanent_cpu_shortage: false,
             is_verbose: false,
             is_profiling: false,
             call_meter: |call| {
@@ -123,6 +134,7 @@ impl World {
             config,
             links: Vec::new(),
             uplink: None,
+            thread: None,
             process: None,
             generation: 0,
             is_powered_off: false,
@@ -197,15 +209,20 @@ impl World {
                 Task::Read(socket) => self.mark_readable(socket),
                 Task::Dial(dialler) => self.wake_dialler(dialler),
                 Task::Timer(node) => self.expire_timer(node),
+                Task::SliceEnd(host, thread) => self.finish_slice(host, thread),
             }
         }
         while let Some(node) = self.runnable.pop_front() {
-            let start = self.is_profiling.then(Instant::now);
-            self.run_node(node);
-            self.nodes[node.0].run_time += start.map_or(Duration::ZERO, |start| start.elapsed());
-            self.nodes[node.0].is_runnable = false;
+            self.schedule_iteration(node);
         }
         true
+    }
+
+    fn run_iteration(&mut self, node: NodeId) {
+        let start = self.is_profiling.then(Instant::now);
+        self.run_node(node);
+        self.nodes[node.0].run_time += start.map_or(Duration::ZERO, |start| start.elapsed());
+        self.nodes[node.0].is_runnable = false;
     }
 
     pub fn run_for(&mut self, duration: Duration) {

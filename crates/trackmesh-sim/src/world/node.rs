@@ -11,6 +11,7 @@ use trackmesh_proto::{
 };
 
 use super::dialler::{Dialler, DiallerId};
+use super::host::Thread;
 use super::{RawPeer, SocketId};
 
 /// A relay, client or raw peer. It stays valid when the node's process restarts.
@@ -119,6 +120,8 @@ pub(super) struct Node {
     /// Indices of the links that start or end here.
     pub links: Vec<usize>,
     pub uplink: Option<super::pipe::Uplink>,
+    /// `None` if the node computes in no time.
+    pub thread: Option<Thread>,
     pub process: Option<Process>,
     /// Counts process starts, so that a dial of an earlier process is ignored.
     pub generation: u32,

@@ -5,6 +5,7 @@ use std::hash::Hasher;
 use bytes::Bytes;
 use trackmesh_proto::{SessionId, Timestamp};
 
+use super::cpu_cost::{TRANSFER_COST, Transfer};
 use super::later_version::Rewriter;
 use super::pipe::Pipe;
 use super::{DiallerId, LinkConfig, NodeId, Task, World};
@@ -38,6 +39,8 @@ pub(super) struct Socket {
     pub output: Pipe,
     /// The start of a written message, kept only while messages are inspected.
     pub uninspected_output: Vec<u8>,
+    /// On a host, the start of a message for each kind of [`Transfer`].
+    pub partial_messages: [Vec<u8>; 2],
     pub rewriter: Rewriter,
     /// `None` before the process accepts the connection and after it closes the socket.
     pub session: Option<SessionId>,
@@ -92,6 +95,8 @@ impl World {
         self.digest.write_u64(self.now.as_micros());
         self.digest.write(bytes);
         self.inspect_batch(socket, bytes);
+        self.add_work(self.get_end_nodes(socket)[0], TRANSFER_COST);
+        self.add_message_work(socket, Transfer::Write, bytes);
         let link = self.get_connection(socket).link;
         self.links[link].written_bytes[socket.get_side()] += bytes.len() as u64;
         self.get_socket_mut(socket).output.write(Bytes::copy_from_slice(bytes));
