@@ -129,7 +129,10 @@ impl Pipe {
         if let Some(Uplink { bytes_per_second, busy_until }) = uplink {
             byte_count = byte_count.min(PACKET_BYTES as usize);
             *busy_until = now.max(*busy_until) + compute_transfer_time(byte_count, *bytes_per_second);
-            self.busy_until = self.busy_until.max(*busy_until);
+            // TCP would coalesce short writes, so they do not wait for one turn each.
+            if byte_count == PACKET_BYTES as usize {
+                self.busy_until = self.busy_until.max(*busy_until);
+            }
         }
         let segment = front.split_to(byte_count);
         if front.is_empty() {
