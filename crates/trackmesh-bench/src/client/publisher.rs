@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::MissedTickBehavior;
 use trackmesh::{BatchWriter, Error, Publisher, Source, TrackHandle, TrackOptions};
 use trackmesh_checker::PartialReport;
 use trackmesh_trace::{MILLISECOND, Micros, Publication, Trace};
@@ -15,6 +17,8 @@ use crate::progress::Progress;
 
 /// The connection's task runs after this many payload bytes, which is about one write.
 const MAX_BATCH_BYTES: usize = 48 * 1024;
+/// The resolution of the time at which a publisher changes its origin.
+const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum PublisherCommand {
     Publish { publication: usize },
@@ -32,6 +36,8 @@ pub(super) struct PublisherTask {
     /// Publications by the time of their next frame, rounded up to the timer's resolution.
     schedule: BTreeMap<Micros, Vec<usize>>,
     payload: Vec<u8>,
+    /// The time and the value of the last sample of `standby_sessions_activated`.
+    activation_sample: Option<(Micros, u64)>,
     report: PartialReport,
     /// Receives `report` when the task ends or is killed.
     progress: Arc<Progress>,
@@ -46,11 +52,24 @@ struct LiveTrack {
 impl PublisherTask {
     pub fn new(publisher: Publisher, trace: Arc<Trace>, clock: TraceClock, progress: Arc<Progress>) -> Self {
         let (sources, tracks, schedule, payload, report) = Default::default();
-        Self { publisher, trace, clock, sources, tracks, schedule, payload, report, progress }
+        Self {
+            publisher,
+            trace,
+            clock,
+            sources,
+            tracks,
+            schedule,
+            payload,
+            activation_sample: None,
+            report,
+            progress,
+        }
     }
 
     /// Runs until `commands` closes.
     pub async fn run(mut self, mut commands: UnboundedReceiver<PublisherCommand>) -> Result<()> {
+        let mut metrics_timer = tokio::time::interval(METRICS_INTERVAL);
+        metrics_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let due_time = self.schedule.first_key_value().map(|(time, _)| *time);
             tokio::select! {
@@ -65,11 +84,22 @@ impl PublisherTask {
                     }
                     None => return Ok(()),
                 },
+                _ = metrics_timer.tick() => self.detect_origin_change(),
                 () = self.clock.sleep_until(due_time.unwrap_or(0)), if due_time.is_some() => {
                     self.write_due_frames()?;
                     tokio::task::yield_now().await;
                 }
             }
+        }
+    }
+
+    fn detect_origin_change(&mut self) {
+        let (now, activation_count) =
+            (self.clock.now(), self.publisher.get_metrics().counters["standby_sessions_activated"]);
+        if let Some((sampled_at, old_count)) = self.activation_sample.replace((now, activation_count))
+            && activation_count > old_count
+        {
+            self.report.record_origin_change(sampled_at..now);
         }
     }
 

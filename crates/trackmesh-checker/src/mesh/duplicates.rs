@@ -1,5 +1,7 @@
 //! Bytes that a relay received and already had (P6).
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Fault, Micros, PublisherFault, to_milliseconds};
 
@@ -45,8 +47,24 @@ impl CounterSample {
     }
 }
 
-/// Requires a fault between the relay and a publisher, or a publisher that resumed, for each of `duplicates`.
-pub(crate) fn check_duplicates(oracle: &Oracle, duplicates: &[Duplicates], violations: &mut Violations) {
+/// Returns since when the trace has limited a link or throttled a relay.
+fn find_first_limit(oracle: &Oracle) -> Option<Micros> {
+    if oracle.trace.links.iter().any(|link| link.mbit_s.is_some()) {
+        return Some(0);
+    }
+    let outages = oracle.read_outages();
+    outages.faults.iter().find(|(_, fault)| matches!(fault, Fault::Throttle { .. })).map(|(at, _)| *at)
+}
+
+/// Requires, for each of `duplicates`, a fault between the relay and a publisher, a publisher that resumed, or one of
+/// `origin_changes`. That is a change of path only after a limit, without which no publisher has a reason to move.
+pub(crate) fn check_duplicates(
+    oracle: &Oracle,
+    duplicates: &[Duplicates],
+    origin_changes: &[Range<Micros>],
+    violations: &mut Violations,
+) {
+    let limited_at = find_first_limit(oracle).unwrap_or(Micros::MAX);
     let origins: Vec<usize> =
         oracle.trace.publishers.iter().flat_map(|client| &client.relays).copied().collect();
     for &Duplicates { relay, since, until, byte_count } in duplicates {
@@ -54,7 +72,10 @@ pub(crate) fn check_duplicates(oracle: &Oracle, duplicates: &[Duplicates], viola
         let has_resume = oracle.read_outages().faults.iter().any(|(at, fault)| {
             times.contains(at) && matches!(fault, Fault::Publisher { kind: PublisherFault::Resume, .. })
         });
-        if !has_resume && oracle.find_path_fault(&[relay], &origins, times).is_none() {
+        let has_origin_change = origin_changes
+            .iter()
+            .any(|change| change.start <= times.end && change.end >= times.start.max(limited_at));
+        if !has_resume && !has_origin_change && oracle.find_path_fault(&[relay], &origins, times).is_none() {
             let (id, [since, until]) = (&oracle.trace.relays[relay].id, [since, until].map(to_milliseconds));
             let describe =
                 || format!("{id} received {byte_count} duplicate bytes from {since} to {until} ms");

@@ -129,7 +129,7 @@ impl Checker {
         partial.link_states.check_completeness(oracle, &mut partial.violations);
         check_subscriber_results(oracle, &mut partial);
         check_source_agreement(oracle, &mut partial);
-        check_duplicates(oracle, &partial.duplicates, &mut partial.violations);
+        check_duplicates(oracle, &partial.duplicates, &partial.origin_changes, &mut partial.violations);
 
         let mut violations: BTreeMap<Promise, u64> =
             Promise::VARIANTS.iter().map(|promise| (*promise, 0)).collect();

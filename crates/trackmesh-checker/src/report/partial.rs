@@ -1,6 +1,7 @@
 //! Results of a part of a replay, which merge in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Micros, SECOND, to_milliseconds};
@@ -58,6 +59,9 @@ pub struct PartialReport {
     pub(crate) moves: MoveSeries,
     pub(crate) relay_usages: Vec<RelayUsage>,
     pub(crate) duplicates: Vec<Duplicates>,
+    /// The intervals within which a publisher began to send to another of its relays.
+    #[serde(default)]
+    pub(crate) origin_changes: Vec<Range<Micros>>,
     /// Pairs of tied sources of which a subscriber preferred the first.
     pub(crate) source_preferences: BTreeSet<(usize, usize)>,
     pub(crate) link_states: LinkStates,
@@ -99,9 +103,15 @@ impl PartialReport {
         self.moves.merge(other.moves);
         self.relay_usages.extend(other.relay_usages);
         self.duplicates.extend(other.duplicates);
+        self.origin_changes.extend(other.origin_changes);
         self.source_preferences.extend(other.source_preferences);
         self.link_states.merge(other.link_states);
         self.monitored_links.extend(other.monitored_links);
+    }
+
+    /// Records that a publisher activated a standby session at some time within `times`.
+    pub fn record_origin_change(&mut self, times: Range<Micros>) {
+        self.origin_changes.push(times);
     }
 
     /// Records how late the replayer issued one of its own events.

@@ -201,6 +201,30 @@ fn accepts_duplicate_bytes_only_near_fault_on_path_from_publisher() {
 }
 
 #[test]
+fn accepts_duplicate_bytes_only_near_origin_change_that_follows_throttle() {
+    let throttle = json!({"at_ms": 10_000, "type": "throttle", "relay": "left", "run_percent": 10});
+    for (change_second, second, expected) in [
+        (Some(24), 25, &[][..]),
+        (None, 25, &[DuplicateBytes]),
+        (Some(16), 25, &[DuplicateBytes]),
+        (Some(28), 25, &[DuplicateBytes]),
+        (Some(4), 5, &[DuplicateBytes]),
+    ] {
+        let (_, checker) = create_checker(std::slice::from_ref(&throttle));
+        let mut mesh = MeshChecker::new(&checker);
+        for sample in checker.list_samples().into_iter().filter(|sample| sample.relay == 3) {
+            let duplicate_bytes = if sample.at >= second * SECOND { 200 } else { 0 };
+            mesh.record_metrics(3, sample.at, &create_metrics(duplicate_bytes, 0)).unwrap();
+        }
+        let mut partial = mesh.finish();
+        if let Some(second) = change_second {
+            partial.record_origin_change(second * SECOND..(second + 1) * SECOND);
+        }
+        assert_kinds(&checker.build_report(partial), expected);
+    }
+}
+
+#[test]
 fn sums_interest_moves_of_all_hosts_for_each_round() {
     let (_, checker) = create_checker_with_link(0, json!({"mbit_s": 1}), &[]);
     let mut partial = PartialReport::default();
