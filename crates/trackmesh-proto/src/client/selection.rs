@@ -102,7 +102,9 @@ impl Client {
             true if self.kind == PeerKind::Subscriber && self.is_slow(link.slot) => {
                 is_redundant.then_some(now)
             }
-            true => is_redundant.then_some(settled_at),
+            true if is_redundant => Some(settled_at),
+            // A difference of partitions alone counts only at the deadline, as it does for a standby session.
+            true => link.change_at.filter(|time| now < *time && others.clone().next().is_some()),
             false
                 if !self.links[0].is_active() && (is_working(link) || !self.links.iter().any(is_working)) =>
             {

@@ -31,3 +31,26 @@ fn removal_that_one_session_answers_first_interrupts_nothing() {
         Ok(())
     });
 }
+
+/// The new track makes the first relay an origin, and the two relays report that partition at different times.
+#[test]
+fn renamed_partition_does_not_reactivate_a_redundant_session() {
+    run_cases([450, 550, 650], |simulation, &delay_ms| {
+        let [first, second] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(15)));
+        let publisher = simulation.world.add_publisher("encoder", &[first, second]);
+        let subscriber = simulation.world.add_subscriber("viewer", &[second]);
+        simulation.set_interest(subscriber, &["/"]);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        simulation.world.cut_link(publisher, first);
+        simulation.run_for(seconds(1))?;
+        simulation.world.heal_link(publisher, first);
+        simulation.run_for(millis(delay_ms))?;
+        ensure!(simulation.world.get_metrics(publisher).counters["standby_sessions_activated"] == 1);
+
+        simulation.publish_track(publisher, "/league/camera", TrackPattern::with_frame_bytes(1_000));
+        simulation.run_for(seconds(3))?;
+        ensure!(count_frames(simulation, subscriber) > 70);
+        check_at_most("duplicate bytes", simulation.world.sum_relay_counter("duplicate_bytes_received"), 0)
+    });
+}
