@@ -30,6 +30,7 @@ pub(crate) enum Counter {
     FetchesSent,
     FetchesReceived,
     FetchesCancelled,
+    StreamsPaused,
     GapsForwarded,
     /// Bytes evicted before their retention because the cache was over budget.
     CacheBytesEvicted,

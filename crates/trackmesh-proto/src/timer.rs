@@ -44,6 +44,8 @@ pub(crate) enum Timer {
     Failover(Scope),
     /// The upstream session has had no capacity for some prefixes (E10).
     Refusal(Slot),
+    /// The pause of the track's live stream on the session expires (D15).
+    Pause(Slot, TrackId),
     /// The publisher's source with this id may have stalled (S2).
     Stall(Slot, u64),
     /// A local track stops waiting to be held or released (S2).

@@ -139,6 +139,16 @@ fn encodes_session_messages() {
         (SessionMessage::Lag { scope: Scope(7), delay: 9 }, b"\x4a\x09\x07\0\0\0\0\0\0\0\x09"),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
         (SessionMessage::Rate { alias: Alias(4), rate: Rate(100) }, b"\x49\x02\x04\x64"),
+        (
+            SessionMessage::Pause(Pause {
+                path: "/a".parse().unwrap(),
+                epoch: Epoch(1),
+                seq: Seq(5),
+                duration: Duration::from_micros(9),
+            }),
+            b"\x58\x0d\x02/a\x01\0\0\0\0\0\0\0\x05\x09",
+        ),
+        (SessionMessage::Paused { alias: Alias(4), next_seq: Seq(5) }, b"\x59\x02\x04\x05"),
         (SessionMessage::Unknown { message_type: 0x60, body: b"" }, b"\x60\0"),
         (SessionMessage::Unknown { message_type: 0x7f, body: b"xy" }, b"\x7f\x02xy"),
     ] {

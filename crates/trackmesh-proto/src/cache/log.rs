@@ -46,6 +46,18 @@ impl Log {
         self.segments.get(self.count_segments_through(missing_seq)).map(|segment| segment.seqs().start)
     }
 
+    /// Returns the lowest `seq` from `first_seq` that is not cached.
+    pub fn find_next_missing(&self, first_seq: Seq) -> Seq {
+        let mut seq = first_seq;
+        for segment in self.segments.range(self.count_segments_through(first_seq).saturating_sub(1)..) {
+            if !segment.seqs().contains(&seq) {
+                break;
+            }
+            seq = segment.seqs().end;
+        }
+        seq
+    }
+
     /// Iterates over the ranges of `seq` that are missing below the newest cached record.
     pub fn iter_holes(&self) -> impl Iterator<Item = std::ops::Range<Seq>> {
         let starts = std::iter::once(Seq::ZERO).chain(self.segments.iter().map(|segment| segment.seqs().end));

@@ -187,6 +187,7 @@ impl Relay {
                 self.origin_tracks.holds.remove_track(context, id);
                 self.origin_tracks.switches.remove_track(id);
             }
+            ForwarderEvent::StreamPaused(id, scope) => self.report_paused_stream(context, id, scope),
             ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
             ForwarderEvent::ClaimsExpanded(origin, prefix) => {
                 self.recalls.recall_claims(context, origin, prefix)
@@ -269,6 +270,12 @@ impl Role for Relay {
             }
             (SessionMessage::LinkLag(lag), true) => {
                 node.sessions[Slot::from(id)].reported_lag = (lag, node.now())
+            }
+            (SessionMessage::Pause(pause), true) => {
+                self.forwarder.handle_pause(&mut node.context, id.into(), &pause)
+            }
+            (SessionMessage::Paused { alias, next_seq }, true) => {
+                return self.forwarder.handle_paused(&mut node.context, id.into(), alias, next_seq);
             }
             (SessionMessage::Lag { scope, delay }, true) => {
                 self.forwarder.handle_lag(&mut node.context, id.into(), scope, delay)
@@ -441,6 +448,7 @@ impl Role for Relay {
                 self.forwarder.check_failover(context, scope);
                 self.report_blocked_request(context, scope);
             }
+            Timer::Pause(_, id) => self.forwarder.wake_readers(context, id),
             Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),

@@ -85,6 +85,27 @@ impl Requester {
         self.resolve_alias(alias).map(|(id, _)| store.set_upstream_rate(id, rate))
     }
 
+    /// Handles `PAUSED`. A reader that needs a skipped record, because that has since been evicted, now fetches it.
+    pub fn handle_paused(
+        &mut self,
+        store: &mut TrackStore,
+        alias: Alias,
+        next_seq: Seq,
+    ) -> Result<(), CloseReason> {
+        self.fetches.check_no_repair()?;
+        let (id, entry) = self.resolve_alias(alias)?;
+        let expected = self.tracks[entry].next_seq..=store[id].head_seq;
+        if !expected.contains(&next_seq) {
+            return Err(CloseReason::violation(format!(
+                "PAUSED has `next_seq` {next_seq}, expected {expected:?}"
+            )));
+        }
+        self.tracks[entry].next_seq = next_seq;
+        store.observe_inbound_route(id, next_seq);
+        self.events.push_back(RequesterEvent::RepairProgressed(id));
+        Ok(())
+    }
+
     /// Stores a record from the live stream or from the current repair.
     #[inline]
     pub fn handle_record(

@@ -43,6 +43,8 @@ pub(super) enum CursorState {
     Joining,
     /// It is live, and the track's rate must precede its next record (R9).
     RateDue,
+    /// The peer has paused the live stream (D15).
+    Paused,
     #[default]
     Live,
 }

@@ -10,6 +10,7 @@ mod denial;
 mod edit_validator;
 mod fetches;
 mod listings;
+mod pauses;
 mod resume_cursors;
 mod scheduler;
 mod send;
@@ -22,7 +23,7 @@ use crate::scope::ClassSet;
 use crate::slot::Slot;
 use crate::wire::Edit;
 use crate::wire::Parameters;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, Range};
 use std::time::Duration;
 
@@ -83,6 +84,8 @@ pub(crate) struct Responder {
     send_buffer: SendBuffer,
     scheduler: Scheduler,
     fetches: FetchJobs,
+    /// Those of the paused cursors. A missing one has expired.
+    leases: BTreeMap<TrackId, pauses::Lease>,
     events: VecDeque<ResponderEvent>,
 }
 
@@ -194,6 +197,7 @@ impl Responder {
             parked_tracks: Vec::new(),
             grant_edits: Vec::new(),
             link_delay: 0,
+            leases: BTreeMap::new(),
             input_yield_count: 0,
             uncovered_paths,
             last_marker_id,
@@ -315,6 +319,7 @@ impl Responder {
         self.send_buffer.shrink();
         self.events.shrink_to_fit();
         self.resume_cursors.expire(context);
+        self.leases.retain(|_, lease| context.now < lease.expires_at + context.timers.retention);
     }
 }
 

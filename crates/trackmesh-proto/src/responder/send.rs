@@ -54,6 +54,11 @@ impl Responder {
             return false;
         }
         let track = &provider.get_store()[self.cursors[entry].track];
+        if self.cursors[entry].state == CursorState::Paused
+            && !self.advance_paused_cursor(context.now, track, entry, batch)
+        {
+            return false;
+        }
         loop {
             let cursor = &self.cursors[entry];
             if cursor.next_seq >= track.known_end || !batch.has_capacity() {

@@ -81,6 +81,16 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             alias: Alias(reader.read_varint()?),
             rate: Rate(reader.read_varint()?.min(Rate::MAX.0.into()) as u16),
         }),
+        MessageType::Pause => Message::Session(SessionMessage::Pause(super::Pause {
+            path: reader.read_path()?,
+            epoch: Epoch(reader.read_u64()?),
+            seq: reader.read_seq("seq")?,
+            duration: reader.read_duration("duration")?,
+        })),
+        MessageType::Paused => Message::Session(SessionMessage::Paused {
+            alias: Alias(reader.read_varint()?),
+            next_seq: reader.read_seq("next_seq")?,
+        }),
         MessageType::Lag => {
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }

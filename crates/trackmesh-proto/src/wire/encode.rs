@@ -107,6 +107,18 @@ impl SessionMessage<'_> {
                 body.write_varint(rate.0.into());
                 MessageType::Rate
             }
+            Self::Pause(pause) => {
+                body.write_text(pause.path.as_str());
+                body.write_u64(pause.epoch.0);
+                body.write_varint(pause.seq.0);
+                body.write_duration(pause.duration);
+                MessageType::Pause
+            }
+            Self::Paused { alias, next_seq } => {
+                body.write_varint(alias.0);
+                body.write_varint(next_seq.0);
+                MessageType::Paused
+            }
             Self::Lag { scope, delay } => {
                 body.write_u64(scope.0);
                 body.push(*delay);

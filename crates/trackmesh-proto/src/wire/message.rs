@@ -58,6 +58,8 @@ pub(super) enum MessageType {
     LastPartition = 0x57,
     Lag = 0x4a,
     Deny = 0x50,
+    Pause = 0x58,
+    Paused = 0x59,
     LinkLag = 0x5a,
 }
 
@@ -119,6 +121,13 @@ pub enum SessionMessage<'a> {
     Rate {
         alias: Alias,
         rate: Rate,
+    },
+    /// Only between relays.
+    Pause(Pause),
+    /// A paused live stream has skipped to `next_seq`. Only between relays.
+    Paused {
+        alias: Alias,
+        next_seq: Seq,
     },
     /// The records of `scope` reach the sender `delay` late, in [`Chunk::DELAY_UNIT`] (R9). Only between relays.
     Lag {
@@ -326,6 +335,15 @@ pub struct GapRange {
     /// The group of the last record.
     pub last_group: u64,
     pub reason: GapReason,
+}
+
+/// Stops the live stream of a track for `duration`, after which it continues at `seq` or later (D15).
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Pause {
+    pub path: Path,
+    pub epoch: Epoch,
+    pub seq: Seq,
+    pub duration: Duration,
 }
 
 /// The first record of a track that the requester lacks (D4).

@@ -16,7 +16,7 @@ pub use chunk::Chunk;
 pub use codec::{Reader, WireError, Writer};
 pub use hello::Hello;
 pub use message::{
-    Edit, Expiry, FIRST_OPTIONAL_TYPE, Fetch, FetchRange, GapRange, JoinPoint, Message, Resume,
+    Edit, Expiry, FIRST_OPTIONAL_TYPE, Fetch, FetchRange, GapRange, JoinPoint, Message, Pause, Resume,
     SessionMessage, Token, TrackMessage, UnparkRun,
 };
 pub use parameters::Parameters;

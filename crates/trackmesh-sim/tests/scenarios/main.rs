@@ -57,4 +57,5 @@ mod succession;
 mod tails;
 mod tombstone_floods;
 mod transit_limits;
+mod two_origins;
 mod two_sessions;

@@ -80,6 +80,11 @@ impl Relay {
         }
     }
 
+    /// Reports track `id`, whose live stream in `scope` is paused because it lagged behind another supplier (D15).
+    pub fn report_paused_stream(&self, context: &mut Context, id: TrackId, scope: Scope) {
+        self.report_track(context, &mut Reports::default(), id, scope, true);
+    }
+
     /// If track `id` has subscribers, sends `OVERLOAD` toward its publisher, and to them unless it `is_supplied` otherwise.
     fn report_track(
         &self,

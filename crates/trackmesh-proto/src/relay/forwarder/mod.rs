@@ -31,7 +31,7 @@ use super::local_tracks::LocalState;
 use super::quotas::Quotas;
 use super::shared_claims::SharedClaims;
 use super::supply::Supply;
-use super::upstream::UpstreamSelector;
+use super::upstream::{Pauses, UpstreamSelector};
 use crate::budget::Work;
 use crate::cache::MAX_SEGMENT_BYTES;
 use crate::context::Context;
@@ -53,6 +53,7 @@ pub(super) struct Forwarder {
     quotas: Quotas,
     chunk_buffer: Vec<u8>,
     shared_claims: SharedClaims,
+    pauses: Pauses,
     samples: Samples,
     assignments: BTreeMap<OriginId, Assignment>,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
@@ -74,6 +75,8 @@ pub(super) enum ForwarderEvent {
     TrackFreed(TrackId),
     /// A publisher has announced a track whose first records its peers may have to fetch.
     TrackResumed,
+    /// The track's live stream in the scope is still paused for its lag.
+    StreamPaused(TrackId, Scope),
     /// Clients' prefixes within this one newly overlap the origin's claims.
     ClaimsExpanded(OriginId, Prefix),
     /// The origin's upstream has listed its routes, after they had been withdrawn for this long.
@@ -102,6 +105,7 @@ impl Forwarder {
             Default::default();
         Self {
             shared_claims: SharedClaims::default(),
+            pauses: Pauses::default(),
             samples: Samples::default(),
             chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),
@@ -226,6 +230,7 @@ impl Forwarder {
             self.fan_out.schedule_route_changes(context, id, track, Scope::ANY.with_class(class), best);
         }
         self.fan_out.wake_cursors(context, id, track);
+        self.update_pauses(context, id);
         self.events.push_back(ForwarderEvent::TrackChanged(id));
     }
 }

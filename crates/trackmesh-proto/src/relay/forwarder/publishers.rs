@@ -46,6 +46,7 @@ impl Forwarder {
     pub(super) fn remove_supplier(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
         let Supply { store, fan_in, stall_detector, .. } = &mut self.supply;
         fan_in.remove_supplier(store, id, slot);
+        self.pauses.remove_stream(id, slot);
         if fan_in.is_publisher(slot) {
             stall_detector.remove_track(context, store, slot, id);
         }

@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::Forwarder;
+use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
 use crate::budget::Work;
 use crate::context::Context;
@@ -16,8 +16,9 @@ use crate::relay::supply::Supply;
 use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
-use crate::wire::{RecordKind, TrackMessage};
-use crate::{Alias, CloseReason, Path, Prefix, Rate, Scope};
+use crate::store::TrackId;
+use crate::wire::{Pause, RecordKind, TrackMessage};
+use crate::{Alias, CloseReason, Path, Prefix, Rate, Scope, Seq};
 
 impl Forwarder {
     #[inline]
@@ -93,10 +94,47 @@ impl Forwarder {
             let paths = self.supply.stall_detector.handle_records(context, &self.supply.store, slot, id);
             self.refresh_local_paths(context, paths);
         }
+        if new_count > 0 {
+            self.update_pauses(context, id);
+        } else if has_live_record && !is_publisher {
+            let lag = self.supply.fan_in[slot].get_lag(chunk);
+            self.pauses.handle_duplicate(context, &self.supply, id, slot, lag);
+        }
         if has_ended {
             self.refresh_track(context, id);
         }
         Ok(())
+    }
+
+    #[inline]
+    pub(super) fn update_pauses(&mut self, context: &mut Context, id: TrackId) {
+        if !self.pauses.is_empty() {
+            let scopes = self.pauses.update_track(context, &self.supply, id);
+            self.events.extend(scopes.into_iter().map(|scope| ForwarderEvent::StreamPaused(id, scope)));
+        }
+    }
+
+    pub fn handle_pause(&mut self, context: &mut Context, slot: Slot, pause: &Pause) {
+        self.fan_out[slot].handle_pause(context, &self.supply.store, pause);
+    }
+
+    pub fn handle_paused(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        alias: Alias,
+        next_seq: Seq,
+    ) -> Result<(), CloseReason> {
+        self.supply.fan_in[slot].handle_paused(&mut self.supply.store, alias, next_seq)?;
+        self.handle_requester_events(context, slot);
+        Ok(())
+    }
+
+    /// Handles [`crate::timer::Timer::Pause`], which may outlive track `id`.
+    pub fn wake_readers(&mut self, context: &mut Context, id: TrackId) {
+        if let Some(track) = self.supply.store.get(id) {
+            self.fan_out.wake_cursors(context, id, track);
+        }
     }
 
     pub fn handle_rate(&mut self, slot: Slot, alias: Alias, rate: Rate) -> Result<(), CloseReason> {

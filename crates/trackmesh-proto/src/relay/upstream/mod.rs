@@ -1,5 +1,6 @@
 //! Which session gets the interest in each origin (R6, R8, D4).
 
+mod pauses;
 mod previous;
 mod session_interest;
 
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub(super) use self::pauses::Pauses;
 pub(super) use self::previous::{PreviousUpstream, Verdict};
 use self::session_interest::{Mode, SessionInterest};
 use super::demand::Demand;

@@ -1,0 +1,134 @@
+//! Which live streams a relay pauses, because they lag and another session supplies their records first (D15).
+//!
+//! A pause is a lease that only new records renew. Whatever stops the other supplier, including a cycle of
+//! pauses, therefore also ends the pause.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::client::MIN_OVERLOAD_LAG;
+use crate::context::Context;
+use crate::relay::supply::Supply;
+use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::store::{Track, TrackId};
+use crate::wire::{Chunk, Pause, RouteState, SessionMessage};
+use crate::{Scope, Seq, Timestamp};
+
+/// A lease is renewed this often within its duration, which is `unusable_timeout`.
+const RENEWALS_PER_LEASE: u32 = 3;
+/// After this long, a stream runs again, which shows whether its path has recovered.
+const MAX_DURATION: Duration = Duration::from_secs(120);
+/// The same while the other supplier lags too. It is below half of the default `max_lag`.
+const MAX_DURATION_WITH_LAG: Duration = Duration::from_secs(4);
+
+#[derive(Debug, Default)]
+pub(in crate::relay) struct Pauses {
+    streams: BTreeMap<(TrackId, Slot), PausedStream>,
+    /// The scopes and source ids that have been returned for a report since `reports_started_at`.
+    reported_sources: BTreeSet<(Scope, u64)>,
+    reports_started_at: Timestamp,
+}
+
+#[derive(Debug)]
+struct PausedStream {
+    started_at: Timestamp,
+    /// The time and the `seq` of the latest `PAUSE`.
+    renewed_at: Timestamp,
+    seq: Seq,
+}
+
+impl Pauses {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.streams.is_empty()
+    }
+
+    /// Follows a live chunk of track `id` that had no new record, and arrived with `lag` on the session in `slot`.
+    #[cold]
+    pub fn handle_duplicate(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        id: TrackId,
+        slot: Slot,
+        lag: u8,
+    ) {
+        let (now, lease) = (context.now, context.timers.unusable_timeout);
+        if Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG
+            && self.streams.get(&(id, slot)).is_none_or(|stream| now >= stream.renewed_at + lease)
+            && let Some(seq) = find_first_missing(supply, id, slot)
+        {
+            // Without another supplier, the stream still skips what is cached.
+            let has_supplier = has_other_supplier(supply, id, slot);
+            send_pause(context, slot, &supply.store[id], seq, lease * has_supplier.into());
+            self.streams.insert((id, slot), PausedStream { started_at: now, renewed_at: now, seq });
+            context.statistics.increment(Counter::StreamsPaused);
+        }
+    }
+
+    /// Renews or ends the pauses of track `id`, which has new records or routes. Returns the scopes that are due to be
+    /// reported as overloaded (L8), because a paused stream has no chunks that would show it.
+    pub fn update_track(&mut self, context: &mut Context, supply: &Supply, id: TrackId) -> Vec<Scope> {
+        let (now, lease, track) = (context.now, context.timers.unusable_timeout, &supply.store[id]);
+        let is_lagging = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG;
+        let max_duration = if is_lagging { MAX_DURATION_WITH_LAG } else { MAX_DURATION };
+        let mut scopes = Vec::new();
+        let update_stream = |&(_, slot): &(TrackId, Slot), stream: &mut PausedStream| {
+            let Some(seq) = find_first_missing(supply, id, slot).filter(|_| now < stream.renewed_at + lease)
+            else {
+                return true;
+            };
+            if now >= stream.started_at + max_duration || !has_other_supplier(supply, id, slot) {
+                send_pause(context, slot, track, seq, Duration::ZERO);
+                return true;
+            }
+            if seq > stream.seq && now >= stream.renewed_at + lease / RENEWALS_PER_LEASE {
+                (stream.renewed_at, stream.seq) = (now, seq);
+                send_pause(context, slot, track, seq, lease);
+                // A publisher that moves feeds both origins for a shorter time.
+                if now > stream.started_at + lease {
+                    let routes = supply
+                        .fan_in
+                        .get_supplier(id, slot)
+                        .into_iter()
+                        .flat_map(|inbound| inbound.routes.iter_active());
+                    scopes.extend(routes.filter_map(|(scope, state)| {
+                        (scope.has_records() && state == RouteState::Live).then_some(scope)
+                    }));
+                }
+            }
+            false
+        };
+        self.streams.extract_if((id, Slot(0))..=(id, Slot(u32::MAX)), update_stream).for_each(drop);
+        if now >= self.reports_started_at + lease / RENEWALS_PER_LEASE {
+            (self.reports_started_at, self.reported_sources) = (now, BTreeSet::new());
+        }
+        scopes.retain(|scope| self.reported_sources.insert((*scope, track.metadata.source.id)));
+        scopes
+    }
+
+    /// Follows the removal of the last route of track `id` on the session in `slot`.
+    pub fn remove_stream(&mut self, id: TrackId, slot: Slot) {
+        self.streams.remove(&(id, slot));
+    }
+}
+
+fn send_pause(context: &mut Context, slot: Slot, track: &Track, seq: Seq, duration: Duration) {
+    let pause = Pause { path: track.path.clone(), epoch: track.epoch, seq, duration };
+    context.try_send_message(slot, SessionMessage::Pause(pause));
+}
+
+/// Returns the first record that is still to come in the live stream on the session in `slot`, and is not cached.
+fn find_first_missing(supply: &Supply, id: TrackId, slot: Slot) -> Option<Seq> {
+    let inbound = supply.fan_in.get_supplier(id, slot).filter(|inbound| inbound.routes.has_live_stream())?;
+    Some(supply.store[id].log.find_next_missing(inbound.next_seq))
+}
+
+/// Returns whether a publisher or an upstream other than the one in `slot` has a live stream of track `id`.
+fn has_other_supplier(supply: &Supply, id: TrackId, slot: Slot) -> bool {
+    let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
+    classes
+        .flat_map(|class| supply.iter_selected_routes(id, class))
+        .any(|route| route.slot != slot && route.state.has_live_records())
+}

@@ -1,0 +1,131 @@
+//! A relay pauses the lagging stream of a track that has two origins (D15, P6).
+
+use crate::common::*;
+use crate::grid::*;
+use crate::load_fixtures::*;
+
+const CAMERA_RATE: usize = 3_000;
+const MAX_DUPLICATE_RATIO: f64 = 0.01;
+
+#[derive(Clone, Copy, Debug)]
+enum SupplierFault {
+    PowerLoss,
+    CutPublisherLink,
+    SlowLink,
+}
+
+const SUPPLIER_FAULTS: [SupplierFault; 3] =
+    [SupplierFault::PowerLoss, SupplierFault::CutPublisherLink, SupplierFault::SlowLink];
+
+fn check_duplicate_ratio(world: &World) -> Result<f64> {
+    println!("duplicate ratio: {:.4}", get_duplicate_ratio(world));
+    check_at_most("duplicate ratio", get_duplicate_ratio(world), MAX_DUPLICATE_RATIO)
+}
+
+/// A publisher with two origins, and a subscriber's edge. Each of the three relays has one link, to the hub.
+struct TwoOrigins {
+    publisher: NodeId,
+    origins: [NodeId; 2],
+    hub: NodeId,
+}
+
+impl TwoOrigins {
+    fn start(simulation: &mut Simulation, encoding: Encoding) -> Result<Self> {
+        let (world, link) = (&mut simulation.world, build_link(10, BUFFER_SIZES[0]));
+        let [hub, edge] = ["hub", "edge"].map(|id| world.add_relay(id));
+        let origins = ["origin-0", "origin-1"].map(|id| world.add_relay(id));
+        for relay in [origins[0], origins[1], edge] {
+            world.add_link(relay, hub, link);
+        }
+        let publisher = world.add_publisher("encoder", &[]);
+        origins.iter().for_each(|origin| world.add_link(publisher, *origin, link));
+        let subscriber = world.add_subscriber("viewer", &[edge]);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        simulation.publish_track(publisher, "/league/camera", encoding.build_pattern(CAMERA_RATE));
+        simulation.run_for(seconds(5))?;
+        Ok(Self { publisher, origins, hub })
+    }
+
+    /// Returns a mesh in which the streams over the first origin's link are paused, and that link has just recovered.
+    fn start_with_pauses(simulation: &mut Simulation, encoding: Encoding) -> Result<Self> {
+        let mesh = Self::start(simulation, encoding)?;
+        mesh.add_local_subscriber(simulation);
+        mesh.limit_first_origin(simulation, 33);
+        simulation.run_for(seconds(30))?;
+        ensure!(simulation.world.get_metrics(mesh.hub).counters["streams_paused"] > 0);
+        limit_link(simulation, [mesh.origins[0], mesh.hub], None);
+        Ok(mesh)
+    }
+
+    fn limit_first_origin(&self, simulation: &mut Simulation, percentage: usize) {
+        limit_link(simulation, [self.origins[0], self.hub], Some(CAMERA_RATE * percentage / 100));
+    }
+
+    fn add_local_subscriber(&self, simulation: &mut Simulation) {
+        let subscriber = simulation.world.add_subscriber("local-viewer", &self.origins[..1]);
+        simulation.set_interest(subscriber, &["/league"]);
+    }
+}
+
+#[test]
+fn backlog_of_a_previous_origin_stops_arriving() {
+    let byte_counts = run_cases(iproduct!([10, 33, 60], ENCODINGS), |simulation, &(percentage, encoding)| {
+        let mesh = TwoOrigins::start(simulation, encoding)?;
+        mesh.limit_first_origin(simulation, percentage);
+        simulation.run_for(seconds(20))?;
+        // What the slow link carries in 1 s, and its send buffer.
+        let max_bytes = (CAMERA_RATE * 125 * percentage / 100 + BUFFER_SIZES[0]) as u64;
+        check_at_most(
+            "duplicate bytes",
+            simulation.world.sum_relay_counter("duplicate_bytes_received"),
+            max_bytes,
+        )
+    });
+    print_maximum("duplicate bytes", byte_counts);
+}
+
+#[test]
+fn slow_link_between_two_origins_carries_no_second_copy() {
+    run_cases(iproduct!([10, 33, 60], ENCODINGS), |simulation, &(percentage, encoding)| {
+        let mesh = TwoOrigins::start(simulation, encoding)?;
+        mesh.add_local_subscriber(simulation);
+        mesh.limit_first_origin(simulation, percentage);
+        let start = simulation.world.now();
+        simulation.run_for(seconds(70))?;
+        check_recovery(simulation, start, seconds(20))?;
+        check_duplicate_ratio(&simulation.world)
+    });
+}
+
+/// The hub has paused the first origin's stream, and that origin's link has recovered unnoticed.
+#[test]
+fn paused_stream_replaces_a_supplier_that_fails() {
+    run_cases(iproduct!(SUPPLIER_FAULTS, ENCODINGS), |simulation, &(fault, encoding)| {
+        let mesh = TwoOrigins::start_with_pauses(simulation, encoding)?;
+        let start = simulation.world.now();
+        match fault {
+            SupplierFault::PowerLoss => simulation.world.power_off_node(mesh.origins[1]),
+            SupplierFault::CutPublisherLink => simulation.world.cut_link(mesh.publisher, mesh.origins[1]),
+            SupplierFault::SlowLink => {
+                limit_link(simulation, [mesh.origins[1], mesh.hub], Some(CAMERA_RATE / 2))
+            }
+        }
+        simulation.run_for(seconds(15))?;
+        check_recovery(simulation, start, seconds(2))
+    });
+}
+
+#[test]
+fn publisher_returns_to_one_origin_after_the_paused_link_recovers() {
+    run_cases(ENCODINGS, |simulation, &encoding| {
+        let mesh = TwoOrigins::start_with_pauses(simulation, encoding)?;
+        let start = simulation.world.now();
+        simulation.run_for(RETURN_TIME)?;
+        check_settled(simulation, start)?;
+        let count_routes =
+            |origin| get_session(&simulation.world, origin, mesh.publisher).inbound.route_count;
+        ensure!(count_routes(mesh.origins[0]) + count_routes(mesh.origins[1]) == 1);
+        Ok(())
+    });
+}
