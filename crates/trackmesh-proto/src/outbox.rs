@@ -89,7 +89,9 @@ impl Outbox {
     /// Returns whether `shares` allow any of the queued output.
     pub fn has_due_output(&self, shares: &LinkShares, has_records: bool) -> bool {
         (!self.messages.is_empty() && shares.control.count_free_bytes(has_records) > 0)
-            || (!self.queries.is_empty() && shares.queries.count_free_bytes(has_records) > 0)
+            || (!self.queries.is_empty()
+                && shares.query_window.is_open()
+                && shares.queries.count_free_bytes(has_records) > 0)
     }
 
     /// Writes what `shares` allow: the messages, and then the queries that fit in the send window.
@@ -104,10 +106,12 @@ impl Outbox {
         });
         shares.queries.limit_output(batch, has_records, |batch| {
             while batch.has_capacity()
+                && shares.query_window.is_open()
                 && batch.count_free_window_bytes() > 0
                 && let Some(query) = self.pop_query()
             {
                 self.query_bytes -= query.count_bytes();
+                shares.query_window.add_bytes(query.0.len());
                 batch.write_encoded_message(&query.0);
             }
         });

@@ -182,7 +182,7 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
                 let interval = session.get_heartbeat_interval(&self.node.context.timers);
                 session.detector.handle_ack(now, bytes_read, interval)?;
-                if session.send_window.is_limited() {
+                if session.shares.query_window.handle_ack(bytes_read) || session.send_window.is_limited() {
                     self.node.context.urgent.push(slot);
                 }
                 session

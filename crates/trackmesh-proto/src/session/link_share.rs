@@ -1,7 +1,7 @@
 //! How much of a session the messages that precede its records may take (D11).
 
 use crate::batch::Batch;
-use crate::limits::MAX_BATCH_BYTES;
+use crate::limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES};
 
 /// While records wait, each share is one in this many bytes.
 const BYTES_PER_SHARE_BYTE: usize = 5;
@@ -13,6 +13,7 @@ pub(crate) struct LinkShares {
     pub control: LinkShare,
     /// For `SEEK`, `RECALL` and their answers.
     pub queries: LinkShare,
+    pub query_window: QueryWindow,
 }
 
 impl LinkShares {
@@ -57,5 +58,39 @@ impl LinkShare {
             }
             !batch.has_capacity()
         })
+    }
+}
+
+/// Bounds the queries that a client has not acknowledged. A share does not apply while the socket accepts every
+/// record, and the send window (L7) starts only once the buffers on the path have filled.
+#[derive(Debug, Default)]
+pub(crate) struct QueryWindow {
+    /// The bytes of queries since the window last opened.
+    byte_count: usize,
+    /// While the window is closed: the `bytes_read` that opens it.
+    end_offset: Option<u64>,
+}
+
+impl QueryWindow {
+    pub fn is_open(&self) -> bool {
+        self.end_offset.is_none()
+    }
+
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.byte_count = self.byte_count.saturating_add(byte_count);
+    }
+
+    /// Closes a full window at the stream offset `sent_bytes`. Returns whether it did, so that `PING` is due.
+    pub fn try_close(&mut self, sent_bytes: u64) -> bool {
+        let is_full = self.byte_count >= MAX_MESSAGE_BYTES;
+        if is_full {
+            *self = Self { byte_count: 0, end_offset: Some(sent_bytes) };
+        }
+        is_full
+    }
+
+    /// Returns whether `bytes_read` opens the window.
+    pub fn handle_ack(&mut self, bytes_read: u64) -> bool {
+        self.end_offset.take_if(|offset| bytes_read >= *offset).is_some()
     }
 }

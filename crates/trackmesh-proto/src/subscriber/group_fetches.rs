@@ -186,7 +186,7 @@ impl GroupFetch {
                 epoch: self.epoch,
                 target: SeekTarget::Group(self.groups[index]),
             };
-            context.send_message(
+            context.try_send_message(
                 slot,
                 Query::new(FIRST_QUERY_ID + 2 * fetch_id + index as u64, Scope::ANY, body).into(),
             );

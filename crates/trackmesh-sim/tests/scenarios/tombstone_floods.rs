@@ -211,3 +211,21 @@ fn subscriber_remembers_a_bounded_number_of_tombstones() {
     world.run_for(RELEASE_TIME);
     assert_eq!(count_round_notices(world, 1_000_001..1_000_002), [1, 0]);
 }
+
+#[test]
+fn tombstones_do_not_fill_a_deep_buffer_before_a_viewer() {
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::default());
+    let viewer = add_linked_subscriber(
+        world,
+        edge,
+        LinkConfig { send_buffer_bytes: 4 << 20, ..build_limited_link() },
+        None,
+    );
+    let mut bystander = Bystander::start(world, origin, viewer, &["/live"]);
+    let publisher = add_raw_peer(world, origin, encode_hello(PeerKind::Publisher));
+    send_tombstones(world, publisher, "/live", 0..30_000);
+    bystander.run_for(world, seconds(8), |_| {});
+    bystander.assert_max_delay(millis(200));
+    assert_eq!(count_notices(bystander.events.iter()), [30_000, 0]);
+}

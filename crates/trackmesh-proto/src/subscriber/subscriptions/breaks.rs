@@ -31,7 +31,7 @@ const SEEK_RETRY_INTERVAL: Duration = Duration::from_millis(750);
 fn send_seek(context: &mut Context, slot: Slot, track: &Track, age: Duration) {
     let body = QueryBody::Seek { path: track.path.clone(), epoch: track.epoch, target: SeekTarget::Age(age) };
     // The send time gives the round trip, and identifies an answer for an earlier coverage of the path.
-    context.send_message(slot, Query::new(context.now.as_micros(), Scope::ANY, body).into());
+    context.try_send_message(slot, Query::new(context.now.as_micros(), Scope::ANY, body).into());
 }
 
 impl Subscriber {
