@@ -257,3 +257,23 @@ fn gap_covers_an_origin_that_appears_and_dies_while_a_cut_off_edge_restarts() {
         check_gaps(world, &[(subscriber, true)])
     });
 }
+
+/// Each relay restarts within 1 s, and its next process and its neighbours exchange what they know of the last.
+#[test]
+fn quick_restarts_in_any_order_cause_no_gap() {
+    let cases = iproduct!(iproduct!(0..3, 0..3, 0..3), [true, false], [6, 20].map(seconds));
+    run_cases(cases, |simulation, &(indices, is_power_loss, interval)| {
+        let world = &mut simulation.world;
+        let relays: [NodeId; 3] = add_chain(world, LinkConfig::with_delay(millis(20)));
+        add_camera(world, &relays[..1], CAMERA);
+        let subscribers = relays.map(|relay| add_league_subscriber(world, relay));
+        world.run_for(seconds(15));
+        for index in <[usize; 3]>::from(indices) {
+            (if is_power_loss { World::power_off_node } else { World::crash_node })(world, relays[index]);
+            world.run_for(millis(if is_power_loss { 200 } else { 1_000 }));
+            world.restart_node(relays[index]);
+            world.run_for(interval);
+        }
+        check_gaps(world, &subscribers.map(|subscriber| (subscriber, false)))
+    });
+}

@@ -382,3 +382,25 @@ fn clip_is_named_if_its_announcement_waits_behind_a_slow_reader() {
     publish_clip(world, publisher, CLIP);
     assert_eq!(count_events(&collect_observations(world, seconds(60)), subscriber, is_clip_notice), 1);
 }
+
+/// The edge has not yet forgotten the origin, whose last claim expired shortly before the break.
+#[test]
+fn clip_is_named_if_its_origin_claims_again_in_a_break() {
+    run_cases((320..380).step_by(10).map(seconds), |simulation, &idle_time| {
+        let world = &mut simulation.world;
+        let [origin, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = world.add_subscriber("subscriber", &[edge]);
+        request_interest(world, subscriber, &["/league"]);
+        publish_clip(world, publisher, CAMERA);
+        world.run_for(idle_time);
+        world.cut_link(origin, edge);
+        publish_clip(world, publisher, CLIP);
+        world.run_for(seconds(25));
+        world.heal_link(origin, edge);
+        let notice_count =
+            count_events(&collect_observations(world, RECOVERY_TIME), subscriber, is_clip_notice);
+        ensure!(notice_count == 1, "`notice_count` is {notice_count}");
+        Ok(())
+    });
+}

@@ -67,6 +67,11 @@ impl OriginHistory {
         self.lifetime.end == Timestamp::MAX
     }
 
+    /// Returns whether this relay has reached it, and no longer does.
+    pub fn was_reachable(&self) -> bool {
+        self.reachable_since > Timestamp::ZERO && !self.is_reachable()
+    }
+
     pub fn get_last_contact(&self, context: &Context) -> Timestamp {
         self.lifetime.end.min(get_time(context))
     }
@@ -147,7 +152,7 @@ impl OriginHistory {
             (get_time(context), self.get_last_contact(context), self.claims_version);
         let age = now.duration_since(end);
         let build_expiry = |lifetime| {
-            let prefix = self.ancestor.clone().filter(|_| joins_partition)?;
+            let prefix = self.ancestor.clone()?;
             Some(SessionMessage::Expiry(Expiry {
                 origin,
                 prefix,
@@ -160,10 +165,13 @@ impl OriginHistory {
         let stop = SessionMessage::OriginStop { origin, age: now.duration_since(self.stopped_at) };
         let reset = SessionMessage::OriginReset { origin, age: now.duration_since(self.reset_at) };
         let lifetime = self.is_lost.then(|| end.duration_since(self.lifetime.start));
+        // The neighbour gets no path to such an origin, and would otherwise never hear of it.
+        let is_failing = router.get_upstream(origin) == Upstream::Pending
+            || self.is_reachable() && self.has_stopped(context);
+        let has_gap = self.is_lost || self.find_expiry_time(context).is_some();
         let messages = [
-            // The neighbour gets no path to a pending origin, and would otherwise never hear of it.
-            build_expiry(Some(Duration::ZERO)).filter(|_| router.get_upstream(origin) == Upstream::Pending),
-            build_expiry(lifetime).filter(|_| self.is_lost || self.find_expiry_time(context).is_some()),
+            is_failing.then(|| build_expiry(Some(Duration::ZERO))).flatten(),
+            (joins_partition && has_gap).then(|| build_expiry(lifetime)).flatten(),
             (age < FORGET_DELAY && self.has_stopped(context)).then_some(stop),
             (age < FORGET_DELAY && self.has_crashed(context)).then_some(reset),
         ];

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use self::history::{OriginHistory, get_min_break, get_time};
-use super::{Gap, Recalls, send_prefix_gap};
+use super::{Gap, Recalls, find_demand_ancestor, send_prefix_gap};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
@@ -76,7 +76,9 @@ impl Outages {
         missed_since: Option<Timestamp>,
     ) {
         let history = self.histories.get_mut(&origin).expect("the caller has found the history of `origin`");
-        history.check_at = Some(time);
+        if let Some(previous) = history.check_at.replace(time) {
+            self.deadlines.remove(&(previous, origin));
+        }
         if let Some(start) = missed_since {
             history.missed = history.extend_absence(start)..Timestamp::MAX;
         }
@@ -110,7 +112,9 @@ impl Outages {
             && router.get_claims(oldest).is_none()
             && !self.absent_origins.contains_key(&oldest)
         {
-            self.histories.remove(&oldest);
+            if let Some(check_at) = self.histories.remove(&oldest).and_then(|history| history.check_at) {
+                self.deadlines.remove(&(check_at, oldest));
+            }
             self.evicted_until = self.evicted_until.max(time);
         }
         self.forgotten_origins.push_back((origin, time));
@@ -269,7 +273,13 @@ impl Recalls {
             }
             (Upstream::Local | Upstream::Session(_), Some(claims)) => {
                 let history = outages.histories.entry(origin).or_default();
+                let has_returned = history.was_reachable() && origin != supply.local_origin;
                 history.mark_reachable(context, claims, router.get_claims_version(origin));
+                // Its return ends the wait, so that the check cannot mistake a later loss for this one.
+                let time = if history.missed.end == Timestamp::MAX { now } else { now + REPORT_DELAY };
+                if history.check_at > Some(time) {
+                    outages.schedule_check(context, origin, time, None);
+                }
                 // Its neighbours may have restarted too, and then send no `ORIGIN_STOP`.
                 let is_replaced = |other: &OriginId| {
                     *other != origin && router.get_relay_id(*other) == router.get_relay_id(origin)
@@ -279,6 +289,9 @@ impl Recalls {
                 }
                 if let Some(start) = outages.absent_origins.remove(&origin) {
                     self.recall_origin(context, supply, origin, now.duration_since(start));
+                } else if has_returned && let Some(prefix) = find_demand_ancestor(supply, origin) {
+                    // It had dropped its claims. Their demand remains until it is forgotten, so the new ones may add none.
+                    self.recall_claims(context, origin, prefix);
                 }
             }
             (Upstream::Pending, _) => {}

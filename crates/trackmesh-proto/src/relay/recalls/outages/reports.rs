@@ -34,11 +34,6 @@ impl Recalls {
     ) {
         let (peer, outages) = (node.sessions[session.into()].get_peer(), &mut self.outages);
         let joins_partition = peer.partition.is_none() || peer.partition != router.get_partition();
-        for (&origin, history) in &outages.histories {
-            for message in history.iter_messages(&node.context, router, origin, joins_partition) {
-                node.context.send_message(session.into(), message);
-            }
-        }
         match outages.incarnations.insert(peer.name.clone(), origin) {
             Some(previous) if previous != origin => {
                 self.handle_origin_stop(node, router, None, previous, Duration::ZERO)
@@ -52,6 +47,11 @@ impl Recalls {
                     .retain(|_, origin| neighbours.contains(origin) || router.get_claims(*origin).is_some());
             }
             _ => {}
+        }
+        for (&origin, history) in &self.outages.histories {
+            for message in history.iter_messages(&node.context, router, origin, joins_partition) {
+                node.context.send_message(session.into(), message);
+            }
         }
         self.outages.first_link_at.get_or_insert(get_time(&node.context));
     }
