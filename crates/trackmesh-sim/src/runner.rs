@@ -19,6 +19,9 @@ const LISTED_SEED_COUNT: usize = 12;
 /// Totals by category and name, such as `("fault", "crash")` or `("relay", "edits_sent")`.
 pub type Counters = BTreeMap<(&'static str, &'static str), u64>;
 
+/// The profile and the details of each failure, by scenario size and seed.
+pub type Failures = BTreeMap<(usize, u64), (Profile, String)>;
+
 /// The result of one scenario.
 #[derive(Debug, Eq, PartialEq)]
 pub struct Outcome {
@@ -137,8 +140,8 @@ pub struct Report {
     pub counters: Counters,
     /// [`Outcome::digest`] of each seed.
     pub digests: BTreeMap<u64, u64>,
-    /// For each kind of violation, its profile and details by scenario size and seed.
-    pub failures: BTreeMap<String, BTreeMap<(usize, u64), (Profile, String)>>,
+    /// The key is the kind of violation.
+    pub failures: BTreeMap<String, Failures>,
 }
 
 impl Report {
