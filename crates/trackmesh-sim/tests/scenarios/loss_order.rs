@@ -17,30 +17,37 @@ fn add_small_publisher(world: &mut World, relay: NodeId) -> NodeId {
 
 #[test]
 fn small_track_loses_no_later_records_than_a_large_one() {
-    run_cases(iproduct!([1_200, 2_000, 3_000], [false, true]), |simulation, &(frame_bytes, has_tls)| {
-        let relay = simulation.world.add_relay("relay");
-        let publisher = add_small_publisher(&mut simulation.world, relay);
-        // Without TLS, a session with the paused relay opens, and every record counts as unsent.
-        simulation.world.update_link(publisher, relay, |link| link.has_tls = has_tls);
-        let subscriber = simulation.world.add_subscriber("viewer", &[relay]);
-        simulation.set_interest(subscriber, &["/"]);
-        simulation.publish_track(publisher, "/video", TrackPattern::with_frame_bytes(frame_bytes));
-        simulation.publish_track(publisher, "/score", TrackPattern::with_frame_bytes(20));
-        simulation.run_for(seconds(3))?;
-        simulation.begin_faults();
-        simulation.oracle.conditions.allows_loss = true;
-        simulation.world.pause_node(relay);
-        simulation.run_for(seconds(9))?;
-        simulation.world.resume_node(relay);
-        simulation.run_for(RECOVERY_TIME)?;
+    run_cases(
+        iproduct!([1_100, 1_500, 3_000], (7_000..9_500).step_by(250)),
+        |simulation, &(frame_bytes, pause_ms)| {
+            let relay = simulation.world.add_relay("relay");
+            let publisher = add_small_publisher(&mut simulation.world, relay);
+            // The cache stays full while the next session sends the backlog.
+            simulation.world.update_link(publisher, relay, |link| link.delay = millis(40));
+            let subscriber = simulation.world.add_subscriber("viewer", &[relay]);
+            simulation.set_interest(subscriber, &["/"]);
+            simulation.publish_track(publisher, "/video", TrackPattern::with_frame_bytes(frame_bytes));
+            simulation.publish_track(publisher, "/score", TrackPattern::with_frame_bytes(20));
+            simulation.run_for(seconds(3))?;
+            simulation.begin_faults();
+            simulation.oracle.conditions.allows_loss = true;
+            simulation.world.pause_node(relay);
+            simulation.run_for(millis(pause_ms))?;
+            simulation.world.resume_node(relay);
+            simulation.run_for(RECOVERY_TIME)?;
 
-        let find_last_lost_group = |path: &str| {
-            let gaps = list_gaps(simulation, subscriber).into_iter();
-            gaps.filter(|gap| gap.track.as_str() == path).map(|gap| gap.last_group).max().unwrap_or(0)
-        };
-        // Both tracks have groups of 1 s, which is also the duration of a segment.
-        check_at_most("last lost group", find_last_lost_group("/score"), find_last_lost_group("/video") + 1)
-    });
+            let find_last_lost_group = |path: &str| {
+                let gaps = list_gaps(simulation, subscriber).into_iter();
+                gaps.filter(|gap| gap.track.as_str() == path).map(|gap| gap.last_group).max().unwrap_or(0)
+            };
+            // Both tracks have groups of 1 s, which is also the duration of a segment.
+            check_at_most(
+                "last lost group",
+                find_last_lost_group("/score"),
+                find_last_lost_group("/video") + 1,
+            )
+        },
+    );
 }
 
 /// The first segment of a track has capacity for four frames.

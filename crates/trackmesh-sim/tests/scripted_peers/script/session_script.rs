@@ -37,6 +37,14 @@ pub enum ScriptedSessionMessage {
         alias: Number,
         rate: u16,
     },
+    Pause {
+        seq: Number,
+        duration_ms: u16,
+    },
+    Paused {
+        alias: Number,
+        next_seq: Number,
+    },
     Clock {
         time_ms: u64,
         shift: u8,
@@ -107,6 +115,15 @@ impl ScriptedSessionMessage {
             Self::Deny { is_denied } => SessionMessage::Deny { path, epoch: subject.epoch, is_denied },
             Self::Rate { alias, rate } => {
                 SessionMessage::Rate { alias: Alias(alias.to_u64()), rate: Rate(rate) }
+            }
+            Self::Pause { seq, duration_ms } => SessionMessage::Pause(trackmesh_proto::wire::Pause {
+                path,
+                epoch: subject.epoch,
+                seq: Seq(seq.to_u64()),
+                duration: trackmesh_sim::millis(duration_ms.into()),
+            }),
+            Self::Paused { alias, next_seq } => {
+                SessionMessage::Paused { alias: Alias(alias.to_u64()), next_seq: Seq(next_seq.to_u64()) }
             }
             Self::Clock { time_ms, shift, delay } => {
                 SessionMessage::Clock { time_ms: time_ms >> (1 + shift % 63), delay }
