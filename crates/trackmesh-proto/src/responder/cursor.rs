@@ -189,7 +189,11 @@ impl Responder {
             self.listings.insert_changed_track(cursor.track);
             context.deferred.push(self.slot);
         }
-        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle;
+        // An edit that crossed the withdrawal had no resume cursor, and its listing may wait for an upstream.
+        let awaits_listing = self.policy.names_origins
+            && self.count_listings() > 0
+            && context.now < cursor.changed_at + context.timers.retention;
+        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_listing;
         if is_unused {
             self.cursors.remove(entry);
         }

@@ -9,6 +9,7 @@ mod client_limits;
 mod common;
 mod continuous_tracks;
 mod control_bytes;
+mod delayed_listings;
 mod denials;
 mod diagnostics;
 mod dialling;
