@@ -360,7 +360,7 @@ impl<C: Consumer> Role for Receiver<C> {
                     self.advance_requests(context);
                 }
                 FeedEvent::Synced(prefix) => {
-                    // A session that lags behind the primary one may list an ancestor of the applied prefixes.
+                    // A session that lags behind another may list an ancestor of the applied prefixes.
                     self.report_synced(context, &prefix);
                     self.recalls.send_recalls(context, &node.sessions, &self.client, &self.feed);
                 }

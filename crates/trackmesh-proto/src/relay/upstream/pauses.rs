@@ -56,6 +56,7 @@ impl Pauses {
     ) {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
         if Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG
+            && context.local_health.is_healthy_since(now.saturating_sub(lease))
             && self.streams.get(&(id, slot)).is_none_or(|stream| now >= stream.renewed_at + lease)
             && let Some(seq) = find_first_missing(supply, id, slot)
         {
