@@ -1,0 +1,52 @@
+# A track with two origins arrives once
+
+Interest names origins and prefixes, never tracks. While a publisher feeds two origins, every relay at which their trees meet
+therefore got each record twice. Figures are from the simulator's `two_origins` tests: 3 Mbit/s to two origins of one hub.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+|---|---|
+| A relay that has the publisher takes nothing from another origin | It leaves the hub's copy, which is half of the duplicates. During a move, the old origin's viewers would also freeze for the 375 ms between the publisher's last record and its close. |
+| Remove the prefix from one origin's interest | A prefix set has no exclusions, and the origin's other tracks are needed. |
+| Keep the nearer origin | It is free of cycles, but the nearer one can be the slow one. |
+| Announce the second route as held | Relays pass that state on, to readers that have only this origin. |
+| Stop and start messages | Two relays that stop each other's supplier would starve silently, and each way to lose a supplier needs its own start. |
+| `PAUSE` as a lease that only new records renew (D15) | Chosen. It costs two optional messages, and removes no other rule. |
+
+Only a stream that lags by 350 ms is paused. One that keeps up is what makes a publisher's move invisible to viewers.
+
+The duplicates had a use: their lag was the evidence that kept a publisher on both origins (L8). A pause therefore repeats
+`OVERLOAD`, and ends after 120 s to test the path.
+
+| Case | Without `PAUSE` | With it |
+|---|---|---|
+| The publisher leaves an origin whose link has 10 to 60% of the rate | 381 to 508 kB twice | At most 92 kB |
+| That origin has a subscriber, so both stay in use; 70 s | 1.7 to 21.2% of all bytes | 0.12 to 0.56% |
+| Both origins' links have 33 to 80%; 70 s | 2.8 to 8.3% | Up to 2.4% |
+
+The last row misses T5. Each of the publisher's futile trials makes both links race for the same records, for about 0.4 s
+until the new one lags. A `FETCH` also cannot be withdrawn when the other stream overtakes it. Pausing the stream with
+the longer lag at the first duplicate would end the race, but it would stop the faster link when the new one is slower. That
+trades duplicates for loss, so it was not built.
+
+## The failing seeds had other causes
+
+The first guess was that all of them had the cause above. None had.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 512228, 517668 | A new origin renames the partition, and a client's two relays say so at different times. In between, a redundant session counted as needed. The relays could not have prevented the duplicate: their edits were already in flight. | The difference counts only at the session's deadline, as for a standby. |
+| 509395 | A subscriber's second session got a removal before the primary one had applied it. | Every active session gets every edit, and the first marker applies it. |
+| Dense 2000954 | An edit crossed a withdrawal, and its listing waited for a failover until the cursor had expired. | The cursor stays while a listing is open, for at most one retention. |
+
+## The replay with a slow hub
+
+With 42 relays, one of two replays of e462f3f had the violation. The duplicates came 12 s into a throttle of 15 s, at two adjacent
+edges and at the healthy hub, which is the pattern of a publisher's move. The checker knew only the relays' path changes, and
+treated a throttle as one instant. P6 allows duplicates during both.
+
+Excusing the whole throttle would have been shorter, and weaker. The replayer instead records when a publisher activates a
+standby session, and the checker accepts duplicates near that, only after the trace has imposed a limit.
