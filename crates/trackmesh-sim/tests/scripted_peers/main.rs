@@ -51,9 +51,17 @@ fn check_seed(seed: u64) {
 
 #[test]
 fn no_message_causes_unbounded_work_or_output() {
-    let seed_count = std::env::var("SCRIPT_SEED_COUNT")
-        .map_or(DEFAULT_SEED_COUNT, |text| text.parse().expect("`SCRIPT_SEED_COUNT` is a number"));
-    (0..seed_count).into_par_iter().for_each(|seed| {
+    let read_number = |name| {
+        Some(
+            std::env::var(name)
+                .ok()?
+                .parse::<u64>()
+                .unwrap_or_else(|error| panic!("`{name}` is invalid: {error}")),
+        )
+    };
+    let first_seed = read_number("SCRIPT_FIRST_SEED").unwrap_or(0);
+    let seed_count = read_number("SCRIPT_SEED_COUNT").unwrap_or(DEFAULT_SEED_COUNT);
+    (first_seed..first_seed + seed_count).into_par_iter().for_each(|seed| {
         let peak_bytes = allocation_counter::measure(|| check_seed(seed)).bytes_max;
         assert!(peak_bytes <= 32 << 20, "seed {seed} uses {peak_bytes} heap bytes, expected at most 32 MiB");
     });

@@ -236,7 +236,8 @@ impl Fixture {
     }
 
     fn check_idleness(&mut self) {
-        self.wait_one_second();
+        // A starting relay answers an edit with `SYNCED` only after 1.5 s (L3).
+        (0..2).for_each(|_| self.wait_one_second());
         let (old_byte_count, old_instant_count) = (self.count_written_bytes(), self.instant_count);
         self.wait_one_second();
         let (byte_count, instant_count) =
