@@ -41,14 +41,18 @@ export async function startDiamond(test) {
 
 /** Starts a moq-relay that dials `upstreamUrls`, and returns its URL. */
 export async function startMoqRelay(test, ...upstreamUrls) {
-  const address = `127.0.0.1:${await findFreePort()}`;
-  spawnProcess(test, installProgram("moq-relay"), [
+  return (await spawnMoqRelay(test, upstreamUrls.map((url) => `--cluster-connect=${url}`))).url;
+}
+
+export async function spawnMoqRelay(test, flags, address) {
+  address ??= `127.0.0.1:${await findFreePort()}`;
+  const relay = spawnProcess(test, installProgram("moq-relay"), [
     ...[`--listen=${address}`, `--web-http-listen=${address}`, "--listen-tls-generate=localhost"],
     ...["--auth-public=**", "--connect-bind=127.0.0.1:0", "--log-level=error"],
-    ...upstreamUrls.map((url) => `--cluster-connect=${url}`),
+    ...flags,
   ]);
   await waitUntil("moq-relay listens", () => fetch(`http://${address}/certificate.sha256`).catch(() => false));
-  return `http://${address}/`;
+  return { ...relay, address, url: `http://${address}/` };
 }
 
 /** Starts `moq VERB...` on `broadcast`. `redirection` is Bash syntax, and may name the variables in `env`. */

@@ -1,12 +1,12 @@
 // ffmpeg -> moq import -> gateway -> three relays -> gateway -> moq export
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { statSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { createDirectory, waitUntil } from "../harness.js";
+import { listChecksums, runFfmpeg } from "./ffmpeg.js";
 import { spawnMoq, startDiamond } from "./mesh.js";
 
 const DURATION_S = 6;
@@ -15,20 +15,10 @@ const SOURCE = join(directory, "source.mp4");
 const FRAGMENTED_MP4 = "-f mp4 -movflags empty_moov+default_base_moof+separate_moof+frag_keyframe -frag_duration 100000";
 const PLAYBACK_COMMAND = `ffmpeg -nostdin -loglevel error -re -i "$SOURCE" -c copy ${FRAGMENTED_MP4} -`;
 
-function runFfmpeg(...ffmpegArguments) {
-  return execFileSync("ffmpeg", ["-nostdin", "-loglevel", "error", ...ffmpegArguments], { encoding: "utf8" });
-}
-
-/** Returns the checksum of each decoded frame of `stream`, which is "v" or "a". */
-function listChecksums(path, stream) {
-  const table = runFfmpeg("-i", path, "-map", `0:${stream}`, "-fps_mode", "passthrough", "-f", "framemd5", "-");
-  return table.match(/\b[0-9a-f]{32}$/gm);
-}
-
 const encoding = `-f lavfi -i testsrc2=size=640x360:rate=30 -f lavfi -i anoisesrc=r=48000:seed=1 -t ${DURATION_S}
   -c:v libx264 -preset ultrafast -tune zerolatency -g 30 -pix_fmt yuv420p -c:a aac ${FRAGMENTED_MP4}`;
-runFfmpeg(...encoding.split(/\s+/), SOURCE);
-assert.equal(listChecksums(SOURCE, "v").length, 30 * DURATION_S);
+await runFfmpeg(...encoding.split(/\s+/), SOURCE);
+assert.equal((await listChecksums(SOURCE, "v")).length, 30 * DURATION_S);
 
 for (const version of ["moq-lite-06", "moq-transport-22"]) {
   for (const isTransitKilled of [false, true]) {
@@ -51,7 +41,7 @@ for (const version of ["moq-lite-06", "moq-transport-22"]) {
       await waitUntil("the exporter exits", () => exporter.child.exitCode !== null);
       assert.equal(exporter.child.exitCode, 0, exporter.getOutput());
       for (const stream of ["v", "a"]) {
-        const [actual, expected] = [OUTPUT, SOURCE].map((path) => listChecksums(path, stream));
+        const [actual, expected] = await Promise.all([OUTPUT, SOURCE].map((path) => listChecksums(path, stream)));
         assert.equal(actual.length, expected.length, `${actual.length} of ${expected.length} frames in stream ${stream}`);
         assert.deepEqual(actual, expected);
       }

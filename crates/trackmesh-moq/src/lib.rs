@@ -10,6 +10,7 @@ mod certificate;
 mod config;
 mod context;
 mod egress;
+mod ids;
 mod ingest;
 mod listeners;
 mod load;

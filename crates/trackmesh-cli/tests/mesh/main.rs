@@ -3,6 +3,7 @@
 //! A test waits for conditions, never for a fixed time, so it also passes on a loaded machine. The
 //! test runner starts one test for each core.
 
+mod continuous_tracks;
 mod delivery;
 mod edits;
 mod failover;

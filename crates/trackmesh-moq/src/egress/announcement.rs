@@ -34,12 +34,12 @@ impl Announcement {
     pub(super) fn create(
         origin: &origin::Producer,
         prefix: Prefix,
+        first_hop: Hop,
         request_sender: mpsc::Sender<TrackRequest>,
     ) -> Option<Self> {
         let producer = origin.create_broadcast(get_broadcast_name(&prefix)).ok()?;
         let requests = producer.dynamic();
-        // Clients resume tracks across announcements that have the same first hop.
-        let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().ok()?);
+        let route = origin::Route::default().with_hops(vec![first_hop].try_into().ok()?);
         producer.announce(route.clone()).ok()?;
         tokio::spawn(forward_requests(requests, prefix.clone(), request_sender.clone()));
         Some(Self { producer, prefix, route, request_sender, descendants_task: None })

@@ -2,15 +2,26 @@
 //!
 //! MoQ has no epochs and no sources. Its clients retry an aborted track, and would continue a group of
 //! one encoder with frames of another. An announcement is therefore bound to the first that it serves.
+//!
+//! Clients also resume tracks across announcements that have the same first hop. Every gateway derives it from the
+//! source id, so a viewer can move from one to another.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
+use moq_net::Hop;
 use tokio::sync::mpsc;
-use trackmesh::{Epoch, Path, Source};
+use trackmesh::{Epoch, Path, Prefix, Source};
 use trackmesh_proto::SourceHistory;
 
 use super::sources::Sources;
+use crate::ids::derive_id;
 use crate::names::TrackName;
+
+/// The web player reads a hop as a JavaScript number.
+const MAX_HOP_ID: u64 = (1 << 53) - 1;
+/// Bounds the time by which the listing follows a switch of the subscriber.
+const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Broadcast {
@@ -19,9 +30,17 @@ pub(super) struct Broadcast {
     /// The sources of its catalogs. Those are the only tracks that two encoders are sure to share.
     pub sources: Sources,
     pub history: SourceHistory,
+    /// The sources of its other tracks.
+    pub track_sources: Sources,
     /// For each encoder of the broadcast on this gateway, the channel that requests a track from it.
     pub local_encoders: Vec<mpsc::Sender<TrackName>>,
+    /// That of the latest local encoder.
+    pub local_source_id: Option<u64>,
+    /// That of the native track whose new epoch last replaced the announcement, with that time.
+    pub delivered_source_id: Option<(u64, Instant)>,
     bound_source: Option<Source>,
+    /// The source id and the first hop of the latest announcement.
+    announced: Option<(u64, Hop)>,
 }
 
 /// What an announcement can do with a request for a track.
@@ -36,7 +55,66 @@ pub(super) enum Binding {
 
 impl Broadcast {
     pub(super) fn is_empty(&self) -> bool {
-        self.tracks.is_empty() && self.local_encoders.is_empty() && self.sources.select_source(None).is_none()
+        self.tracks.is_empty()
+            && self.local_encoders.is_empty()
+            && self.sources.iter_sources().chain(self.track_sources.iter_sources()).next().is_none()
+    }
+
+    /// Without a catalog the tracks may have several sources, so the announced one is preferred.
+    fn select_listed_source(&self) -> Option<Source> {
+        let get_preference = |source: &Source| {
+            (
+                self.track_sources.is_live(*source),
+                self.announced.is_some_and(|(id, _)| id == source.id),
+                *source,
+            )
+        };
+        self.sources
+            .select_source(self.bound_source)
+            .or_else(|| self.track_sources.iter_sources().max_by_key(get_preference))
+    }
+
+    /// Returns the id of the source that an announcement is to name.
+    fn select_source_id(&self) -> Option<u64> {
+        let delivered = self.delivered_source_id.filter(|(_, time)| time.elapsed() < MAX_LISTING_DELAY);
+        delivered.map(|(id, _)| id).or_else(|| Some(self.select_listed_source()?.id)).or(self.local_source_id)
+    }
+
+    /// Returns the first hop of a new announcement, which differs from the last, or `None` until a source is known.
+    pub(super) fn choose_first_hop(&mut self, prefix: &Prefix) -> Option<Hop> {
+        let previous_hop = self.announced.take().map(|(_, hop)| hop);
+        let source_id = self.select_source_id()?;
+        // An announcement covers the names below it, so two broadcasts of one source must not share a hop.
+        let ids = [source_id, !source_id].map(|id| derive_id(id, prefix.as_str()) % MAX_HOP_ID + 1);
+        let hop = ids.into_iter().flat_map(Hop::new).find(|hop| Some(*hop) != previous_hop)?;
+        self.announced = Some((source_id, hop));
+        Some(hop)
+    }
+
+    /// Lets the next announcement have the same first hop, because it has the same content.
+    pub(super) fn forget_first_hop(&mut self) {
+        self.announced = None;
+    }
+
+    pub(super) fn has_outdated_first_hop(&self) -> bool {
+        self.announced.zip(self.select_source_id()).is_some_and(|((announced_id, _), id)| announced_id != id)
+    }
+
+    /// Keeps the announcement when the encoder has a second session, as after `GOAWAY`. Both carry the same groups.
+    pub(super) fn follow_migration(&mut self) {
+        if let Some(bound) = self.bound_source.filter(|bound| self.sources.is_live(*bound))
+            && let Some(selected) = self.sources.select_source(Some(bound))
+            && selected != bound
+            && selected.id == bound.id
+        {
+            self.clear_bindings();
+            self.bound_source = Some(selected);
+        }
+    }
+
+    /// Returns whether the encoder of `source` is being served from a later session.
+    pub(super) fn has_migrated(&self, source: Source) -> bool {
+        self.bound_source.is_some_and(|bound| bound != source && bound.id == source.id)
     }
 
     /// Returns whether it has a local encoder and no catalog.

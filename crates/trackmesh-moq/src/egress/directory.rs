@@ -48,6 +48,7 @@ impl Directory {
             self.broadcasts.keys().filter(|prefix| old_prefixes.covers(prefix) != self.is_denied(prefix));
         for prefix in Vec::from_iter(changed.cloned()) {
             self.replace_announcement(&prefix);
+            self.update_broadcast(&prefix, Broadcast::forget_first_hop);
         }
     }
 
@@ -76,14 +77,13 @@ impl Directory {
         prefix: &Prefix,
         update: impl FnOnce(&mut Broadcast) -> T,
     ) -> T {
-        let (broadcast, announcement) = self.broadcasts.entry(prefix.clone()).or_insert_with(|| {
-            self.unannounced_prefixes.push(prefix.clone());
-            Default::default()
-        });
+        let (broadcast, announcement) = self.broadcasts.entry(prefix.clone()).or_default();
         let result = update(broadcast);
         self.switches.observe_broadcast(prefix, broadcast);
         if let Some(announcement) = announcement {
             announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
+        } else {
+            self.unannounced_prefixes.push(prefix.clone());
         }
         if broadcast.is_empty() {
             self.retract_announcement(prefix);
@@ -111,8 +111,10 @@ impl Directory {
         for prefix in self.unannounced_prefixes.drain(..) {
             if let Some((broadcast, announcement @ None)) = self.broadcasts.get_mut(&prefix)
                 && !self.denied_prefixes.covers(&prefix)
+                && let Some(first_hop) = broadcast.choose_first_hop(&prefix)
             {
-                *announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());
+                *announcement =
+                    Announcement::create(&self.origin, prefix, first_hop, self.request_sender.clone());
                 if let Some(announcement) = announcement {
                     announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
                 }
@@ -123,13 +125,14 @@ impl Directory {
     /// Retracts a broadcast and announces it anew, which makes players start again. Returns its tracks.
     pub(super) fn replace_announcement(&mut self, prefix: &Prefix) -> Vec<Path> {
         self.retract_announcement(prefix);
-        self.unannounced_prefixes.push(prefix.clone());
         self.update_broadcast(prefix, Broadcast::clear_bindings)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use trackmesh::SourceState::{Absent, Live};
+
     use super::*;
 
     /// On this single thread, the MoQ library's task runs only while the test waits.
@@ -139,7 +142,9 @@ mod tests {
         let mut directory = Directory::new(moq_tokio::origin::spawn(), request_sender);
         let (viewer, path) = (directory.origin.consume(), "/cam/hd".parse::<Path>().unwrap());
         let prefix = get_broadcast_prefix(&path);
-        directory.update_broadcast(&prefix, |broadcast| broadcast.tracks.insert(path.clone(), None));
+        directory.update_broadcast(&prefix, |broadcast| {
+            broadcast.sources.update_track(Default::default(), Absent, Live)
+        });
         directory.announce_broadcasts().await;
         let _old_broadcast = viewer.request_broadcast("cam").await.unwrap();
 

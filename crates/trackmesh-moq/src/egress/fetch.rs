@@ -27,17 +27,17 @@ pub(super) struct MeshFetch {
     pub reply: oneshot::Sender<Result<Vec<Frame>, FetchError>>,
 }
 
-/// The number of a MoQ group, and of the mesh group that holds it.
-#[derive(Clone, Copy, Default)]
+/// The number of a MoQ group, and of the mesh group and the epoch that hold it.
+#[derive(Clone, Copy)]
 pub(super) struct GroupNumbers {
     pub sequence: u64,
     pub mesh_group: u64,
+    pub epoch: Epoch,
 }
 
-/// Serves the fetches of one epoch of a track.
+/// Serves the fetches of one track.
 pub(super) struct Fetcher {
     path: Path,
-    epoch: Epoch,
     /// `None` for a native track.
     timescale: Option<Timescale>,
     fetch_sender: mpsc::UnboundedSender<MeshFetch>,
@@ -47,14 +47,12 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    /// `frame` is any frame of the epoch.
     pub(super) fn new(
-        frame: &Frame,
+        path: Path,
         timescale: Option<Timescale>,
         fetch_sender: mpsc::UnboundedSender<MeshFetch>,
     ) -> Self {
-        let (path, epoch) = (frame.track.clone(), frame.epoch);
-        Self { path, epoch, timescale, fetch_sender, groups: BTreeMap::new(), read_ahead_count: 1 }
+        Self { path, timescale, fetch_sender, groups: BTreeMap::new(), read_ahead_count: 1 }
     }
 
     /// Answers one request at a time, until the sender of `newest_group` is dropped.
@@ -93,7 +91,7 @@ impl Fetcher {
             }
             let ((reply, result), groups) = (oneshot::channel(), probe..probe + self.read_ahead_count);
             let fetch =
-                MeshFetch { path: self.path.clone(), epoch: self.epoch, groups: groups.clone(), reply };
+                MeshFetch { path: self.path.clone(), epoch: newest.epoch, groups: groups.clone(), reply };
             self.fetch_sender.send(fetch).or(Err(Error::Cancel))?;
             match result.await.or(Err(Error::Cancel))? {
                 Ok(frames) => {

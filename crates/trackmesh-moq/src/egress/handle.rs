@@ -10,8 +10,8 @@ use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
 use crate::names::TrackName;
 
-/// The prefix of a local encoder's broadcast, and the channel that requests tracks from it.
-pub(super) type LocalEncoder = (Prefix, mpsc::Sender<TrackName>);
+/// The prefix and the source id of a local encoder's broadcast, and the channel that requests tracks from it.
+pub(super) type LocalEncoder = (Prefix, u64, mpsc::Sender<TrackName>);
 
 pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
@@ -26,10 +26,10 @@ pub(crate) struct EgressHandle {
 impl EgressHandle {
     /// Announces the broadcast at `prefix` until the result is closed. It receives the names of the
     /// tracks that viewers request, in it or below it.
-    pub(crate) fn register_encoder(&self, prefix: Prefix) -> mpsc::Receiver<TrackName> {
+    pub(crate) fn register_encoder(&self, prefix: Prefix, source_id: u64) -> mpsc::Receiver<TrackName> {
         let (sender, receiver) = mpsc::channel(MAX_TRACKS);
         // Sending fails only at shutdown.
-        let _ = self.encoder_sender.send((prefix, sender));
+        let _ = self.encoder_sender.send((prefix, source_id, sender));
         receiver
     }
 

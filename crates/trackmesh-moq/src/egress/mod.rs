@@ -6,6 +6,7 @@ mod directory;
 mod fetch;
 mod handle;
 mod open_group;
+mod overlap;
 mod sources;
 mod switches;
 mod track;
@@ -13,11 +14,13 @@ mod writer;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use trackmesh::{EndReason, Event, FetchError, Frame, ListingEvent, Path, Prefix, Subscriber, Watcher};
+use trackmesh::{
+    EndReason, Epoch, Event, FetchError, Frame, ListingEvent, Path, Prefix, Source, Subscriber, Watcher,
+};
 use trackmesh_auth::AccessPolicy;
 
 use self::announcement::TrackRequest;
@@ -158,28 +161,50 @@ impl Egress {
     /// Returns whether a request still waits because the track is from a source that is not selected.
     fn serve_waiting_request(&mut self, path: &Path) -> bool {
         let Some((epoch, source)) = self.get_track(path).get_acceptable_epoch() else { return false };
-        let (prefix, fetch_sender) = (get_broadcast_prefix(path), self.fetch_sender.clone());
-        let binding = self.directory.update_broadcast(&prefix, |entry| entry.bind_track(path, epoch, source));
-        match binding {
-            Binding::Serve => self.get_track(path).accept_request(fetch_sender),
-            Binding::Replace => self.replace_announcement(&prefix),
-            Binding::Wait => {}
+        let (binding, fetch_sender) = (self.bind_track(path, epoch, source), self.fetch_sender.clone());
+        if binding == Binding::Serve {
+            self.get_track(path).accept_request(fetch_sender);
         }
         binding == Binding::Wait
     }
 
+    /// Calls [`broadcast::Broadcast::bind_track`], and replaces the announcement if that is needed.
+    fn bind_track(&mut self, path: &Path, epoch: Epoch, source: Option<Source>) -> Binding {
+        let prefix = get_broadcast_prefix(path);
+        let binding = self.directory.update_broadcast(&prefix, |entry| entry.bind_track(path, epoch, source));
+        if binding == Binding::Replace {
+            let delivered = source.is_none().then(|| (self.get_track(path).source.id, Instant::now()));
+            self.directory.update_broadcast(&prefix, |entry| entry.delivered_source_id = delivered);
+            self.replace_announcement(&prefix);
+        }
+        binding
+    }
+
     fn replace_announcement(&mut self, prefix: &Prefix) {
         for path in self.directory.replace_announcement(prefix) {
-            self.record_source_switch(&path);
+            self.record_aborted_group(&path);
             self.get_track(&path).abort_viewers(moq_net::Error::Dropped);
         }
     }
 
     /// A catalog is exempt, because each announcement needs it from the start of its group.
-    fn record_source_switch(&mut self, path: &Path) {
+    fn record_aborted_group(&mut self, path: &Path) {
         if !is_catalog(path) {
-            self.get_track(path).record_source_switch();
+            self.get_track(path).record_aborted_group();
         }
+    }
+
+    fn handle_track_end(&mut self, path: &Path, reason: EndReason) {
+        let source = self.get_track(path).source;
+        if reason == EndReason::Superseded
+            && self.directory.get_broadcast(path).is_some_and(|entry| entry.has_migrated(source))
+        {
+            return self.get_track(path).handle_migration();
+        }
+        if matches!(reason, EndReason::Superseded | EndReason::Finished | EndReason::Lost) {
+            self.record_aborted_group(path);
+        }
+        self.get_track(path).handle_end(reason);
     }
 
     fn apply_deny_list(&mut self) {
@@ -194,8 +219,11 @@ impl Egress {
         self.fetch_replies.insert(self.subscriber.request_groups(path, epoch, groups), reply);
     }
 
-    fn add_local_encoder(&mut self, (prefix, encoder): LocalEncoder) {
-        self.directory.update_broadcast(&prefix, |entry| entry.local_encoders.push(encoder.clone()));
+    fn add_local_encoder(&mut self, (prefix, source_id, encoder): LocalEncoder) {
+        self.directory.update_broadcast(&prefix, |entry| {
+            entry.local_encoders.push(encoder.clone());
+            entry.local_source_id = Some(source_id);
+        });
         self.encoder_ends.spawn(async move {
             encoder.closed().await;
             prefix
@@ -213,18 +241,21 @@ impl Egress {
             Event::Frame(frame) => {
                 let path = frame.track.clone();
                 self.get_track(&path).handle_frame(frame);
+                if self.get_track(&path).writer.as_ref().is_some_and(|writer| writer.has_diverged()) {
+                    self.replace_announcement(&get_broadcast_prefix(&path));
+                }
                 self.serve_waiting_request(&path);
             }
             Event::Gap(gap) => self.get_track(&gap.track).handle_gap(gap.first_group),
-            Event::TrackEnded { track, reason, .. } => {
-                if reason == EndReason::Superseded {
-                    self.record_source_switch(&track);
-                }
-                self.get_track(&track).handle_end(reason)
-            }
+            Event::TrackEnded { track, reason, .. } => self.handle_track_end(&track, reason),
             Event::TrackStarted { track, epoch, group, frame, source, .. } => {
                 self.get_track(&track).source = source;
                 self.get_track(&track).open_group.start_epoch(epoch, group, frame);
+                if self.get_track(&track).finish_migration()
+                    && self.bind_track(&track, epoch, Some(source)) == Binding::Wait
+                {
+                    self.replace_announcement(&get_broadcast_prefix(&track));
+                }
                 self.serve_waiting_request(&track);
             }
             // A path that is covered again starts at the first frame of a group.
@@ -259,19 +290,25 @@ impl Egress {
                 self.ending_tracks.insert(track.clone());
                 self.update_interest(&track);
             }
-            ListingEvent::SourceChanged { track, source, previous_state, state, .. }
-                if is_catalog(&track) =>
-            {
+            ListingEvent::SourceChanged { track, source, previous_state, state, .. } => {
                 let prefix = get_broadcast_prefix(&track);
+                let has_viewers = || {
+                    self.tracks
+                        .iter()
+                        .any(|(path, track)| track.has_viewers() && get_broadcast_prefix(path) == prefix)
+                };
                 let is_outdated = self.directory.update_broadcast(&prefix, |entry| {
-                    entry.sources.update_track(source, previous_state, state);
+                    let sources =
+                        if is_catalog(&track) { &mut entry.sources } else { &mut entry.track_sources };
+                    sources.update_track(source, previous_state, state);
+                    entry.follow_migration();
                     entry.is_outdated(|path| self.tracks.get(path).is_some_and(EgressTrack::is_writing))
+                        || entry.has_outdated_first_hop() && !has_viewers()
                 });
                 if is_outdated {
                     self.replace_announcement(&prefix);
                 }
             }
-            ListingEvent::SourceChanged { .. } => {}
             ListingEvent::Synced { .. } => {
                 self.unlisted_prefix_count.send_modify(|count| *count = count.saturating_sub(1))
             }

@@ -30,6 +30,10 @@ impl Sources {
         self.0.iter().any(|entry| entry.source == source && entry.live_track_count > 0)
     }
 
+    pub(super) fn iter_sources(&self) -> impl Iterator<Item = Source> {
+        self.0.iter().map(|entry| entry.source)
+    }
+
     /// Returns the greatest live source. Without one, `current` stays for as long as it is listed.
     pub(super) fn select_source(&self, current: Option<Source>) -> Option<Source> {
         let get_preference = |entry: &&Entry| {

@@ -9,6 +9,7 @@ use trackmesh::{EndReason, Epoch, Frame, Source};
 use super::fetch::MeshFetch;
 use super::open_group::OpenGroup;
 use super::writer::{TrackWriter, decode_track_info};
+use crate::message::Message;
 
 /// How long a request waits for its track to be listed. A catalog may arrive before the listing does.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,8 +26,16 @@ pub(super) struct EgressTrack {
     /// That of the epoch which the relay is delivering.
     pub source: Source,
     pub open_group: OpenGroup,
-    /// The groups within which a source switch took the track from its viewers, each with that time.
-    aborted_groups: Vec<((Epoch, u64), Instant)>,
+    aborted_groups: Vec<AbortedGroup>,
+    /// Whether `writer` has outlasted its epoch, and the next has not started.
+    is_migrating: bool,
+}
+
+/// A MoQ group of which viewers had a part when they lost its encoder.
+struct AbortedGroup {
+    source_id: u64,
+    sequence: u64,
+    aborted_at: Instant,
 }
 
 impl EgressTrack {
@@ -53,20 +62,30 @@ impl EgressTrack {
     /// Returns the epoch that can serve the waiting request, if there are both, and its source unless it is native.
     pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
         let frame = self.open_group.get_frames().first().filter(|_| self.request.is_some())?;
-        // If a source returns within the same group, its viewers would receive the first frames twice.
-        if self.aborted_groups.iter().any(|(group, _)| *group == (frame.epoch, frame.group)) {
-            return None;
-        }
+        self.find_start_index()?;
         let is_native = decode_track_info(frame).is_none();
         Some((frame.epoch, (!is_native).then_some(self.source)))
     }
 
-    /// Serves the waiting request from the start of the open group.
+    /// Returns the index in the open mesh group from which no viewer receives a frame twice, if there is one. An encoder
+    /// may return within the MoQ group in which it was lost, in the same epoch or through a new session.
+    fn find_start_index(&self) -> Option<usize> {
+        let Some(aborted) = self.aborted_groups.iter().rfind(|group| group.source_id == self.source.id)
+        else {
+            return Some(0);
+        };
+        self.open_group.get_frames().iter().position(|frame| {
+            matches!(Message::decode(frame.payload.clone()), Some(Message::GroupStart { sequence }) if sequence != aborted.sequence)
+        })
+    }
+
+    /// Serves the waiting request from the open group.
     pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<MeshFetch>) {
         let Some(first_frame) = self.open_group.get_frames().first() else { return };
+        let Some(start_index) = self.find_start_index() else { return };
         let Some((request, _)) = self.request.take() else { return };
         let writer = self.writer.insert(TrackWriter::accept_request(request, first_frame, fetch_sender));
-        self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
+        self.open_group.get_frames()[start_index..].iter().for_each(|frame| writer.write_frame(frame));
     }
 
     pub(super) fn handle_frame(&mut self, frame: Frame) {
@@ -83,11 +102,27 @@ impl EgressTrack {
         }
     }
 
-    /// Must precede the end of the writer at a source switch.
-    pub(super) fn record_source_switch(&mut self) {
-        let has_open_group = self.writer.as_ref().is_some_and(TrackWriter::has_open_encoder_group);
-        let frame = self.open_group.get_frames().first().filter(|_| has_open_group);
-        self.aborted_groups.extend(frame.map(|frame| ((frame.epoch, frame.group), Instant::now())));
+    /// Must precede the end of the writer when the viewers lose its encoder.
+    pub(super) fn record_aborted_group(&mut self) {
+        if let Some(sequence) = self.writer.as_ref().and_then(TrackWriter::find_incomplete_group) {
+            self.aborted_groups.push(AbortedGroup {
+                source_id: self.source.id,
+                sequence,
+                aborted_at: Instant::now(),
+            });
+        }
+    }
+
+    /// Ends the epoch but not the MoQ track, which the encoder continues from another session.
+    pub(super) fn handle_migration(&mut self) {
+        self.open_group.suspend_epoch();
+        self.writer.iter_mut().for_each(TrackWriter::await_next_epoch);
+        self.is_migrating = true;
+    }
+
+    /// Returns whether the epoch that starts now continues the writer of another.
+    pub(super) fn finish_migration(&mut self) -> bool {
+        std::mem::take(&mut self.is_migrating) && self.is_writing()
     }
 
     pub(super) fn handle_end(&mut self, reason: EndReason) {
@@ -119,7 +154,7 @@ impl EgressTrack {
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
     pub(super) fn release_unused(&mut self, is_listed: bool, is_expected: bool) {
         self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
-        self.aborted_groups.retain(|(_, aborted_at)| aborted_at.elapsed() < NEXT_GROUP_TIMEOUT);
+        self.aborted_groups.retain(|group| group.aborted_at.elapsed() < NEXT_GROUP_TIMEOUT);
         self.open_group
             .retain_suspended(|suspended_at| is_listed || suspended_at.elapsed() < SUSPENSION_TIMEOUT);
         if let Some((_, expected_at)) = self.request.as_mut().filter(|_| is_expected) {

@@ -1,4 +1,4 @@
-//! Turns the frames of one epoch of a mesh track into a MoQ track.
+//! Turns the frames of a mesh track into a MoQ track.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use trackmesh::Frame;
 
 use super::fetch::{Fetcher, GroupNumbers, MeshFetch};
+use super::overlap::Overlap;
 use crate::message::{Message, parse_timestamp};
 
 /// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
@@ -38,10 +39,14 @@ pub(super) struct TrackWriter {
     /// `None` for a native track, which no gateway published. Its payloads are not [`Message`]s.
     timescale: Option<Timescale>,
     open_group: Option<group::Producer>,
+    /// That of the last [`Message::GroupStart`], until its [`Message::GroupEnd`].
+    incomplete_sequence: Option<u64>,
     /// The mesh group and index of the last frame written.
     cursor: Option<(u64, u64)>,
     /// Whether frames after `cursor` may have been skipped.
     is_interrupted: bool,
+    /// `Some` once the encoder has migrated to another epoch.
+    overlap: Option<Overlap>,
     hold_deadline: Option<Instant>,
     held_frames: Vec<Frame>,
     /// Until when the track is kept without a viewer.
@@ -62,16 +67,20 @@ impl TrackWriter {
     ) -> Self {
         let info = decode_track_info(first_frame);
         let timescale = info.as_ref().map(|info| info.timescale);
-        let (newest_group, receiver) = watch::channel(GroupNumbers::default());
+        let (newest_group, receiver) =
+            watch::channel(GroupNumbers { sequence: 0, mesh_group: 0, epoch: first_frame.epoch });
         tokio::spawn(
-            Fetcher::new(first_frame, timescale, fetch_sender).serve_fetches(request.dynamic(), receiver),
+            Fetcher::new(first_frame.track.clone(), timescale, fetch_sender)
+                .serve_fetches(request.dynamic(), receiver),
         );
         Self {
             newest_group,
             producer: request.accept(info),
             timescale,
             open_group: None,
+            incomplete_sequence: None,
             cursor: None,
+            overlap: None,
             is_interrupted: false,
             hold_deadline: Some(Instant::now() + HOLD_DURATION),
             held_frames: Vec::new(),
@@ -96,7 +105,7 @@ impl TrackWriter {
             self.is_interrupted = false;
             return;
         }
-        if frame.index == 0 {
+        if frame.index == 0 && self.overlap.is_none() {
             self.end_mesh_group();
         }
         (self.cursor, self.is_interrupted) = (Some((frame.group, frame.index)), false);
@@ -118,9 +127,16 @@ impl TrackWriter {
     }
 
     fn write_message(&mut self, frame: &Frame, timescale: Timescale) -> moq_net::Result<()> {
-        match Message::decode(frame.payload.clone()).ok_or(Error::MalformedTrack)? {
+        let message = Message::decode(frame.payload.clone()).ok_or(Error::MalformedTrack)?;
+        if self.overlap.as_mut().is_some_and(|overlap| overlap.skip_message(&message)) {
+            return Ok(());
+        }
+        match message {
             Message::TrackInfo(_) => {}
-            Message::GroupStart { sequence } => self.start_group(sequence, frame.group)?,
+            Message::GroupStart { sequence } => {
+                self.incomplete_sequence = Some(sequence);
+                self.start_group(sequence, frame)?;
+            }
             Message::Frame { timestamp, payload } => {
                 self.append_payload(parse_timestamp(timestamp, timescale)?, payload);
             }
@@ -128,7 +144,10 @@ impl TrackWriter {
             Message::Datagram { sequence, timestamp, payload } => {
                 drop(self.producer.insert_datagram(sequence, parse_timestamp(timestamp, timescale)?, payload))
             }
-            Message::GroupEnd => self.close_group(Ok(())),
+            Message::GroupEnd => {
+                self.incomplete_sequence = None;
+                self.close_group(Ok(()));
+            }
             Message::GroupAbort => self.close_group(Err(INCOMPLETE_GROUP_ERROR)),
             Message::TrackEnd => self.has_end_message = true,
         }
@@ -137,14 +156,18 @@ impl TrackWriter {
 
     fn write_native_frame(&mut self, frame: &Frame) -> moq_net::Result<()> {
         if frame.index == 0 {
-            self.start_group(frame.group, frame.group)?;
+            self.start_group(frame.group, frame)?;
         }
         self.append_payload(Timestamp::now(), frame.payload.clone());
         Ok(())
     }
 
-    fn start_group(&mut self, sequence: u64, mesh_group: u64) -> moq_net::Result<()> {
-        self.newest_group.send_replace(GroupNumbers { sequence, mesh_group });
+    fn start_group(&mut self, sequence: u64, frame: &Frame) -> moq_net::Result<()> {
+        self.newest_group.send_replace(GroupNumbers {
+            sequence,
+            mesh_group: frame.group,
+            epoch: frame.epoch,
+        });
         self.close_group(Err(INCOMPLETE_GROUP_ERROR));
         self.open_group = Some(self.producer.create_group(group::Info { sequence })?);
         Ok(())
@@ -175,9 +198,22 @@ impl TrackWriter {
         self.close_group(if is_complete { Ok(()) } else { Err(INCOMPLETE_GROUP_ERROR) });
     }
 
-    /// Returns whether an encoder's group is in progress. The last group of an idle native track never ends.
-    pub(super) fn has_open_encoder_group(&self) -> bool {
-        self.timescale.is_some() && self.open_group.is_some()
+    /// Returns the number of an encoder's last group, if it is open or aborted and the track has not ended. The last
+    /// group of an idle native track never ends.
+    pub(super) fn find_incomplete_group(&self) -> Option<u64> {
+        self.incomplete_sequence.filter(|_| !self.has_end_message)
+    }
+
+    /// Continues the MoQ track with the next epoch, which has the same groups from another session of the encoder.
+    pub(super) fn await_next_epoch(&mut self) {
+        self.release_held_frames();
+        let open_group = self.open_group.as_ref().map(|group| (group.sequence, group.frame_count()));
+        (self.cursor, self.overlap) = (None, Some(Overlap::new(self.producer.latest(), open_group)));
+    }
+
+    /// Returns whether the epoch after [`Self::await_next_epoch`] does not continue the track.
+    pub(super) fn has_diverged(&self) -> bool {
+        self.overlap.as_ref().is_some_and(|overlap| overlap.has_diverged)
     }
 
     pub(super) fn record_fetch(&mut self) {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use moq_net::group;
 use tokio::time::Instant;
 
+use super::track_start::TrackStart;
+
 /// How long an open group may delay a newer one before it is aborted. It allows for retransmissions.
 const OVERLAP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Holds 20 s of audio at one frame per group. Beyond it, the lowest sequence is skipped.
@@ -16,19 +18,26 @@ pub(super) struct GroupQueue {
     groups: BTreeMap<u64, (Instant, group::Consumer)>,
     /// One more than the highest sequence that `pop_group` has returned.
     next_sequence: u64,
+    /// Lower sequences are dropped.
+    start_sequence: u64,
     /// Groups that were fetched, and that the subscription may deliver as well.
     fetched_sequences: Vec<u64>,
 }
 
 impl GroupQueue {
-    pub(super) fn push_fetched_group(&mut self, group: group::Consumer) {
-        let sequence = group.sequence;
-        self.push_group(group);
-        self.fetched_sequences.push(sequence);
+    pub(super) fn set_start(&mut self, start: TrackStart) {
+        match start {
+            TrackStart::New(groups) => {
+                let sequences = groups.iter().map(|group| group.sequence).collect();
+                groups.into_iter().for_each(|group| self.push_group(group));
+                self.fetched_sequences = sequences;
+            }
+            TrackStart::Resumed { sequence } => self.start_sequence = sequence,
+        }
     }
 
     pub(super) fn push_group(&mut self, group: group::Consumer) {
-        if self.fetched_sequences.contains(&group.sequence) {
+        if group.sequence < self.start_sequence || self.fetched_sequences.contains(&group.sequence) {
             return;
         }
         self.groups.insert(group.sequence, (Instant::now(), group));

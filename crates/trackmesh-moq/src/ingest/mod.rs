@@ -3,23 +3,26 @@
 mod broadcast;
 mod catalog;
 mod group_queue;
+mod source_ids;
 mod track;
+mod track_start;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::origin;
+use moq_net::{Hop, origin};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use trackmesh::{ClientOptions, Publisher};
+use trackmesh::{ClientOptions, Publisher, Source};
 use trackmesh_service::log_limited;
 
 use self::broadcast::BroadcastCopy;
 pub(crate) use self::broadcast::MAX_TRACKS;
 pub(crate) use self::catalog::{MAX_CATALOG_BYTES, is_catalog_name};
+use self::source_ids::SourceIds;
 use crate::access::Access;
 use crate::context::Context;
 use crate::names::parse_broadcast_prefix;
@@ -41,6 +44,7 @@ pub(crate) struct Ingest {
     context: Arc<Context>,
     client_options: ClientOptions,
     source_priority: u8,
+    source_ids: SourceIds,
     /// Connected at the first announcement, so a viewer costs the relay no session.
     publisher: Option<Publisher>,
     /// The broadcast that each announced name last resolved to. An update with another first hop replaces it.
@@ -57,8 +61,18 @@ impl Ingest {
         (client_options.limits.cache_bytes, client_options.timers.cache_duration) =
             (CACHE_BYTES, CACHE_DURATION);
         let (origin, source_priority) = (spawn_origin(CACHE_BYTES as u64), access.source_priority);
-        let (publisher, announced, names, broadcasts) = Default::default();
-        Self { origin, context, client_options, source_priority, publisher, announced, names, broadcasts }
+        let (source_ids, publisher, announced, names, broadcasts) = Default::default();
+        Self {
+            origin,
+            context,
+            client_options,
+            source_priority,
+            source_ids,
+            publisher,
+            announced,
+            names,
+            broadcasts,
+        }
     }
 
     /// Returns the names that the client announces.
@@ -71,50 +85,51 @@ impl Ingest {
         let mut announcements = self.origin.consume().with_hidden(true).announced();
         loop {
             tokio::select! {
-                Some(update) = announcements.next() => {
-                    if update.kind.is_active() {
-                        self.start_broadcast(update.prefix.as_str()).await?;
-                    } else {
-                        self.announced.remove(update.prefix.as_str());
-                    }
-                    self.names.send_replace(self.announced.keys().cloned().collect());
-                }
-                Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
-            }
+                            Some(update) = announcements.next() => {
+                                if update.kind.is_active() {
+                                    self.start_broadcast(update.prefix.as_str(), update.route.hops.iter().next().copied()).await?;
+                                } else {
+                                    self.announced.remove(update.prefix.as_str());
+            self.source_ids.record_retraction();
+                                }
+                                self.names.send_replace(self.announced.keys().cloned().collect());
+                            }
+                            Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
+                        }
         }
     }
 
-    async fn start_broadcast(&mut self, name: &str) -> Result<(), Refusal> {
+    async fn start_broadcast(&mut self, name: &str, first_hop: Option<Hop>) -> Result<(), Refusal> {
         let prefix = parse_broadcast_prefix(name)?;
         if self.broadcasts.len() >= MAX_BROADCASTS {
             return Err(Refusal::TooManyBroadcasts);
         }
-        let requested_names = self.context.egress.register_encoder(prefix.clone());
+        // The request fails only if the client has already retracted the announcement.
+        let Ok(broadcast) = self.origin.consume().request_broadcast(name).await else { return Ok(()) };
+        match self.announced.insert(name.into(), broadcast.clone()) {
+            Some(old_broadcast) if old_broadcast.is_clone(&broadcast) => return Ok(()),
+            Some(_) => self.source_ids.record_retraction(),
+            None => {}
+        }
+        let source_id = self.source_ids.choose_id(name, first_hop, self.source_priority);
+        let requested_names = self.context.egress.register_encoder(prefix.clone(), source_id);
         let publisher = match &self.publisher {
             Some(publisher) => publisher,
             None => self
                 .publisher
                 .insert(Publisher::connect(&self.context.config.relays, self.client_options.clone()).await?),
         };
-        // The request fails only if the client has already retracted the announcement.
-        if let Ok(broadcast) = self.origin.consume().request_broadcast(name).await
-            && self
-                .announced
-                .insert(name.into(), broadcast.clone())
-                .is_none_or(|old_broadcast| !old_broadcast.is_clone(&broadcast))
-        {
-            let copy = Arc::new(BroadcastCopy {
-                origin: self.origin.consume(),
-                broadcast,
-                prefix,
-                publisher: publisher.clone(),
-                source: publisher.create_source(self.source_priority),
-                policy: self.context.policy.subscribe(),
-                has_catalog: false.into(),
-            });
-            self.broadcasts
-                .spawn(copy.copy_tracks(self.context.config.extra_track_names.clone(), requested_names));
-        }
+        let copy = Arc::new(BroadcastCopy {
+            origin: self.origin.consume(),
+            broadcast,
+            prefix,
+            publisher: publisher.clone(),
+            source: Source { id: source_id, ..publisher.create_source(self.source_priority) },
+            policy: self.context.policy.subscribe(),
+            continuous_names: watch::Sender::default(),
+        });
+        self.broadcasts
+            .spawn(copy.copy_tracks(self.context.config.extra_track_names.clone(), requested_names));
         Ok(())
     }
 

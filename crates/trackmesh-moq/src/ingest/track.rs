@@ -6,10 +6,12 @@ use std::time::Duration;
 use moq_net::{Datagram, Error, SessionError, frame, group, kio, track};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
-use trackmesh::{Path, Publisher, Source, TrackHandle, TrackOptions};
+use trackmesh::{Path, Publisher, TrackHandle, TrackOptions};
 
-use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
+use super::broadcast::BroadcastCopy;
+use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, CatalogTrack, is_catalog_name};
 use super::group_queue::GroupQueue;
+use super::track_start::find_track_start;
 use crate::message::Message;
 use crate::refusal::Refusal;
 
@@ -18,18 +20,14 @@ const MAX_AGE: Duration = Duration::from_secs(5);
 /// The MoQ groups that begin in this first part of a media track share mesh group 0. A viewer must
 /// read the catalog before it can subscribe, and would otherwise miss the first audio groups.
 const FIRST_GROUP_DURATION: Duration = Duration::from_secs(2);
-/// A track that is further than this from group 0 was live before this session. It is 0.7 s of audio.
-const MAX_FETCHED_GROUPS: u64 = 32;
-const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Copies `input` until it ends. If it is a catalog, the names of new tracks go to `name_sender`.
+/// Copies `input` until it ends. If it is a catalog, its new tracks go to `track_sender`.
 /// Returns false if the client does not serve the track.
 pub(super) async fn copy_track(
+    broadcast: &BroadcastCopy,
     input: track::Consumer,
     path: Path,
-    publisher: Publisher,
-    source: Source,
-    name_sender: mpsc::Sender<Vec<String>>,
+    track_sender: mpsc::Sender<Vec<CatalogTrack>>,
 ) -> Result<bool, Refusal> {
     let is_catalog = is_catalog_name(input.name());
     let mut catalog = (is_catalog && input.name() != COMPRESSED_CATALOG_NAME).then(Catalog::default);
@@ -46,8 +44,14 @@ pub(super) async fn copy_track(
         let Ok(Some(group)) = subscription.recv_group().await else { return Ok(false) };
         queue.push_group(remove_age_limit(&input, group).await);
     }
-    let mut output =
-        MeshTrack::create(publisher, source, path, subscription.info().clone(), first_group_duration)?;
+    let options = broadcast.build_track_options(input.name()).await;
+    let mut output = MeshTrack::create(
+        broadcast.publisher.clone(),
+        options,
+        path,
+        subscription.info().clone(),
+        first_group_duration,
+    )?;
     let mut needs_first_groups = !max_age.is_zero();
     loop {
         if open_group.is_none() {
@@ -72,7 +76,7 @@ pub(super) async fn copy_track(
                 Ok(Some(Item::Datagram(datagram))) => output.write_datagram(datagram, open_group.is_some())?,
                 Ok(Some(Item::Group(group))) => {
                     if std::mem::take(&mut needs_first_groups) {
-                        fetch_first_groups(&input, group.sequence, &mut queue).await;
+                        queue.set_start(find_track_start(&input, group.sequence).await);
                     }
                     queue.push_group(remove_age_limit(&input, group).await);
                 }
@@ -82,7 +86,7 @@ pub(super) async fn copy_track(
                 Ok(Some(frame::Frame { timestamp, payload })) => {
                     if let Some(catalog) = &mut catalog {
                         // The receiver outlives this task.
-                        let _ = name_sender.send(catalog.list_new_tracks(index, &payload)?).await;
+                        let _ = track_sender.send(catalog.list_new_tracks(index, &payload)?).await;
                     }
                     output.write_message(&Message::Frame { timestamp: timestamp.value(), payload })?;
                 }
@@ -108,21 +112,6 @@ async fn receive_item(subscription: &mut track::Subscriber) -> moq_net::Result<O
         _ => subscription.poll_recv_group(waiter).map_ok(|group| group.map(Item::Group)),
     })
     .await
-}
-
-/// Queues the groups before `first_sequence`. A client that began them before the subscription arrived
-/// sends them newest first (moq-lite) or not at all (IETF).
-async fn fetch_first_groups(input: &track::Consumer, first_sequence: u64, queue: &mut GroupQueue) {
-    if first_sequence > MAX_FETCHED_GROUPS {
-        return;
-    }
-    let deadline = Instant::now() + FETCH_TIMEOUT;
-    let fetches: Vec<_> = (0..first_sequence).map(|sequence| input.fetch_group(sequence, None)).collect();
-    for fetch in fetches {
-        if let Ok(Ok(group)) = timeout_at(deadline, fetch).await {
-            queue.push_fetched_group(group);
-        }
-    }
 }
 
 /// Returns a reader of `group` that only the client can end. A subscription's reader reports a clean end
@@ -162,13 +151,13 @@ struct MeshTrack {
 impl MeshTrack {
     fn create(
         publisher: Publisher,
-        source: Source,
+        options: TrackOptions,
         path: Path,
         info: track::Info,
         first_group_duration: Duration,
     ) -> Result<Self, trackmesh::Error> {
         let track = Self {
-            handle: publisher.create_track_with(path, TrackOptions::default().with_source(Some(source)))?,
+            handle: publisher.create_track_with(path, options)?,
             publisher,
             info: Message::TrackInfo(info),
             first_group_end: Instant::now() + first_group_duration,

@@ -111,13 +111,17 @@ impl Gateway {
 
 impl MoqClient {
     pub fn publish_camera(&self, name: &str) -> Camera {
+        self.publish_camera_with(name, origin::Route::default())
+    }
+
+    pub fn publish_camera_with(&self, name: &str, route: origin::Route) -> Camera {
         let broadcast = self.published.create_broadcast(name).unwrap();
         let info = track::Info::default().with_timescale(moq_net::Timescale::new(VIDEO_TIMESCALE).unwrap());
         let video = broadcast.create_track(VIDEO_TRACK, info).unwrap();
         let mut catalog = broadcast.create_track("catalog.json", None).unwrap();
         let content = serde_json::json!({"video": {"renditions": {VIDEO_TRACK: {}}}});
         catalog.write_frame(Timestamp::now(), content.to_string()).unwrap();
-        broadcast.announce(origin::Route::default()).unwrap();
+        broadcast.announce(route).unwrap();
         Camera { video, catalog, broadcast }
     }
 

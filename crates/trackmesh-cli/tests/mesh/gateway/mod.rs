@@ -5,5 +5,6 @@ mod clients;
 mod fetches;
 mod ingest;
 mod media;
+mod migration;
 mod operations;
 mod sources;

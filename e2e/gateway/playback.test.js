@@ -1,0 +1,130 @@
+// What the stock exporter plays while a gateway restarts or drains, or an encoder loses a track.
+// `MOQ_RELAY=1` runs the restarts and the drains on moq-relay.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { createDirectory, startRelay, waitUntil } from "../harness.js";
+import { encodeSource, listChecksums, runFfmpeg } from "./ffmpeg.js";
+import { startLoadBalancer } from "./load-balancer.js";
+import { spawnMoq, spawnMoqRelay, startGateway } from "./mesh.js";
+
+const SOURCE = await encodeSource(join(createDirectory(), "in.mp4"), Number(process.env.GROUP_FRAMES ?? 90));
+const FAULT_FRAME = Number(process.env.FAULT_FRAME ?? 100);
+/** By default ffmpeg withholds all streams for 10 s when one stops. */
+const PLAYBACK_COMMAND =
+  'ffmpeg -nostdin -v fatal -re -i "$SOURCE" -c copy -f mpegts -pes_payload_size 0 -muxdelay 0 -max_interleave_delta 100000 -';
+/** An audio frame is compared undecoded, because its samples depend on the frames before it. */
+const listFrames = (path, stream) => listChecksums(path, stream, stream === "a" ? ["-c", "copy", "-bsf:a", "aac_adtstoasc"] : undefined);
+const SOURCE_FRAMES = { v: await listFrames(SOURCE, "v"), a: await listFrames(SOURCE, "a") };
+const BACKUP_SOURCE = await encodeSource(join(createDirectory(), "backup.mp4"), 30, "128x72");
+const BACKUP_FRAMES = await listFrames(BACKUP_SOURCE, "v");
+/** The new path starts at its newest group, so a move skips the earlier groups that are still in flight on the old path. */
+const MAX_SKIPPED_FRAMES = 20;
+
+function spawnEncoder(test, url, SOURCE, flags = []) {
+  spawnMoq(test, url, "cam.hang", [...flags, "import", "ts"], `< <(${PLAYBACK_COMMAND})`, { SOURCE });
+}
+
+/** Returns a function that starts a server of one mesh. */
+async function startMesh(test) {
+  const hub = await (process.env.MOQ_RELAY ? spawnMoqRelay(test, []) : startRelay(test, "hub"));
+  return (drainTimeout, address) =>
+    process.env.MOQ_RELAY
+      ? spawnMoqRelay(test, [`--cluster-connect=${hub.url}`, `--drain-timeout=${drainTimeout}`], address)
+      : startGateway(test, hub, [`--listen=${address ?? "127.0.0.1:0"}`, `--drain-timeout=${drainTimeout}`]);
+}
+
+/** Plays `SOURCE`, and calls `injectFault` at `FAULT_FRAME`. Returns each pair of exported frames that are not consecutive. */
+async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags = [], viewerFlags = [] }, injectFault) {
+  const OUTPUT = join(createDirectory(), "out.ts");
+  const viewer = spawnMoq(test, viewerUrl, "cam.hang", ["export", "ts", "--max-age=2s", ...viewerFlags], '> "$OUTPUT"', { OUTPUT });
+  spawnEncoder(test, encoderUrl, SOURCE, encoderFlags);
+  const listIndexes = async (stream) => {
+    // The last frame may be written in part.
+    const checksums = (await listFrames(OUTPUT, stream).catch(() => [])).slice(0, -1);
+    return checksums.map((checksum) => SOURCE_FRAMES[stream].indexOf(checksum));
+  };
+  const waitForFrame = (index) =>
+    waitUntil(`frame ${index} is exported`, async () => {
+      await sleep(300);
+      assert.equal(viewer.child.exitCode, null, viewer.getOutput());
+      return (await listIndexes("v")).findLast((actual) => actual >= index);
+    });
+
+  await waitForFrame(FAULT_FRAME);
+  await injectFault();
+  await waitForFrame((await waitForFrame(FAULT_FRAME)) + 120);
+
+  const discontinuities = [];
+  for (const stream of ["v", "a"]) {
+    const indexes = await listIndexes(stream);
+    assert(indexes.length > FAULT_FRAME, `stream ${stream} has ${indexes.length} frames`);
+    const pairs = indexes.slice(1).map((next, position) => ({ stream, previous: indexes[position], next }));
+    discontinuities.push(...pairs.filter(({ previous, next }) => next !== previous + 1));
+  }
+  test.diagnostic(JSON.stringify(discontinuities));
+  return discontinuities;
+}
+
+describe("playback", { concurrency: true }, () => {
+  for (const version of (process.env.VERSIONS ?? "moq-lite-06,moq-transport-22").split(",")) {
+    test(`a restart of the encoder's gateway repeats no frame, on ${version}`, async (test) => {
+      const startServer = await startMesh(test);
+      const [ingest, egress] = [await startServer("0s"), await startServer("0s")];
+      const flags = { encoderFlags: [`--connect-version=${version}`], viewerFlags: ["--linger=30s"] };
+
+      const discontinuities = await listDiscontinuities(test, { encoderUrl: ingest.url, viewerUrl: egress.url, ...flags }, async () => {
+        ingest.child.kill("SIGTERM");
+        await ingest.exit;
+        await startServer("0s", ingest.address);
+      });
+
+      assert.deepEqual(discontinuities.filter(({ previous, next }) => next <= previous), []);
+    });
+  }
+
+  for (const clients of [["viewer"], ["encoder"], ["encoder", "viewer"]]) {
+    test(`playback continues while the gateway of the ${clients.join(" and the ")} drains`, async (test) => {
+      const startServer = await startMesh(test);
+      const [draining, successor, other] = [await startServer("4s"), await startServer("0s"), await startServer("0s")];
+      const balancer = await startLoadBalancer(test, draining);
+      const [encoderUrl, viewerUrl] = ["encoder", "viewer"].map((client) => (clients.includes(client) ? balancer : other).url);
+
+      const discontinuities = await listDiscontinuities(test, { encoderUrl, viewerUrl }, async () => {
+        draining.child.kill("SIGTERM");
+        // A health check takes time, so the first new connection reaches the draining gateway. moq-relay would accept it.
+        if (!process.env.MOQ_RELAY) await sleep(300);
+        balancer.target = successor;
+        await draining.exit;
+      });
+
+      assert.deepEqual(discontinuities.filter(({ previous, next }) => next <= previous || next > previous + 1 + MAX_SKIPPED_FRAMES), []);
+    });
+  }
+
+  for (const [lostStream, remainingStream] of ["va", "av"]) {
+    test(`the backup replaces a main encoder that loses stream ${lostStream}`, { skip: process.env.MOQ_RELAY }, async (test) => {
+      const startServer = await startMesh(test);
+      const [ingest, egress] = [await startServer("0s"), await startServer("0s")];
+      const [main, OUTPUT] = ["main.mp4", "out.ts"].map((name) => join(createDirectory(), name));
+      const maps = ["v", "a"].flatMap((stream) => ["-map", `${Number(stream === remainingStream)}:${stream}`]);
+      await runFfmpeg("-t", "6", "-i", SOURCE, "-i", SOURCE, ...maps, "-c", "copy", main);
+      const viewer = spawnMoq(test, egress.url, "cam.hang", ["export", "ts", "--linger=30s"], '> "$OUTPUT"', { OUTPUT });
+      spawnEncoder(test, `${ingest.url}?source_priority=200`, main);
+      await waitUntil("the main encoder plays", async () => (await listFrames(OUTPUT, "v").catch(() => [])).length > 0);
+      spawnEncoder(test, `${egress.url}?source_priority=100`, BACKUP_SOURCE);
+
+      await viewer.waitForOutput(/(broadcast returned)/);
+      const mainFrameCount = await waitUntil("the backup plays", async () => {
+        const checksums = await listChecksums(OUTPUT, "v", ["-fps_mode", "passthrough", "-autoscale", "0"]);
+        const countFrames = (expected) => checksums.filter((checksum) => expected.includes(checksum)).length;
+        return countFrames(BACKUP_FRAMES) >= 60 && countFrames(SOURCE_FRAMES.v);
+      });
+      assert(mainFrameCount > 150, `the switch came after ${mainFrameCount} of the main encoder's 180 frames`);
+      test.diagnostic(`${mainFrameCount} frames of the main encoder`);
+    });
+  }
+});
