@@ -1,20 +1,19 @@
 // The recipes of the manual, as they are written there, on free ports.
 
 import assert from "node:assert/strict";
-import { execFile, execFileSync } from "node:child_process";
-import { readFileSync, symlinkSync } from "node:fs";
+import { execFile } from "node:child_process";
+import { existsSync, readFileSync, symlinkSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { describe, test } from "node:test";
 import { promisify } from "node:util";
 
 import { REPOSITORY, TRACKMESH, createDirectory, spawnProcess, startRelay, waitUntil } from "../harness.js";
-import { findFreePort, installProgram, startGateway } from "./mesh.js";
+import { encodeSource } from "./ffmpeg.js";
+import { findFreePort, installProgram, spawnMoq, startGateway } from "./mesh.js";
 
 const MANUAL = readFileSync(join(REPOSITORY, "docs/gateway-recipes.md"), "utf8");
 const PATH = [dirname(TRACKMESH), dirname(installProgram("moq")), process.env.PATH].join(":");
-const SOURCE = join(createDirectory(), "in.mp4");
-const encoding = "-v error -f lavfi -i testsrc2=size=160x90:rate=30 -f lavfi -i sine=r=48000 -t 40 -preset ultrafast -g 30";
-execFileSync("ffmpeg", [...encoding.split(" "), SOURCE]);
+const SOURCE = await encodeSource(join(createDirectory(), "in.mp4"), 30);
 
 /** Returns the lesser of the numbers of video and audio frames that decode in the recipe's output. */
 async function countFrames(cwd) {
@@ -23,9 +22,15 @@ async function countFrames(cwd) {
   return streams?.length === 2 ? Math.min(...streams.map((stream) => Number(stream.nb_read_frames ?? 0))) : 0;
 }
 
+/** A player that waits for its playlist ignores SIGINT. */
+function spawnFfmpeg(test, cwd, flags) {
+  test.after(() => ffmpeg.child.kill("SIGKILL"));
+  const ffmpeg = spawnProcess(test, "ffmpeg", ["-nostdin", ...flags.split(" ")], { cwd });
+}
+
 describe("recipes", { concurrency: true }, () => {
   const recipes = [...MANUAL.matchAll(/^## (.+)\n\n```sh\n([^]+?)```/gm)];
-  assert.equal(recipes.length, 5);
+  assert.equal(recipes.length, 6);
   for (let [, heading, script] of recipes) {
     test(heading, async (test) => {
       const gateway = script.includes("trackmesh gateway") ? null : await startGateway(test, await startRelay(test, "r1"));
@@ -42,11 +47,22 @@ describe("recipes", { concurrency: true }, () => {
           assert.fail(`${error.message}\n${shell.getOutput()}`),
         );
 
-      await waitForFrames(heading.includes("HLS") ? 150 : 45);
+      if (script.includes("live.m3u8")) {
+        await waitUntil("the playlist exists", () => existsSync(join(cwd, "live.m3u8")));
+        spawnFfmpeg(test, cwd, "-analyzeduration 500000 -i live.m3u8 -c copy -flush_packets 1 out.ts");
+      }
+      await waitForFrames(script.includes("export hls") ? 150 : 45);
 
       if (heading.includes("backup")) {
-        process.kill(Number(readFileSync(join(cwd, "encoder-200.pid"))), "SIGKILL");
-        await waitForFrames((await countFrames(cwd)) + 60);
+        // The last backup starts later, and has other track names.
+        const address = `127.0.0.1:${await findFreePort()}`;
+        const verb = ["import", "rtmp", `--listen=${address}`];
+        await spawnMoq(test, `${gateway.url}?source_priority=50`, "league/cam-4.hang", verb, "").waitForOutput(/(listening)/i);
+        spawnFfmpeg(test, cwd, `-re -i in.mp4 -c copy -f flv rtmp://${address}/live/cam-4`);
+        for (const priority of [200, 100]) {
+          process.kill(Number(readFileSync(join(cwd, `encoder-${priority}.pid`))), "SIGKILL");
+          await waitForFrames((await countFrames(cwd)) + 90);
+        }
       }
     });
   }
