@@ -60,7 +60,10 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
 
   const discontinuities = [];
   for (const stream of ["v", "a"]) {
-    const indexes = await listIndexes(stream);
+    const allIndexes = await listIndexes(stream);
+    // The exporter truncates the frame that it is writing when the broadcast ends.
+    const indexes = allIndexes.filter((index) => index >= 0);
+    assert(allIndexes.length - indexes.length <= 1, `stream ${stream} has damaged frames: ${allIndexes}`);
     assert(indexes.length > FAULT_FRAME, `stream ${stream} has ${indexes.length} frames`);
     const pairs = indexes.slice(1).map((next, position) => ({ stream, previous: indexes[position], next }));
     discontinuities.push(...pairs.filter(({ previous, next }) => next !== previous + 1));
