@@ -42,13 +42,16 @@ impl LagTrend {
         if !matches!(sample, LagSample::Link(Duration::ZERO) | LagSample::Path(_) | LagSample::Skip) {
             self.link_delayed_at = now;
         }
+        let queued_at = now.saturating_sub(self.max_lag.unwrap_or_default());
         // The period lasts until the next such sample is due, although the queue may be empty meanwhile.
         let span = match sample {
             LagSample::Link(lag) | LagSample::Path(lag) if lag >= MIN_QUEUE_LAG => {
                 now.saturating_sub(lag)..now + lag
             }
             LagSample::Link(_) | LagSample::Path(_) => return false,
-            LagSample::Skip => now.saturating_sub(self.max_lag.unwrap_or_default())..now + REPORT_LIFETIME,
+            // Without a queue on the link, the relay has only forwarded the gap.
+            LagSample::Skip if self.link_delayed_at < queued_at => return false,
+            LagSample::Skip => queued_at..now + REPORT_LIFETIME,
             LagSample::Stall(start) => start..now + now.duration_since(start),
         };
         if span.start > self.period.end {

@@ -29,6 +29,9 @@ use crate::wire::Hello;
 use crate::wire::SessionMessage;
 use crate::wire::Token;
 
+/// The `source_id` of an `OVERLOAD` that a relay sends to its own publishers, which must not learn of other sources.
+pub(crate) const ANY_SOURCE_ID: u64 = 0;
+
 pub(crate) struct Client {
     kind: PeerKind,
     config: ClientConfig,

@@ -14,7 +14,8 @@ use crate::SessionId;
 use crate::Timestamp;
 use crate::TrackOptions;
 use crate::batch::Batch;
-use crate::client::{Client, LagSample};
+use crate::budget::SLICE_LENGTH;
+use crate::client::{ANY_SOURCE_ID, Client, LagSample};
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::engine::Role;
@@ -253,6 +254,19 @@ impl Publisher {
             .for_each(|id| session.announce_track(&mut node.context, store, &self.stall_detector, id));
     }
 
+    /// Returns whether a track of the source with `source_id` is running, or has ended and is still announced.
+    fn has_tracks_of(&self, source_id: u64) -> bool {
+        let mut ended_source_ids =
+            self.ended_tracks.iter().rev().map(|(_, id)| self.get_tracks()[*id].metadata.source.id);
+        match source_id {
+            ANY_SOURCE_ID => self.running_track_count > 0 || ended_source_ids.next().is_some(),
+            _ => {
+                self.stall_detector.has_source(Slot::LOCAL, source_id)
+                    || ended_source_ids.take(SLICE_LENGTH).any(|id| id == source_id)
+            }
+        }
+    }
+
     pub fn count_unsent_bytes(&self, node: &Node) -> usize {
         let count_since_idle = |slot| {
             node.sessions[slot].detector.count_sent_bytes() - self.sessions[&slot].confirmations.idle_offset
@@ -349,7 +363,7 @@ impl Role for Publisher {
             }
             SessionMessage::Query(mut query) => {
                 if let QueryBody::Overload { source_id, relay } = query.body
-                    && self.stall_detector.has_source(Slot::LOCAL, source_id)
+                    && self.has_tracks_of(source_id)
                 {
                     self.client.handle_remote_overload(node, query.scope.get_origin(), relay);
                 }

@@ -1,11 +1,9 @@
 //! Lag that arose at a publisher, or in the relay that measures it, is no evidence against a path (R9).
 
-use trackmesh_proto::wire::{Chunk, Message, Record, RecordKind, SessionMessage, TrackMessage};
-use trackmesh_proto::{Alias, EditId, Event, PeerKind};
-
 use crate::common::*;
 use crate::grid::*;
 use crate::load_fixtures::*;
+use crate::raw_publisher::publish_queue_delays;
 
 fn start_mesh(simulation: &mut Simulation, cost: u32) -> Result<ParallelPaths> {
     let mesh = ParallelPaths::start(simulation, &[10, cost], build_link(10, BUFFER_SIZES[0]), "/")?;
@@ -44,32 +42,8 @@ fn full_uplink_of_one_publisher_moves_nothing() {
 fn queue_delay_that_a_publisher_states_moves_nothing() {
     run_cases(iproduct!([12, 40], [12, u8::MAX]), |simulation, &(cost, queue_delay)| {
         let mesh = start_mesh(simulation, cost)?;
-        // The oracle does not know the scripted publisher's track, so only the world runs from here.
-        let world = &mut simulation.world;
-        let publisher = add_raw_peer(world, mesh.origin, encode_hello(PeerKind::Publisher));
-        collect_observations(world, millis(40));
-        let mut output =
-            [encode_data(TrackMessage::Marker { edit_id: EditId(1) }), encode_announce(0)].concat();
         check_nothing_moves(simulation, |Simulation { world, .. }| {
-            let mut frame_count = 0;
-            for group in 0..100 {
-                let mut record = Vec::new();
-                Record {
-                    kind: RecordKind::GroupStart { group },
-                    has_more_fragments: false,
-                    payload: &[0; 100],
-                }
-                .encode(&mut record);
-                Chunk { queue_delay, ..Chunk::new(Alias(0), 1, &record) }.encode(&mut output);
-                world.update_raw_peer(publisher, |peer, _| {
-                    let ack = SessionMessage::Ack { bytes_read: peer.input.len() as u64 };
-                    peer.output.extend(output.drain(..).chain(encode_message(Message::Session(ack))));
-                });
-                let observations = collect_observations(world, millis(100));
-                frame_count += observations.iter().filter(|(_, observation)| matches!(observation, Observation::Subscriber(Event::Frame(frame)) if frame.track.as_str() == "/a")).count();
-            }
-            ensure!(frame_count == 100, "{frame_count} frames have arrived, expected 100");
-            Ok(())
+            publish_queue_delays(world, mesh.origin, std::iter::repeat_n(queue_delay, 100))
         })
     });
 }

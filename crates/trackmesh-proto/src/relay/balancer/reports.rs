@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::load::{IDLE_TIMEOUT, Load, iter_sampled_tracks};
 use crate::budget::{SLICE_LENGTH, Work};
-use crate::client::MIN_OVERLOAD_LAG;
+use crate::client::{ANY_SOURCE_ID, MIN_OVERLOAD_LAG};
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::relay::role::Relay;
@@ -21,7 +21,8 @@ const MAX_PUBLISHER_REPORTS: usize = 256;
 #[derive(Default)]
 struct Reports {
     subscribers: BTreeSet<(Slot, u64)>,
-    origins: BTreeSet<(Option<OriginId>, u64)>,
+    sources: BTreeSet<(Option<OriginId>, u64)>,
+    origins: BTreeSet<Option<OriginId>>,
     local_publisher_count: usize,
 }
 
@@ -96,26 +97,31 @@ impl Relay {
     ) {
         let supply = self.forwarder.get_supply();
         let source_id = supply.store[id].metadata.source.id;
-        let build_message =
-            |scope| Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin }).into();
+        let build_message = |scope, source_id| {
+            Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin }).into()
+        };
         for slot in self.iter_subscribers(id).take_while(|_| !is_supplied) {
             context.budget.spend(Work::Visit, 1);
             if reports.subscribers.insert((slot, source_id)) {
-                context.try_send_message(slot, build_message(Scope::ANY));
+                context.try_send_message(slot, build_message(Scope::ANY, source_id));
             }
         }
-        if reports.origins.len() < MAX_PUBLISHER_REPORTS
-            && self.iter_subscribers(id).next().is_some()
-            && reports.origins.insert((scope.get_origin(), source_id))
+        if self.iter_subscribers(id).next().is_none() || reports.sources.len() == MAX_PUBLISHER_REPORTS {
+            return;
+        }
+        if reports.sources.insert((scope.get_origin(), source_id))
+            && let Some(slot) = supply.find_upstream_slot(scope)
         {
-            // The publisher may have a session here, and the path to the origin may be full in both directions.
-            let publishers = supply
-                .fan_in
-                .iter_publishers()
-                .take(MAX_PUBLISHER_REPORTS - reports.local_publisher_count)
-                .inspect(|_| reports.local_publisher_count += 1);
-            for slot in publishers.chain(supply.find_upstream_slot(scope)) {
-                context.try_send_message(slot, build_message(scope));
+            context.try_send_message(slot, build_message(scope, source_id));
+        }
+        // Any publisher of that origin may have a standby session here. The full path may delay both its
+        // announcements and the report above.
+        if reports.origins.insert(scope.get_origin()) {
+            for slot in
+                supply.fan_in.iter_publishers().take(MAX_PUBLISHER_REPORTS - reports.local_publisher_count)
+            {
+                reports.local_publisher_count += 1;
+                context.try_send_message(slot, build_message(scope, ANY_SOURCE_ID));
             }
         }
     }
