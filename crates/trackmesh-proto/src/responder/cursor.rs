@@ -21,6 +21,8 @@ pub(crate) struct Cursor {
     pub(super) state: CursorState,
     pub(super) queue_state: QueueState,
     pub has_fetches: bool,
+    /// Whether the live stream has waited for a repair since its last chunk.
+    pub(super) has_awaited_repair: bool,
     pub(super) announced_extent: AnnouncedExtent,
 }
 

@@ -85,6 +85,7 @@ impl Responder {
                     is_joining: cursor.state == CursorState::Joining,
                 };
                 let Some(gap) = self.resolve_missing(context, provider, missing) else {
+                    self.cursors[entry].has_awaited_repair = true;
                     self.announce_hole(context, track, entry, batch);
                     return false;
                 };
@@ -132,6 +133,10 @@ impl Responder {
     ) {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
+        // Relays downstream would read the wait for a repair as the lag of this link (R9).
+        if std::mem::take(&mut cursor.has_awaited_repair) && self.link_delay == 0 {
+            cursor.changed_at = context.now;
+        }
         let queue_delay = cursor.get_queue_delay::<P>(context.now, track, first_record.get_arrival());
         if cursor.state != CursorState::Live && self.policy.names_origins && track.is_rate_reported() {
             batch.write_session_message(SessionMessage::Rate { alias: track.alias, rate: track.rate });
