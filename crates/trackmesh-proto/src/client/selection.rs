@@ -49,6 +49,13 @@ impl Client {
             }
         }
 
+        if self.kind == PeerKind::Publisher
+            && let Some(link) = self.links.first()
+            && self.overloads.has_reports(link.relay_index)
+        {
+            self.move_budget.delay_refill(duration);
+        }
+
         let candidates = self
             .links
             .iter()
@@ -85,8 +92,11 @@ impl Client {
 
     /// Returns whether an overload may activate the standby session of `link`.
     fn may_move_to(&self, node: &Node, link: &Link) -> bool {
-        let token_count = if self.overloads.has_reports(link.relay_index) { 1 } else { TRIAL_TOKEN_COUNT };
-        self.move_budget.has_tokens(node.now(), token_count)
+        let has_reports = self.overloads.has_reports(link.relay_index);
+        // It may overdraw the budget, so that a failed trial never leaves the client worse off than no move.
+        let is_return = has_reports && link.relay_index < self.links[0].relay_index;
+        let token_count = if has_reports { 1 } else { TRIAL_TOKEN_COUNT };
+        is_return || self.move_budget.has_tokens(node.now(), token_count)
     }
 
     fn reconcile_link(&mut self, node: &mut Node, index: usize) {

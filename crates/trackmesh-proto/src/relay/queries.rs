@@ -212,7 +212,7 @@ impl Relay {
                     .iter_publishers()
                     .find(|slot| supply.stall_detector.has_source(*slot, *source_id))
             }
-            (QueryBody::Overload { .. }, PeerKind::Relay) => supply.find_upstream_slot(query.scope),
+            (QueryBody::Overload { .. }, PeerKind::Relay) => self.route_overload(&mut query),
             (QueryBody::Position { path, .. }, PeerKind::Publisher)
                 if !supply.fan_in[slot].may_publish(path) =>
             {

@@ -52,7 +52,9 @@ fn full_uplink_of_another_publisher_moves_no_client() {
             mesh.origins.iter().for_each(|origin| {
                 simulation.world.add_link(publisher, *origin, build_link(10, buffer_bytes))
             });
+            // The oracle knows only the limits of links.
             mesh.origins.iter().for_each(|origin| limit_link(simulation, [publisher, *origin], Some(1_500)));
+            simulation.world.set_uplink_rate(publisher, Some(1_500 * 125));
             simulation.oracle.conditions.allows_loss = true;
             simulation.publish_track(publisher, "/cup/camera", encoding.build_pattern(3_000));
             simulation.run_for(seconds(60))?;

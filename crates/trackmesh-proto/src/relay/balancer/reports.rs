@@ -86,6 +86,18 @@ impl Relay {
         self.report_track(context, &mut Reports::default(), id, scope, true);
     }
 
+    /// Returns the next hop of an `OVERLOAD` toward its origin. If that lags too, this relay becomes the reporter. The
+    /// publisher thus gets the first relay behind the bottleneck, which stays the same when subscribers move.
+    pub fn route_overload(&self, query: &mut Query) -> Option<Slot> {
+        let slot = self.forwarder.get_supply().find_upstream_slot(query.scope)?;
+        if let QueryBody::Overload { relay, .. } = &mut query.body
+            && self.forwarder.get_samples().is_lagging(slot)
+        {
+            *relay = self.origin;
+        }
+        Some(slot)
+    }
+
     /// If track `id` has subscribers, sends `OVERLOAD` toward its publisher, and to them unless it `is_supplied` otherwise.
     fn report_track(
         &self,
