@@ -36,5 +36,8 @@ pub const MAX_PARAMETER_BYTES: usize = 256;
 /// Bounds the return path of a query, and so ends one that follows a transient loop.
 pub const MAX_QUERY_HOPS: usize = 1024;
 
+/// The padding in the answer to one `PROBE`. It is fixed, so that a peer cannot ask for more.
+pub const PADDING_BYTES: usize = 2048;
+
 /// Bounds the tombstones of an origin, and the ended tracks that a publisher keeps while it has no relay.
 pub const MAX_TOMBSTONES: usize = 65_536;

@@ -48,6 +48,7 @@ pub(crate) enum Counter {
     UpstreamChanges,
     LoadMoves,
     LoadPenalties,
+    LoadProbes,
     LoadReturns,
     FlushesConfirmed,
     SeeksReceived,

@@ -138,6 +138,14 @@ fn encodes_session_messages() {
         (SessionMessage::Clock { time_ms: 300, delay: 255 }, b"\x48\x03\xac\x02\xff"),
         (SessionMessage::Lag { scope: Scope(7), delay: 9 }, b"\x4a\x09\x07\0\0\0\0\0\0\0\x09"),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
+        (
+            SessionMessage::Health(Health { is_short_of_cpu: true, full_uplink_rank: None }),
+            b"\x4b\x03\x01\0\0",
+        ),
+        (
+            SessionMessage::Health(Health { is_short_of_cpu: false, full_uplink_rank: Some(9) }),
+            b"\x4b\x03\0\x01\x09",
+        ),
         (SessionMessage::Rate { alias: Alias(4), rate: Rate(100) }, b"\x49\x02\x04\x64"),
         (
             SessionMessage::Pause(Pause {
@@ -181,6 +189,8 @@ fn encodes_queries() {
             b"\x4c\x22",
             b"\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0",
         ),
+        (QueryBody::Probe { is_padded: true }, b"\x51\x13", b"\x01"),
+        (QueryBody::Padding { is_padded: false }, b"\x52\x13", b"\0"),
         (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
         (
             QueryBody::Absence { relay_id: "r1".into(), prefix: Some(path.clone()) },

@@ -195,6 +195,9 @@ impl<R: Role> Engine<R> {
                 session.link_delay.handle_clock(now, time_ms, delay);
                 self.report_link_delays(slot, 0);
             }
+            (Message::Session(SessionMessage::Health(health)), true) if session.has_relay_peer() => {
+                session.peer_health = health
+            }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;
                 self.node.context.urgent.push(slot);

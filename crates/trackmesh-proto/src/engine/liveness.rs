@@ -83,6 +83,7 @@ impl<R: Role> Engine<R> {
                 responder.trim_memory(context);
             }
         }
+        self.role.handle_heartbeat(&mut self.node);
         self.check_liveness();
     }
 

@@ -95,6 +95,9 @@ pub(crate) trait Role {
     ) {
     }
 
+    /// Called once in each `heartbeat_interval`.
+    fn handle_heartbeat(&mut self, _node: &mut Node) {}
+
     /// Called after each slice of input.
     fn finish_input(&mut self, context: &mut Context, slot: Slot);
 

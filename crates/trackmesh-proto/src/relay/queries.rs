@@ -197,6 +197,13 @@ impl Relay {
                 }
                 return Ok(());
             }
+            (&QueryBody::Probe { is_padded }, PeerKind::Relay) => {
+                self.route_probe(context, &mut query, is_padded)
+            }
+            (QueryBody::Padding { .. }, PeerKind::Relay) if query.return_path.is_empty() => {
+                self.handle_padding(context, session, &query);
+                return Ok(());
+            }
             // It has waited for so long that the overload may have ended.
             (QueryBody::Overload { .. }, PeerKind::Relay)
                 if Chunk::decode_delay(supply.fan_in[slot].get_link_delay())
@@ -219,7 +226,7 @@ impl Relay {
                 return Ok(());
             }
             (QueryBody::Position { .. }, PeerKind::Relay | PeerKind::Publisher)
-            | (QueryBody::Tombstones { .. }, PeerKind::Relay) => None,
+            | (QueryBody::Tombstones { .. } | QueryBody::Padding { .. }, PeerKind::Relay) => None,
             _ => return Err(CloseReason::unexpected_message("a query")),
         };
         match next_hop {

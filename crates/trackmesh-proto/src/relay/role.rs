@@ -351,10 +351,8 @@ impl Role for Relay {
         self.wake_route_changes(context, slot);
     }
 
-    fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {
-        if self.is_neighbour(&node.sessions[Slot::from(session)]) {
-            self.record_stall(&mut node.context, session, start);
-        }
+    fn handle_heartbeat(&mut self, node: &mut Node) {
+        self.report_health(node);
     }
 
     fn handle_link_delays(&mut self, _context: &Context, slot: Slot, inbound_delay: u8, outbound_delay: u8) {

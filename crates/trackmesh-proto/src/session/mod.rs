@@ -14,7 +14,7 @@ pub(crate) use self::link_share::LinkShares;
 use self::send_window::{Progress, SendWindow};
 pub(crate) use self::table::SessionTable;
 use crate::Timers;
-use crate::wire::{Chunk, Hello};
+use crate::wire::{Chunk, Health, Hello};
 use crate::{CloseReason, PeerKind, SessionId, SessionOptions, Timestamp, TokenIdentity};
 use std::time::Duration;
 
@@ -49,6 +49,9 @@ pub(crate) struct Session {
     pub link_delay: LinkDelay,
     /// The last `LINK_LAG`, and when it arrived.
     pub reported_lag: (Duration, Timestamp),
+    /// The last `HEALTH` received, and the last one sent (R9).
+    pub peer_health: Health,
+    pub reported_health: Health,
     pub send_window: SendWindow,
     pub shares: LinkShares,
     pub is_usable: bool,
@@ -81,6 +84,8 @@ impl Session {
             detector: FailureDetector::new(now),
             link_delay: LinkDelay::default(),
             reported_lag: (Duration::ZERO, now),
+            peer_health: Health::default(),
+            reported_health: Health::default(),
             send_window: SendWindow::default(),
             shares: LinkShares::default(),
             is_usable: true,

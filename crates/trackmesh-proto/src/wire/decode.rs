@@ -95,6 +95,10 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
+        MessageType::Health => Message::Session(SessionMessage::Health(super::Health {
+            is_short_of_cpu: reader.read_bool("is_short_of_cpu")?,
+            full_uplink_rank: reader.read_bool("has_full_uplink")?.then_some(reader.read_u8()?),
+        })),
         MessageType::Clock => Message::Session(SessionMessage::Clock {
             time_ms: reader.read_varint()?,
             delay: reader.read_u8()?,
@@ -114,6 +118,8 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         | MessageType::Recall
         | MessageType::Tombstones
         | MessageType::Overload
+        | MessageType::Probe
+        | MessageType::Padding
         | MessageType::Absence => {
             Message::Session(SessionMessage::Query(Query::decode(message_type, reader)?.into()))
         }

@@ -128,6 +128,11 @@ impl SessionMessage<'_> {
                 body.write_duration(*lag);
                 MessageType::LinkLag
             }
+            Self::Health(health) => {
+                body.push(health.is_short_of_cpu.into());
+                body.extend(health.full_uplink_rank.map_or([0, 0], |rank| [1, rank]));
+                MessageType::Health
+            }
             Self::Clock { time_ms, delay } => {
                 body.write_varint(*time_ms);
                 body.push(*delay);

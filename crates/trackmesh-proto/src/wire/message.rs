@@ -57,10 +57,13 @@ pub(super) enum MessageType {
     OriginReset = 0x56,
     LastPartition = 0x57,
     Lag = 0x4a,
+    Health = 0x4b,
     Deny = 0x50,
     Pause = 0x58,
     Paused = 0x59,
     LinkLag = 0x5a,
+    Probe = 0x51,
+    Padding = 0x52,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -68,6 +71,15 @@ pub enum Message<'a> {
     Chunk(Chunk<'a>),
     Session(SessionMessage<'a>),
     Track(TrackMessage),
+}
+
+/// The bottlenecks of a relay that all its neighbours share (R9).
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Health {
+    pub is_short_of_cpu: bool,
+    /// Set while its output lags to most of the neighbours that read records. It is the receiver's position among those,
+    /// scaled to 256, and the lowest leave first.
+    pub full_uplink_rank: Option<u8>,
 }
 
 /// A message about the session as a whole.
@@ -136,6 +148,8 @@ pub enum SessionMessage<'a> {
     },
     /// How long the sender's records wait for this link. Only between relays, and only for their status.
     LinkLag(Duration),
+    /// Only from a relay. It holds until the next one.
+    Health(Health),
     /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
     Clock {
         time_ms: u64,

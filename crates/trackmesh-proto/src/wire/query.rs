@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::message::MessageType;
 use super::{JoinPoint, Reader, WireError, Writer};
-use crate::limits::{MAX_QUERY_HOPS, MAX_SEQ};
+use crate::limits::{MAX_QUERY_HOPS, MAX_SEQ, PADDING_BYTES};
 use crate::{Epoch, OriginId, Path, Prefix, Scope, Seq, SessionId};
 
 /// Relays keep no state for one, and may drop it. Its sender repeats it until it is answered.
@@ -33,6 +33,10 @@ pub enum QueryBody {
     Absence { relay_id: String, prefix: Option<Prefix> },
     /// Tells a source's clients that `relay` has subscribers for it, and only full paths from the origin (L8).
     Overload { source_id: u64, relay: OriginId },
+    /// Asks the origin for `Padding`, to measure the path (R9). Only between relays.
+    Probe { is_padded: bool },
+    /// Answers `Probe`. If it `is_padded`, it has [`PADDING_BYTES`] of zeros.
+    Padding { is_padded: bool },
     /// Answers `Recall`. `next_cursor` is 0 on the last page. Tombstones older than `complete_age` have been dropped.
     Tombstones { entries: Vec<Tombstone>, next_cursor: u64, complete_age: Duration },
 }
@@ -69,12 +73,15 @@ impl Query {
 
     /// Returns whether it travels toward the origin.
     pub(crate) fn is_question(&self) -> bool {
-        !matches!(self.body, QueryBody::Position { .. } | QueryBody::Tombstones { .. })
+        !matches!(
+            self.body,
+            QueryBody::Position { .. } | QueryBody::Tombstones { .. } | QueryBody::Padding { .. }
+        )
     }
 
     /// Returns whether its sender repeats it until it is answered, so that it may wait or be dropped.
     pub(crate) fn is_repeated(&self) -> bool {
-        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. })
+        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. } | QueryBody::Probe { .. })
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) -> MessageType {
@@ -103,6 +110,15 @@ impl Query {
                 body.write_u64(*source_id);
                 body.write_u64(relay.0);
                 MessageType::Overload
+            }
+            QueryBody::Probe { is_padded } => {
+                body.push((*is_padded).into());
+                MessageType::Probe
+            }
+            QueryBody::Padding { is_padded } => {
+                body.push((*is_padded).into());
+                body.resize(body.len() + usize::from(*is_padded) * PADDING_BYTES, 0);
+                MessageType::Padding
             }
             QueryBody::Absence { relay_id, prefix } => {
                 body.write_text(relay_id);
@@ -152,6 +168,12 @@ impl Query {
             },
             MessageType::Overload => {
                 QueryBody::Overload { source_id: reader.read_u64()?, relay: OriginId(reader.read_u64()?) }
+            }
+            MessageType::Probe => QueryBody::Probe { is_padded: reader.read_bool("is_padded")? },
+            MessageType::Padding => {
+                let is_padded = reader.read_bool("is_padded")?;
+                reader.read_bytes(usize::from(is_padded) * PADDING_BYTES)?;
+                QueryBody::Padding { is_padded }
             }
             MessageType::Absence => QueryBody::Absence {
                 relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),

@@ -170,9 +170,17 @@ fn get_track(world: &mut World, relay: NodeId) -> status::TrackStatus {
 
 #[test]
 fn idle_relays_pass_on_the_queue_delay_unchanged() {
-    let (mut chain, expected) = (Chain::with_track(build_announce()), [3, 255, 0]);
+    let (mut chain, expected) = (Chain::with_origin(), [3, 255, 0]);
+    chain.send_bytes(chain.subscriber, encode_edit(1, &[], &["/"]));
+    let announce = Announce { scope: OriginId(1).into(), ..build_announce() };
+    for message in [TrackMessage::Marker { edit_id: EditId(1) }, TrackMessage::Announce(announce)] {
+        chain.send_bytes(chain.upstream, encode_data(message));
+    }
     for (group, queue_delay) in (0..).zip(expected) {
-        chain.send_bytes(chain.upstream, encode_group(group, None, queue_delay));
+        // Without a heartbeat, the peer's silence would count as a delay of its link.
+        let bytes_read = chain.world.get_raw_peer(chain.upstream).input.len() as u64;
+        let ack = encode_message(Message::Session(SessionMessage::Ack { bytes_read }));
+        chain.send_bytes(chain.upstream, [ack, encode_group(group, None, queue_delay)].concat());
     }
     let delays = chain.iter_messages(chain.subscriber).filter_map(|message| match message {
         Message::Chunk(chunk) => Some(chunk.queue_delay),

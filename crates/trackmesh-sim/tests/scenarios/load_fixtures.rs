@@ -87,6 +87,12 @@ pub fn limit_link(simulation: &mut Simulation, [first, second]: [NodeId; 2], kil
     });
 }
 
+/// Sets the capacity that the links from `node` to `peers` share. The oracle sees it as the limit of each.
+pub fn limit_uplink(simulation: &mut Simulation, node: NodeId, peers: &[NodeId], kilobit_rate: usize) {
+    peers.iter().for_each(|peer| limit_link(simulation, [node, *peer], Some(kilobit_rate)));
+    simulation.world.set_uplink_rate(node, Some(kilobit_rate as u64 * 125));
+}
+
 pub fn add_edge(world: &mut World, index: usize, transit_cost: u32) -> NodeId {
     let config = RelayConfig::new(format!("edge-{index}").parse().unwrap());
     world.add_node(NodeConfig::Relay(RelayConfig { transit_cost, ..config }))
@@ -95,6 +101,31 @@ pub fn add_edge(world: &mut World, index: usize, transit_cost: u32) -> NodeId {
 /// Tells `relay` whether it is short of CPU, without slowing it.
 pub fn set_cpu_shortage(world: &mut World, relay: NodeId, is_short_of_cpu: bool) {
     world.update_relay(relay, |core, now| core.set_cpu_shortage(now, is_short_of_cpu));
+}
+
+pub fn disable_moves(world: &mut World, relays: impl IntoIterator<Item = NodeId>) {
+    relays.into_iter().for_each(|relay| set_cpu_shortage(world, relay, true));
+}
+
+/// Runs `script` with moves and without, as its second argument says. Checks that they cost at most 5% of the
+/// delivered frames, and returns that cost in thousandths.
+pub fn check_cost_of_moves(
+    simulation: &mut Simulation,
+    script: impl Fn(&mut Simulation, bool) -> Result<()>,
+) -> Result<i64> {
+    let baseline = &mut Simulation::new(0);
+    script(baseline, false)?;
+    check_at_most("moves and penalties of the baseline", count_load_changes(&baseline.world), 0)?;
+    script(simulation, true)?;
+    let [frame_count, baseline_count] =
+        [simulation, baseline].map(|run| list_arrivals(run, "/").len() as i64);
+    check_at_most("frames lost to moves, in thousandths", 1_000 - 1_000 * frame_count / baseline_count, 50)
+}
+
+/// Counts the delivered frames that were written in `period`.
+pub fn count_delivered_frames(simulation: &Simulation, period: Range<Timestamp>) -> usize {
+    let arrivals = list_arrivals(simulation, "/").into_iter();
+    arrivals.filter(|(arrival, lag)| (period.start + *lag..period.end + *lag).contains(arrival)).count()
 }
 
 /// Returns the longest time from writing to delivery, for the frames below `prefix` that arrive in `period`.

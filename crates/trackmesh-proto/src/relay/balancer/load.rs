@@ -17,6 +17,8 @@ use crate::{OriginId, Scope, SessionId, Timestamp};
 
 /// Bounds the work for one sample. Of more tracks, evenly spaced ones stand for the others.
 const MAX_VISITED_TRACKS: usize = 2048;
+/// The part of a full path's capacity that stays in use. The rest drains its queue.
+pub(super) const TARGET_UTILISATION: f64 = 0.85;
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The traffic of the origins that lag on one session. Rates are in bytes per second.
@@ -76,6 +78,11 @@ pub(super) fn has_backlog(requester: &Requester, inbound: &InboundTrack, track: 
         || requester.is_fetching(inbound.id)
 }
 
+/// Returns the part of `capacity` that is needed to drain a queue: 8% for each second of `lag`, from 4% to 16%.
+pub(super) fn compute_drain_rate(capacity: i64, lag: Duration) -> i64 {
+    (capacity as f64 * (0.08 * lag.as_secs_f64()).clamp(0.04, 0.16)) as i64
+}
+
 impl Load {
     /// Measures the demand on the session in `slot`. That in `source_slot` has the tracks that have just moved to it.
     pub fn measure(
@@ -107,18 +114,23 @@ impl Load {
         Self { capacity: measurement.capacity, demands, split_origins, lag: measurement.lag }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.demands.is_empty()
+    }
+
     /// Returns the capacity that the demand leaves, which is negative if it exceeds that.
     pub fn get_spare_rate(&self) -> i64 {
         self.capacity - self.demands.values().flatten().sum::<i64>()
     }
 
-    /// Returns whether the spare rate is too low to drain the queue: below 8% for each second of lag, from 4% to 16%.
+    /// Returns whether the spare rate is too low to drain the queue.
     pub fn is_full(&self) -> bool {
-        self.get_spare_ratio() < (0.08 * self.lag.as_secs_f64()).clamp(0.04, 0.16)
+        self.get_spare_rate() < compute_drain_rate(self.capacity, self.lag)
     }
 
-    pub fn get_spare_ratio(&self) -> f64 {
-        self.get_spare_rate() as f64 / self.capacity as f64
+    /// Returns whether the demand is above [`TARGET_UTILISATION`].
+    pub fn exceeds_target(&self) -> bool {
+        (self.get_spare_rate() as f64) < self.capacity as f64 * (1.0 - TARGET_UTILISATION)
     }
 
     /// Lists the origins, with the highest demand first.
@@ -128,7 +140,7 @@ impl Load {
         origins
     }
 
-    /// Removes demand until the rest is `utilisation` times the capacity. `reserve_rate` finds another session.
+    /// Removes demand until the rest is `utilisation` times the capacity, and is not full. `reserve_rate` finds another session.
     ///
     /// Every relay goes through origins and shares in the same order, so those behind one bottleneck free it of the same tracks.
     pub fn plan_moves(
@@ -136,19 +148,27 @@ impl Load {
         utilisation: f64,
         mut reserve_rate: impl FnMut(Request) -> Option<SessionId>,
     ) -> Moves {
-        let drain_rate = (self.capacity as f64 * (1.0 - utilisation)) as i64;
-        let (mut excess, lag) = (drain_rate - self.get_spare_rate(), self.lag);
-        let mut find_target = |origin, rate, excess| {
-            reserve_rate(Request { origin, rate, lag, spare_rate: drain_rate - excess })
+        let (tolerance, min_drain_rate) = (self.capacity / 20, compute_drain_rate(self.capacity, self.lag));
+        let drain_rate =
+            ((self.capacity as f64 * (1.0 - utilisation)) as i64).max(min_drain_rate + tolerance);
+        let mut excess = drain_rate - self.get_spare_rate();
+        let mut find_target = |origin, rate, excess, is_overshoot: bool| {
+            let excess_ratio = is_overshoot.then(|| excess as f64 / rate as f64);
+            reserve_rate(Request {
+                origin,
+                rate,
+                spare_rate: drain_rate - excess - min_drain_rate,
+                excess_ratio,
+            })
         };
-        let (tolerance, mut moves) = (self.capacity / 20, Moves::new());
+        let mut moves = Moves::new();
         let max_overshoot = if self.demands.len() > 1 { self.capacity / 2 } else { 2 * tolerance };
         // A split multiplies an origin's prefixes, so it must keep a useful part.
         self.demands.retain(|origin, rates| {
             let rate = rates.iter().sum();
             let fits = utilisation == 0.0
                 || (excess > tolerance && rate <= excess + (excess / 4).max(max_overshoot));
-            let Some(target) = fits.then(|| find_target(*origin, rate, excess)).flatten() else {
+            let Some(target) = fits.then(|| find_target(*origin, rate, excess, false)).flatten() else {
                 return true;
             };
             excess -= rate;
@@ -161,7 +181,8 @@ impl Load {
         for may_overshoot in [false, true] {
             shares.retain(|&(rate, origin, share)| {
                 let fits = excess > tolerance && (may_overshoot || rate <= excess + tolerance);
-                let Some(target) = fits.then(|| find_target(origin, rate, excess)).flatten() else {
+                let Some(target) = fits.then(|| find_target(origin, rate, excess, may_overshoot)).flatten()
+                else {
                     return true;
                 };
                 let rates = self.demands.get_mut(&origin).expect("`shares` lists `demands`");

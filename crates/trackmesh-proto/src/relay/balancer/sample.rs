@@ -11,7 +11,7 @@ use crate::wire::Chunk;
 use crate::{OriginId, Timestamp};
 
 /// This lag, in [`Chunk::DELAY_UNIT`], starts a sample.
-const MIN_SAMPLED_LAG: u8 = 2;
+pub(super) const MIN_SAMPLED_LAG: u8 = 2;
 pub(super) const SAMPLE_DURATION: Duration = Duration::from_millis(250);
 /// These span a group of video, whose keyframe shows the capacity.
 const MAX_RESULT_COUNT: usize = 10;
@@ -35,7 +35,6 @@ struct Sample {
     results: VecDeque<(i64, u8)>,
     /// The highest in the sample.
     link_delay: u8,
-    is_stalling: bool,
 }
 
 #[derive(Debug, Default)]
@@ -52,13 +51,9 @@ pub(in crate::relay) struct Measurement {
     pub origins: BTreeSet<OriginId>,
     /// In bytes per second: the median recent throughput under a standing queue, and otherwise the highest.
     pub capacity: i64,
-    /// Whether there is a standing queue.
-    pub is_saturated: bool,
     /// Without a queue, `capacity` is only a lower bound.
     pub has_queue: bool,
     pub lag: Duration,
-    /// Whether the peer keeps stalling and catching up, as when it is short of CPU time. All origins then count.
-    pub is_stalling: bool,
     /// Whether the link itself lags, or several origins do and no other has traffic.
     pub affects_all_origins: bool,
 }
@@ -131,10 +126,6 @@ impl Samples {
         })
     }
 
-    pub(super) fn mark_stalling(&mut self, context: &mut Context, slot: Slot) {
-        self.start_sample(context, slot).is_stalling = true;
-    }
-
     #[inline]
     pub(super) fn is_lagging(&self, slot: Slot) -> bool {
         self.0.contains_key(&slot)
@@ -156,10 +147,7 @@ impl Samples {
         requester: &Requester,
     ) -> Option<Measurement> {
         let mut sample = self.0.remove(&slot)?;
-        let (is_stalling, link_delay) = (
-            std::mem::take(&mut sample.is_stalling),
-            std::mem::take(&mut sample.link_delay).max(requester.get_link_delay()),
-        );
+        let link_delay = std::mem::take(&mut sample.link_delay).max(requester.get_link_delay());
         if link_delay >= MIN_SAMPLED_LAG {
             iter_requested_origins(requester)
                 .for_each(|origin| _ = sample.origins.entry(origin).or_default());
@@ -169,7 +157,7 @@ impl Samples {
             // Silence that lasts longer than the lag shows an empty queue.
             let is_idle = now > traffic.reported_at + Chunk::decode_delay(traffic.lag);
             traffic.lag = if is_idle { link_delay } else { link_delay.max(traffic.lag) };
-            traffic.lag >= MIN_SAMPLED_LAG || is_stalling
+            traffic.lag >= MIN_SAMPLED_LAG
         });
         let lag = sample.origins.values().map(|traffic| traffic.lag).max()?;
         let [previous, mut current] = sample.periods;
@@ -186,12 +174,8 @@ impl Samples {
             origins: sample.origins.keys().copied().collect(),
             capacity: saturated_capacity.or(sample.results.iter().map(|result| result.0).max())?.max(1),
             has_queue: sample.results.get(1).is_some_and(|result| result.1.min(lag) >= MIN_QUEUE_LAG),
-            is_saturated: saturated_capacity.is_some(),
             lag: Chunk::decode_delay(lag),
-            is_stalling,
-            affects_all_origins: is_stalling
-                || link_delay >= MIN_SAMPLED_LAG
-                || sample.origins.len() >= origin_count.max(2),
+            affects_all_origins: link_delay >= MIN_SAMPLED_LAG || sample.origins.len() >= origin_count.max(2),
         };
         self.0.insert(slot, Sample { deadline: now + SAMPLE_DURATION, ..sample });
         Some(measurement)

@@ -139,6 +139,8 @@ impl Subscriber {
             QueryBody::Seek { .. }
             | QueryBody::Recall { .. }
             | QueryBody::Absence { .. }
+            | QueryBody::Probe { .. }
+            | QueryBody::Padding { .. }
             | QueryBody::Overload { .. } => {}
         }
     }

@@ -58,6 +58,10 @@ pub enum ScriptedSessionMessage {
     Lag {
         delay: u8,
     },
+    Health {
+        is_short_of_cpu: bool,
+        full_uplink_rank: Option<u8>,
+    },
     OriginStop {
         age: Number,
     },
@@ -94,6 +98,8 @@ pub enum ScriptedQueryBody {
     Overload { source_id: Number },
     Recall { max_age: Number, cursor: Number },
     Tombstones { paths: u8, group_count: Number, ages: [Number; 2], next_cursor: Number },
+    Probe { is_padded: bool },
+    Padding { is_padded: bool },
     Absence { relay_id: u8, has_prefix: bool },
 }
 
@@ -129,6 +135,9 @@ impl ScriptedSessionMessage {
                 SessionMessage::Clock { time_ms: time_ms >> (1 + shift % 63), delay }
             }
             Self::Lag { delay } => SessionMessage::Lag { scope, delay },
+            Self::Health { is_short_of_cpu, full_uplink_rank } => {
+                SessionMessage::Health(Health { is_short_of_cpu, full_uplink_rank })
+            }
             Self::OriginStop { age } => {
                 SessionMessage::OriginStop { origin: get_origin(scope), age: age.to_duration() }
             }
@@ -217,6 +226,8 @@ impl ScriptedQueryBody {
                     .collect();
                 QueryBody::Tombstones { entries, next_cursor: next_cursor.to_u64(), complete_age }
             }
+            Self::Probe { is_padded } => QueryBody::Probe { is_padded },
+            Self::Padding { is_padded } => QueryBody::Padding { is_padded },
             Self::Absence { relay_id, has_prefix } => QueryBody::Absence {
                 relay_id: choose_item(&["raw", "relay", "edge", ""], relay_id).into(),
                 prefix: has_prefix.then_some(path),

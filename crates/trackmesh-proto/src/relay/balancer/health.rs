@@ -1,0 +1,55 @@
+//! Telling peers that this relay is a bottleneck for all of them (R9).
+
+use std::time::Duration;
+
+use super::sample::{MIN_SAMPLED_LAG, SAMPLE_DURATION};
+use crate::SessionId;
+use crate::context::Context;
+use crate::node::Node;
+use crate::relay::role::Relay;
+use crate::wire::{Chunk, Health, SessionMessage};
+
+/// Returns whether the relay has been short of CPU or paused during the last sample.
+pub(super) fn is_short_of_cpu(context: &Context) -> bool {
+    !context.local_health.is_healthy_since(context.now.saturating_sub(SAMPLE_DURATION))
+}
+
+impl Relay {
+    /// Sends `HEALTH` to each peer for which it has changed.
+    pub fn report_health(&mut self, Node { context, sessions, .. }: &mut Node) {
+        let (lagging_readers, shared_lag) = self.measure_output_lag(context);
+        let (now, balancer) = (context.now, &mut self.balancer);
+        // Queues that skip or expire are empty for a moment, all at once.
+        balancer.uplink_full_until = balancer.uplink_full_until.max(now + shared_lag);
+        for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
+            let full_uplink_rank =
+                (now < balancer.uplink_full_until && session.has_relay_peer()).then(|| {
+                    let index = lagging_readers.binary_search(&session.id);
+                    index.map_or(u8::MAX, |index| ((256 * index + 128) / lagging_readers.len()) as u8)
+                });
+            let health = Health { is_short_of_cpu: is_short_of_cpu(context), full_uplink_rank };
+            if std::mem::replace(&mut session.reported_health, health) != health {
+                context.send_message(session.id.into(), SessionMessage::Health(health));
+            }
+        }
+    }
+
+    /// Lists the neighbours whose records lag, in order. Also returns the lag that more than half of those with interest
+    /// in records have, and at least two.
+    fn measure_output_lag(&self, context: &Context) -> (Vec<SessionId>, Duration) {
+        let (fan_out, store) = (self.forwarder.get_fan_out(), &self.forwarder.get_supply().store);
+        let responders = self.neighbours.values().map(|session| (*session, &fan_out[(*session).into()]));
+        let (mut sessions, mut lags): (Vec<_>, Vec<_>) = (responders.clone())
+            .map(|(session, responder)| (session, responder.estimate_lag(context.now, store)))
+            .filter(|(_, lag)| Chunk::encode_delay(*lag) >= MIN_SAMPLED_LAG)
+            .unzip();
+        let readers = responders.filter(|(_, responder)| {
+            !lags.is_empty()
+                && responder.get_state().get_interest().iter().any(|(scope, _)| scope.has_records())
+        });
+        let median_index = (readers.count() / 2).max(1);
+        sessions.sort_unstable();
+        lags.sort_unstable();
+        (sessions, lags.into_iter().nth_back(median_index).unwrap_or_default())
+    }
+}

@@ -1,0 +1,103 @@
+//! Interest finds a path that has recovered, and looking for one costs little while none has (R9).
+
+use trackmesh_proto::Timestamp;
+
+use crate::common::*;
+use crate::grid::*;
+use crate::load_fixtures::*;
+
+const TOTAL_RATE: usize = 1_500;
+const FULL_PATH_RATE: usize = 600;
+
+fn start_diamond(
+    simulation: &mut Simulation,
+    cost: u32,
+    delay_ms: u64,
+    track_count: usize,
+    total_rate: usize,
+) -> Result<ParallelPaths> {
+    let mesh =
+        ParallelPaths::start(simulation, &[10, cost], build_link(delay_ms, BUFFER_SIZES[0]), "/league")?;
+    for index in 0..track_count {
+        let pattern = Encoding::Constant.build_pattern(total_rate / track_count);
+        simulation.publish_track(mesh.publisher, &format!("/league/match-{index}/camera"), pattern);
+    }
+    simulation.run_for(seconds(5))?;
+    Ok(mesh)
+}
+
+/// The number of tracks, the factor of all rates, and the delay of each link in ms.
+const WORKLOADS: [(usize, usize, u64); 4] = [(1, 1, 10), (1, 1, 50), (1, 10, 10), (20, 1, 10)];
+
+#[test]
+fn nothing_is_lost_once_the_less_used_of_two_full_paths_recovers() {
+    let cases = iproduct!(WORKLOADS, [15, 40], [false, true], [15, 26, 37, 60]);
+    run_cases(cases, |simulation, &((track_count, factor, delay_ms), cost, is_first_link, duration)| {
+        let mesh = start_diamond(simulation, cost, delay_ms, track_count, factor * TOTAL_RATE)?;
+        let peer = if is_first_link { mesh.origin } else { mesh.edge };
+        simulation.oracle.conditions.allows_loss = true;
+        mesh.hubs.iter().for_each(|hub| limit_link(simulation, [*hub, peer], Some(factor * FULL_PATH_RATE)));
+        simulation.run_for(seconds(duration - 1))?;
+        let old_counts = mesh.list_path_bytes(&simulation.world);
+        simulation.run_for(seconds(1))?;
+        let byte_counts = mesh.list_path_bytes(&simulation.world);
+        let index = usize::from(byte_counts[1] - old_counts[1] < byte_counts[0] - old_counts[0]);
+        limit_link(simulation, [mesh.hubs[index], peer], None);
+        let start = simulation.world.now();
+        simulation.run_for(seconds(20))?;
+        let frame_count = count_delivered_frames(simulation, start..start + seconds(19));
+        check_at_most("lost or late frames", 19 * 25 * track_count - frame_count, 0)
+    });
+}
+
+#[test]
+fn nothing_is_lost_on_paths_that_are_slow_in_turn() {
+    let cases = iproduct!(WORKLOADS, [10, 15, 40], [false, true]);
+    let results = run_cases(cases, |simulation, &((track_count, factor, delay_ms), cost, is_first_link)| {
+        let mesh = start_diamond(simulation, cost, delay_ms, track_count, factor * TOTAL_RATE)?;
+        let (peer, start) = (if is_first_link { mesh.origin } else { mesh.edge }, simulation.world.now());
+        for hub in mesh.hubs.repeat(8) {
+            limit_link(simulation, [hub, peer], Some(factor * 100));
+            simulation.run_for(seconds(6))?;
+            limit_link(simulation, [hub, peer], None);
+        }
+        simulation.run_for(SETTLING_TIME)?;
+        let frame_count = count_delivered_frames(simulation, start..start + seconds(96));
+        check_at_most("lost frames", 96 * 25 * track_count - frame_count, 0)?;
+        check_at_most("lag", measure_lag(simulation, "/", start..Timestamp::MAX), SETTLING_TIME)
+    });
+    print_maximum("lag", results);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Bottleneck {
+    FirstLinks,
+    LastLinks,
+    /// Both paths share it, so no move can help, and each probe takes capacity from the records.
+    OriginUplink,
+}
+
+#[test]
+fn full_paths_deliver_95_percent_of_the_frames_that_they_would_without_moves() {
+    use Bottleneck::*;
+    let cases = iproduct!([FirstLinks, LastLinks, OriginUplink], [1, 3, 20], [10, 15, 40]);
+    let results = run_cases(cases, |simulation, &(bottleneck, track_count, cost)| {
+        check_cost_of_moves(simulation, |simulation, allows_moves| {
+            let mesh = start_diamond(simulation, cost, 10, track_count, TOTAL_RATE)?;
+            if !allows_moves {
+                disable_moves(&mut simulation.world, mesh.hubs.iter().copied().chain([mesh.edge]));
+            }
+            simulation.begin_faults();
+            simulation.oracle.conditions.allows_loss = true;
+            for &hub in &mesh.hubs {
+                match bottleneck {
+                    FirstLinks => limit_link(simulation, [hub, mesh.origin], Some(FULL_PATH_RATE)),
+                    LastLinks => limit_link(simulation, [hub, mesh.edge], Some(FULL_PATH_RATE)),
+                    OriginUplink => limit_uplink(simulation, mesh.origin, &mesh.hubs, FULL_PATH_RATE),
+                }
+            }
+            Ok(simulation.run_for(seconds(180))?)
+        })
+    });
+    print_maximum("frames lost to moves, in thousandths", results);
+}
