@@ -105,7 +105,8 @@ define_snapshots! {
         pub origin: String,
         /// The `seq` of the next live record on the session.
         pub cursor: u64,
-        /// How long the record at `cursor` has waited at this relay. It is an estimate if the record has left the cache.
+        /// How long the record at `cursor` has waited at this relay, or the first skipped one while only gaps have
+        /// followed it. It is an estimate if the record has left the cache.
         pub lag_ms: u64,
     }
 

@@ -29,6 +29,10 @@ impl PublicKey {
     pub fn parse_file(file: &Pem) -> Result<Vec<Self>, AuthError> {
         let entries = if file.as_str().trim_start().starts_with('{') {
             parse_key_set(file.as_str()).map_err(|cause| file.build_error(cause))?
+        } else if !file.as_str().contains("-----BEGIN") {
+            return Err(
+                file.build_error("no PEM section has the label `PUBLIC KEY`, and a JWKS must begin with `{`")
+            );
         } else {
             file.parse_sections("PUBLIC KEY")?.iter().map(|der| Self::from_der(der).map(Some)).collect()
         };

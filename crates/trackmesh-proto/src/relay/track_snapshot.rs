@@ -7,7 +7,7 @@ use super::RelayCore;
 use crate::budget::{SLICE_LENGTH, Work, WorkBudget};
 use crate::engine::create_snapshot_budget;
 use crate::interest::Routes;
-use crate::responder::TrackProvider;
+use crate::responder::{Cursor, TrackProvider};
 use crate::session::Session;
 use crate::status::{RouteStatus, TrackStatus, TrackTraffic};
 use crate::store::{Track, TrackId, TrackKey, to_key_range};
@@ -39,7 +39,8 @@ pub struct TrackView<'a> {
 /// A track's routes on one direction of a session.
 struct SessionRoutes<'a> {
     session: &'a Session,
-    is_outbound: bool,
+    /// `None` for the inbound direction.
+    cursor: Option<&'a Cursor>,
     routes: &'a Routes,
     next_seq: Seq,
 }
@@ -104,10 +105,10 @@ impl<'a> TrackView<'a> {
     /// Returns `None` if no link with a relay carries the track's live records.
     pub fn into_traffic(self) -> Option<TrackTraffic> {
         let (track, mut links) = (self.track, Vec::new());
-        for SessionRoutes { session, is_outbound, routes, .. } in self.iter_routes() {
+        for SessionRoutes { session, cursor, routes, .. } in self.iter_routes() {
             self.budget.spend(Work::Read, 4);
             if session.get_peer().kind == PeerKind::Relay && routes.has_live_stream() {
-                links.push((session.id.0, is_outbound));
+                links.push((session.id.0, cursor.is_some()));
             }
         }
         let is_current = self.now < track.log.get_last_write()? + QUEUE_DELAY_LIFETIME;
@@ -125,15 +126,22 @@ impl<'a> TrackView<'a> {
         let Self { now, track, .. } = self;
         let elapsed_ms = |since: Timestamp| now.duration_since(since).as_millis() as u64;
         let (mut upstreams, mut downstreams) = (Vec::new(), Vec::new());
-        for SessionRoutes { session, is_outbound, routes, next_seq } in self.iter_routes() {
+        for SessionRoutes { session, cursor, routes, next_seq } in self.iter_routes() {
+            let lag = cursor.map_or_else(
+                || track.estimate_wait(now, next_seq),
+                |cursor| {
+                    self.core.0.role.forwarder.get_fan_out()[session.id.into()]
+                        .measure_cursor_lag(now, track, cursor)
+                },
+            );
             let to_status = |(origin, _): (Scope, _)| RouteStatus {
                 session: session.id.0,
                 peer: session.get_peer().name.clone(),
                 origin: origin.to_string(),
                 cursor: next_seq.0,
-                lag_ms: track.estimate_wait(now, next_seq).as_millis() as u64,
+                lag_ms: lag.as_millis() as u64,
             };
-            let list = if is_outbound { &mut downstreams } else { &mut upstreams };
+            let list = if cursor.is_some() { &mut downstreams } else { &mut upstreams };
             list.extend(routes.iter_active().filter(|(scope, _)| scope.has_records()).map(to_status));
         }
         self.budget.spend(Work::Visit, 1 + upstreams.len() + downstreams.len());
@@ -161,10 +169,10 @@ impl<'a> TrackView<'a> {
         let (forwarder, sessions) = (&self.core.0.role.forwarder, &self.core.0.node.sessions);
         let suppliers = forwarder.get_supply().fan_in.iter_suppliers(self.id);
         let readers = forwarder.get_fan_out().iter_readers(self.id);
-        let inbound = suppliers.map(|(slot, inbound)| (slot, false, &inbound.routes, inbound.next_seq));
-        let outbound = readers.map(|(slot, cursor)| (slot, true, &cursor.routes, cursor.next_seq));
-        inbound.chain(outbound).filter_map(|(slot, is_outbound, routes, next_seq)| {
-            Some(SessionRoutes { session: sessions.get(slot)?, is_outbound, routes, next_seq })
+        let inbound = suppliers.map(|(slot, inbound)| (slot, None, &inbound.routes, inbound.next_seq));
+        let outbound = readers.map(|(slot, cursor)| (slot, Some(cursor), &cursor.routes, cursor.next_seq));
+        inbound.chain(outbound).filter_map(|(slot, cursor, routes, next_seq)| {
+            Some(SessionRoutes { session: sessions.get(slot)?, cursor, routes, next_seq })
         })
     }
 }

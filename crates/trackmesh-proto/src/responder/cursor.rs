@@ -143,6 +143,7 @@ impl Responder {
             && (state == Some(RouteState::Parked) || !(had_live_stream && cursor.routes.has_live_stream()))
         {
             cursor.changed_at = now;
+            self.skip_starts.remove(&cursor.track);
         }
         self.report_cursor(entry);
     }

@@ -81,6 +81,8 @@ pub(crate) struct Responder {
     /// The tracks that have ended or become detached while their first announcement is scheduled.
     stopped_tracks: BTreeSet<TrackId>,
     cursors: TrackMap<Cursor>,
+    /// The first skipped record of each cursor that has sent only gaps since. Only the status reads it.
+    skip_starts: BTreeMap<TrackId, Seq>,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
     fetches: FetchJobs,
@@ -206,6 +208,7 @@ impl Responder {
             listings,
             scheduled_epochs: BTreeSet::new(),
             stopped_tracks: BTreeSet::new(),
+            skip_starts: BTreeMap::new(),
             cursors,
             send_buffer,
             scheduler,

@@ -96,6 +96,7 @@ impl Responder {
                 self.cursors[entry].announced_extent = AnnouncedExtent::Unknown;
             }
             self.events.push_back(ResponderEvent::RecordsSkipped(gap.reason));
+            self.skip_starts.entry(self.cursors[entry].track).or_insert(self.cursors[entry].next_seq);
             self.cursors[entry].next_seq = self.write_gap(context, (entry, track), None, gap, batch);
             self.cursors[entry].state = CursorState::RateDue;
         }
@@ -142,6 +143,7 @@ impl Responder {
             batch.write_session_message(SessionMessage::Rate { alias: track.alias, rate: track.rate });
         }
         if cursor.state == CursorState::RateDue {
+            self.skip_starts.remove(&cursor.track);
             cursor.state = CursorState::Live;
         }
         count_run(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Responder;
+use super::{Cursor, Responder};
 use crate::store::{Track, TrackStore};
 use crate::wire::Chunk;
 use crate::{Seq, Timestamp};
@@ -23,14 +23,22 @@ impl Responder {
         waits.max().unwrap_or_default() + Chunk::decode_delay(self.link_delay)
     }
 
-    /// As [`Self::estimate_lag`], but examines `sample_length` cursors, and counts records that have left the cache.
+    /// As [`Self::estimate_lag`], but examines `sample_length` cursors, and counts skipped and expired records.
     pub fn measure_lag(&self, now: Timestamp, store: &TrackStore, sample_length: usize) -> Duration {
         let cursors =
             self.scheduler.iter_oldest(sample_length.max(SAMPLE_LENGTH)).map(|entry| &self.cursors[entry]);
         let waits = cursors.filter(|cursor| cursor.routes.has_live_stream()).map(|cursor| {
-            store[cursor.track].estimate_wait(now, cursor.next_seq).min(now.duration_since(cursor.changed_at))
+            self.measure_cursor_lag(now, &store[cursor.track], cursor)
+                .min(now.duration_since(cursor.changed_at))
         });
         waits.max().unwrap_or_default() + Chunk::decode_delay(self.link_delay)
+    }
+
+    /// Returns the age of the record after the last one that `cursor` has sent, or zero if none is due.
+    /// A gap does not shorten it, so a starved track shows how old its receiver's data is.
+    pub fn measure_cursor_lag(&self, now: Timestamp, track: &Track, cursor: &Cursor) -> Duration {
+        let skip_start = self.skip_starts.get(&cursor.track).filter(|_| cursor.next_seq < track.head_seq);
+        track.estimate_wait(now, skip_start.copied().unwrap_or(cursor.next_seq))
     }
 }
 

@@ -9,14 +9,14 @@ use crate::fixtures::add_viewer;
 use crate::grid::Result;
 use crate::load_fixtures::limit_link;
 
-/// Sends 8 Mbit/s in tracks of one frame a second over 4 Mbit/s. The first `starved_count` have a low priority.
-fn check_lag_figures(group_frames: usize, starved_count: usize) -> Result<()> {
+/// Sends tracks of 80 kbit/s, at one frame a second, over 4 Mbit/s. The first `starved_count` have a low priority.
+fn check_lag_figures(track_count: usize, group_frames: usize, starved_count: usize) -> Result<()> {
     let mut simulation = Simulation::new(1);
     let relays @ [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
     let publisher = simulation.world.add_publisher("encoder", &[origin]);
     add_viewer(&mut simulation, edge, "/league");
     simulation.run_for(seconds(3))?;
-    for index in 0..100 {
+    for index in 0..track_count {
         let (priority, frame_interval) = (u8::from(index >= starved_count), seconds(1));
         let pattern =
             TrackPattern { priority, frame_interval, group_frames, ..TrackPattern::with_frame_bytes(10_000) };
@@ -31,17 +31,22 @@ fn check_lag_figures(group_frames: usize, starved_count: usize) -> Result<()> {
         let (tracks, sample) = world.update_relay(origin, |core, now| {
             let sample = core.sample_links(now).remove(0);
             core.report_link_lag(now, &sample);
-            (core.list_tracks(now, &Prefix::root(), 100), sample)
+            (core.list_tracks(now, &Prefix::root(), track_count), sample)
         });
-        let mut max_lag_ms = 0;
-        for track in &tracks {
-            let route = &track.downstreams[0];
-            let expected_ms = (track.head_seq - route.cursor)
-                .checked_sub(1)
-                .map_or(0, |count| count * 1000 + track.idle_ms);
-            assert!(route.lag_ms.abs_diff(expected_ms) <= 200, "expected {expected_ms} ms in {track:?}");
-            max_lag_ms = max_lag_ms.max(expected_ms);
+        let received =
+            world.update_relay(edge, |core, now| core.list_tracks(now, &Prefix::root(), track_count));
+        let (mut max_lag_ms, mut mismatch_count) = (0, 0);
+        for (track, received) in tracks.iter().zip(received) {
+            // The age of the first record that the edge lacks. The origin counts one in flight as sent.
+            let missing_count = track.head_seq - received.head_seq;
+            let expected_ms = missing_count.checked_sub(1).map_or(0, |count| count * 1000 + track.idle_ms);
+            let lag_ms = track.downstreams[0].lag_ms;
+            mismatch_count += usize::from(lag_ms.abs_diff(expected_ms) > 200);
+            max_lag_ms = max_lag_ms.max(lag_ms);
         }
+        let in_flight_count = world.get_metrics(origin).counters["frames_sent"]
+            - world.get_metrics(edge).counters["frames_received"];
+        assert_at_most("tracks with another lag", mismatch_count, in_flight_count as usize);
         assert_at_most(
             "error of the link's lag",
             sample.outbound_lag.abs_diff(millis(max_lag_ms)),
@@ -61,12 +66,12 @@ fn get_inbound_lag(world: &mut World, relay: NodeId) -> Duration {
 
 #[test]
 fn both_ends_of_a_link_show_the_lag_of_its_slowest_track() -> Result<()> {
-    check_lag_figures(30, 0)
+    check_lag_figures(100, 30, 0)
 }
 
 #[test]
-fn route_shows_its_lag_after_its_next_record_has_expired() -> Result<()> {
-    check_lag_figures(1, 50)
+fn route_that_gets_only_gaps_shows_the_age_of_its_first_unsent_record() -> Result<()> {
+    check_lag_figures(250, 1, 200)
 }
 
 #[test]
