@@ -139,12 +139,20 @@ fn encodes_session_messages() {
         (SessionMessage::Lag { scope: Scope(7), delay: 9 }, b"\x4a\x09\x07\0\0\0\0\0\0\0\x09"),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
         (
-            SessionMessage::Health(Health { is_short_of_cpu: true, full_uplink_rank: None }),
-            b"\x4b\x03\x01\0\0",
+            SessionMessage::Health(Health {
+                is_short_of_cpu: true,
+                has_saturated_upstreams: false,
+                full_uplink_rank: None,
+            }),
+            b"\x4b\x04\x01\0\0\0",
         ),
         (
-            SessionMessage::Health(Health { is_short_of_cpu: false, full_uplink_rank: Some(9) }),
-            b"\x4b\x03\0\x01\x09",
+            SessionMessage::Health(Health {
+                is_short_of_cpu: false,
+                has_saturated_upstreams: true,
+                full_uplink_rank: Some(9),
+            }),
+            b"\x4b\x04\0\x01\x01\x09",
         ),
         (SessionMessage::Rate { alias: Alias(4), rate: Rate(100) }, b"\x49\x02\x04\x64"),
         (

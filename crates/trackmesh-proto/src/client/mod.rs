@@ -56,6 +56,8 @@ struct Link {
     /// Whether its relay cannot confirm a flush, so that another is needed beside it.
     is_degraded: bool,
     is_draining: bool,
+    /// Whether its relay is at the far end of the last path that `OVERLOAD` has reported, and so needs no path.
+    is_path_end: bool,
     /// When its relay lost the last origin that it could reach, unless it has found another.
     partition_lost_at: Option<Timestamp>,
     /// When it is activated or closed, unless the partitions change again.
@@ -69,6 +71,10 @@ struct Link {
 }
 
 impl Link {
+    fn has_origin(&self, node: &Node, origin: Option<OriginId>) -> bool {
+        node.sessions[self.slot].peer.as_ref().is_some_and(|peer| peer.origin == origin)
+    }
+
     fn is_active(&self) -> bool {
         self.activated_at.is_some()
     }
@@ -137,6 +143,7 @@ impl Client {
             activated_at: None,
             is_degraded: false,
             is_draining: false,
+            is_path_end: false,
             partition_lost_at: None,
             change_at: None,
             lag: LagTrend::default(),
@@ -200,20 +207,37 @@ impl Client {
         }
     }
 
+    /// Handles a subscriber's `OVERLOAD`: a source lags on its way from `origin` to the relay in `slot`.
+    pub fn handle_source_overload(
+        &mut self,
+        node: &Node,
+        slot: Slot,
+        origin: Option<OriginId>,
+        source_id: u64,
+    ) {
+        self.mark_path_end(node, origin);
+        self.report_overload(&node.context, slot, Overload::Source(source_id));
+    }
+
     /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`.
     pub fn handle_remote_overload(&mut self, node: &Node, origin: Option<OriginId>, relay: OriginId) {
-        let get_origin = |link: &Link| node.sessions[link.slot].peer.as_ref().and_then(|peer| peer.origin);
-        // A standby session with that relay needs no path, so it is tried first.
-        self.links.sort_by_key(|link| (!link.is_active()).then(|| get_origin(link) != Some(relay)));
-        if let Some(link) = self.links.iter().find(|link| link.is_active() && get_origin(link) == origin) {
-            self.report_overload(&node.context, link.slot, Overload::Relay(relay));
-            // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
-            if let Some(link) =
-                self.links.iter().find(|link| link.is_active() && get_origin(link) == Some(relay))
-            {
-                self.overloads.renew_reports(node.now(), link.relay_index);
-            }
+        let [origin_link, relay_link] = [origin, Some(relay)].map(|origin| {
+            let link = self.links.iter().find(|link| link.is_active() && link.has_origin(node, origin))?;
+            Some((link.slot, link.relay_index))
+        });
+        let Some((slot, _)) = origin_link else { return };
+        self.mark_path_end(node, Some(relay));
+        self.report_overload(&node.context, slot, Overload::Relay(relay));
+        // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
+        if let Some((_, relay_index)) = relay_link {
+            self.overloads.renew_reports(node.now(), relay_index);
         }
+    }
+
+    /// A standby session with `origin` needs no path through the mesh, so it is tried first.
+    fn mark_path_end(&mut self, node: &Node, origin: Option<OriginId>) {
+        self.links.iter_mut().for_each(|link| link.is_path_end = link.has_origin(node, origin));
+        self.links.sort_by_key(|link| (!link.is_active()).then_some(!link.is_path_end));
     }
 
     /// Returns whether the session in `slot` is itself overloaded.

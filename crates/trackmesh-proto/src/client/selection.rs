@@ -7,6 +7,7 @@ use super::{Client, Link, Overloads, TRIAL_TOKEN_COUNT, close_unused_session};
 use crate::node::Node;
 use crate::statistics::Counter;
 use crate::timer::Timer;
+use crate::wire::Health;
 use crate::{PeerKind, Timestamp};
 
 /// The shortest time between two samples of throughput. Heartbeats cause them, so they need no timer.
@@ -61,10 +62,13 @@ impl Client {
             .iter()
             .enumerate()
             .filter(|(_, link)| node.sessions[link.slot].is_working() && !link.is_draining);
-        if self.move_budget.has_tokens(now, 1 + TRIAL_TOKEN_COUNT)
-            && self.return_at.take_if(|time| now >= *time).is_some()
-            && let Some((index, _)) = candidates.min_by_key(|(_, link)| link.relay_index)
+        if self.return_at.is_some_and(|time| now >= time)
+            && self.move_budget.has_tokens(now, 1 + TRIAL_TOKEN_COUNT)
+            && node.context.local_health.is_healthy_since(now.saturating_sub(duration))
+            && let Some((index, link)) = candidates.min_by_key(|(_, link)| link.relay_index)
+            && node.sessions[link.slot].peer_health == Health::default()
         {
+            self.return_at = None;
             self.overloads = Overloads::default();
             // As the oldest active session, it makes the others redundant.
             self.links[..=index].rotate_right(1);
@@ -96,7 +100,13 @@ impl Client {
         // It may overdraw the budget, so that a failed trial never leaves the client worse off than no move.
         let is_return = has_reports && link.relay_index < self.links[0].relay_index;
         let token_count = if has_reports { 1 } else { TRIAL_TOKEN_COUNT };
-        is_return || self.move_budget.has_tokens(node.now(), token_count)
+        let health = node.sessions[link.slot].peer_health;
+        let may_help = !health.has_saturated_upstreams
+            || link.is_path_end
+            || self.iter_active_slots().any(|slot| self.is_slow(slot));
+        may_help
+            && !health.is_short_of_cpu
+            && (is_return || self.move_budget.has_tokens(node.now(), token_count))
     }
 
     fn reconcile_link(&mut self, node: &mut Node, index: usize) {

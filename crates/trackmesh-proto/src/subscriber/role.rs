@@ -276,8 +276,7 @@ impl<C: Consumer> Role for Receiver<C> {
         if let SessionMessage::Query(query) = &message
             && let QueryBody::Overload { source_id, .. } = query.body
         {
-            let overload = Overload::Source(source_id);
-            self.client.report_overload(&node.context, session.into(), overload);
+            self.client.handle_source_overload(node, session.into(), query.scope.get_origin(), source_id);
         }
         match message {
             SessionMessage::Grant(grant) => {

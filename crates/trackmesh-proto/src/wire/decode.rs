@@ -97,6 +97,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
         MessageType::Health => Message::Session(SessionMessage::Health(super::Health {
             is_short_of_cpu: reader.read_bool("is_short_of_cpu")?,
+            has_saturated_upstreams: reader.read_bool("has_saturated_upstreams")?,
             full_uplink_rank: reader.read_bool("has_full_uplink")?.then_some(reader.read_u8()?),
         })),
         MessageType::Clock => Message::Session(SessionMessage::Clock {

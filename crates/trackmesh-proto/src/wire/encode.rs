@@ -129,7 +129,7 @@ impl SessionMessage<'_> {
                 MessageType::LinkLag
             }
             Self::Health(health) => {
-                body.push(health.is_short_of_cpu.into());
+                body.extend([health.is_short_of_cpu, health.has_saturated_upstreams].map(u8::from));
                 body.extend(health.full_uplink_rank.map_or([0, 0], |rank| [1, rank]));
                 MessageType::Health
             }

@@ -77,6 +77,8 @@ pub enum Message<'a> {
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct Health {
     pub is_short_of_cpu: bool,
+    /// Whether a neighbour is short of CPU, and each one toward other origins is so too, or has this flag (L8).
+    pub has_saturated_upstreams: bool,
     /// Set while its output lags to most of the neighbours that read records. It is the receiver's position among those,
     /// scaled to 256, and the lowest leave first.
     pub full_uplink_rank: Option<u8>,

@@ -12,6 +12,7 @@ use crate::raw_publisher::{publish_queue_delays, send_with_ack};
 /// Two origins and two edges around one hub. Each client lists both of its kind.
 struct Mesh {
     origins: [NodeId; 2],
+    hub: NodeId,
     edges: [NodeId; 2],
     publisher: NodeId,
     subscriber: NodeId,
@@ -31,7 +32,7 @@ impl Mesh {
         simulation.publish_track(publisher, "/league/camera", Encoding::Keyframes.build_pattern(1_000));
         simulation.run_for(seconds(8))?;
         simulation.begin_faults();
-        Ok(Self { origins, edges, publisher, subscriber })
+        Ok(Self { origins, hub, edges, publisher, subscriber })
     }
 
     fn check_no_client_has_moved(&self, world: &World) -> Result<u64> {
@@ -89,16 +90,60 @@ fn repeated_pauses_of_a_client_do_not_move_it() {
 }
 
 #[test]
-fn subscriber_leaves_a_slow_link_only_once_it_is_not_short_of_cpu() {
-    run_cases([()], |simulation, _| {
+fn subscriber_leaves_a_slow_link_only_once_neither_it_nor_its_fallback_is_short_of_cpu() {
+    run_cases([false, true], |simulation, &is_fallback| {
         let mesh = Mesh::start(simulation)?;
-        simulation.world.update_subscriber(mesh.subscriber, |core, now| core.set_cpu_shortage(now, true));
+        let set_shortage = |world: &mut World, is_short| match is_fallback {
+            true => set_cpu_shortage(world, mesh.edges[1], is_short),
+            false => {
+                world.update_subscriber(mesh.subscriber, |core, now| core.set_cpu_shortage(now, is_short))
+            }
+        };
+        set_shortage(&mut simulation.world, true);
         limit_link(simulation, [mesh.subscriber, mesh.edges[0]], Some(500));
         simulation.run_for(seconds(8))?;
         mesh.check_no_client_has_moved(&simulation.world)?;
-        simulation.world.update_subscriber(mesh.subscriber, |core, now| core.set_cpu_shortage(now, false));
+        set_shortage(&mut simulation.world, false);
         let start = simulation.world.now();
         simulation.run_for(seconds(10))?;
+        check_recovery(simulation, start, SETTLING_TIME)
+    });
+}
+
+#[test]
+fn saturated_hub_prevents_only_the_moves_that_cannot_help() {
+    run_cases([false, true], |simulation, &is_own_link| {
+        let mesh = Mesh::start(simulation)?;
+        // A link between the edges is no path around the hub.
+        simulation.world.add_link(mesh.edges[0], mesh.edges[1], build_link(10, BUFFER_SIZES[0]));
+        set_cpu_shortage(&mut simulation.world, mesh.hub, true);
+        match is_own_link {
+            true => limit_link(simulation, [mesh.subscriber, mesh.edges[0]], Some(500)),
+            false => mesh.edges.iter().for_each(|edge| limit_link(simulation, [*edge, mesh.hub], Some(500))),
+        }
+        let start = simulation.world.now();
+        simulation.run_for(seconds(12))?;
+        match is_own_link {
+            true => check_recovery(simulation, start, SETTLING_TIME).map(drop),
+            false => mesh.check_no_client_has_moved(&simulation.world).map(drop),
+        }
+    });
+}
+
+#[test]
+fn client_bypasses_a_saturated_hub_through_a_fallback_at_the_other_end() {
+    run_cases([false, true], |simulation, &is_publisher| {
+        let [origin, hub, edge] = add_chain(&mut simulation.world, build_link(10, BUFFER_SIZES[0]));
+        let publisher = simulation.world.add_publisher("encoder", &[origin, edge][..=is_publisher.into()]);
+        let subscriber =
+            simulation.world.add_subscriber("viewer", &[edge, origin][..=(!is_publisher).into()]);
+        simulation.set_interest(subscriber, &["/"]);
+        simulation.publish_track(publisher, "/league/camera", Encoding::Constant.build_pattern(1_000));
+        simulation.run_for(seconds(5))?;
+        set_cpu_shortage(&mut simulation.world, hub, true);
+        limit_link(simulation, [hub, edge], Some(500));
+        let start = simulation.world.now();
+        simulation.run_for(seconds(12))?;
         check_recovery(simulation, start, SETTLING_TIME)
     });
 }

@@ -18,6 +18,7 @@ impl Relay {
     /// Sends `HEALTH` to each peer for which it has changed.
     pub fn report_health(&mut self, Node { context, sessions, .. }: &mut Node) {
         let (lagging_readers, shared_lag) = self.measure_output_lag(context);
+        self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(sessions);
         let (now, balancer) = (context.now, &mut self.balancer);
         // Queues that skip or expire are empty for a moment, all at once.
         balancer.uplink_full_until = balancer.uplink_full_until.max(now + shared_lag);
@@ -27,7 +28,12 @@ impl Relay {
                     let index = lagging_readers.binary_search(&session.id);
                     index.map_or(u8::MAX, |index| ((256 * index + 128) / lagging_readers.len()) as u8)
                 });
-            let health = Health { is_short_of_cpu: is_short_of_cpu(context), full_uplink_rank };
+            let has_saturated_upstreams = balancer.has_saturated_upstreams;
+            let health = Health {
+                is_short_of_cpu: is_short_of_cpu(context),
+                has_saturated_upstreams,
+                full_uplink_rank,
+            };
             if std::mem::replace(&mut session.reported_health, health) != health {
                 context.send_message(session.id.into(), SessionMessage::Health(health));
             }

@@ -46,6 +46,8 @@ pub(super) struct Balancer {
     /// Until when this relay reports its uplink as full.
     uplink_full_until: Timestamp,
     capacities: Capacities,
+    /// As of the last heartbeat.
+    has_saturated_upstreams: bool,
     rng: fastrand::Rng,
 }
 
@@ -54,6 +56,7 @@ impl Balancer {
         let (return_times, histories, migrations, probers, uplink_full_until, capacities) =
             Default::default();
         Self {
+            has_saturated_upstreams: false,
             return_times,
             histories,
             migrations,

@@ -9,13 +9,17 @@ use crate::context::Context;
 use crate::interest::Availability;
 use crate::relay::role::Relay;
 use crate::responder::TrackProvider;
+use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Chunk, Query, QueryBody, RouteState};
-use crate::{OriginId, Scope};
+use crate::{OriginId, Prefix, Scope, SessionId};
 
 /// Bounds the `OVERLOAD` messages that one sample sends upstream, and those that it sends to local publishers.
 const MAX_PUBLISHER_REPORTS: usize = 256;
+
+/// The paths to this many origins stand for all of a relay's paths.
+const SAMPLED_ORIGIN_COUNT: usize = 8;
 
 /// Who has been told of which source.
 #[derive(Default)]
@@ -27,6 +31,26 @@ struct Reports {
 }
 
 impl Relay {
+    /// Returns whether each loop-free path to other origins crosses a relay that is short of CPU,
+    /// so that no client gains a path here.
+    pub(super) fn has_saturated_upstreams(&self, sessions: &SessionTable) -> bool {
+        let get_health = |session: SessionId| sessions[Slot::from(session)].peer_health;
+        // This also keeps a cycle of relays from sustaining each other's flags.
+        if !self.neighbours.values().any(|session| get_health(*session).is_short_of_cpu) {
+            return false;
+        }
+        let origins =
+            self.router.find_origins(&Prefix::root()).into_iter().filter(|origin| *origin != self.origin);
+        let mut upstreams = origins
+            .take(SAMPLED_ORIGIN_COUNT)
+            .flat_map(|origin| self.router.iter_loop_free_sessions(origin))
+            .peekable();
+        upstreams.peek().is_some()
+            && upstreams
+                .map(get_health)
+                .all(|health| health.is_short_of_cpu || health.has_saturated_upstreams)
+    }
+
     /// Reports each source in `load` that lags on the session in `slot`.
     pub(super) fn report_overload(&self, context: &mut Context, slot: Slot, load: &Load) {
         let (supply, mut reports) = (self.forwarder.get_supply(), Reports::default());
@@ -109,22 +133,23 @@ impl Relay {
     ) {
         let supply = self.forwarder.get_supply();
         let source_id = supply.store[id].metadata.source.id;
-        let build_message = |scope, source_id| {
-            Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin }).into()
-        };
+        let build_message =
+            |source_id| Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin }).into();
         for slot in self.iter_subscribers(id).take_while(|_| !is_supplied) {
             context.budget.spend(Work::Visit, 1);
             if reports.subscribers.insert((slot, source_id)) {
-                context.try_send_message(slot, build_message(Scope::ANY, source_id));
+                context.try_send_message(slot, build_message(source_id));
             }
         }
         if self.iter_subscribers(id).next().is_none() || reports.sources.len() == MAX_PUBLISHER_REPORTS {
             return;
         }
+        // No other origin avoids upstreams that are all short of CPU, and forwarding the report would add to their load.
         if reports.sources.insert((scope.get_origin(), source_id))
+            && !self.balancer.has_saturated_upstreams
             && let Some(slot) = supply.find_upstream_slot(scope)
         {
-            context.try_send_message(slot, build_message(scope, source_id));
+            context.try_send_message(slot, build_message(source_id));
         }
         // Any publisher of that origin may have a standby session here. The full path may delay both its
         // announcements and the report above.
@@ -133,7 +158,7 @@ impl Relay {
                 supply.fan_in.iter_publishers().take(MAX_PUBLISHER_REPORTS - reports.local_publisher_count)
             {
                 reports.local_publisher_count += 1;
-                context.try_send_message(slot, build_message(scope, ANY_SOURCE_ID));
+                context.try_send_message(slot, build_message(ANY_SOURCE_ID));
             }
         }
     }

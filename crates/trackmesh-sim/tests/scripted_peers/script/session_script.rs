@@ -60,6 +60,7 @@ pub enum ScriptedSessionMessage {
     },
     Health {
         is_short_of_cpu: bool,
+        has_saturated_upstreams: bool,
         full_uplink_rank: Option<u8>,
     },
     OriginStop {
@@ -135,8 +136,8 @@ impl ScriptedSessionMessage {
                 SessionMessage::Clock { time_ms: time_ms >> (1 + shift % 63), delay }
             }
             Self::Lag { delay } => SessionMessage::Lag { scope, delay },
-            Self::Health { is_short_of_cpu, full_uplink_rank } => {
-                SessionMessage::Health(Health { is_short_of_cpu, full_uplink_rank })
+            Self::Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank } => {
+                SessionMessage::Health(Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank })
             }
             Self::OriginStop { age } => {
                 SessionMessage::OriginStop { origin: get_origin(scope), age: age.to_duration() }
