@@ -357,45 +357,66 @@ fn client_returns_to_its_first_relay_once_that_has_room() {
     });
 }
 
+/// The capacities through a client's two relays, in kbit/s. Neither carries a track of 500 kbit/s.
+const SLOW_RATES: [[usize; 2]; 3] = [[300, 300], [300, 100], [100, 300]];
+
+/// Averages over 10 minutes, in kbit/s.
+struct Throughput {
+    /// What the publisher sends and the subscriber is sent, on all sessions.
+    session_rate: f64,
+    /// The frames that the subscriber delivers.
+    delivered_rate: f64,
+}
+
+/// Limits `bottleneck` at both relays to `rates`, and checks that a client then moves at most once a minute.
+fn measure_slow_relays(
+    simulation: &mut Simulation,
+    bottleneck: Bottleneck,
+    rates: [usize; 2],
+) -> Result<Throughput> {
+    let pattern = Encoding::Constant.build_pattern(500);
+    let star = Star::start(simulation, build_link(10, BUFFER_SIZES[0]), pattern, None)?;
+    simulation.oracle.conditions.allows_loss = true;
+    (0..2).for_each(|index| star.set_limit(simulation, bottleneck, index, Some(rates[index])));
+    simulation.run_for(seconds(120))?;
+    let count_bytes = |world: &World| star.count_client_bytes(world, 0) + star.count_client_bytes(world, 1);
+    let world = &simulation.world;
+    let (start, move_count, byte_count) = (world.now(), star.count_moves(world), count_bytes(world));
+    simulation.run_for(seconds(600))?;
+    check_at_most("moves in 10 minutes", star.count_moves(&simulation.world) - move_count, 10)?;
+    let compute_rate = |byte_count: u64| byte_count as f64 / 125.0 / 600.0;
+    Ok(Throughput {
+        session_rate: compute_rate(count_bytes(&simulation.world) - byte_count),
+        delivered_rate: compute_rate((count_frames(simulation, start) * pattern.frame_bytes) as u64),
+    })
+}
+
 /// With equal limits, the two sessions of a client must not carry more than one shared access link could.
 #[test]
-fn client_whose_relays_are_all_slow_uses_the_fastest_alone() {
-    let cases = iproduct!(BOTTLENECKS, [[300, 300], [300, 100], [100, 300]]);
-    let results = run_cases(cases, |simulation, &(bottleneck, rates)| {
-        let star = Star::start(
-            simulation,
-            build_link(10, BUFFER_SIZES[0]),
-            Encoding::Constant.build_pattern(500),
-            None,
-        )?;
-        simulation.oracle.conditions.allows_loss = true;
-        (0..2).for_each(|index| star.set_limit(simulation, bottleneck, index, Some(rates[index])));
-        simulation.run_for(seconds(120))?;
-        let count_bytes =
-            |world: &World| star.count_client_bytes(world, 0) + star.count_client_bytes(world, 1);
-        let world = &simulation.world;
-        let (start, move_count, byte_count) = (world.now(), star.count_moves(world), count_bytes(world));
-        simulation.run_for(seconds(600))?;
-        check_at_most("moves in 10 minutes", star.count_moves(&simulation.world) - move_count, 10)?;
+fn client_whose_relays_are_all_slow_uses_one_at_a_time() {
+    run_cases(iproduct!(BOTTLENECKS, SLOW_RATES), |simulation, &(bottleneck, rates)| {
         let is_upload_limited = matches!(bottleneck, Bottleneck::PublisherLink | Bottleneck::Origin);
-        let max_rate = if is_upload_limited { 300 + 300 } else { 500 + 300 };
-        check_at_most(
-            "kbit/s",
-            (count_bytes(&simulation.world) - byte_count) / 125 / 600,
-            max_rate * 11 / 10,
-        )?;
-        // A frame has 20 kbit. A publisher cannot compare two full paths beyond its relays.
-        let best_rate = if bottleneck == Bottleneck::OriginLink { rates[0] } else { rates[0].max(rates[1]) };
-        // Each trial of a slower relay costs frames.
-        let max_percentage = if rates[0] == rates[1] { 5 } else { 10 };
-        let expected_count = best_rate * 600 / 20;
-        check_at_most(
-            "missing frames",
-            expected_count.saturating_sub(count_frames(simulation, start)),
-            expected_count * max_percentage / 100,
-        )
+        let max_rate = if is_upload_limited { 300.0 + 300.0 } else { 500.0 + 300.0 };
+        let throughput = measure_slow_relays(simulation, bottleneck, rates)?;
+        check_at_most("kbit/s", throughput.session_rate, max_rate * 1.02)
     });
-    print_maximum("frames of 9,000 that trials cost", results);
+}
+
+/// Without a move, the client would get the rate of its first relay.
+#[test]
+fn trials_of_slow_relays_cost_at_most_a_twentieth_of_the_frames() {
+    run_cases(iproduct!(BOTTLENECKS, SLOW_RATES), |simulation, &(bottleneck, rates)| {
+        let throughput = measure_slow_relays(simulation, bottleneck, rates)?;
+        check_at_most("ratio of missing frames", 1.0 - throughput.delivered_rate / rates[0] as f64, 0.05)
+    });
+}
+
+#[test]
+fn client_whose_relays_are_all_slow_uses_the_fastest() {
+    run_cases(BOTTLENECKS, |simulation, &bottleneck| {
+        let throughput = measure_slow_relays(simulation, bottleneck, [100, 300])?;
+        check_at_most("ratio of missing frames", 1.0 - throughput.delivered_rate / 300.0, 0.05)
+    });
 }
 
 /// Two relays share a slow link. One client lists both, and has a counterpart on each.
@@ -451,7 +472,7 @@ fn joins_and_keyframes_on_a_link_with_room_cause_no_move() {
                 encoding.build_pattern(CAMERA_RATE),
                 None,
             )?;
-            star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE * 4 / 3));
+            star.set_limit(simulation, bottleneck, 0, Some(CAMERA_RATE * 5 / 4));
             for _ in 0..7 {
                 simulation.set_interest(star.subscriber, &[]);
                 simulation.run_for(millis(4_300))?;
@@ -465,7 +486,7 @@ fn joins_and_keyframes_on_a_link_with_room_cause_no_move() {
 
 #[test]
 fn slow_application_causes_no_move() {
-    run_cases([100, 500, 1_500], |simulation, &pause_ms| {
+    run_cases([100, 500, 1_500, 5_000], |simulation, &pause_ms| {
         let link = LinkConfig { window_bytes: 64 << 10, ..build_link(10, BUFFER_SIZES[0]) };
         let star = Star::start(simulation, link, Encoding::Constant.build_pattern(CAMERA_RATE), None)?;
         simulation.begin_faults();
