@@ -10,6 +10,7 @@ mod client_moves;
 mod common;
 mod continuous_tracks;
 mod control_bytes;
+mod cpu_overload;
 mod delayed_listings;
 mod denials;
 mod diagnostics;
