@@ -15,7 +15,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +24,9 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::cases::Case;
 use crate::run::Binaries;
+
+/// A case that pins its processes holds this exclusively, and every other case shares it.
+static CORES_LOCK: RwLock<()> = RwLock::new(());
 
 /// Checks the promises of trackmesh on real processes, under load and faults
 #[derive(Parser)]
@@ -142,6 +145,8 @@ fn run_case(
         plan.mix_binaries(&mut fastrand::Rng::with_seed(seed));
     }
     let plan = Arc::new(plan);
+    let runs_alone = plan.shared_core_count.is_some();
+    let _guards = (runs_alone.then(|| CORES_LOCK.write()), (!runs_alone).then(|| CORES_LOCK.read()));
     let output_directory = tempfile::TempDir::with_prefix(format!("promise-check-{}-", case.name))?.keep();
     let log_line = format!("logs: {}", output_directory.display());
     let history =

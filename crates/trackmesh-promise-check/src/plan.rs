@@ -31,6 +31,8 @@ pub struct Plan {
     pub relay_settings: &'static str,
     /// Delays sampling of the admin API, whose answers are a load of their own for huge interest sets.
     pub sampling_start: Seconds,
+    /// Pins all relays and clients to this many cores. No other case runs meanwhile.
+    pub shared_core_count: Option<usize>,
     /// The relays and clients that run `--other-binary`, also after a restart.
     pub other_binary_nodes: Vec<Node>,
 }
@@ -53,6 +55,8 @@ pub struct Link {
     /// Whether a rate-limited link queues as much as the kernel lets it, which is many seconds.
     pub has_large_buffer: bool,
     pub cost: u32,
+    /// From this time it must carry no frames, because a cheaper path has room for them.
+    pub idle_from: Option<Seconds>,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -146,6 +150,11 @@ pub enum Fault {
     Reset {
         link: usize,
     },
+    /// Competes for the cores of `shared_core_count`. It excuses no loss.
+    StartBusyLoops {
+        thread_count: usize,
+    },
+    StopBusyLoops,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -165,6 +174,7 @@ impl Plan {
             bit_rate: None,
             has_large_buffer: false,
             cost: 10,
+            idle_from: None,
         });
         self.links.len() - 1
     }
@@ -274,6 +284,7 @@ impl Fault {
             Self::Pause(node) => Some(Self::Resume(node)),
             Self::StopReading { subscriber } => Some(Self::ResumeReading { subscriber }),
             Self::Cut { link, .. } => Some(Self::Heal { link }),
+            Self::StartBusyLoops { .. } => Some(Self::StopBusyLoops),
             _ => None,
         }
     }

@@ -6,6 +6,7 @@ mod common;
 mod edits;
 mod failover;
 mod isolation;
+mod overload;
 mod sources;
 
 use anyhow::{Result, ensure};
@@ -13,7 +14,7 @@ use fastrand::Rng;
 
 use self::Suite::{Ci, Full};
 use self::common::{VIDEO, create_chain, create_cut, create_diamond, enable_security};
-use self::{breaks::*, capacity::*, edits::*, failover::*, isolation::*, sources::*};
+use self::{breaks::*, capacity::*, edits::*, failover::*, isolation::*, overload::*, sources::*};
 use crate::plan::Direction::{FromDialler, ToDialler};
 use crate::plan::Fault::{Cut, Drain, Kill, Pause, Reset, StopReading};
 use crate::plan::Node::{Publisher, Relay, Subscriber};
@@ -130,6 +131,8 @@ const CASES: &[(Suite, &str, PlanBuilder)] = &[
     (Full, "backup-after-freeze", |_| build_frozen_encoder()),
     (Full, "backup-after-origin-crash", |_| build_backup(2, Some(Kill(Relay(0))))),
     (Full, "backup-in-partition", |_| build_backup(2, Some(create_cut(0)))),
+    (Ci, "overload-common-pause", |_| build_common_pause()),
+    (Full, "overload-busy-cores", |_| build_busy_cores()),
 ];
 
 /// Returns the cases that match one of `patterns`, or all if there is no pattern.

@@ -1,6 +1,7 @@
 //! Judges a history by the six promises. No rule knows which case it is judging.
 
 mod agreement;
+mod detours;
 mod edits;
 mod exits;
 mod forwarding;
@@ -59,6 +60,7 @@ pub enum Rule {
     InvalidEditAccepted,
     UnrequestedFrame,
     DuplicateTraffic,
+    NeedlessDetour,
 }
 
 /// A plan and its history, with what several rules derive from them.
@@ -87,6 +89,7 @@ pub fn judge_history(plan: &Plan, history: &History) -> Vec<Violation> {
         agreement::check_agreement,
         forwarding::check_sends,
         forwarding::check_duplicate_traffic,
+        detours::check_detours,
     ] {
         check(&evidence, &mut violations);
     }
@@ -110,7 +113,7 @@ impl Violation {
             Disagreement | LateSend | StaleInterest => "P3",
             SilentLoss | UnnamedTrack | SilentInterruption => "P4",
             InvalidEditAccepted => "P5",
-            UnrequestedFrame | DuplicateTraffic => "P6",
+            UnrequestedFrame | DuplicateTraffic | NeedlessDetour => "P6",
         };
         Self { promise, rule, detail }
     }

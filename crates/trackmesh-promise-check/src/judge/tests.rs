@@ -523,3 +523,22 @@ fn lag_is_judged_only_for_a_track_with_room_or_a_subscriber_with_max_lag() {
         fixture.assert_violations(if is_late { &[("P1", Rule::AvoidableLag)] } else { &[] });
     }
 }
+
+#[test]
+fn rejects_frames_on_a_link_that_must_be_idle() {
+    for (last_send_time, expected) in [(9.0, &[][..]), (11.0, &[("P6", Rule::NeedlessDetour)])] {
+        let mut fixture = Fixture::new(|plan| plan.links[0].idle_from = Some(10.0));
+        fixture.add_samples(|relay, time, sample| {
+            sample.sessions[0].outbound.frame_count = time.min(last_send_time) as u64 * u64::from(relay == 0);
+        });
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn busy_loops_excuse_no_loss() {
+    let mut fixture =
+        Fixture::new(|plan| plan.add_outage(5.0..20.0, Fault::StartBusyLoops { thread_count: 1 }));
+    fixture.replace_with_gap(6..8);
+    fixture.assert_violations(&[("P1", Rule::AvoidableLoss)]);
+}

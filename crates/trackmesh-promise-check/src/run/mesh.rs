@@ -7,12 +7,13 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use tokio::process::{ChildStdin, ChildStdout};
 use tokio::sync::watch;
 
 use super::admin::AdminClient;
+use super::cores::SharedCores;
 use super::process::{Launcher, Process};
 use super::proxy::{Proxy, ReservedPort};
 use super::recorder::Recorder;
@@ -30,6 +31,7 @@ pub struct Mesh {
     /// Indexed by subscriber.
     pub is_reading: Vec<watch::Sender<bool>>,
     processes: HashMap<Node, Process>,
+    shared_cores: Option<SharedCores>,
 }
 
 pub struct RelayPorts {
@@ -50,8 +52,17 @@ impl Mesh {
         let proxies = plan.links.iter().map(|&link| Proxy::new(link, relays[link.relay].listen_port.address));
         let proxies = proxies.collect::<Result<_, _>>()?;
         let is_reading = plan.subscribers.iter().map(|_| watch::Sender::new(true)).collect();
-        let mut mesh =
-            Self { plan, launcher, recorder, relays, proxies, is_reading, processes: HashMap::new() };
+        let shared_cores = plan.shared_core_count.map(SharedCores::new).transpose()?;
+        let mut mesh = Self {
+            plan,
+            launcher,
+            recorder,
+            relays,
+            proxies,
+            is_reading,
+            processes: HashMap::new(),
+            shared_cores,
+        };
 
         if mesh.plan.is_secured {
             mesh.create_credentials().await?;
@@ -80,6 +91,7 @@ impl Mesh {
         let pipes = child.stdin.take().zip(child.stdout.take()).expect("stdin and stdout are piped");
         self.processes.insert(node, Process::new(child, node, self.recorder.clone()));
         self.wait_for_session(node, relays[0]).await?;
+        self.pin_process(node)?;
         Ok(pipes)
     }
 
@@ -107,6 +119,8 @@ impl Mesh {
             Fault::Cut { link, direction } => self.proxies[link].set_cut(Some(direction)),
             Fault::Heal { link } => self.proxies[link].set_cut(None),
             Fault::Reset { link } => self.proxies[link].reset_connections(),
+            Fault::StartBusyLoops { thread_count } => self.get_shared_cores()?.start_busy_loops(thread_count),
+            Fault::StopBusyLoops => self.get_shared_cores()?.stop_busy_loops(),
         }
         self.recorder.update_history(|history, _| history.faults.push((time, fault)));
         Ok(())
@@ -150,7 +164,16 @@ impl Mesh {
         self.processes.insert(node, Process::new(child, node, self.recorder.clone()));
         let admin = &self.relays[relay].admin;
         wait_until(&format!("{node} listens"), async || Ok(admin.list_sessions().await?.is_some())).await?;
+        self.pin_process(node)?;
         Ok(self.list_proxies_to(node).try_for_each(Proxy::open_port)?)
+    }
+
+    fn pin_process(&self, node: Node) -> Result<()> {
+        self.shared_cores.iter().try_for_each(|cores| cores.pin_process(self.processes[&node].pid))
+    }
+
+    fn get_shared_cores(&mut self) -> Result<&mut SharedCores> {
+        self.shared_cores.as_mut().context("busy loops need a plan with `shared_core_count`")
     }
 
     async fn stop_process(&mut self, node: Node, signal: Signal) -> Result<()> {

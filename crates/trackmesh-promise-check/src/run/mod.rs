@@ -2,6 +2,7 @@
 
 mod admin;
 mod clients;
+mod cores;
 mod mesh;
 mod process;
 mod proxy;

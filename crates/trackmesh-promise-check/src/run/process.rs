@@ -35,7 +35,7 @@ pub struct Launcher {
 
 /// A running relay or client, whose exit is recorded.
 pub struct Process {
-    pid: Pid,
+    pub pid: Pid,
     pub exit_task: JoinHandle<()>,
 }
 
