@@ -168,6 +168,15 @@ impl Subscription {
         !track.is_ended && self.state >= Availability::Held
     }
 
+    /// Returns whether it is stalled only because its records are sparse: one has arrived half a `retention` after
+    /// `preempted_at`. Each record extends its tail timeout, which may then never end.
+    pub fn is_sending_sparsely(&self, timers: &Timers, track: &Track) -> bool {
+        self.state == Availability::Stalled
+            && !track.is_ended
+            && !self.has_undelivered_records(track)
+            && self.preempted_at.is_some_and(|time| self.get_last_progress() >= time + timers.retention / 2)
+    }
+
     pub fn has_undelivered_records(&self, track: &Track) -> bool {
         matches!(&self.progress, Progress::Delivering(delivery) | Progress::Lost(delivery) if delivery.get_cursor() < track.known_end)
     }

@@ -35,6 +35,30 @@ fn epoch_that_ends_behind_an_idle_one_is_reported() {
     });
 }
 
+/// The source stays stalled after its video has frozen, although its other tracks continue.
+#[test]
+fn epoch_that_ends_behind_a_stalled_one_with_sparse_records_is_reported() {
+    run_cases([550, 1_500, 3_000].map(millis), |simulation, &delay| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let second = BACKUP.add_publisher(&mut simulation.world, "second", chain.relays[0]);
+        simulation.end_faults(seconds(2))?;
+        let sparse_pattern =
+            TrackPattern { frame_interval: millis(1_700), group_frames: 1_000, ..TrackPattern::VIDEO };
+        for (path, interval) in [("/other/score", millis(80)), (CAMERA, millis(290))] {
+            simulation.publish_track(chain.publisher, path, sparse_pattern);
+            simulation.run_for(interval)?;
+        }
+        let video_pattern =
+            TrackPattern { frame_interval: millis(37), max_frame_count: 10, ..TrackPattern::VIDEO };
+        simulation.publish_track(chain.publisher, "/other/video", video_pattern);
+        simulation.run_for(delay)?;
+        let clip = simulation.publish_track(second, CAMERA, SINGLE_FRAME);
+        simulation.end_track(clip);
+        simulation.run_for(RETENTION + seconds(2))?;
+        Reception::new(simulation, chain.subscriber, clip)?.check_last_transition(&["finished", "skipped"])
+    });
+}
+
 #[test]
 fn backup_that_never_started_takes_over_after_a_long_break() {
     run_cases([Hop::Origin, Hop::Transit, Hop::Subscriber], |simulation, &hop| {

@@ -274,9 +274,14 @@ impl Subscriber {
             return has_started;
         };
         let successor = epochs.find_successor(current);
-        let queued = epochs
-            .find_first_queued()
-            .filter(|_| successor.is_none() && self.subscriptions[&current].is_running(&feed[current]));
+        let queued = epochs.find_first_queued().filter(|id| match successor {
+            None => self.subscriptions[&current].is_running(&feed[current]),
+            Some(next) => {
+                next == *id
+                    && feed[next].is_ended
+                    && self.subscriptions[&current].is_sending_sparsely(&context.timers, &feed[current])
+            }
+        });
         for candidate in if feed[current].is_ended { Vec::new() } else { epochs.list_candidates() } {
             self.get_subscription(candidate).progress = Progress::Joinable { was_due: false };
             self.selector.update_track(feed, candidate, self.subscriptions.get(&candidate));
