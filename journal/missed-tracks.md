@@ -36,7 +36,7 @@ instead of once at the end, because a restart may be what ends the isolation.
 
 An entry has only the common ancestor of an origin's claims, which hid a new claim between two old ones. It now has their version too.
 
-One case has no notice: several relays are cut off together, and all restart in the last 5 min of a longer partition.
+`origin-histories.md` has the later design, for restarts inside a partition and for crashed origins.
 
 A publisher's tombstone starts a new lifetime at its next origin. Doubling the subscriber's memory of delivered tracks to match
 failed the soak test (48 MB against 39). A tombstone that is older than that memory now gives a `PrefixGap`, not a skip.

@@ -1,0 +1,66 @@
+# Who decides a `PrefixGap`
+
+A relay guessed a subscriber's past from its own uptime. It kept outages, stop times, expiries and a queue of gaps in four
+tables, which disagreed. It now keeps one history for each origin, and a gap is a function of that history and of the
+time since which a receiver has lacked the origin.
+
+## Causes
+
+The tests are in `prefix_gaps.rs`, `recalls.rs` and `rare_cases.rs`. The counts are their failing cases at e462f3f.
+
+| Symptom | Cause | Now | Failed |
+|---|---|---|---|
+| False gap: seeds 132818, 133874, 219243, 504353 | An `EXPIRY` for an origin that had been unreachable for 1 s counted as its loss. | A loss counts after one retention, unless the origin returns. | 18 of 20 |
+| False gap: seed 118607 | `ORIGIN_STOP` was flooded while a link was down. The stop was then dated by the next process's first claim. | A new link gets the recent stops. | 2 of 2 |
+| False gap in a rolling restart | A hub that exited took its own `shutdown` for that of a draining origin, whose true stop was then ignored. Also the first cause. | Only the peer's `CLOSE` counts. | 33 of 108 |
+| False gap after a crash | Relays cannot tell a crash from a partition. | `ORIGIN_RESET` | 14 of 14 |
+| Silence if all relays of a partition restart | A new process assumed that it shared the sender's partition. | `LAST_PARTITION` | 108 of 108 |
+| Silence if a subscriber leaves a long partition | The same assumption, of a subscriber | `LAST_PARTITION` | 2 of 2 |
+| Silence if an origin claims again in a break | Its old demand remained for 60 s, so the new claim caused no recall. | Every return causes one. | 3 of 6 |
+| Silence: seed 620991 | A stalled epoch with a record every 1.7 s extended its tail timeout without end. | The ended epoch behind it is skipped. | 3 of 3 |
+
+No log of the original rolling restart remains. Its cause is inferred from the scripted one.
+
+## Seeds 132101 and 202183 lost nothing
+
+Both fail at 415e94f and pass from a137be3. In each, the subscriber gets `TrackStarted`, the only frame and `finished`. Edits that
+were requested before the epoch began then remove and add its prefix, and the oracle required the epoch again.
+a137be3 corrected that for seed 107141.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The subscriber keeps every origin's history | Not built. It needs 2,000 origins on each session, and earlier subscribers still need `PREFIX_GAP`, so no relay code could go. |
+| The subscriber names one origin of its partition | Chosen. Partitions have disjoint origins, so one suffices. |
+| No `LAST_PARTITION` | 54 cases of three tests lose a clip silently. |
+| No `ORIGIN_RESET` | All 14 crash cases have a false gap. |
+| No gap for any origin whose claims have moved | Not built. It loses the clip of a second publisher on a partitioned origin. |
+| `ORIGIN_RESET` after a timeout too | Not built, for the same reason: a power loss and a cut cable look alike. |
+
+The code was expected to shrink. It grew from 509 to about 750 lines.
+
+## What a random test found
+
+The seeds are too short for a tombstone to expire. A temporary test ran 20 steps of cuts, crashes, power losses and drains on 3 to 6
+relays, with three subscribers.
+
+| Faults | Counted | e462f3f | First version | Second |
+|---|---|--:|--:|--:|
+| One at a time, under 3 s; 500 runs | Subscribers with a gap | 85 | 26 | 0 |
+| Two at a time, short; 500 runs | Subscribers with a gap | 140 | 55 | 30 |
+| Steps of up to 350 s, with clips whose publishers crash; 1,000 runs | Clips without a notice, for each subscriber | 23 | 18 | 18 |
+
+The first version trusted that a new relay hears of every origin. It gets no path to one that has just failed, so it
+later took that origin for one of another partition. Such an origin is now sent as an `EXPIRY` with `lifetime` zero, for which
+e462f3f reports no gap. One of the 18 was the origin that claims again, which was fixed afterwards. In the fault lists of the
+others, the clip's relay is cut off, and it stops before a surviving relay can pass on its claim.
+
+## What remains
+
+- An origin that loses power for over 5 s causes a gap. So does a claim of a crashed origin that no publisher makes again.
+- `ORIGIN_RESET` is wrong if resets cut a running origin from all relays and from one publisher at once. A second publisher
+  under the same claim then loses its clips silently, if it and the origin die before either reconnects. e462f3f reported a gap.
+- By reading, not tested: a relay that starts during an origin's outage reports no gap when the others forget that origin.
+- The restart of a whole partition needs the new version at the subscriber and its relay. Three other breaks gave a notice in all 16 mixes
+  of four real relays, to subscribers of both versions.
