@@ -129,3 +129,17 @@ fn publisher_returns_to_one_origin_after_the_paused_link_recovers() {
         Ok(())
     });
 }
+
+/// Both links of the publisher are full, so it tries each origin more than once.
+#[test]
+fn origin_to_which_the_publisher_returns_skips_what_the_other_has_supplied() {
+    run_cases(iproduct!([33, 60, 80], ENCODINGS), |simulation, &(percentage, encoding)| {
+        let mesh = TwoOrigins::start(simulation, encoding)?;
+        simulation.oracle.conditions.allows_loss = true;
+        for origin in mesh.origins {
+            limit_link(simulation, [origin, mesh.publisher], Some(CAMERA_RATE * percentage / 100));
+        }
+        simulation.run_for(seconds(70))?;
+        check_duplicate_ratio(&simulation.world)
+    });
+}

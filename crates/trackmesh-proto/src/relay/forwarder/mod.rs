@@ -230,6 +230,9 @@ impl Forwarder {
             self.fan_out.schedule_route_changes(context, id, track, Scope::ANY.with_class(class), best);
         }
         self.fan_out.wake_cursors(context, id, track);
+        if track.origins.len() > 1 {
+            self.pauses.skip_cached_records(context, &self.supply, id);
+        }
         self.update_pauses(context, id);
         self.events.push_back(ForwarderEvent::TrackChanged(id));
     }

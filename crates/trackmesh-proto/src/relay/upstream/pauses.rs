@@ -57,14 +57,38 @@ impl Pauses {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
         if Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG
             && context.local_health.is_healthy_since(now.saturating_sub(lease))
-            && self.streams.get(&(id, slot)).is_none_or(|stream| now >= stream.renewed_at + lease)
+            && !self.is_paused(context, id, slot)
+            && has_other_supplier(supply, id, slot)
             && let Some(seq) = find_first_missing(supply, id, slot)
         {
-            // Without another supplier, the stream still skips what is cached.
-            let has_supplier = has_other_supplier(supply, id, slot);
-            send_pause(context, slot, &supply.store[id], seq, lease * has_supplier.into());
+            send_pause(context, slot, &supply.store[id], seq, lease);
             self.streams.insert((id, slot), PausedStream { started_at: now, renewed_at: now, seq });
             context.statistics.increment(Counter::StreamsPaused);
+        }
+        self.skip_cached_records(context, supply, id);
+    }
+
+    fn is_paused(&self, context: &Context, id: TrackId, slot: Slot) -> bool {
+        let stream = self.streams.get(&(id, slot));
+        stream.is_some_and(|stream| context.now < stream.renewed_at + context.timers.unusable_timeout)
+    }
+
+    /// Moves each running stream of track `id` past the cached records, if its next one arrived [`MIN_OVERLOAD_LAG`] ago.
+    /// An origin to which the publisher returns would otherwise send what the other origin has supplied meanwhile.
+    #[cold]
+    pub fn skip_cached_records(&self, context: &mut Context, supply: &Supply, id: TrackId) {
+        let track = &supply.store[id];
+        for (slot, inbound) in supply.fan_in.iter_suppliers(id) {
+            if track
+                .log
+                .get(inbound.next_seq)
+                .is_some_and(|record| context.now >= record.get_arrival() + MIN_OVERLOAD_LAG)
+                && !supply.fan_in.is_publisher(slot)
+                && !self.is_paused(context, id, slot)
+                && let Some(seq) = find_first_missing(supply, id, slot)
+            {
+                send_pause(context, slot, track, seq, Duration::ZERO);
+            }
         }
     }
 
