@@ -19,18 +19,22 @@ Only the last was built.
 Only a stream that lags by 350 ms is paused. One that keeps up is what makes a publisher's move invisible to viewers.
 
 The duplicates had a use: their lag was the evidence that kept a publisher on both origins (L8). A pause therefore repeats
-`OVERLOAD`, and ends after 120 s to test the path.
+`OVERLOAD`, and ends after 120 s to test the path. That alone failed seed 31370: only one direction had been slow, so the reports
+kept two origins after the recovery, and the other direction carried duplicates. Such a pause now ends after 1.5 s.
+
+An origin to which the publisher returns sends old records that show no lag. A `PAUSE` of no duration skips them.
 
 | Case | Without `PAUSE` | With it |
 |---|---|---|
 | The publisher leaves an origin whose link has 10 to 60% of the rate | 381 to 508 kB twice | At most 92 kB |
-| That origin has a subscriber, so both stay in use; 70 s | 1.7 to 21.2% of all bytes | 0.12 to 0.56% |
-| Both origins' links have 33 to 80%; 70 s | 2.8 to 8.3% | Up to 2.4% |
+| That origin has a subscriber, so both stay in use; 70 s | 1.7 to 21.2% of all bytes | At most 0.56% |
+| Both links of the publisher have 33 to 80%; 70 s | Up to 2.0% | At most 0.37%; up to 2.4% without the skip |
+| Both origins' links have 33 to 80%; 70 s | 2.8 to 8.3% | Up to 2.2% |
 
 The last row misses T5. Each of the publisher's futile trials makes both links race for the same records, for about 0.4 s
 until the new one lags. A `FETCH` also cannot be withdrawn when the other stream overtakes it. Pausing the stream with
 the longer lag at the first duplicate would end the race, but it would stop the faster link when the new one is slower. That
-trades duplicates for loss, so it was not built.
+trades duplicates for loss, so it was not built. Pausing from a lag of 150 ms gave 1.2 to 2.7% against 1.1 to 2.4%, which is no gain.
 
 ## The failing seeds had other causes
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::client::MIN_OVERLOAD_LAG;
 use crate::context::Context;
+use crate::relay::fan_out::FanOut;
 use crate::relay::supply::Supply;
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -94,7 +95,13 @@ impl Pauses {
 
     /// Renews or ends the pauses of track `id`, which has new records or routes. Returns the scopes that are due to be
     /// reported as overloaded (L8), because a paused stream has no chunks that would show it.
-    pub fn update_track(&mut self, context: &mut Context, supply: &Supply, id: TrackId) -> Vec<Scope> {
+    pub fn update_track(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        fan_out: &FanOut,
+        id: TrackId,
+    ) -> Vec<Scope> {
         let (now, lease, track) = (context.now, context.timers.unusable_timeout, &supply.store[id]);
         let is_lagging = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG;
         let max_duration = if is_lagging { MAX_DURATION_WITH_LAG } else { MAX_DURATION };
@@ -104,6 +111,8 @@ impl Pauses {
             else {
                 return true;
             };
+            // The neighbour gets duplicates for as long as the reports keep two origins, so they need recent evidence.
+            let max_duration = if fan_out[slot].is_streaming(id) { 2 * lease } else { max_duration };
             if now >= stream.started_at + max_duration || !has_other_supplier(supply, id, slot) {
                 send_pause(context, slot, track, seq, Duration::ZERO);
                 return true;
