@@ -125,6 +125,12 @@ impl Relay {
                 RoutingEvent::ClaimsChanged { origin } | RoutingEvent::OriginForgotten { origin } => {
                     (origin, true)
                 }
+                RoutingEvent::SeqnoRequested { origin, session, seqno } => {
+                    if self.can_be_secondary(origin, session) {
+                        self.router.grant_seqno(node.now(), origin, session, seqno);
+                    }
+                    continue;
+                }
                 RoutingEvent::RelayIdConflict { id } => {
                     node.events.push_back(SessionEvent::RelayIdConflict { id });
                     continue;

@@ -1,6 +1,5 @@
 //! Applies a neighbour's routing messages.
 
-use super::Router;
 use super::hops::HopListId;
 use super::message::Entry;
 use super::metrics::Counter;
@@ -8,6 +7,7 @@ use super::neighbour::{Flag, ReceivedPath};
 use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::OriginIndex;
 use super::selection::PathChange;
+use super::{Router, RoutingEvent};
 use crate::wire::{Reader, WireError};
 use crate::{CloseCode, CloseReason, OriginId, SessionId, Timestamp};
 
@@ -72,7 +72,11 @@ impl Router {
                 // A neighbour answers a `CLAIMS_REQUEST` only while it advertises a path.
                 self.limit_claims_version(origin, neighbour, self.origins[origin].claims.get_version());
             }
-            Entry::SeqnoRequest { origin, seqno } => {
+            Entry::SeqnoRequest { origin, seqno, is_optional: true } => {
+                let session = self.get_session(neighbour);
+                self.events.push_back(RoutingEvent::SeqnoRequested { origin, session, seqno });
+            }
+            Entry::SeqnoRequest { origin, seqno, is_optional: false } => {
                 let Some(origin) = self.origins.find(origin) else { return Ok(()) };
                 self.handle_seqno_request(now, origin, neighbour, seqno);
             }

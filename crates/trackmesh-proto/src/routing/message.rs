@@ -44,6 +44,8 @@ pub enum Entry<'a> {
     SeqnoRequest {
         origin: OriginId,
         seqno: u32,
+        /// Whether it is only for a secondary upstream. Its sender repeats it, so it may be ignored (R9).
+        is_optional: bool,
     },
     /// Extends or replaces the claim list of `origin` (R5).
     Claims {
@@ -107,7 +109,11 @@ impl<'a> Entry<'a> {
                 claims_version: reader.read_varint()?,
             },
             RETRACT => Self::Retract { origin: read_origin(reader)?, dropped_version: reader.read_varint()? },
-            SEQNO_REQUEST => Self::SeqnoRequest { origin: read_origin(reader)?, seqno: read_seqno(reader)? },
+            SEQNO_REQUEST => Self::SeqnoRequest {
+                origin: read_origin(reader)?,
+                seqno: read_seqno(reader)?,
+                is_optional: !reader.is_empty() && reader.read_u8()? == 1,
+            },
             CLAIMS => Self::Claims {
                 origin: read_origin(reader)?,
                 suffix: ClaimSuffix {
@@ -152,8 +158,8 @@ impl<'a> Entry<'a> {
             &Self::Retract { origin, dropped_version } => {
                 write_fields(body, RETRACT, origin, &[dropped_version])
             }
-            &Self::SeqnoRequest { origin, seqno } => {
-                write_fields(body, SEQNO_REQUEST, origin, &[seqno.into()])
+            &Self::SeqnoRequest { origin, seqno, is_optional } => {
+                write_fields(body, SEQNO_REQUEST, origin, &[seqno.into(), is_optional.into()])
             }
             Self::Claims { origin, suffix } => {
                 write_fields(body, CLAIMS, *origin, &[]);

@@ -65,6 +65,8 @@ pub enum RoutingEvent {
     ClaimsChanged { origin: OriginId },
     /// An unreachable origin was removed, together with its claims.
     OriginForgotten { origin: OriginId },
+    /// `session` asks for `seqno` in order to use this relay as a secondary upstream. See [`Router::grant_seqno`].
+    SeqnoRequested { origin: OriginId, session: SessionId, seqno: u32 },
     /// Two live relays have the same `id`. Routing is unaffected: it uses incarnations.
     RelayIdConflict { id: RelayId },
 }

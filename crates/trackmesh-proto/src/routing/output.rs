@@ -151,7 +151,7 @@ impl Router {
             .filter(|_| needs_feasibility)
             .map(|path| state.compute_feasible_seqno(path.cost));
         if let Some(seqno) = is_due.then_some(state.outbound_request_seqno).max(feasible_seqno) {
-            Entry::SeqnoRequest { origin: state.id, seqno }.encode(body);
+            Entry::SeqnoRequest { origin: state.id, seqno, is_optional: !is_due }.encode(body);
             self.counters.increment(Counter::SeqnoRequestsSent);
         }
         if neighbour.replace_flag(origin, Flag::ClaimsRequestDue, false) && state.claims_source == Some(index)

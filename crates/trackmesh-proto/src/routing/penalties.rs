@@ -57,6 +57,13 @@ impl Router {
         );
     }
 
+    /// Accepts [`super::RoutingEvent::SeqnoRequested`]. This relay's own secondary upstreams then become infeasible.
+    pub fn grant_seqno(&mut self, now: Timestamp, origin: OriginId, session: SessionId, seqno: u32) {
+        if let Some((origin, neighbour)) = self.origins.find(origin).zip(self.neighbours.find(session)) {
+            self.handle_seqno_request(now, origin, neighbour, seqno);
+        }
+    }
+
     /// Returns whether interest in `origin` may go to `session` although it is not the next hop.
     pub fn is_loop_free(&self, origin: OriginId, session: SessionId) -> bool {
         let indexes = self.origins.find(origin).zip(self.neighbours.find(session));

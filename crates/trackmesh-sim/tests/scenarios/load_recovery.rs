@@ -101,3 +101,31 @@ fn full_paths_deliver_95_percent_of_the_frames_that_they_would_without_moves() {
     });
     print_maximum("frames lost to moves, in thousandths", results);
 }
+
+/// Each link has a token bucket, so an idle one passes a small probe at once.
+#[test]
+fn probes_that_fit_in_a_token_bucket_stop_causing_moves() {
+    run_cases([16_000, 64_000, 300_000], |simulation, &burst_bytes: &i64| {
+        let mesh = start_diamond(simulation, 15, 10, 1, TOTAL_RATE)?;
+        simulation.oracle.conditions.allows_loss = true;
+        let (mut token_counts, mut change_counts) = ([burst_bytes; 2], Vec::new());
+        for _ in 0..2 {
+            for _ in 0..50 * 25 {
+                let old_counts = mesh.list_path_bytes(&simulation.world);
+                simulation.run_for(millis(40))?;
+                for (index, byte_count) in mesh.list_path_bytes(&simulation.world).into_iter().enumerate() {
+                    let balance = 5 * FULL_PATH_RATE as i64 - (byte_count - old_counts[index]) as i64;
+                    token_counts[index] = burst_bytes.min(token_counts[index] + balance);
+                    limit_link(
+                        simulation,
+                        [mesh.hubs[index], mesh.edge],
+                        (token_counts[index] <= 0).then_some(FULL_PATH_RATE),
+                    );
+                }
+            }
+            change_counts.push(count_load_changes(&simulation.world));
+        }
+        ensure!(change_counts[0] > 1, "no probe has caused a move");
+        check_at_most("moves in the last 50 s", change_counts[1] - change_counts[0], 0)
+    });
+}

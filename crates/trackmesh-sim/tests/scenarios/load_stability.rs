@@ -202,3 +202,38 @@ fn match_night_loses_nothing_while_the_backup_hubs_have_room() {
     );
     print_maximum("recovery time", results);
 }
+
+/// Each relay's only other path is through the other, and a `seqno` that makes one feasible makes the other infeasible.
+#[test]
+fn two_overloaded_neighbours_do_not_keep_raising_the_seqno() {
+    let results = run_cases(
+        iproduct!([[40, 40], [40, 90], [70, 70]], [1, 20]),
+        |simulation, &(percentages, track_count)| {
+            let (world, link) = (&mut simulation.world, build_link(10, BUFFER_SIZES[0]));
+            let [origin, edges @ ..]: [NodeId; 3] = add_chain(world, link);
+            world.add_link(edges[1], origin, link);
+            let publisher = world.add_publisher("encoder", &[origin]);
+            edges.iter().for_each(|edge| _ = crate::fixtures::add_viewer(simulation, *edge, "/league"));
+            simulation.run_for(seconds(5))?;
+            for index in 0..track_count {
+                let pattern = Encoding::Constant.build_pattern(1_000 / track_count);
+                simulation.publish_track(publisher, &format!("/league/match-{index}/camera"), pattern);
+            }
+            simulation.oracle.conditions.allows_loss = true;
+            for (edge, percentage) in edges.into_iter().zip(percentages) {
+                limit_link(simulation, [origin, edge], Some(10 * percentage));
+            }
+            let count_increments = |simulation: &mut Simulation| -> Result<u64> {
+                simulation.run_for(seconds(10))?;
+                let old_count = simulation.world.sum_relay_counter("seqno_increments");
+                simulation.run_for(seconds(60))?;
+                Ok(simulation.world.sum_relay_counter("seqno_increments") - old_count)
+            };
+            let increment_count = count_increments(simulation)?;
+            edges.iter().for_each(|edge| limit_link(simulation, [origin, *edge], None));
+            check_at_most("increments after the overload", count_increments(simulation)?, 0)?;
+            check_at_most("increments in a minute of overload", increment_count, 1)
+        },
+    );
+    print_maximum("increments in a minute of overload", results);
+}

@@ -118,6 +118,10 @@ impl Load {
         self.demands.is_empty()
     }
 
+    pub fn has_origin(&self, origin: OriginId) -> bool {
+        self.demands.contains_key(&origin)
+    }
+
     /// Returns the capacity that the demand leaves, which is negative if it exceeds that.
     pub fn get_spare_rate(&self) -> i64 {
         self.capacity - self.demands.values().flatten().sum::<i64>()

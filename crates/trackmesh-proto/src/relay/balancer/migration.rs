@@ -160,6 +160,13 @@ impl Relay {
         has_moved
     }
 
+    /// Returns whether `session` may make this relay a secondary upstream for `origin`. Two relays that each need the
+    /// other would otherwise raise the `seqno` in turn, and suspend the other's shares each time.
+    pub fn can_be_secondary(&self, origin: OriginId, session: SessionId) -> bool {
+        !self.forwarder.is_secondary_upstream(origin, session)
+            && !self.balancer.migrations.values().any(|migration| migration.load.has_origin(origin))
+    }
+
     /// Makes more paths to `origin` feasible.
     fn search_paths(
         &mut self,

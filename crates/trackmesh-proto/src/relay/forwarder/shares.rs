@@ -57,6 +57,10 @@ impl Forwarder {
             .filter(move |class| class.has_records() && self.fan_out.has_interest(Scope::new(origin, *class)))
     }
 
+    pub fn is_secondary_upstream(&self, origin: OriginId, session: SessionId) -> bool {
+        self.assignments.get(&origin).is_some_and(|assignment| assignment.active.contains(&Some(session)))
+    }
+
     /// Returns whether any session requests records of `origin`.
     pub fn has_demand(&self, origin: OriginId) -> bool {
         let mut classes = self.supply.upstreams.iter_classes();

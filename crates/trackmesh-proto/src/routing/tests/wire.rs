@@ -58,7 +58,10 @@ fn entries_match_their_fixtures() {
         (hops, &[0, 10, 2, 1, 0xbb, 0xaa, 0, 0, 0, 0, 0, 0]),
         (path, &[1, 13, 1, 2, 3, 4, 5, 6, 7, 0, 3, 0xac, 2, 0, 7]),
         (Entry::Retract { origin: ORIGIN, dropped_version: 6 }, &[2, 9, 1, 2, 3, 4, 5, 6, 7, 0, 6]),
-        (Entry::SeqnoRequest { origin: ORIGIN, seqno: 4 }, &[3, 9, 1, 2, 3, 4, 5, 6, 7, 0, 4]),
+        (
+            Entry::SeqnoRequest { origin: ORIGIN, seqno: 4, is_optional: true },
+            &[3, 10, 1, 2, 3, 4, 5, 6, 7, 0, 4, 1],
+        ),
         (
             build_claims(ORIGIN, 4, 1, &["/a", "/b"]),
             b"\x04\x15\x01\x02\x03\x04\x05\x06\x07\0\x02r1\x04\x01\x02\x06\x02/a\x02/b",
@@ -144,7 +147,7 @@ fn generate_entry(rng: &mut fastrand::Rng) -> Entry<'static> {
     let [cost, claims_version] = [(); 2].map(|()| rng.choice([0, 1, 2, 3, 20, (1 << 56) - 1]).unwrap());
     match rng.u8(..8) {
         0 => Entry::Retract { origin, dropped_version: claims_version },
-        1 => Entry::SeqnoRequest { origin, seqno },
+        1 => Entry::SeqnoRequest { origin, seqno, is_optional: false },
         2 => Entry::ClaimsRequest { origin, claims_version },
         3 | 4 => {
             build_claims(origin, claims_version, rng.u16(..3), &["/a/b", "/a", "/a", "/c"][rng.usize(..5)..])
