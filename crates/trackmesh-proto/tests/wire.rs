@@ -192,11 +192,6 @@ fn encodes_queries() {
             b"\x02/a\x05\0\0\0\0\0\0\0\x3c\x02\x01\x09",
         ),
         (QueryBody::Recall { prefix: path.clone(), max_age: AGE, cursor: 3 }, b"\x44\x17", b"\x02/a\x64\x03"),
-        (
-            QueryBody::Overload { source_id: 5, relay: OriginId(7) },
-            b"\x4c\x22",
-            b"\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0",
-        ),
         (QueryBody::Probe { is_padded: true }, b"\x51\x13", b"\x01"),
         (QueryBody::Padding { is_padded: false }, b"\x52\x13", b"\0"),
         (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
@@ -215,6 +210,15 @@ fn encodes_queries() {
         let expected = [header, &b"\x07\x09\0\0\0\0\0\0\x02\x01\x06\0\0\0\0\0\0\0"[..], fields].concat();
         assert_encoding(Message::Session(SessionMessage::Query(query.into())), &expected);
     }
+}
+
+#[test]
+fn encodes_the_throughput_of_overload_in_place_of_the_query_id() {
+    let body = QueryBody::Overload { source_id: 5, relay: OriginId(7), throughput: 7 };
+    let query = Query { query_id: 0, scope: SCOPE, return_path: vec![SessionId(6)], body };
+    let expected =
+        b"\x4c\x22\x07\x09\0\0\0\0\0\0\x02\x01\x06\0\0\0\0\0\0\0\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0";
+    assert_encoding(Message::Session(SessionMessage::Query(query.into())), expected);
 }
 
 #[test]

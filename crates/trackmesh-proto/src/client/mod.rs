@@ -184,10 +184,16 @@ impl Client {
         }
     }
 
-    /// Records `overload` on the session in `slot`, and lets old reports of the standby sessions expire (L8).
+    /// Records `overload` on the session in `slot`, with the throughput of that session.
     pub fn report_overload(&mut self, context: &Context, slot: Slot, overload: Overload) {
+        let throughput = self.get_link(slot).throughput;
+        self.record_overload(context, slot, overload, throughput);
+    }
+
+    /// Also lets old reports of the standby sessions expire, which causes a trial (L8).
+    fn record_overload(&mut self, context: &Context, slot: Slot, overload: Overload, throughput: f64) {
         let (now, start) = (context.now, context.now.saturating_sub(BACKLOG_DURATION));
-        let Link { relay_index, throughput, change_at, activated_at, .. } = *self.get_link(slot);
+        let Link { relay_index, change_at, activated_at, .. } = *self.get_link(slot);
         // The client's own move, pause or shortage of CPU causes a backlog, which is no evidence against a relay.
         if activated_at.is_none_or(|time| time > start)
             || change_at.is_some()
@@ -219,15 +225,21 @@ impl Client {
         self.report_overload(&node.context, slot, Overload::Source(source_id));
     }
 
-    /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`.
-    pub fn handle_remote_overload(&mut self, node: &Node, origin: Option<OriginId>, relay: OriginId) {
+    /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`, which has `throughput`.
+    pub fn handle_remote_overload(
+        &mut self,
+        node: &Node,
+        origin: Option<OriginId>,
+        relay: OriginId,
+        throughput: u64,
+    ) {
         let [origin_link, relay_link] = [origin, Some(relay)].map(|origin| {
             let link = self.links.iter().find(|link| link.is_active() && link.has_origin(node, origin))?;
             Some((link.slot, link.relay_index))
         });
         let Some((slot, _)) = origin_link else { return };
         self.mark_path_end(node, Some(relay));
-        self.report_overload(&node.context, slot, Overload::Relay(relay));
+        self.record_overload(&node.context, slot, Overload::Relay(relay), throughput as f64);
         // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
         if let Some((_, relay_index)) = relay_link {
             self.overloads.renew_reports(node.now(), relay_index);

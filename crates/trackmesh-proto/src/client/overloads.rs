@@ -37,12 +37,12 @@ struct RelayOverloads {
     /// When each overload was last reported.
     reports: BTreeMap<Overload, Timestamp>,
     last_report_at: Timestamp,
-    /// The session's, in bytes per second. It is a decaying maximum, so that one low sample causes no move.
+    /// That of the overloaded path, in bytes per second. It is a decaying maximum, so that one low sample causes no move.
     throughput: f64,
 }
 
 impl Overloads {
-    /// Records `overload` on a session that has `throughput`.
+    /// Records `overload` on a path that has `throughput`.
     pub fn insert(&mut self, now: Timestamp, relay: usize, overload: Overload, throughput: f64) {
         let entry = self.0.entry(relay).or_default();
         let decay = now.duration_since(entry.last_report_at).div_duration_f64(REFILL_INTERVAL);
@@ -86,16 +86,11 @@ impl Overloads {
         if self.contains(relay, Overload::Session) || self.contains(other_relay, Overload::Session) {
             return Some(is_faster);
         }
-        // A publisher's throughput does not depend on the paths beyond its relay.
-        let wins_tie = match entry.reports.keys().next() {
-            Some(Overload::Relay(_)) => relay < other_relay,
-            _ => is_faster,
-        };
         let is_subset = entry.reports.keys().all(|overload| other.reports.contains_key(overload));
         // A report that has stopped may be that of a subscriber or a track that has left.
         let has_fewer = other.reports.iter().any(|(overload, time)| {
             !entry.reports.contains_key(overload) && *time + SAMPLE_INTERVAL >= other.last_report_at
         });
-        Some(is_subset && (has_fewer || wins_tie))
+        Some(is_subset && (has_fewer || is_faster))
     }
 }

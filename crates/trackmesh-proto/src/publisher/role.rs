@@ -362,10 +362,10 @@ impl Role for Publisher {
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());
             }
             SessionMessage::Query(mut query) => {
-                if let QueryBody::Overload { source_id, relay } = query.body
+                if let QueryBody::Overload { source_id, relay, throughput } = query.body
                     && self.has_tracks_of(source_id)
                 {
-                    self.client.handle_remote_overload(node, query.scope.get_origin(), relay);
+                    self.client.handle_remote_overload(node, query.scope.get_origin(), relay, throughput);
                 }
                 if let QueryBody::Seek { path, epoch, target } = &query.body
                     && let Some(id) = store.find(path, *epoch)

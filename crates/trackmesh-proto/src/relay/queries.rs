@@ -219,7 +219,7 @@ impl Relay {
                     .iter_publishers()
                     .find(|slot| supply.stall_detector.has_source(*slot, *source_id))
             }
-            (QueryBody::Overload { .. }, PeerKind::Relay) => self.route_overload(&mut query),
+            (QueryBody::Overload { .. }, PeerKind::Relay) => self.route_overload(context.now, &mut query),
             (QueryBody::Position { path, .. }, PeerKind::Publisher)
                 if !supply.fan_in[slot].may_publish(path) =>
             {

@@ -32,7 +32,8 @@ pub enum QueryBody {
     /// Tells the origin that a relay with interest within `prefix` has lost its link or, without one, has returned (D9).
     Absence { relay_id: String, prefix: Option<Prefix> },
     /// Tells a source's clients that `relay` has subscribers for it, and only full paths from the origin (L8).
-    Overload { source_id: u64, relay: OriginId },
+    /// `throughput` is the lowest on its path, in bytes per second, or 0 if unknown. It is encoded in place of `query_id`.
+    Overload { source_id: u64, relay: OriginId, throughput: u64 },
     /// Asks the origin for `Padding`, to measure the path (R9). Only between relays.
     Probe { is_padded: bool },
     /// Answers `Probe`. If it `is_padded`, it has [`PADDING_BYTES`] of zeros.
@@ -85,7 +86,10 @@ impl Query {
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) -> MessageType {
-        body.write_varint(self.query_id);
+        body.write_varint(match self.body {
+            QueryBody::Overload { throughput, .. } => throughput,
+            _ => self.query_id,
+        });
         body.write_u64(self.scope.0);
         body.write_varint(self.return_path.len() as u64);
         self.return_path.iter().for_each(|session| body.write_u64(session.0));
@@ -106,7 +110,7 @@ impl Query {
                 body.write_varint(end_seq.0);
                 MessageType::Position
             }
-            QueryBody::Overload { source_id, relay } => {
+            QueryBody::Overload { source_id, relay, .. } => {
                 body.write_u64(*source_id);
                 body.write_u64(relay.0);
                 MessageType::Overload
@@ -147,7 +151,7 @@ impl Query {
     }
 
     pub(super) fn decode(message_type: MessageType, reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (query_id, scope) = (reader.read_varint()?, reader.read_scope()?);
+        let (mut query_id, scope) = (reader.read_varint()?, reader.read_scope()?);
         let hops = 0..reader.read_bounded("return_path length", MAX_QUERY_HOPS as u64)?;
         let return_path = hops.map(|_| reader.read_u64().map(SessionId)).collect::<Result<_, _>>()?;
         let body = match message_type {
@@ -166,9 +170,11 @@ impl Query {
                 is_retained: reader.read_bool("is_retained")?,
                 end_seq: reader.read_seq("end_seq")?,
             },
-            MessageType::Overload => {
-                QueryBody::Overload { source_id: reader.read_u64()?, relay: OriginId(reader.read_u64()?) }
-            }
+            MessageType::Overload => QueryBody::Overload {
+                source_id: reader.read_u64()?,
+                relay: OriginId(reader.read_u64()?),
+                throughput: std::mem::take(&mut query_id),
+            },
             MessageType::Probe => QueryBody::Probe { is_padded: reader.read_bool("is_padded")? },
             MessageType::Padding => {
                 let is_padded = reader.read_bool("is_padded")?;

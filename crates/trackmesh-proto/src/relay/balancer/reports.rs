@@ -9,11 +9,12 @@ use crate::context::Context;
 use crate::interest::Availability;
 use crate::relay::role::Relay;
 use crate::responder::TrackProvider;
+use crate::routing::Upstream;
 use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Chunk, Query, QueryBody, RouteState};
-use crate::{OriginId, Prefix, Scope, SessionId};
+use crate::{OriginId, Prefix, Scope, SessionId, Timestamp};
 
 /// Bounds the `OVERLOAD` messages that one sample sends upstream, and those that it sends to local publishers.
 const MAX_PUBLISHER_REPORTS: usize = 256;
@@ -112,14 +113,24 @@ impl Relay {
 
     /// Returns the next hop of an `OVERLOAD` toward its origin. If that lags too, this relay becomes the reporter. The
     /// publisher thus gets the first relay behind the bottleneck, which stays the same when subscribers move.
-    pub fn route_overload(&self, query: &mut Query) -> Option<Slot> {
+    pub fn route_overload(&self, now: Timestamp, query: &mut Query) -> Option<Slot> {
         let slot = self.forwarder.get_supply().find_upstream_slot(query.scope)?;
-        if let QueryBody::Overload { relay, .. } = &mut query.body
-            && self.forwarder.get_samples().is_lagging(slot)
-        {
-            *relay = self.origin;
+        if let QueryBody::Overload { relay, throughput, .. } = &mut query.body {
+            if self.forwarder.get_samples().is_lagging(slot) {
+                *relay = self.origin;
+            }
+            *throughput =
+                self.find_upstream_throughput(now, query.scope).unwrap_or(u64::MAX).min(*throughput);
         }
         Some(slot)
+    }
+
+    /// Returns the measured throughput of the upstream of `scope`, in bytes per second.
+    fn find_upstream_throughput(&self, now: Timestamp, scope: Scope) -> Option<u64> {
+        let Upstream::Session(session) = self.forwarder.get_supply().upstreams.get_upstream(scope) else {
+            return None;
+        };
+        Some(self.balancer.capacities.get_measurement(now, session)?.capacity as u64)
     }
 
     /// If track `id` has subscribers, sends `OVERLOAD` toward its publisher, and to them unless it `is_supplied` otherwise.
@@ -133,8 +144,10 @@ impl Relay {
     ) {
         let supply = self.forwarder.get_supply();
         let source_id = supply.store[id].metadata.source.id;
-        let build_message =
-            |source_id| Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin }).into();
+        let throughput = self.find_upstream_throughput(context.now, scope).unwrap_or(0);
+        let build_message = |source_id| {
+            Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin, throughput }).into()
+        };
         for slot in self.iter_subscribers(id).take_while(|_| !is_supplied) {
             context.budget.spend(Work::Visit, 1);
             if reports.subscribers.insert((slot, source_id)) {

@@ -206,9 +206,11 @@ impl ScriptedQueryBody {
                 is_retained,
                 end_seq: Seq(end_seq.to_u64()),
             },
-            Self::Overload { source_id } => {
-                QueryBody::Overload { source_id: source_id.to_u64(), relay: get_origin(scope) }
-            }
+            Self::Overload { source_id } => QueryBody::Overload {
+                source_id: source_id.to_u64(),
+                relay: get_origin(scope),
+                throughput: source_id.to_u64() >> 2,
+            },
             Self::Recall { max_age, cursor } => {
                 QueryBody::Recall { prefix: path, max_age: max_age.to_duration(), cursor: cursor.to_u64() }
             }
