@@ -4,6 +4,8 @@ P1 counts a chain through any relay in either client's list, but a client kept a
 whose edge had half the rate of its track lost 242 of 625 frames, while its fallback was the origin itself. The oracle
 excused that. The result is L8. Figures are from the simulator's `load_clients` tests unless noted.
 
+`client-moves.md` has the later, smaller form of the rule.
+
 ## The rule
 
 L5 already activates a session that is not redundant, and closes one that is. L8 only changes what *redundant* means:
