@@ -14,9 +14,8 @@ export async function encodeSource(path, groupFrames, size = "160x90") {
   return path;
 }
 
-/** Returns the checksum of each decoded frame of `stream`, which is "v" or "a". */
+/** Returns the checksum of each frame of `stream`, which is "v" or "a". By default the frames are decoded. */
 export async function listChecksums(path, stream, outputFlags = ["-fps_mode", "passthrough"]) {
-  // With several threads, a truncated frame also damages frames after the next keyframe.
-  const table = await runFfmpeg("-threads", "1", "-i", path, "-map", `0:${stream}`, ...outputFlags, "-f", "framemd5", "-");
+  const table = await runFfmpeg("-i", path, "-map", `0:${stream}`, ...outputFlags, "-f", "framemd5", "-");
   return [...table.matchAll(/^\d.*?\b([0-9a-f]{32})\b/gm)].map((match) => match[1]);
 }

@@ -16,8 +16,9 @@ const FAULT_FRAME = Number(process.env.FAULT_FRAME ?? 100);
 /** By default ffmpeg withholds all streams for 10 s when one stops. */
 const PLAYBACK_COMMAND =
   'ffmpeg -nostdin -v fatal -re -i "$SOURCE" -c copy -f mpegts -pes_payload_size 0 -muxdelay 0 -max_interleave_delta 100000 -';
-/** An audio frame is compared undecoded, because its samples depend on the frames before it. */
-const listFrames = (path, stream) => listChecksums(path, stream, stream === "a" ? ["-c", "copy", "-bsf:a", "aac_adtstoasc"] : undefined);
+/** Frames are compared undecoded, so that each is independent of those before it. These remove the container's headers. */
+const BITSTREAM_FILTERS = { v: "h264_mp4toannexb,filter_units=pass_types=1|5", a: "aac_adtstoasc" };
+const listFrames = (path, stream) => listChecksums(path, stream, ["-c", "copy", "-bsf", BITSTREAM_FILTERS[stream]]);
 const SOURCE_FRAMES = { v: await listFrames(SOURCE, "v"), a: await listFrames(SOURCE, "a") };
 const BACKUP_SOURCE = await encodeSource(join(createDirectory(), "backup.mp4"), 30, "128x72");
 const BACKUP_FRAMES = await listFrames(BACKUP_SOURCE, "v");
@@ -61,9 +62,9 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
   const discontinuities = [];
   for (const stream of ["v", "a"]) {
     const allIndexes = await listIndexes(stream);
-    // The exporter truncates the frame that it is writing when the broadcast ends.
+    // The exporter truncates the frame that it is writing when the broadcast ends, which can also damage the next one.
     const indexes = allIndexes.filter((index) => index >= 0);
-    assert(allIndexes.length - indexes.length <= 1, `stream ${stream} has damaged frames: ${allIndexes}`);
+    assert(allIndexes.length - indexes.length <= 2, `stream ${stream} has damaged frames: ${allIndexes}`);
     assert(indexes.length > FAULT_FRAME, `stream ${stream} has ${indexes.length} frames`);
     const pairs = indexes.slice(1).map((next, position) => ({ stream, previous: indexes[position], next }));
     discontinuities.push(...pairs.filter(({ previous, next }) => next !== previous + 1));
@@ -122,7 +123,7 @@ describe("playback", { concurrency: true }, () => {
 
       await viewer.waitForOutput(/(broadcast returned)/);
       const mainFrameCount = await waitUntil("the backup plays", async () => {
-        const checksums = await listChecksums(OUTPUT, "v", ["-fps_mode", "passthrough", "-autoscale", "0"]);
+        const checksums = await listFrames(OUTPUT, "v");
         const countFrames = (expected) => checksums.filter((checksum) => expected.includes(checksum)).length;
         return countFrames(BACKUP_FRAMES) >= 60 && countFrames(SOURCE_FRAMES.v);
       });
