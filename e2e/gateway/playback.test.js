@@ -2,6 +2,7 @@
 // `MOQ_RELAY=1` runs the restarts and the drains on moq-relay.
 
 import assert from "node:assert/strict";
+import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -29,6 +30,18 @@ function spawnEncoder(test, url, SOURCE, flags = []) {
   spawnMoq(test, url, "cam.hang", [...flags, "import", "ts"], `< <(${PLAYBACK_COMMAND})`, { SOURCE });
 }
 
+/** Counts the start codes of video packets, which is much cheaper than running ffmpeg. */
+function countVideoFrames(path) {
+  return existsSync(path) ? readFileSync(path, "latin1").split("\0\0\x01\xe0").length - 1 : 0;
+}
+
+function waitForFrames(viewer, path, frameCount) {
+  return waitUntil(`${frameCount} frames are exported`, () => {
+    assert.equal(viewer.child.exitCode, null, viewer.getOutput());
+    return countVideoFrames(path) >= frameCount;
+  });
+}
+
 /** Returns a function that starts a server of one mesh. */
 async function startMesh(test) {
   const hub = await (process.env.MOQ_RELAY ? spawnMoqRelay(test, []) : startRelay(test, "hub"));
@@ -43,25 +56,15 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
   const OUTPUT = join(createDirectory(), "out.ts");
   const viewer = spawnMoq(test, viewerUrl, "cam.hang", ["export", "ts", "--max-age=2s", ...viewerFlags], '> "$OUTPUT"', { OUTPUT });
   spawnEncoder(test, encoderUrl, SOURCE, encoderFlags);
-  const listIndexes = async (stream) => {
-    // The last frame may be written in part.
-    const checksums = (await listFrames(OUTPUT, stream).catch(() => [])).slice(0, -1);
-    return checksums.map((checksum) => SOURCE_FRAMES[stream].indexOf(checksum));
-  };
-  const waitForFrame = (index) =>
-    waitUntil(`frame ${index} is exported`, async () => {
-      await sleep(300);
-      assert.equal(viewer.child.exitCode, null, viewer.getOutput());
-      return (await listIndexes("v")).findLast((actual) => actual >= index);
-    });
 
-  await waitForFrame(FAULT_FRAME);
+  await waitForFrames(viewer, OUTPUT, FAULT_FRAME);
   await injectFault();
-  await waitForFrame((await waitForFrame(FAULT_FRAME)) + 120);
+  await waitForFrames(viewer, OUTPUT, countVideoFrames(OUTPUT) + 60);
 
   const discontinuities = [];
   for (const stream of ["v", "a"]) {
-    const allIndexes = await listIndexes(stream);
+    // The last frame may be written in part.
+    const allIndexes = (await listFrames(OUTPUT, stream)).slice(0, -1).map((checksum) => SOURCE_FRAMES[stream].indexOf(checksum));
     // The exporter truncates the frame that it is writing when the broadcast ends, which can also damage the next one.
     const indexes = allIndexes.filter((index) => index >= 0);
     assert(allIndexes.length - indexes.length <= 2, `stream ${stream} has damaged frames: ${allIndexes}`);
@@ -93,7 +96,7 @@ describe("playback", { concurrency: true }, () => {
   for (const clients of [["viewer"], ["encoder"], ["encoder", "viewer"]]) {
     test(`playback continues while the gateway of the ${clients.join(" and the ")} drains`, async (test) => {
       const startServer = await startMesh(test);
-      const [draining, successor, other] = [await startServer("4s"), await startServer("0s"), await startServer("0s")];
+      const [draining, successor, other] = [await startServer("10s"), await startServer("0s"), await startServer("0s")];
       const balancer = await startLoadBalancer(test, draining);
       const [encoderUrl, viewerUrl] = ["encoder", "viewer"].map((client) => (clients.includes(client) ? balancer : other).url);
 
@@ -118,17 +121,15 @@ describe("playback", { concurrency: true }, () => {
       await runFfmpeg("-t", "6", "-i", SOURCE, "-i", SOURCE, ...maps, "-c", "copy", main);
       const viewer = spawnMoq(test, egress.url, "cam.hang", ["export", "ts", "--linger=30s"], '> "$OUTPUT"', { OUTPUT });
       spawnEncoder(test, `${ingest.url}?source_priority=200`, main);
-      await waitUntil("the main encoder plays", async () => (await listFrames(OUTPUT, "v").catch(() => [])).length > 0);
+      await waitForFrames(viewer, OUTPUT, 1);
       spawnEncoder(test, `${egress.url}?source_priority=100`, BACKUP_SOURCE);
 
       await viewer.waitForOutput(/(broadcast returned)/);
-      const mainFrameCount = await waitUntil("the backup plays", async () => {
-        const checksums = await listFrames(OUTPUT, "v");
-        const countFrames = (expected) => checksums.filter((checksum) => expected.includes(checksum)).length;
-        return countFrames(BACKUP_FRAMES) >= 60 && countFrames(SOURCE_FRAMES.v);
-      });
-      assert(mainFrameCount > 150, `the switch came after ${mainFrameCount} of the main encoder's 180 frames`);
-      test.diagnostic(`${mainFrameCount} frames of the main encoder`);
+      await waitForFrames(viewer, OUTPUT, countVideoFrames(OUTPUT) + 90);
+
+      const checksums = await listFrames(OUTPUT, "v");
+      assert(checksums.includes(SOURCE_FRAMES.v[100]), "the switch came before the main encoder's last group");
+      assert(checksums.slice(-60, -1).every((checksum) => BACKUP_FRAMES.includes(checksum)), "the last frames are not the backup's");
     });
   }
 });

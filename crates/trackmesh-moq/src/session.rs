@@ -146,7 +146,7 @@ impl ClientSession {
         let broadcasts = ingest.watch_broadcasts();
         let result = tokio::select! {
             error = session.closed() => Ok(error),
-            Err(refusal) = ingest.copy_broadcasts() => Err(refusal),
+            Err(refusal) = ingest.copy_broadcasts(session.version()) => Err(refusal),
             Err(refusal) = client.follow_policy() => Err(refusal),
             Ok(()) = overload_signal => Err(Refusal::Overloaded),
             () = client.follow_drain() => Err(Refusal::Draining),

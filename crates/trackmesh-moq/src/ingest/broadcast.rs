@@ -30,6 +30,7 @@ pub(super) struct BroadcastCopy {
     /// Has all that the client announces.
     pub origin: origin::Consumer,
     pub broadcast: broadcast::Consumer,
+    pub version: moq_net::Version,
     pub prefix: Prefix,
     pub publisher: Publisher,
     /// Only this broadcast's tracks belong to it, so it is ranked, and stalls, apart from the session's others.

@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::{Hop, origin};
+use moq_net::{Hop, Version, origin};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -81,13 +81,13 @@ impl Ingest {
     }
 
     /// Starts a copy of each broadcast that the client announces. Cancelling it leaves them running.
-    pub(crate) async fn copy_broadcasts(&mut self) -> Result<Infallible, Refusal> {
+    pub(crate) async fn copy_broadcasts(&mut self, version: Version) -> Result<Infallible, Refusal> {
         let mut announcements = self.origin.consume().with_hidden(true).announced();
         loop {
             tokio::select! {
                             Some(update) = announcements.next() => {
                                 if update.kind.is_active() {
-                                    self.start_broadcast(update.prefix.as_str(), update.route.hops.iter().next().copied()).await?;
+                                    self.start_broadcast(update.prefix.as_str(), update.route.hops.iter().next().copied(), version).await?;
                                 } else {
                                     self.announced.remove(update.prefix.as_str());
             self.source_ids.record_retraction();
@@ -99,7 +99,12 @@ impl Ingest {
         }
     }
 
-    async fn start_broadcast(&mut self, name: &str, first_hop: Option<Hop>) -> Result<(), Refusal> {
+    async fn start_broadcast(
+        &mut self,
+        name: &str,
+        first_hop: Option<Hop>,
+        version: Version,
+    ) -> Result<(), Refusal> {
         let prefix = parse_broadcast_prefix(name)?;
         if self.broadcasts.len() >= MAX_BROADCASTS {
             return Err(Refusal::TooManyBroadcasts);
@@ -122,6 +127,7 @@ impl Ingest {
         let copy = Arc::new(BroadcastCopy {
             origin: self.origin.consume(),
             broadcast,
+            version,
             prefix,
             publisher: publisher.clone(),
             source: Source { id: source_id, ..publisher.create_source(self.source_priority) },

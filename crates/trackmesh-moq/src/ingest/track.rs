@@ -4,7 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use moq_net::{Datagram, Error, SessionError, frame, group, kio, track};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, timeout_at};
 use trackmesh::{Path, Publisher, TrackHandle, TrackOptions};
 
@@ -20,6 +20,8 @@ const MAX_AGE: Duration = Duration::from_secs(5);
 /// The MoQ groups that begin in this first part of a media track share mesh group 0. A viewer must
 /// read the catalog before it can subscribe, and would otherwise miss the first audio groups.
 const FIRST_GROUP_DURATION: Duration = Duration::from_secs(2);
+/// How long a video or audio track stays out of the mesh while its first group is sought. Viewers' requests wait 2 s.
+const MAX_CREATION_DELAY: Duration = Duration::from_millis(750);
 
 /// Copies `input` until it ends. If it is a catalog, its new tracks go to `track_sender`.
 /// Returns false if the client does not serve the track.
@@ -45,14 +47,27 @@ pub(super) async fn copy_track(
         queue.push_group(remove_age_limit(&input, group).await);
     }
     let options = broadcast.build_track_options(input.name()).await;
-    let mut output = MeshTrack::create(
-        broadcast.publisher.clone(),
-        options,
-        path,
-        subscription.info().clone(),
-        first_group_duration,
-    )?;
-    let mut needs_first_groups = !max_age.is_zero();
+    let (publisher, info) = (broadcast.publisher.clone(), subscription.info().clone());
+    let creation_deadline = Instant::now() + MAX_CREATION_DELAY;
+    let (mut needs_first_groups, start_signal) = (!is_catalog, Notify::new());
+    // An epoch replaces that of the encoder's previous session even if it has no frame yet.
+    let (output, ()) = tokio::join!(
+        async {
+            drop(timeout_at(creation_deadline, start_signal.notified()).await);
+            MeshTrack::create(publisher, options, path, info, first_group_duration)
+        },
+        async {
+            if options.continuous
+                && let Ok(Ok(Some(group))) = timeout_at(creation_deadline, subscription.recv_group()).await
+            {
+                queue.set_start(find_track_start(&input, group.sequence, broadcast.version).await);
+                queue.push_group(remove_age_limit(&input, group).await);
+                needs_first_groups = false;
+            }
+            start_signal.notify_one();
+        }
+    );
+    let mut output = output?;
     loop {
         if open_group.is_none() {
             open_group = queue.pop_group(track_result.is_some());
@@ -76,7 +91,7 @@ pub(super) async fn copy_track(
                 Ok(Some(Item::Datagram(datagram))) => output.write_datagram(datagram, open_group.is_some())?,
                 Ok(Some(Item::Group(group))) => {
                     if std::mem::take(&mut needs_first_groups) {
-                        queue.set_start(find_track_start(&input, group.sequence).await);
+                        queue.set_start(find_track_start(&input, group.sequence, broadcast.version).await);
                     }
                     queue.push_group(remove_age_limit(&input, group).await);
                 }

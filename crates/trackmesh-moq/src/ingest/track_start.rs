@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use moq_net::{group, track};
+use moq_net::{Version, group, track};
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// A track that is older than this at its subscription was live before this session.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
 /// The same in frames, for MoQ versions that carry no timestamps. It is 2 s of video.
 const MAX_BACKLOG_FRAMES: u64 = 60;
-/// The groups that a client has at the subscription begin to arrive within this time, in any order.
+/// The groups that a moq-lite client has at the subscription usually begin to arrive within this time, in any order.
 const REORDER_DURATION: Duration = Duration::from_millis(100);
+/// They span the backlog of a subscription, which is about 250 groups of audio.
+const PROBE_OFFSETS: [u64; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
+/// Bounds the search on a track that begins a group in every round trip.
+const MAX_PROBE_ROUNDS: usize = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum TrackStart {
@@ -20,10 +24,15 @@ pub(super) enum TrackStart {
     Resumed { sequence: u64 },
 }
 
-/// `first_sequence` is that of the first group that the subscription has delivered.
-pub(super) async fn find_track_start(input: &track::Consumer, first_sequence: u64) -> TrackStart {
-    sleep(REORDER_DURATION).await;
-    let (sequence, deadline) = (input.latest().unwrap_or(first_sequence), Instant::now() + FETCH_TIMEOUT);
+/// `first_sequence` is that of the first group that the subscription has delivered. On IETF versions it is the newest.
+pub(super) async fn find_track_start(
+    input: &track::Consumer,
+    first_sequence: u64,
+    version: Version,
+) -> TrackStart {
+    let sequence =
+        if version.is_lite() { find_newest_sequence(input, first_sequence).await } else { first_sequence };
+    let deadline = Instant::now() + FETCH_TIMEOUT;
     if sequence > 0
         && timeout_at(deadline, is_backlog_short(input, first_sequence, sequence)).await != Ok(Some(true))
     {
@@ -34,6 +43,25 @@ pub(super) async fn find_track_start(input: &track::Consumer, first_sequence: u6
         groups.extend(timeout_at(deadline, fetch).await.ok().and_then(Result::ok));
     }
     TrackStart::New(groups)
+}
+
+/// Asks for later groups than have arrived, because a slow link or client may deliver the newest group last.
+async fn find_newest_sequence(input: &track::Consumer, mut sequence: u64) -> u64 {
+    sleep(REORDER_DURATION).await;
+    let deadline = Instant::now() + FETCH_TIMEOUT;
+    for _ in 0..MAX_PROBE_ROUNDS {
+        sequence = sequence.max(input.latest().unwrap_or(0));
+        let known_sequence = sequence;
+        for fetch in PROBE_OFFSETS.map(|offset| input.fetch_group(known_sequence + offset, None)) {
+            if let Ok(Ok(group)) = timeout_at(deadline, fetch).await {
+                sequence = group.sequence;
+            }
+        }
+        if sequence == known_sequence {
+            break;
+        }
+    }
+    sequence
 }
 
 /// Returns `None` if group 0 or group `newest_sequence` cannot be read.
