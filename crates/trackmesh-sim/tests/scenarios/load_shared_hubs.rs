@@ -95,3 +95,29 @@ fn track_moves_only_to_a_hub_that_is_not_short_of_cpu() {
         check_recovery(simulation, start, SETTLING_TIME)
     });
 }
+
+/// Only one origin lags, and the hub's link from it could carry most of its tracks.
+#[test]
+fn all_origins_leave_an_overloaded_hub_only_if_it_is_short_of_cpu() {
+    run_cases([false, true], |simulation, &is_short_of_cpu| {
+        let link = build_link(10, BUFFER_SIZES[0]);
+        let mesh = ParallelPaths::start(simulation, &[10, 12], link, "/")?;
+        let origin = simulation.world.add_relay("origin-1");
+        mesh.hubs.iter().for_each(|hub| simulation.world.add_link(origin, *hub, link));
+        let publisher = simulation.world.add_publisher("encoder-1", &[origin]);
+        simulation.publish_track(publisher, "/cup/camera", Encoding::Constant.build_pattern(200));
+        for index in 0..20 {
+            let path = format!("/league/match-{index}/camera");
+            simulation.publish_track(mesh.publisher, &path, Encoding::Constant.build_pattern(200));
+        }
+        simulation.run_for(seconds(6))?;
+        set_cpu_shortage(&mut simulation.world, mesh.hubs[0], is_short_of_cpu);
+        limit_link(simulation, [mesh.origin, mesh.hubs[0]], Some(3_000));
+        simulation.run_for(SETTLING_TIME)?;
+        let old_count = mesh.list_path_bytes(&simulation.world)[0];
+        simulation.run_for(seconds(2))?;
+        let byte_count = mesh.list_path_bytes(&simulation.world)[0] - old_count;
+        ensure!((byte_count < 2_000) == is_short_of_cpu, "hub-0 has sent {byte_count} bytes in 2 s");
+        Ok(())
+    });
+}

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::RETURN_DELAY;
 use super::load::Load;
 use crate::Timestamp;
+use crate::wire::Health;
 
 /// A full session is overloaded from this lag. A keyframe on a link that is not full waits for less.
 const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
@@ -24,7 +26,8 @@ pub(super) struct History {
     peaks: Option<Range<Timestamp>>,
     /// Since when the session has been overloaded or late.
     started_at: Option<Timestamp>,
-    sampled_at: Option<Timestamp>,
+    /// From when the session may take all the demand of a late one.
+    pub idle_at: Timestamp,
     /// The sum of the `excess_ratio` of the moves that have been deferred since the session began to lag.
     deferred_ratio: f64,
 }
@@ -41,8 +44,8 @@ pub(super) struct Condition {
 }
 
 impl History {
-    pub fn add_sample(&mut self, now: Timestamp, load: &Load, has_full_uplink: bool) -> Option<Condition> {
-        self.sampled_at = Some(now);
+    pub fn add_sample(&mut self, now: Timestamp, load: &Load, peer_health: Health) -> Option<Condition> {
+        self.idle_at = self.idle_at.max(now + PEAK_INTERVAL);
         self.full_count = if load.is_full() {
             MIN_FULL_COUNT.min(self.full_count + 1)
         } else {
@@ -52,8 +55,13 @@ impl History {
         let min_peak_lag = MIN_PEAK_LAG / if load.exceeds_target() { 2 } else { 1 };
         let mut is_late = load.lag >= min_peak_lag && self.add_peak(now);
         // All the readers of a full uplink are late at once, and it can carry most of them.
-        if is_late && has_full_uplink && load.exceeds_target() {
+        if is_late && peer_health.full_uplink_rank.is_some() && load.exceeds_target() {
             (is_overloaded, is_late, self.peaks) = (true, false, None);
+        }
+        // Such a peer also delays listings and starves some tracks, which no sample shows.
+        if is_overloaded && peer_health.is_short_of_cpu {
+            // Two hubs that each lack the CPU for all the load must not pass it back and forth.
+            (is_late, self.idle_at) = (true, now + RETURN_DELAY);
         }
         self.started_at = (is_overloaded || is_late).then_some(self.started_at.unwrap_or(now));
         Some(Condition { is_overloaded, is_late, duration: now.duration_since(self.started_at?) })
@@ -83,9 +91,5 @@ impl History {
     /// Records that the session no longer lags.
     pub fn end_samples(&mut self) {
         (self.full_count, self.started_at, self.deferred_ratio) = Default::default();
-    }
-
-    pub fn has_recent_lag(&self, now: Timestamp) -> bool {
-        self.sampled_at.is_some_and(|time| now < time + PEAK_INTERVAL)
     }
 }

@@ -74,7 +74,7 @@ impl Balancer {
     /// Returns whether `session` has not lagged recently, although it has had the time to.
     fn is_idle(&self, now: Timestamp, session: SessionId) -> bool {
         !self.capacities.is_on_trial(now, session)
-            && !self.histories.get(&session).is_some_and(|history| history.has_recent_lag(now))
+            && self.histories.get(&session).is_none_or(|history| now >= history.idle_at)
     }
 
     fn postpone_return(&mut self, now: Timestamp, origin: OriginId) {
@@ -135,9 +135,11 @@ impl Relay {
             history.end_samples();
             return self.forwarder.get_samples_mut().remove(slot);
         }
-        let has_full_uplink = sessions[slot].peer_health.full_uplink_rank.is_some();
-        let (condition, affects_all_origins) =
-            (history.add_sample(now, &load, has_full_uplink), measurement.affects_all_origins);
+        let peer_health = sessions[slot].peer_health;
+        let (condition, affects_all_origins) = (
+            history.add_sample(now, &load, peer_health),
+            measurement.affects_all_origins || peer_health.is_short_of_cpu,
+        );
         self.report_lag(context, slot, &measurement);
         if condition.is_some() || measurement.has_queue {
             self.balancer.capacities.record_measurement(now, session, measurement);
