@@ -85,7 +85,7 @@ The price is control traffic. Every claim crosses every link, so 5,000 matches t
 
 ## 1,000 hosts with 20 hubs for each edge
 
-Letters are now those of the current `docs/scale.md`. The mesh delivered ten times the earlier load, with no
+Letters are now those of `scale-runs.md`. The mesh delivered ten times the earlier load, with no
 gap in any run, but a few paths still ran seconds late.
 
 | Run | Flush | Violations | Cold join less round trip, p99 | Retransmitted segments |
