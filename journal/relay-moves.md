@@ -14,7 +14,7 @@ Figures are from the simulator's `load_*` tests unless noted.
 | All relays pause together (60) | 6 | 0 |
 | 32 edges, and two uplinks of 55% (16) | 12, on a first model of the uplink | 0 |
 
-Without `reports.rs`, the balancer had 32 named constants and has 26. It grew from about 1,020 to 1,270 lines. A session had 8
+Without `reports.rs`, the balancer had 32 named constants and has 26. It grew from about 1,020 to 1,270 lines. A session had 9
 conditions for being overloaded or late, and 2 exceptions. It has 3, and 2 that depend on the peer's health.
 
 Deleted: three tiers of lag growth, both exceptions, the series of stalls, the limits of 250 ms after a move and of 2.5 s,
