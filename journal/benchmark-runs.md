@@ -89,3 +89,22 @@ These times are for a hub with 400 neighbours, 10,000 prefixes and 300,000 track
 | `trace` | 46 ms | 0.9 ms |
 | `verify` | 0.40 s | 1.1 ms |
 | `top` | 1.4 s | 1.0 ms |
+
+## Gateway interoperability
+
+| Client | Gateway | moq-relay | Cases that pass on both |
+|---|---|---|---|
+| Cloudflare `moq-test-client` 0.2.0 | 6 of 18 | 6 of 18 | `setup-only`, `publish-namespace-only`, `subscribe-error`, `publish-namespace-subscribe`, `subscribe-before-publish-namespace`, `publish-namespace-done` |
+| aiomoqt 0.15.0 | 11 of 42 | 11 of 42 | `setup-only`, `announce-only`, `publish-namespace-done`, `subscribe-error`, `announce-subscribe`, `subscribe-before-announce`, `data-subgroup-basic`, `fetch`, `subscribe-namespace-lifecycle`, `subscribe-cancel-live`, `publish-namespace-multi-publisher-retention` |
+
+aiomoqt skips 9 cases on both: its `ts-*` and `publish-track-*` cases, `publish-namespace-done-track` and `namespace-discovery`.
+
+## The exit of `pub`, as of e462f3f
+
+A debug build on a busy 32-core VM.
+
+| `pub` ends | Time to exit: median, maximum of 5 runs on loopback |
+|---|---|
+| One frame, on a single relay, from process start | 13 ms, 14 ms |
+| One frame, in a mesh, from process start. A new path gets 750 ms to attract interest. | 761 ms, 764 ms |
+| A running track, on a single relay or in a mesh, from SIGTERM | 8 ms, 9 ms |
