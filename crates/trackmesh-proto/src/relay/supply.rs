@@ -12,7 +12,7 @@ use crate::budget::SLICE_LENGTH;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
-use crate::requester::InboundTrack;
+use crate::requester::{InboundTrack, Repair, select_repair};
 use crate::responder::{MissingRecords, TrackProvider};
 use crate::routing::Upstream;
 use crate::slot::Slot;
@@ -173,15 +173,10 @@ impl Supply {
     }
 
     /// Returns the route on which to fetch the `missing` records (D5).
-    pub fn select_repair_route(&self, missing: &MissingRecords) -> Option<SelectedRoute> {
+    pub fn select_repair(&self, missing: &MissingRecords) -> Option<Repair<'_>> {
         let routes = self.iter_accepted_routes(missing.track, &missing.scopes);
-        routes
-            .filter(|route| self.find_cache_miss(route, missing).is_none())
-            .max_by_key(|route| (route.state, route.next_seq))
-    }
-
-    fn find_cache_miss(&self, route: &SelectedRoute, missing: &MissingRecords) -> Option<&GapRange> {
-        self.fan_in[route.slot].find_cache_miss(missing.track, route.scope, missing.seqs.start)
+        let routes = routes.map(|route| (&self.fan_in[route.slot], route.scope, route.state));
+        select_repair(missing.track, missing.seqs.start, routes)
     }
 
     /// Returns whether the upstream is synced for the first slice of the demand for `scope`.
@@ -290,22 +285,25 @@ impl TrackProvider for Supply {
 
     fn find_gap(&self, missing: &MissingRecords, statistics: &mut Statistics) -> Option<GapRange> {
         let (id, start) = (missing.track, missing.seqs.start);
-        let iter_routes = || self.iter_accepted_routes(id, &missing.scopes);
         let max_lag =
             missing.scopes.iter().map(|scope| scope.get_class().get_max_lag()).max().unwrap_or_default();
-        let stored_gap = iter_routes()
+        let stored_gap = self
+            .iter_accepted_routes(id, &missing.scopes)
             .filter_map(|route| self.fan_in[route.slot].get_gaps(id))
             .chain(self.store.get_withdrawn_gaps(id).filter(|_| !self.is_available(id)))
             .find_map(|gaps| gaps.find(start, missing.is_joining, max_lag));
         statistics.add(Counter::GapsForwarded, stored_gap.is_some().into());
-        if stored_gap.is_some() || self.select_repair_route(missing).is_some() {
+        if stored_gap.is_some() {
             return stored_gap;
         }
-        if let Some(route) = iter_routes().next() {
-            return self.find_cache_miss(&route, missing).cloned();
+        match self.select_repair(missing) {
+            Some(Repair::Fetch(..)) => return None,
+            Some(Repair::CacheMiss(gap)) => return Some(gap.clone()),
+            None => {}
         }
         let track = &self.store[id];
         let has_expired = track.eviction == Some(Eviction::Retention)
+            && !track.has_skipped_records
             && self.local_tracks.get_state(id) == LocalState::Detached
             && track.log.iter_holes().next().is_some_and(|hole| hole.contains(&start));
         let has_no_supplier =

@@ -5,6 +5,7 @@ mod edit_queue;
 mod fetches;
 mod markers;
 mod records;
+mod repair;
 mod routes;
 
 use crate::slot::Slot;
@@ -17,6 +18,7 @@ use self::edit_queue::EditQueue;
 use self::fetches::Fetches;
 use self::markers::InboundCut;
 pub(crate) use self::records::{PrefetchStage, ReceivedRecord};
+pub(crate) use self::repair::{Repair, select_repair};
 pub(crate) use self::routes::InboundTrack;
 use crate::batch::Batch;
 use crate::collections::ShardedMap;
@@ -224,7 +226,7 @@ impl Requester {
     }
 
     /// Returns the `NOT_CACHED` with which the route in `scope` has answered a fetch from `seq`.
-    pub fn find_cache_miss(&self, id: TrackId, scope: Scope, seq: Seq) -> Option<&GapRange> {
+    fn find_cache_miss(&self, id: TrackId, scope: Scope, seq: Seq) -> Option<&GapRange> {
         self.fetches.find_cache_miss(id, scope, seq)
     }
 

@@ -86,6 +86,8 @@ pub(crate) struct Track {
     pub rate_source: RateSource,
     /// Whether a reported rate has changed since the last record.
     pub has_new_rate: bool,
+    /// Whether `head_seq` has advanced past a missing record. Such a record may be younger than the expired ones.
+    pub has_skipped_records: bool,
     /// Why records have left the cache, if any have.
     pub eviction: Option<Eviction>,
     /// Set while the store has another track with this path.
@@ -138,6 +140,7 @@ impl Track {
             is_denied: false,
             queue_delay: 0,
             publisher_delay: 0,
+            has_skipped_records: false,
             eviction: None,
             path_id: None,
             log,
@@ -255,6 +258,7 @@ impl Track {
             }
         }
         if seq >= self.head_seq {
+            self.has_skipped_records |= seq > self.head_seq && self.head_seq > Seq::ZERO;
             self.head_seq = seq + 1;
             self.known_end = self.known_end.max(self.head_seq);
             if seq >= self.join.seq {

@@ -13,6 +13,7 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::scans::Scan;
 use crate::relay::supply::Supply;
+use crate::requester::Repair;
 use crate::requester::{ReceivedRecord, RequesterEvent};
 use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
@@ -234,9 +235,9 @@ impl Forwarder {
 
     /// Fetches the records that a responder lacks (D5).
     pub(super) fn request_records(&mut self, context: &mut Context, missing: MissingRecords) {
-        if let Some(route) = self.supply.select_repair_route(&missing) {
+        if let Some(Repair::Fetch(slot, scope)) = self.supply.select_repair(&missing) {
             let Supply { store, fan_in, .. } = &mut self.supply;
-            fan_in[route.slot].request_records(context, store, missing.track, route.scope, missing.seqs);
+            fan_in[slot].request_records(context, store, missing.track, scope, missing.seqs);
         }
     }
 

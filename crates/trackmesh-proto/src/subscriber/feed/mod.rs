@@ -10,7 +10,7 @@ use crate::batch::Batch;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::Requester;
-use crate::requester::RequesterPolicy;
+use crate::requester::{Repair, RequesterPolicy, select_repair};
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::TrackId;
@@ -236,16 +236,11 @@ impl Feed {
             context.statistics.increment(Counter::GapsForwarded);
             return Some(gap);
         }
-        let routes = self.iter_routes(id).map(|(link, route)| {
-            // A live route leads to the publisher, so its cache miss dates from a change of origin.
-            let cache_miss = link.requester.find_cache_miss(id, self.scope, seqs.start);
-            (link.slot, cache_miss.filter(|_| route.0 != RouteState::Live), route)
-        });
-        let (slot, cache_miss, _) =
-            routes.max_by_key(|(_, cache_miss, route)| (cache_miss.is_none(), *route))?;
-        if cache_miss.is_some() {
-            return cache_miss.cloned();
-        }
+        let routes = self.iter_routes(id).map(|(link, (state, _))| (&link.requester, self.scope, state));
+        let slot = match select_repair(id, seqs.start, routes)? {
+            Repair::Fetch(slot, _) => slot,
+            Repair::CacheMiss(gap) => return Some(gap.clone()),
+        };
         find_requester(&mut self.links, slot).ok()?.request_records(
             context,
             &self.store,
