@@ -152,7 +152,7 @@ impl Subscription {
         matches!(&self.progress, Progress::Delivering(delivery) if delivery.has_cache_miss())
     }
 
-    fn get_last_progress(&self) -> Timestamp {
+    pub fn get_last_progress(&self) -> Timestamp {
         match &self.progress {
             Progress::Delivering(delivery) => delivery.get_last_progress(),
             _ => self.announced_at,
@@ -270,6 +270,8 @@ impl Subscription {
             {
                 retention / 2 + delivery.get_last_progress().duration_since(since)
             }
+            // It has outlived the other epoch, which loses nothing by waiting.
+            Availability::Gone if next.overlapped_at.is_some() && next_track.is_cached_whole() => retention,
             // No live picture waits, so its route or its publisher may return.
             _ if !next.is_running(next_track) => retention / 2,
             // Routes change one at a time, so the other epoch may be about to go too.

@@ -228,8 +228,15 @@ impl Subscriber {
         self.seek_margins.remove(&id);
         self.resolve_deferred_start(context, id);
         self.selector.update_track(feed, id, None);
-        let (track, start, progress) = (&feed[id], subscription.get_start(&feed[id]), subscription.progress);
-        let returns_as_new = matches!(progress, Progress::Candidate) && !track.is_ended;
+        let (track, start) = (&feed[id], subscription.get_start(&feed[id]));
+        let progress = match subscription.progress {
+            // An origin that has missed the end may announce the epoch as running.
+            Progress::Candidate | Progress::Joinable { was_due: false } if is_covered && track.is_ended => {
+                Progress::Skipped { is_final: true }
+            }
+            progress => progress,
+        };
+        let returns_as_new = matches!(progress, Progress::Candidate);
         if (is_covered && !returns_as_new) || progress.is_final() {
             let start = progress.has_started().then_some(start);
             self.tombstones.insert(

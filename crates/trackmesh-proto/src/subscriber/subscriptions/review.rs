@@ -118,7 +118,12 @@ impl Subscriber {
                 delivery.get_last_progress() + close_timeout
             }
             (_, Some(blocked_at)) => {
-                (blocked_at + grace_period).max(delivery.get_last_progress() + close_timeout)
+                let deadline = (blocked_at + grace_period).max(delivery.get_last_progress() + close_timeout);
+                // Only its publisher can supply the record, and the wait for that may predate the delivery.
+                match availability == Availability::Detached && delivery.has_cache_miss() {
+                    true => deadline.min(subscription.state_changed_at + close_timeout),
+                    false => deadline,
+                }
             }
             (_, None) => return subscription.interrupted_at = None,
         };
@@ -231,14 +236,14 @@ impl Subscriber {
     /// reviewed again. Only a record shows that, because the end may be behind a silent link. Such a link is closed
     /// within half a retention, after which an epoch without records is idle.
     fn check_overlap(&self, context: &mut Context, feed: &Feed, id: TrackId, since: Timestamp) -> bool {
-        let has_later_record = self.get_epochs(feed, id).find_current().is_some_and(|current| {
-            let (track, subscription) = (&feed[current], &self.subscriptions[&current]);
-            let threshold = since + OVERLAP_TIMEOUT + Chunk::decode_delay(track.queue_delay);
-            subscription.is_running(track)
-                && matches!(&subscription.progress, Progress::Delivering(delivery) if delivery.get_last_progress() >= threshold)
-        });
         let review_at = (since + OVERLAP_TIMEOUT).max(context.now) + REVIEW_INTERVAL;
-        has_later_record || check_deadline(context, id, review_at.min(since + context.timers.retention / 2))
+        let Some(current) = self.get_epochs(feed, id).find_current() else {
+            return check_deadline(context, id, review_at);
+        };
+        let (track, subscription) = (&feed[current], &self.subscriptions[&current]);
+        let threshold = since + OVERLAP_TIMEOUT + Chunk::decode_delay(track.queue_delay);
+        (subscription.is_running(track) && subscription.get_last_progress() >= threshold)
+            || check_deadline(context, id, review_at.min(since + context.timers.retention / 2))
     }
 
     /// Passes over the epoch `id`, which waits behind a running one, once the two must be concurrent.
