@@ -102,6 +102,11 @@ impl SubscriberModel {
             if publication.is_live() {
                 return track.check_live_skip();
             }
+            // Behind a break, a running publisher's ended epoch looks live. `check_stopped_epoch` still requires
+            // each frame that a path can carry after a skip that is not final.
+            if !is_final && track.get_source().stopped_at.is_none() && track.check_live_skip().is_ok() {
+                return Ok(());
+            }
             return track.check_skip(&self.list_started_epochs(&track));
         }
         if let Event::TrackStarted { group, frame, .. } = *event {
