@@ -53,7 +53,6 @@ pub(super) struct SelectedRoute {
     pub scope: Scope,
     pub origin: OriginId,
     pub state: RouteState,
-    pub next_seq: Seq,
 }
 
 impl Supply {
@@ -124,7 +123,7 @@ impl Supply {
                     Some(_) => return None,
                     None => (self.local_origin, self.get_publisher_state(id, slot, state)),
                 };
-                Some(SelectedRoute { slot, scope, origin, state, next_seq: inbound.next_seq })
+                Some(SelectedRoute { slot, scope, origin, state })
             })
         })
     }
