@@ -208,7 +208,7 @@ impl Client {
         self.return_at = Some(now + REFILL_INTERVAL.mul_f64(2.0 - jitter));
         if self.move_budget.has_tokens(now, TRIAL_TOKEN_COUNT) {
             for link in self.links.iter().filter(|link| !link.is_active()) {
-                self.overloads.expire_reports(now, link.relay_index);
+                self.overloads.expire_reports(now, link.relay_index, overloads::REPORT_LIFETIME);
             }
         }
     }

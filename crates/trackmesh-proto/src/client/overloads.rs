@@ -59,9 +59,9 @@ impl Overloads {
         self.0.entry(relay).and_modify(|entry| entry.reports.values_mut().for_each(|time| *time = now));
     }
 
-    /// Removes the reports of `relay` that are [`REPORT_LIFETIME`] old.
-    pub fn expire_reports(&mut self, now: Timestamp, relay: usize) {
-        self.0.entry(relay).and_modify(|entry| entry.reports.retain(|_, time| now < *time + REPORT_LIFETIME));
+    /// Removes the reports of `relay` that are `lifetime` old.
+    pub fn expire_reports(&mut self, now: Timestamp, relay: usize, lifetime: Duration) {
+        self.0.entry(relay).and_modify(|entry| entry.reports.retain(|_, time| now < *time + lifetime));
     }
 
     pub fn has_reports(&self, relay: usize) -> bool {

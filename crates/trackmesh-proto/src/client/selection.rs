@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::overloads::REPORT_LIFETIME;
 use super::token::Renewal;
 use super::{Client, Link, Overloads, TRIAL_TOKEN_COUNT, close_unused_session};
 use crate::node::Node;
@@ -38,6 +39,9 @@ impl Client {
     fn sample_sessions(&mut self, node: &mut Node) {
         let now = node.now();
         let duration = now.duration_since(std::mem::replace(&mut self.sampled_at, now));
+        // Relays receive duplicates for as long as a report keeps a second origin (P6).
+        let has_two_origins = self.kind == PeerKind::Publisher && self.iter_active_slots().nth(1).is_some();
+        let lifetime = if has_two_origins { REPORT_LIFETIME / 2 } else { REPORT_LIFETIME };
         for link in &mut self.links {
             let session = &node.sessions[link.slot];
             let byte_count = session.bytes_read + session.detector.count_acknowledged_bytes();
@@ -46,7 +50,7 @@ impl Client {
             if link.is_active() {
                 // The reports may expire, or the client may have gained a token.
                 self.has_changed |= self.overloads.has_reports(link.relay_index);
-                self.overloads.expire_reports(now, link.relay_index);
+                self.overloads.expire_reports(now, link.relay_index, lifetime);
             }
         }
 
