@@ -150,9 +150,10 @@ impl<'a> PathEpochs<'a> {
     /// Returns an epoch that is preferable to `current`.
     pub fn find_successor(&self, current: TrackId) -> Option<TrackId> {
         let (track, subscription) = (&self.feed[current], &self.subscriptions[&current]);
-        // The routes of one source arrive, and change their state, one at a time.
+        // The routes of one source change their state one at a time.
         let is_replaced = |id: &TrackId| {
             !track.is_ended
+                && subscription.state != Availability::Gone
                 && self.feed[*id].metadata.source == track.metadata.source
                 && self.feed[*id].get_rank() < track.get_rank()
         };
