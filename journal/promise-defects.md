@@ -1,46 +1,52 @@
 # Defects stay defects, and no promise is narrowed for them
 
-The strict oracle and the reviews of wire version 3 found more than has been fixed. `docs/guarantees.md` keeps the
-promises whole, and this page has the evidence against them. A change to the generator renumbers the seeds.
+`docs/guarantees.md` keeps the promises whole, and this page has the evidence against them.
 
-## Seeds
+## Scenarios
 
-Fixing the failures of the first 100,000 seeds did not end those of other seeds. Of the 40,000 from 500,000, which no fix
-had used, 11 failed at 3f6d1bf. That is about the rate from before the fixes, 30 in 100,000, although under a stricter oracle.
-Judge a fix by such a range. All of these are undiagnosed but 218566:
+Each is a file in `failing-scenarios/`, which `trackmesh-sim --load FILE --verbose` replays. Its fix moves it to
+`crates/trackmesh-sim/tests/saved/`. `seed-diagnoses.md` has the causes and the attempts that failed.
 
-| Violation | Seeds |
-|---|---|
-| duplicate bytes without a path change | 512228, 517668 |
-| interruption without a fault | 509395 |
-| live epoch is superseded needlessly | 506658 |
-| needless gap | 100705, 100775, 107933, 519103, 520143, 522371, 537799, 538810 |
-| needless prefix gap | 118607, 132818, 133874, 219243, 504353 |
-| stall without a notice | 218566, 501447 |
+| Seed | Violation | State |
+|---|---|---|
+| 501447 | stall without a notice | Diagnosed. The seed passes, and its shrunk scenario does not. |
+| 506658 | live epoch is superseded needlessly | Diagnosed |
+| 538810 | needless gap | Diagnosed |
+| 625630 | stall without a notice | Undiagnosed; passes at e462f3f |
+| 612923 | duplicate bytes without a path change | Undiagnosed; passes at e462f3f |
+| 636691 | needless prefix gap | Undiagnosed; passes at e462f3f |
 
-Seeds 132101 and 202183 each lost an epoch silently, and later passed without a diagnosis. Their cause may remain.
+## Worse than at e462f3f
 
-## Product
+- **A throttled hub.** `bench generate match-night --relays 20 --regions 1 --tracks 1500 --backup-hub-cost 20 --slow-hub 2` had P1 or P4
+  violations, without gaps, in 9 of 16 runs at 70df86a, and in 1 of 16 at e462f3f. Undiagnosed. On a busy machine, lag exceeded 0.5 s
+  for 3 to 11 s (T14 allows 5). One sample of CPU shortage at an edge may restart its detection (`relay-moves.md`, `overload-check.md`).
+- **Recovery after every path was slow.** A publisher tries a recovered relay after up to 500 s (was 150), and a subscriber after 150 s
+  (`client-moves.md`). A relay cannot probe a path above 35 Mbit/s or through an e462f3f relay, and retries it after 120 s.
+- **`ORIGIN_RESET` hides one loss.** Resets cut a running origin from all relays and from one publisher, a second publisher writes
+  under the same claim, and both die. e462f3f reported a `PrefixGap` (`origin-histories.md`).
 
-- The hub crash loop with video on 200 relays had 4,948 needless gaps, and violations of P3, P4 and P6, at e81ae4d. It had none
-  at a2e3fef: `bench generate match-night --relays 200 --origins 200 --tracks 30000 --subscribers 2000 --video --video-mbit-s 600
-  --publish-rate 200000 --backup-hub-cost 20 --peer-rings --hub-crashes 4 --recorders 4 --seed 1`.
-- With 400 edges and a hub slowed to a tenth, both replays since 3f6d1bf had a `duplicate_bytes` violation (P6): `bench generate
-  match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`.
-- After a publisher leaves a slow origin, that origin's backlog arrives twice for about 7 s. If it has a subscriber of its own,
-  12.8% of the bytes stay duplicates (P6): 3 Mbit/s to two origins of one hub, the first on a link of 1 Mbit/s.
-- One publisher's `TOMBSTONES` can evict all others, and `OVERLOAD` shows source ids to unrelated local publishers.
-- Behind a hub that runs 2% of the time, lag exceeds 0.5 s for about 5 s (T14 allows 3).
-- A publisher whose tracks have all ended does not try a third relay (seed 218566). A client does not combine the capacities
-  of two relays, and its trials cost up to 8.5% of the frames when every relay is slow (`slow-first-relay.md`).
-- A clip gets no event if several relays are cut off together, and all restart in the last 5 min of a longer partition (P4).
-- An origin that is down for over 5 s causes a `PrefixGap` even if nothing was lost. So did one rolling restart.
+## Other defects
+
+- An edge that is short of CPU withdraws all routes 1.5 s after a hub's crash (`check_failover`), and live tracks can then end as `lost`:
+  2 of 8 runs on 6 cores, also with no move for lag. Holding the routes stopped that, but suppressed the notices of P4.
+- Near CPU saturation, replays have `silent_stall` and `inexact_gap` violations, with and without moves (`overload-check.md`).
+- While both origins of a publisher have full links, its trials cause up to 2.2% of duplicate bytes (T5 allows 1%; `second-copies.md`).
+- A client does not combine the capacities of two relays.
+- An origin that loses power for over 5 s causes a `PrefixGap` even if nothing was lost. A clip gets no event if its publisher and its
+  cut-off relay both die before any other relay has heard of it (`origin-histories.md`).
 - Clock skew below the path's round trip can get a short epoch of a second source skipped.
+- A gateway's drain skipped 1 to 4 audio frames in 10 of 36 runs, and moq-relay's in none of 30. On a starved host, a gateway's
+  restart repeated one group in 1 of 24 runs. An encoder without hop ids can repeat its open group.
+
+## Replays that failed at e462f3f and have not been repeated
+
+- The hub crash loop on 200 relays had 4,948 needless gaps: `bench generate match-night --relays 200 --origins 200 --tracks 30000
+  --subscribers 2000 --video --video-mbit-s 600 --publish-rate 200000 --backup-hub-cost 20 --peer-rings --hub-crashes 4 --recorders 4 --seed 1`.
+- 400 edges and a hub at a tenth had a `duplicate_bytes` violation: `bench generate match-night --relays 402 --regions 1 --tracks 6000
+  --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`.
 
 ## Checks that are weak
 
-- A stall behind a slow link needs no notice unless another chain has capacity. Without that, 64 of 3,000 seeds fail.
-  `oracle-excuses.md` has the other excuses.
-- Five bounds of the `load_clients` tests were relaxed after failures: the join test's link load (80% to 75%), the cost of
-  trials (5% to 10%), the traffic margin (2% to 10%), the longest reader pause (5 s to 1.5 s), and one baseline.
-- Two relays with secondary upstreams once raised each other's `seqno` without end. Only seeds 62916 and 83390 test that.
+A stall behind a slow link needs no notice unless another chain has capacity. Without that, 64 of 3,000 seeds fail.
+`oracle-excuses.md` has the other excuses, and `check-changes.md` judges the latest changes to checks.
