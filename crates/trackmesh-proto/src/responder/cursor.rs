@@ -21,8 +21,6 @@ pub(crate) struct Cursor {
     pub(super) state: CursorState,
     pub(super) queue_state: QueueState,
     pub has_fetches: bool,
-    /// Whether the live stream has waited for a repair since its last chunk.
-    pub(super) has_awaited_repair: bool,
     pub(super) announced_extent: AnnouncedExtent,
 }
 
@@ -198,6 +196,7 @@ impl Responder {
             && context.now < cursor.changed_at + context.timers.retention;
         let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_listing;
         if is_unused {
+            self.repair_waits.remove(&cursor.track);
             self.cursors.remove(entry);
         }
         is_unused

@@ -83,6 +83,8 @@ pub(crate) struct Responder {
     cursors: TrackMap<Cursor>,
     /// The first skipped record of each cursor that has sent only gaps since. Only the status reads it.
     skip_starts: BTreeMap<TrackId, Seq>,
+    /// The live streams that have waited for a repair since their last chunk. A flag would add 8 bytes to a cursor.
+    repair_waits: BTreeSet<TrackId>,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
     fetches: FetchJobs,
@@ -209,6 +211,7 @@ impl Responder {
             scheduled_epochs: BTreeSet::new(),
             stopped_tracks: BTreeSet::new(),
             skip_starts: BTreeMap::new(),
+            repair_waits: BTreeSet::new(),
             cursors,
             send_buffer,
             scheduler,

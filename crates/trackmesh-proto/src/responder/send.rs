@@ -85,7 +85,7 @@ impl Responder {
                     is_joining: cursor.state == CursorState::Joining,
                 };
                 let Some(gap) = self.resolve_missing(context, provider, missing) else {
-                    self.cursors[entry].has_awaited_repair = true;
+                    self.repair_waits.insert(self.cursors[entry].track);
                     self.announce_hole(context, track, entry, batch);
                     return false;
                 };
@@ -135,7 +135,7 @@ impl Responder {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
         // Relays downstream would read the wait for a repair as the lag of this link (R9).
-        if std::mem::take(&mut cursor.has_awaited_repair) && self.link_delay == 0 {
+        if self.repair_waits.remove(&cursor.track) && self.link_delay == 0 {
             cursor.changed_at = context.now;
         }
         let queue_delay = cursor.get_queue_delay::<P>(context.now, track, first_record.get_arrival());
