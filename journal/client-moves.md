@@ -75,6 +75,14 @@ L8 had 18 named constants and has 14. The CPU monitor, which R9 shares, adds fou
 an overdue record, the allowance for joins, the draining state, a separate allowance for pauses, the second lifetime, and two rows of the
 comparison. Five came: the two flags, the rewriting of `OVERLOAD`, the overdraft and the publisher's refill.
 
+## The limit for a late timer
+
+At 50 ms, short pauses blocked every move. With all processes stopped for 300 ms every 2.3 s, `capacity-slow-subscriber-link` lost
+150 of 750 frames in 3 of 3 runs, and none at e462f3f. The limit is now the least lag of an overload, 350 ms, and 3 of 3 runs lost nothing.
+
+The saturated replay of `overload-check.md` then delivered 95.9 to 105.4% of the frames of 70df86a without moves, with no lost track,
+in 8 of 8 runs. `overload-busy-cores` still passed, but with 162 reconnects where one run before had 12.
+
 ## Open
 
 - After about 30 s in which every relay lags, a recovered fallback is found only by the next trial: up to 150 s later, or 500 s for a

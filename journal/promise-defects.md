@@ -19,10 +19,10 @@ Each is a file in `failing-scenarios/`, which `trackmesh-sim --load FILE --verbo
 ## Worse than at e462f3f
 
 - **A throttled hub.** `bench generate match-night --relays 20 --regions 1 --tracks 1500 --backup-hub-cost 20 --slow-hub 2` had P1 or P4
-  violations, without gaps, in 9 of 16 runs at 70df86a, and in 1 of 16 at e462f3f. Undiagnosed. On a busy machine, lag exceeded 0.5 s
+  violations, without gaps, in 9 of 16 runs at 70df86a, and in 1 of 16 at e462f3f. With the limit for late timers at 350 ms, 6 of 7
+  runs had a violation of P1, P4 or P6. Undiagnosed. On a busy machine, lag exceeded 0.5 s
   for 3 to 11 s (T14 allows 5). One sample of CPU shortage at an edge may restart its detection (`relay-moves.md`, `overload-check.md`).
-- **Recurring pauses block a client's moves.** A timer that is 50 ms late discards 2.25 s of evidence. With all processes stopped for
-  300 ms every 2.3 s, `capacity-slow-subscriber-link` lost 150 of 750 frames in 3 of 3 runs at a0faa41, and none at e462f3f.
+- **Recurring pauses block a client's moves.** A timer that is 350 ms late discards 2.25 s of evidence (`client-moves.md`).
 - **Recovery after every path was slow.** A publisher tries a recovered relay after up to 500 s (was 150), and a subscriber after 150 s
   (`client-moves.md`). A relay cannot probe a path above 35 Mbit/s or through an e462f3f relay, and retries it after 120 s.
 - **`ORIGIN_RESET` hides one loss.** Resets cut a running origin from all relays and from one publisher, a second publisher writes

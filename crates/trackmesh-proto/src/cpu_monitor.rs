@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Timestamp;
+use crate::client::MIN_OVERLOAD_LAG;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A thread that is runnable for a greater share of a sample has no capacity for a backlog.
@@ -10,7 +11,8 @@ const MAX_RUNNABLE_RATIO: f64 = 0.8;
 /// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
 const MIN_WAIT_RATIO: f64 = 0.05;
 /// A later timer shows what the run queue does not: `SIGSTOP`, a stolen virtual CPU, or a blocked runtime.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
+/// A shorter pause cannot look like an overload, and would block every move if it recurred.
+const MAX_TIMER_DELAY: Duration = MIN_OVERLOAD_LAG;
 
 /// The totals since a thread started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,7 +95,7 @@ mod tests {
     fn late_timer_counts_until_the_next_sample_without_thread_times() {
         let mut monitor = CpuMonitor::default();
         for (now_ms, deadline_ms, expected) in
-            [(10, 8, false), (110, 20, true), (120, 200, true), (260, 260, false)]
+            [(310, 10, false), (700, 320, true), (710, 800, true), (950, 950, false)]
         {
             let actual = monitor.detect_shortage(to_timestamp(now_ms), to_timestamp(deadline_ms), || None);
             assert_eq!(actual, expected, "at {now_ms} ms");
