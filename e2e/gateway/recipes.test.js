@@ -26,6 +26,21 @@ async function countFrames(cwd) {
 function spawnFfmpeg(test, cwd, flags) {
   test.after(() => ffmpeg.child.kill("SIGKILL"));
   const ffmpeg = spawnProcess(test, "ffmpeg", ["-nostdin", ...flags.split(" ")], { cwd });
+  return ffmpeg;
+}
+
+/** Starts an encoder that uses `protocol`, "srt" or "rtmp", and returns the pid of its `moq import`. */
+async function startBackup(test, cwd, gateway, protocol, priority) {
+  const address = `127.0.0.1:${await findFreePort()}`;
+  const verb = ["import", protocol, `--listen=${address}`];
+  const moq = spawnMoq(test, `${gateway.url}?source_priority=${priority}`, "league/cam-4.hang", verb, "");
+  await moq.waitForOutput(/(listening)/i);
+  const outputFlags = {
+    srt: `-f mpegts -pes_payload_size 0 srt://${address}?streamid=cam-4`,
+    rtmp: `-f flv rtmp://${address}/live/cam-4`,
+  };
+  spawnFfmpeg(test, cwd, `-re -i in.mp4 -c copy ${outputFlags[protocol]}`);
+  return moq.child.pid;
 }
 
 describe("recipes", { concurrency: true }, () => {
@@ -42,25 +57,26 @@ describe("recipes", { concurrency: true }, () => {
       const env = { ...process.env, PATH, MOQ_CONNECT_BIND: "127.0.0.1:0" };
       test.after(() => process.kill(-shell.child.pid, "SIGKILL"));
       const shell = spawnProcess(test, "bash", ["-ec", script], { cwd, env, detached: true });
+      let player;
       const waitForFrames = (count) =>
         waitUntil(`${count} frames decode`, async () => (await countFrames(cwd)) >= count).catch((error) =>
-          assert.fail(`${error.message}\n${shell.getOutput()}`),
+          assert.fail(`${error.message}\n${shell.getOutput()}\nHLS player: ${player?.getOutput()}`),
         );
 
       if (script.includes("live.m3u8")) {
         await waitUntil("the playlist exists", () => existsSync(join(cwd, "live.m3u8")));
-        spawnFfmpeg(test, cwd, "-analyzeduration 500000 -i live.m3u8 -c copy -flush_packets 1 out.ts");
+        // Video starts at a keyframe, up to one group (1 s) before audio, and the player must probe both.
+        player = spawnFfmpeg(test, cwd, "-analyzeduration 2000000 -i live.m3u8 -c copy -flush_packets 1 out.ts");
       }
       await waitForFrames(script.includes("export hls") ? 150 : 45);
 
       if (heading.includes("backup")) {
-        // The last backup starts later, and has other track names.
-        const address = `127.0.0.1:${await findFreePort()}`;
-        const verb = ["import", "rtmp", `--listen=${address}`];
-        await spawnMoq(test, `${gateway.url}?source_priority=50`, "league/cam-4.hang", verb, "").waitForOutput(/(listening)/i);
-        spawnFfmpeg(test, cwd, `-re -i in.mp4 -c copy -f flv rtmp://${address}/live/cam-4`);
-        for (const priority of [200, 100]) {
-          process.kill(Number(readFileSync(join(cwd, `encoder-${priority}.pid`))), "SIGKILL");
+        const encoderPids = [200, 100].map((priority) => Number(readFileSync(join(cwd, `encoder-${priority}.pid`))));
+        // Two more backups start later, and the last one has other track names.
+        encoderPids.push(await startBackup(test, cwd, gateway, "srt", 75));
+        await startBackup(test, cwd, gateway, "rtmp", 50);
+        for (const pid of encoderPids) {
+          process.kill(pid, "SIGKILL");
           await waitForFrames((await countFrames(cwd)) + 90);
         }
       }
