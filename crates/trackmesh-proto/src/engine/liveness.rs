@@ -44,6 +44,7 @@ impl<R: Role> Engine<R> {
             .pending_closes
             .extend(self.node.sessions.iter().map(|session| (session.id, reason.clone())));
         self.dispatch_events();
+        self.role.handle_local_stall(&self.node.context, pause);
     }
 
     fn discount_local_stall(&mut self, duration: Duration) {

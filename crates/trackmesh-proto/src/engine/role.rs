@@ -44,6 +44,9 @@ pub(crate) trait Role {
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
 
+    /// Follows the close of all sessions because this process has not run for `pause` (L2).
+    fn handle_local_stall(&mut self, _context: &Context, _pause: Duration) {}
+
     /// Returns whether it still refers to the closed session in `slot`, and so releases the slot itself.
     fn reserves_slot(&self, _slot: Slot) -> bool {
         false

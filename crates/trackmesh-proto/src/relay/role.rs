@@ -427,6 +427,10 @@ impl Role for Relay {
         self.advance_session(&mut node.context, session.id.into());
     }
 
+    fn handle_local_stall(&mut self, context: &Context, pause: Duration) {
+        self.recalls.handle_local_stall(context, self.origin, pause);
+    }
+
     /// An intermittent link keeps its session for longer: a new session and its repairs may need
     /// more time than the link works for between two outages.
     fn get_close_timeout(&self, context: &Context, session: &Session) -> Duration {

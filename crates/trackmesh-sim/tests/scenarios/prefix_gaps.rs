@@ -277,3 +277,41 @@ fn quick_restarts_in_any_order_cause_no_gap() {
         check_gaps(world, &subscribers.map(|subscriber| (subscriber, false)))
     });
 }
+
+/// The paused relay still has a path to the origin's previous process, and must not report it as a recent contact.
+#[test]
+fn pause_of_another_relay_during_a_quick_restart_causes_no_gap() {
+    let cases = iproduct!([8, 15, 40, 100, 400].map(seconds), [5, 400].map(seconds), [0, 7].map(seconds));
+    run_cases(cases, |simulation, &(pause, uptime, restart_delay)| {
+        let world = &mut simulation.world;
+        let [origin, hub, edge] = add_chain(world, LinkConfig::default());
+        add_camera(world, &[origin], CAMERA);
+        let subscriber = add_league_subscriber(world, hub);
+        world.run_for(uptime);
+        world.pause_node(edge);
+        world.run_for(restart_delay);
+        world.restart_node(origin);
+        world.run_for(pause - restart_delay);
+        world.resume_node(edge);
+        check_gaps(world, &[(subscriber, false)])
+    });
+}
+
+/// The origin returns with its tombstones, so it can name every track of its pause.
+#[test]
+fn paused_origin_that_resumes_causes_no_gap() {
+    let cases = iproduct!([3, 6, 12, 30, 58].map(seconds), [5, 400].map(seconds));
+    run_cases(cases, |simulation, &(pause, uptime)| {
+        let world = &mut simulation.world;
+        let [origin, fallback, edge] = add_chain(world, LinkConfig::default());
+        add_camera(world, &[origin, fallback], CAMERA);
+        let roaming_subscriber = world.add_subscriber("roaming", &[origin, edge]);
+        request_interest(world, roaming_subscriber, &["/league"]);
+        let [local, remote] = [origin, edge].map(|relay| add_league_subscriber(world, relay));
+        world.run_for(uptime);
+        world.pause_node(origin);
+        world.run_for(pause);
+        world.resume_node(origin);
+        check_gaps(world, &[roaming_subscriber, local, remote].map(|subscriber| (subscriber, false)))
+    });
+}

@@ -102,9 +102,9 @@ impl OriginHistory {
         (self.is_lost, self.claims_version) = (false, claims_version);
     }
 
-    pub fn mark_unreachable(&mut self, context: &Context) {
+    pub fn mark_unreachable(&mut self, context: &Context, last_contact: Timestamp) {
         if self.is_reachable() {
-            self.lifetime.end = get_time(context);
+            self.lifetime.end = last_contact;
             if self.check_at.is_none() || self.lifetime.end >= self.reachable_since + get_min_break(context) {
                 self.observed_until = self.lifetime.end;
             }

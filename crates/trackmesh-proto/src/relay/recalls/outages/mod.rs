@@ -251,7 +251,7 @@ impl Recalls {
         match (router.get_upstream(origin), router.get_claims(origin)) {
             (_, None) | (Upstream::Local, Some([])) => {
                 let Some(history) = outages.histories.get_mut(&origin) else { return };
-                history.mark_unreachable(context);
+                history.mark_unreachable(context, now);
                 if let Some(start) = outages.absent_origins.remove(&origin) {
                     if !history.has_stopped(context) {
                         history.forgotten_at = now;
@@ -264,7 +264,7 @@ impl Recalls {
             }
             (Upstream::Unreachable, Some(claims)) => {
                 let Some(history) = outages.histories.get_mut(&origin) else { return };
-                history.mark_unreachable(context);
+                history.mark_unreachable(context, now);
                 if !router.has_dropped_claims(origin) && !outages.absent_origins.contains_key(&origin) {
                     (history.is_lost, history.lost_claims) = (true, claims.into());
                     outages.absent_origins.insert(origin, now);
@@ -295,6 +295,13 @@ impl Recalls {
                 }
             }
             (Upstream::Pending, _) => {}
+        }
+    }
+
+    /// Dates the last contact with each remote origin to the start of `pause`, in which this process has not run.
+    pub fn handle_local_stall(&mut self, context: &Context, local_origin: OriginId, pause: Duration) {
+        for (_, history) in self.outages.histories.iter_mut().filter(|(origin, _)| **origin != local_origin) {
+            history.mark_unreachable(context, get_time(context).saturating_sub(pause));
         }
     }
 
