@@ -9,7 +9,7 @@ the old set and which to the new, at 50 edits a second beside 10,000 routes.
 
 | Option | Verdict |
 |---|---|
-| Subscribe to the new prefix, then unsubscribe from the old | Two operations with a window between them, in which a track matches twice or not at all. `docs/performance.md` has what this does to the peers. |
+| Subscribe to the new prefix, then unsubscribe from the old | Two operations with a window between them, in which a track matches twice or not at all. `benchmark-runs.md` has what this does to the peers. |
 | BGP route refresh | The responder resends its table between a begin and an end marker, and the requester drops what was not repeated. Correct, but an edit costs a snapshot: about 700 KB for 10,000 routes, or 280 Mbit/s at 50 edits a second. |
 | Chandy-Lamport | A marker in each FIFO channel separates before from after, which is the idea we need. A global snapshot is not: its markers would have to cross the mesh, so an edit would wait for the slowest upstream. |
 | One marker in one direction of one session | Chosen. It is Chandy-Lamport on a single channel, with a deterministic function in place of BGP's resend. Routes are keyed by origin and alias, so rekeying changes no route. |

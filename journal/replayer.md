@@ -38,3 +38,39 @@ The alternatives in this table were rejected by reasoning, not built.
 - Outside faults were expected within a second of their plan. They came 7 s late on 100 hosts, and on 1,000
   a partition took 16 s to apply. `bench merge` accepts the actual windows, but a window given to the hosts
   cannot be withdrawn, so those runs excuse the affected paths in both.
+
+## The generated workloads, as of 38f7f8a
+
+| Scenario | Default size | What happens |
+|---|---|---|
+| `match-night` | 40 relays, 6,000 tracks | Each viewer watches three cameras (about 500 frames/s) and flips, widens or narrows one about once a second. Matches and cameras have Zipf popularity. Three goals each make a region switch within 300 ms. The largest hub is killed in the last surge. |
+| `edit-storm` | 4 relays, 10,020 tracks | Two edges subscribe to each other's tracks and edit at the same instants, 62 times a second. Every 3 s each widens by 5,000 routes, half of which restart with a new epoch. The hub between them is killed at an edit. |
+| `snapshot-flood` | 4 relays, 10,020 tracks | At 50 edits/s, a 10,000-route prefix is first split and merged with equal coverage, then removed and added. |
+| `restart-cascade` | 401 relays, 6,000 tracks | Under match-night traffic, one 400-neighbour hub restarts after 1 s of downtime, and later the other at once. Edits pause for 4 s after each restart, so that agreement can be observed. |
+| `diamond` | 4 relays, 100 tracks | The relay on the cheaper of two paths is killed. With `--silent`, its link is cut instead. |
+| `backup-encoder` | 6 relays, 100 tracks | A backup with a lower `source_priority` starts while the main encoder has viewers. The main one crashes, restarts, freezes and resumes, unless `--no-faults` is set. `--backup` is `other-relay` (default), `same-relay` or `none`. The edges' links are monitored. |
+
+All scenarios use one tiered mesh. Each of up to eight regions has two cores, peered with the cores
+of the other regions; pairs of hubs with up to 400 neighbours; and edges that link to both hubs of a
+pair and have a high `transit_cost`. A camera has five tracks: four at 25 to 50 fps and one at
+1 fps, with 200 B frames and groups of 1 to 2 s. One camera in 100 has a track of 12.5 KB frames,
+and 15 in 100 start late, end early or pause.
+
+With `--video`, a viewer takes one rendition and the audio of one camera, and changes camera about once a second.
+
+| Track | Frames/s | Bit rate | Keyframe | `priority` |
+|---|---|---|---|---|
+| `1080p` | 50 | 6 Mbit/s | 300 KB | 128 |
+| `720p` | 30 | 3 Mbit/s | 150 KB | 128 |
+| `360p` | 25 | 0.5 Mbit/s | 25 KB | 128 |
+| `audio` | 50 | 128 kbit/s | | 192 |
+| `telemetry` | 1 | 384 bit/s | | 128 |
+
+The tracks of one publisher's process with one `source_priority` are one source. Publishers run inside
+the replayer: a process that has a fault is a thread, and every process connects before the trace starts.
+
+Frame `n` of an epoch is due `n / fps` seconds after its `publish`. The epoch has frame 0 and every
+frame that is due before it ends. A payload is an arithmetic progression of 64-bit words whose first
+word holds the index of the `publish` event and `n`, so any host can verify every byte.
+
+On many hosts, a region gets a contiguous block of hosts in proportion to its relays. The heaviest relays get the most cores, and a client runs with its first relay.

@@ -112,7 +112,7 @@ The second also cut bytes from 912 to 498 MB. Bad news and isolated new claims s
 
 ## Bottlenecks at scale
 
-`docs/scale-simulation.md` has the figures for whole relays.
+`scale-simulation-runs.md` has the figures for whole relays.
 
 - Message count was the first bottleneck; see batching.
 - In the profile of the 2,000-origin run, routing input is 9% of all CPU, and the periodic sweep of

@@ -77,3 +77,18 @@ partition to heal. B is the highest load run on one machine with
 Rates are means over the trace.
 
 ![Waits against size and time, and the busiest relay's resources in each run](images/scale.png)
+
+## Sizing in full
+
+In the runs at dda6b7a the hosts were 63% busy.
+
+| Part | Rule |
+|---|---|
+| Hub, limited by CPU | 1,200 viewers on 400 edges, with about 1.5 cores. It falls behind at 2,000, and more cores do not help. Measured on loopback with `--relays 401 --regions 1 --tracks 60000 --origins 80 --publish-rate 10000000` and a 16 ms flush. |
+| Hub, limited by the network | On the hosts above, 400 viewers on 40 edges, or 220 viewers on 400 edges. |
+| Hub or core host | 3 or 4 cores, and 2 GiB for the relay with a 1 GiB cache. |
+| Edge host | Two cores ran three edges, their 33 viewers and a publisher of 21,000 frames/s. |
+| Packet rate | A relay with up to 400 neighbours makes about 25,000 writes a second at most. Where packets are the limit, a longer `flush_interval` lowers that. |
+| Whole mesh | The relays used about 260 of the 1,250 cores. |
+| Control traffic | Every claim crosses every link: about 330 KB for each link when 5,000 matches start. |
+| TCP buffers | `net.ipv4.tcp_wmem` must allow a link's rate times its round trip. The default 4 MiB is at most 16 MB/s at 250 ms. |

@@ -1,7 +1,24 @@
 # Simulated runs at full scale
 
-`docs/scale-simulation.md` has the commands and a summary. The four meshes were recorded at 54fe5be, one run each with
+`docs/scale.md` has a summary. The four meshes were recorded at 54fe5be, one run each with
 seed 1, and the longest calls at d78bcc2.
+
+```sh
+cargo run --release -p trackmesh-sim --example scale -- --origins 2000
+cargo run --release -p trackmesh-sim --example scale -- --origins 2000 --relays 10000 --tracks 1000000
+```
+
+On one core of a loaded AMD EPYC virtual machine, the first takes 4 minutes and 8 GB, and the second
+12 minutes and 35 GB. For a small machine, use
+`--relays 200 --origins 20 --tracks 30000 --subscribers 2000`.
+
+The mesh is that of `bench generate match-night --link-delay`: 8 regions 20 to 250 ms apart, each
+with two cores, pairs of hubs with up to 400 neighbours, and dual-homed edges. A round trip between
+relays of a region is 1 ms. Each of 20,000 subscribers keeps its first interest set, about three
+cameras.
+
+The events below happen in order, 6 s apart, to the largest hub, the most popular origin and the largest region. At each, every
+track gets one 200 B frame. The run fails unless every frame arrives and both ends of every session agree (P3).
 
 | Event | What happens |
 |---|---|
@@ -104,7 +121,7 @@ five relays, as the range of three runs.
 | The origin restarts | 14 to 16 |
 | The subscriber crashes; the publisher crashes | 5 to 7; 37 to 43 |
 
-These exceed the [work budget](../docs/architecture.md#bounded-work) mostly inside the allocator, whose heap all nodes
+These exceed the [work budget](../docs/architecture.md#the-data-path) mostly inside the allocator, whose heap all nodes
 share here. With jemalloc preloaded, the merge takes 1.5 ms and the publisher's crash 0.9 ms, but the first listing 24 ms.
 
 Some work is still done in one call: replacing the synced prefixes within a wider one, cutting an interest set

@@ -4,7 +4,7 @@
 //! - [`Simulation`] adds frame sources to a world, and checks it with the [`oracle`].
 //! - [`scenario`] derives a whole run from one seed, and [`runner`] runs many seeds.
 //!
-//! `docs/simulator.md` describes what is checked.
+//! `docs/testing.md` has the commands, and `journal/check-tolerances.md` describes what is checked.
 
 pub mod oracle;
 pub mod runner;

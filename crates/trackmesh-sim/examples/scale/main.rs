@@ -1,4 +1,4 @@
-//! Measures a full-size match-night mesh in virtual time. `docs/scale-simulation.md` has the method.
+//! Measures a full-size match-night mesh in virtual time. `docs/scale.md` has the results.
 
 mod mesh;
 mod phase;
