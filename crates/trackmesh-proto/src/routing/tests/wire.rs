@@ -83,6 +83,12 @@ fn entries_match_their_fixtures() {
 }
 
 #[test]
+fn seqno_request_without_the_optional_flag_is_required() {
+    let entry = Entry::decode(&mut Reader::new(&[3, 9, 1, 2, 3, 4, 5, 6, 7, 0, 4]));
+    assert_eq!(entry, Ok(Entry::SeqnoRequest { origin: ORIGIN, seqno: 4, is_optional: false }));
+}
+
+#[test]
 fn hop_tag_matches_its_fixture() {
     // The 64-bit FNV-1a hash of "a" is 0xaf63dc_4c8601ec8c.
     assert_eq!(HopTag::new(&"a".parse().unwrap(), ORIGIN), HopTag(0x4c86_ae8f_5003_0201));
