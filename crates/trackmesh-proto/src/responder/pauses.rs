@@ -4,7 +4,7 @@ use super::Responder;
 use super::cursor::CursorState;
 use crate::batch::Batch;
 use crate::context::Context;
-use crate::store::{EntryId, Track, TrackId, TrackStore};
+use crate::store::{EntryId, Track, TrackStore};
 use crate::timer::Timer;
 use crate::wire::{Pause, SessionMessage};
 use crate::{Seq, Timestamp};
@@ -30,13 +30,6 @@ impl Responder {
         self.cursors[entry].state = CursorState::Paused;
         context.start_timer(Timer::Pause(self.slot, id), duration);
         self.wake_cursor(context, &store[id], entry);
-    }
-
-    /// Returns whether track `id` has a live stream that is not paused.
-    pub fn is_streaming(&self, id: TrackId) -> bool {
-        self.cursors
-            .get(id)
-            .is_some_and(|cursor| cursor.routes.has_live_stream() && cursor.state != CursorState::Paused)
     }
 
     /// Moves a paused cursor past the records that the peer has. Returns whether its lease has expired.

@@ -143,3 +143,23 @@ fn origin_to_which_the_publisher_returns_skips_what_the_other_has_supplied() {
         check_duplicate_ratio(&simulation.world)
     });
 }
+
+/// Once the camera's stream is paused, the slow link has capacity for a second copy of the audio.
+#[test]
+fn second_copy_stops_although_it_has_no_lag() {
+    run_cases(iproduct!([33, 60], ENCODINGS), |simulation, &(percentage, encoding)| {
+        let mesh = TwoOrigins::start(simulation, encoding)?;
+        mesh.add_local_subscriber(simulation);
+        mesh.limit_first_origin(simulation, percentage);
+        simulation.run_for(seconds(25))?;
+        simulation.publish_track(mesh.publisher, "/league/audio", Encoding::Constant.build_pattern(128));
+        simulation.run_for(seconds(5))?;
+        let old_count = simulation.world.sum_relay_counter("duplicate_bytes_received");
+        simulation.run_for(seconds(20))?;
+        check_at_most(
+            "duplicate bytes",
+            simulation.world.sum_relay_counter("duplicate_bytes_received") - old_count,
+            0,
+        )
+    });
+}

@@ -110,7 +110,7 @@ impl Forwarder {
     #[inline]
     pub(super) fn update_pauses(&mut self, context: &mut Context, id: TrackId) {
         if !self.pauses.is_empty() {
-            let scopes = self.pauses.update_track(context, &self.supply, &self.fan_out, id);
+            let scopes = self.pauses.update_track(context, &self.supply, id);
             self.events.extend(scopes.into_iter().map(|scope| ForwarderEvent::StreamPaused(id, scope)));
         }
     }

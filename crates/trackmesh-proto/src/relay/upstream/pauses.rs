@@ -1,14 +1,14 @@
-//! Which live streams a relay pauses, because they lag and another session supplies their records first (D15).
+//! Which live streams a relay pauses, because another session supplies their records first (D15).
 //!
 //! A pause is a lease that only new records renew. Whatever stops the other supplier, including a cycle of
 //! pauses, therefore also ends the pause.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::client::MIN_OVERLOAD_LAG;
 use crate::context::Context;
-use crate::relay::fan_out::FanOut;
 use crate::relay::supply::Supply;
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -22,10 +22,15 @@ const RENEWALS_PER_LEASE: u32 = 3;
 const MAX_DURATION: Duration = Duration::from_secs(120);
 /// The same while the other supplier lags too. It is below half of the default `max_lag`.
 const MAX_DURATION_WITH_LAG: Duration = Duration::from_secs(4);
+/// A stream without lag is paused after duplicates for this long. Until then it hides a publisher's move from viewers, and
+/// only renewed reports keep a second origin for longer (L8).
+const MAX_DUPLICATE_PERIOD: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Pauses {
     streams: BTreeMap<(TrackId, Slot), PausedStream>,
+    /// For each stream without lag: the period of its latest run of duplicates.
+    duplicate_periods: BTreeMap<(TrackId, Slot), Range<Timestamp>>,
     /// The scopes and source ids that have been returned for a report since `reports_started_at`.
     reported_sources: BTreeSet<(Scope, u64)>,
     reports_started_at: Timestamp,
@@ -37,6 +42,8 @@ struct PausedStream {
     /// The time and the `seq` of the latest `PAUSE`.
     renewed_at: Timestamp,
     seq: Seq,
+    /// Whether it lagged when it was paused. Only then is its path reported as overloaded.
+    has_lag: bool,
 }
 
 impl Pauses {
@@ -56,17 +63,26 @@ impl Pauses {
         lag: u8,
     ) {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
-        if Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG
+        let has_lag = Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG;
+        if (has_lag || self.extend_duplicate_period(context, id, slot) >= MAX_DUPLICATE_PERIOD)
             && context.local_health.is_healthy_since(now.saturating_sub(lease))
             && !self.is_paused(context, id, slot)
             && has_other_supplier(supply, id, slot)
             && let Some(seq) = find_first_missing(supply, id, slot)
         {
             send_pause(context, slot, &supply.store[id], seq, lease);
-            self.streams.insert((id, slot), PausedStream { started_at: now, renewed_at: now, seq });
+            self.streams.insert((id, slot), PausedStream { started_at: now, renewed_at: now, seq, has_lag });
             context.statistics.increment(Counter::StreamsPaused);
         }
         self.skip_cached_records(context, supply, id);
+    }
+
+    /// Returns for how long a stream has had duplicates, at intervals shorter than a lease.
+    fn extend_duplicate_period(&mut self, context: &Context, id: TrackId, slot: Slot) -> Duration {
+        let (now, lease) = (context.now, context.timers.unusable_timeout);
+        let period = self.duplicate_periods.entry((id, slot)).or_insert(now..now);
+        *period = if now < period.end + lease { period.start..now } else { now..now };
+        now.duration_since(period.start)
     }
 
     fn is_paused(&self, context: &Context, id: TrackId, slot: Slot) -> bool {
@@ -95,13 +111,7 @@ impl Pauses {
 
     /// Renews or ends the pauses of track `id`, which has new records or routes. Returns the scopes that are due to be
     /// reported as overloaded (L8), because a paused stream has no chunks that would show it.
-    pub fn update_track(
-        &mut self,
-        context: &mut Context,
-        supply: &Supply,
-        fan_out: &FanOut,
-        id: TrackId,
-    ) -> Vec<Scope> {
+    pub fn update_track(&mut self, context: &mut Context, supply: &Supply, id: TrackId) -> Vec<Scope> {
         let (now, lease, track) = (context.now, context.timers.unusable_timeout, &supply.store[id]);
         let is_lagging = Chunk::decode_delay(track.queue_delay) >= MIN_OVERLOAD_LAG;
         let max_duration = if is_lagging { MAX_DURATION_WITH_LAG } else { MAX_DURATION };
@@ -111,9 +121,9 @@ impl Pauses {
             else {
                 return true;
             };
-            // The neighbour gets duplicates for as long as the reports keep two origins, so they need recent evidence.
-            let max_duration = if fan_out[slot].is_streaming(id) { 2 * lease } else { max_duration };
-            if now >= stream.started_at + max_duration || !has_other_supplier(supply, id, slot) {
+            let has_expired =
+                if stream.has_lag { now >= stream.started_at + max_duration } else { is_lagging };
+            if has_expired || !has_other_supplier(supply, id, slot) {
                 send_pause(context, slot, track, seq, Duration::ZERO);
                 return true;
             }
@@ -121,7 +131,7 @@ impl Pauses {
                 (stream.renewed_at, stream.seq) = (now, seq);
                 send_pause(context, slot, track, seq, lease);
                 // A publisher that moves feeds both origins for a shorter time.
-                if now > stream.started_at + lease {
+                if stream.has_lag && now > stream.started_at + lease {
                     let routes = supply
                         .fan_in
                         .get_supplier(id, slot)
@@ -145,6 +155,7 @@ impl Pauses {
     /// Follows the removal of the last route of track `id` on the session in `slot`.
     pub fn remove_stream(&mut self, id: TrackId, slot: Slot) {
         self.streams.remove(&(id, slot));
+        self.duplicate_periods.remove(&(id, slot));
     }
 }
 
@@ -159,10 +170,10 @@ fn find_first_missing(supply: &Supply, id: TrackId, slot: Slot) -> Option<Seq> {
     Some(supply.store[id].log.find_next_missing(inbound.next_seq))
 }
 
-/// Returns whether a publisher or an upstream other than the one in `slot` has a live stream of track `id`.
+/// Returns whether a publisher or an upstream other than the one in `slot` has a live route of track `id`.
 fn has_other_supplier(supply: &Supply, id: TrackId, slot: Slot) -> bool {
     let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
     classes
         .flat_map(|class| supply.iter_selected_routes(id, class))
-        .any(|route| route.slot != slot && route.state.has_live_records())
+        .any(|route| route.slot != slot && route.state == RouteState::Live)
 }
