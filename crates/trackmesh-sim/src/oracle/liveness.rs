@@ -31,18 +31,16 @@ impl SubscriberModel {
             let mut live_epochs = epochs.clone().filter(|epoch| epoch.is_live()).peekable();
             if live_epochs.peek().is_none() {
                 self.check_stopped_path(context, horizon, active)?;
-                for publication in
-                    epochs.filter(|epoch| active.is_none_or(|active| active.epoch == epoch.epoch))
-                {
-                    self.check_stopped_epoch(&Track {
-                        context,
-                        publication,
-                        subscriber: self.node,
-                        covered_since,
-                    })?;
-                }
             } else if live_epochs.all(|epoch| epoch.find_head(horizon).is_some()) {
                 self.check_live_path(context, horizon, path, active)?;
+            }
+            for publication in epochs.filter(|epoch| !epoch.is_live()) {
+                self.check_stopped_epoch(&Track {
+                    context,
+                    publication,
+                    subscriber: self.node,
+                    covered_since,
+                })?;
             }
         }
         Ok(())
