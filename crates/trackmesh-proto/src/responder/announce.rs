@@ -11,6 +11,7 @@ use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::interest::Availability;
+use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
 use crate::wire::{AgeTiming, TrackMessage, UnparkRun};
@@ -19,6 +20,10 @@ use crate::{Prefix, Scope, Seq};
 /// The epochs of its paths can extend a slice without limit. `UNPARK` takes at most 39 bytes for a
 /// track, so this bounds both the work of a call and the excess of its batch.
 const MAX_VISIT_COUNT: usize = 2 * SLICE_LENGTH;
+
+/// A full batch still takes this many remaining epochs of one path, up to the size of one record. If records separated
+/// their announcements on a slow link, a subscriber would replace the later epoch with an earlier one (S3).
+const MAX_ADJACENT_EPOCHS: usize = 128;
 
 /// The output for one slice of tracks. `UNPARK` comes last, so that consecutive aliases form runs.
 struct RouteOutput<'a, 'b> {
@@ -114,6 +119,14 @@ impl Responder {
         let mut output = RouteOutput { batch, unparked: Vec::new(), last_timing: None };
         while output.batch.has_capacity()
             && visit_count < MAX_VISIT_COUNT
+            && let Some((id, is_sorted)) = self.listings.pop_track()
+        {
+            self.reconcile_routes(context, provider, id, is_sorted, &mut output);
+            visit_count += 1;
+        }
+        let max_length = output.batch.len() + MAX_FRAGMENT_BYTES;
+        while (1..=MAX_ADJACENT_EPOCHS).contains(&self.listings.count_sorted_epochs())
+            && output.batch.len() < max_length
             && let Some((id, is_sorted)) = self.listings.pop_track()
         {
             self.reconcile_routes(context, provider, id, is_sorted, &mut output);
@@ -258,7 +271,7 @@ impl Responder {
             return false;
         }
         ids.push(id);
-        ids.sort_unstable_by_key(|other| (store[*other].get_start_time(), store[*other].alias));
+        store.sort_epochs(&mut ids);
         ids.dedup();
         self.listings.prepend_epochs(&ids);
         true

@@ -137,6 +137,11 @@ impl Listings {
         Some((self.slice.pop_front()?, is_sorted))
     }
 
+    /// Counts the tracks from [`Self::prepend_epochs`] that have yet to be popped.
+    pub fn count_sorted_epochs(&self) -> usize {
+        self.sorted_count
+    }
+
     /// Makes the sorted epochs `ids` of one path the next tracks of the slice.
     pub fn prepend_epochs(&mut self, ids: &[TrackId]) {
         ids.iter().rev().for_each(|id| self.slice.push_front(*id));

@@ -1,6 +1,7 @@
 //! The tracks of one endpoint and their cached records (D1). No session appears here.
 
 mod candidates;
+mod epoch_start;
 mod epochs;
 mod evict;
 mod expire;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use slab::Slab;
 
 use self::candidates::Tier;
+pub(crate) use self::epoch_start::EpochStart;
 use self::epochs::EpochIndex;
 pub(crate) use self::epochs::PathId;
 use self::evict::Evictor;

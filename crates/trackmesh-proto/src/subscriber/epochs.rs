@@ -64,30 +64,6 @@ impl Progress {
     }
 }
 
-/// When an epoch began, on its publisher's clock and on the local one.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct EpochStart {
-    publisher_micros: u64,
-    local_micros: i64,
-    source_id: u64,
-    /// How late `local_micros` may be.
-    max_error_ms: u16,
-}
-
-impl EpochStart {
-    /// Returns whether this is before `other`. Two publishers' clocks decide only if transit time explains their difference.
-    pub fn precedes(self, other: Self) -> bool {
-        let get_offset = |start: Self| i128::from(start.publisher_micros) - i128::from(start.local_micros);
-        let skew_ms = (get_offset(self) - get_offset(other)) / 1000;
-        let is_skewed = !(-i128::from(self.max_error_ms)..=other.max_error_ms.into()).contains(&skew_ms);
-        if self.source_id != other.source_id && is_skewed {
-            self.local_micros < other.local_micros
-        } else {
-            self.publisher_micros < other.publisher_micros
-        }
-    }
-}
-
 #[derive(Debug)]
 pub(super) struct Subscription {
     pub progress: Progress,
@@ -136,15 +112,6 @@ impl Subscription {
             preempted_at: None,
             overlapped_at: None,
             probe: Probe::Unsent,
-        }
-    }
-
-    pub fn get_start(&self, track: &Track) -> EpochStart {
-        EpochStart {
-            publisher_micros: track.get_start_time(),
-            local_micros: track.start_micros,
-            source_id: track.metadata.source.id,
-            max_error_ms: track.max_start_error_ms,
         }
     }
 

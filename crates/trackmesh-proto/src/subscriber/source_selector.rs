@@ -1,12 +1,13 @@
 //! The choice between the epochs of a path (S3). It reads the ends of sorted lists, so its cost does
 //! not grow with the epochs that have not changed.
 
-use super::epochs::{EpochStart, Progress, Subscription};
+use super::epochs::{Progress, Subscription};
 use super::feed::Feed;
 use crate::Seq;
 use crate::Source;
 use crate::collections::HashMap;
 use crate::interest::Availability;
+use crate::store::EpochStart;
 use crate::store::PathId;
 use crate::store::Rank;
 use crate::store::TrackId;
@@ -24,9 +25,13 @@ enum List {
     Stalled,
     /// By start time: it waits with records that can be obtained.
     Queued,
+    /// The same by age, which skew does not affect.
+    QueuedByAge,
+    /// The same by rank, which is the exact order within a source.
+    QueuedByRank,
     /// By start time: it has been started.
     Started,
-    /// The same by age, which skew does not affect.
+    /// The same by age.
     StartedByAge,
 }
 
@@ -71,12 +76,15 @@ fn list_keys(feed: &Feed, id: TrackId, subscription: &Subscription) -> Keys {
         Availability::Live => true,
         Availability::Detached | Availability::Stalled => track.known_end > Seq::ZERO,
     };
+    let is_queued = progress.is_waiting() && has_records;
     let lists = [
         (subscription.is_delivering(), List::Delivering, by_rank),
         (matches!(progress, Progress::Candidate) && !track.is_ended, List::Candidates, by_rank),
         (may_join && availability == Availability::Live, List::Live, by_rank),
         (may_join && availability == Availability::Stalled, List::Stalled, by_rank),
-        (progress.is_waiting() && has_records, List::Queued, by_start),
+        (is_queued, List::Queued, by_start),
+        (is_queued, List::QueuedByAge, by_age),
+        (is_queued, List::QueuedByRank, by_rank),
         (progress.has_started(), List::Started, by_start),
         (progress.has_started(), List::StartedByAge, by_age),
     ];
@@ -106,9 +114,13 @@ impl<'a> PathEpochs<'a> {
     }
 
     fn iter_list(&self, list: List) -> impl DoubleEndedIterator<Item = TrackId> {
+        self.iter_list_from(list, Rank::default())
+    }
+
+    fn iter_list_from(&self, list: List, min_key: Rank) -> impl DoubleEndedIterator<Item = TrackId> {
         let entries = self.feed[self.track].path_id.map(|path_id| {
             self.selector.lists.range(
-                (path_id, list, Rank::default(), TrackId::default())
+                (path_id, list, min_key, TrackId::default())
                     ..=(path_id, list, (Source::MAX, u64::MAX), TrackId::MAX),
             )
         });
@@ -130,12 +142,20 @@ impl<'a> PathEpochs<'a> {
     /// Iterates over the latest started epoch by the publishers' clocks, and the one by age.
     pub fn iter_latest_starts(&self) -> impl Iterator<Item = EpochStart> {
         let ids = [List::Started, List::StartedByAge].map(|list| self.iter_list(list).next_back());
-        ids.into_iter().flatten().map(|id| self.subscriptions[&id].get_start(&self.feed[id]))
+        ids.into_iter().flatten().map(|id| self.feed[id].get_epoch_start())
     }
 
     /// Returns the earliest epoch that waits with records.
     pub fn find_first_queued(&self) -> Option<TrackId> {
-        self.iter_list(List::Queued).next()
+        let source = self.feed[self.iter_list(List::QueuedByAge).next()?].metadata.source;
+        let first_by_age = self.iter_list_from(List::QueuedByRank, (source, 0)).next();
+        self.find_earlier([self.iter_list(List::Queued).next(), first_by_age])
+    }
+
+    fn find_earlier(&self, ids: [Option<TrackId>; 2]) -> Option<TrackId> {
+        ids.into_iter().flatten().min_by(|left, right| {
+            self.feed[*left].get_epoch_start().compare_clocks(self.feed[*right].get_epoch_start())
+        })
     }
 
     /// Returns the live epoch of the greatest rank, apart from the one that is being delivered.
@@ -176,7 +196,7 @@ impl<'a> PathEpochs<'a> {
 
     /// Returns the epoch to start if none is being delivered. Earlier ones go before the live one.
     pub fn select_next(&self) -> Option<TrackId> {
-        let candidates = self.find_greatest_live().into_iter().chain(self.find_first_queued());
-        candidates.min_by_key(|id| self.feed[*id].get_start_time()).or_else(|| self.find_greatest_stalled())
+        self.find_earlier([self.find_greatest_live(), self.find_first_queued()])
+            .or_else(|| self.find_greatest_stalled())
     }
 }

@@ -6,7 +6,7 @@ use crate::Path;
 use crate::Timestamp;
 use crate::context::Context;
 use crate::limits::MAX_TOMBSTONES;
-use crate::subscriber::epochs::EpochStart;
+use crate::store::EpochStart;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -18,6 +18,7 @@ mod dialling;
 mod edits;
 mod epoch_counts;
 mod epoch_expiry;
+mod epoch_order;
 mod eviction;
 mod exploration;
 mod extensions;

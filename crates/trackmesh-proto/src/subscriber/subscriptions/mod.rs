@@ -228,7 +228,7 @@ impl Subscriber {
         self.seek_margins.remove(&id);
         self.resolve_deferred_start(context, id);
         self.selector.update_track(feed, id, None);
-        let (track, start) = (&feed[id], subscription.get_start(&feed[id]));
+        let (track, start) = (&feed[id], feed[id].get_epoch_start());
         let progress = match subscription.progress {
             // An origin that has missed the end may announce the epoch as running.
             Progress::Candidate | Progress::Joinable { was_due: false } if is_covered && track.is_ended => {

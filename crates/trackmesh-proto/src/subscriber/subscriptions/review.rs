@@ -336,7 +336,7 @@ impl Subscriber {
     }
 
     fn precedes_started_epoch(&self, feed: &Feed, id: TrackId) -> bool {
-        let (epochs, start) = (self.get_epochs(feed, id), self.subscriptions[&id].get_start(&feed[id]));
+        let (epochs, start) = (self.get_epochs(feed, id), feed[id].get_epoch_start());
         let mut latest_starts =
             epochs.iter_latest_starts().chain(self.tombstones.get_latest_start(&feed[id].path));
         latest_starts.any(|latest_start| start.precedes(latest_start))
