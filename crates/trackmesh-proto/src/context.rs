@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub timer_table: TimerTable,
     pub budget: WorkBudget,
     pub local_health: LocalHealth,
+    /// When the driver last ended a pause of its input, or [`Timestamp::MAX`] during one.
+    pub input_resumed_at: Timestamp,
     /// Large collections that are being dropped.
     garbage: Vec<Box<dyn Iterator<Item = ()> + Send + Sync>>,
     /// The sessions with output that is due now.
@@ -45,6 +47,7 @@ impl Context {
             timer_table,
             budget,
             local_health,
+            input_resumed_at: Timestamp::ZERO,
             garbage,
             urgent,
             deferred,

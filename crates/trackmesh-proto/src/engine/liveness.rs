@@ -63,10 +63,18 @@ impl<R: Role> Engine<R> {
 
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
         self.advance_clock(now);
-        if std::mem::replace(&mut self.is_input_paused, is_paused) {
+        if self.is_input_paused() {
+            self.node.context.input_resumed_at = now;
             self.node.context.local_health.record_pause(now);
             self.discount_local_stall(Duration::MAX);
         }
+        if is_paused {
+            self.node.context.input_resumed_at = Timestamp::MAX;
+        }
+    }
+
+    fn is_input_paused(&self) -> bool {
+        self.node.context.input_resumed_at == Timestamp::MAX
     }
 
     /// A heartbeat waits for the flush timer, so that it shares a write with records.
@@ -90,7 +98,7 @@ impl<R: Role> Engine<R> {
 
     pub(super) fn check_liveness(&mut self) {
         let (now, timers) = (self.node.now(), self.node.timers().clone());
-        if self.is_input_paused {
+        if self.is_input_paused() {
             self.discount_local_stall(Duration::MAX);
         }
         let (mut next_check_at, mut changes) = (Timestamp::MAX, Vec::new());

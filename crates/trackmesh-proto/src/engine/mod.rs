@@ -25,12 +25,11 @@ pub(crate) struct Engine<R> {
     pub role: R,
     session_count: u64,
     flush_timer: FlushTimer,
-    is_input_paused: bool,
 }
 
 impl<R: Role> Engine<R> {
     pub fn new(node: Node, role: R) -> Self {
-        Self { node, role, session_count: 0, flush_timer: FlushTimer::default(), is_input_paused: false }
+        Self { node, role, session_count: 0, flush_timer: FlushTimer::default() }
     }
 
     /// Runs an application's call at time `now`, then processes its consequences.

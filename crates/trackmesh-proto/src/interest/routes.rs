@@ -93,7 +93,16 @@ impl Routes {
     /// Returns whether some route carries live records.
     #[inline]
     pub fn has_live_stream(&self) -> bool {
-        self.0.iter().any(|(scope, state)| state.has_live_records() && scope.has_records())
+        self.iter_live_scopes().next().is_some()
+    }
+
+    /// Iterates over the scopes of the routes that carry live records.
+    #[inline]
+    pub fn iter_live_scopes(&self) -> impl Iterator<Item = Scope> {
+        self.0
+            .iter()
+            .filter(|(scope, state)| state.has_live_records() && scope.has_records())
+            .map(|route| route.0)
     }
 
     /// Returns the `max_lag` of the most demanding active route.

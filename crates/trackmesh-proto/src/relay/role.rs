@@ -283,6 +283,9 @@ impl Role for Relay {
             (SessionMessage::Paused { alias, next_seq }, true) => {
                 return self.forwarder.handle_paused(&mut node.context, id.into(), alias, next_seq);
             }
+            (SessionMessage::Overdue(overdue), _) => {
+                self.forwarder.handle_overdue(&mut node.context, id.into(), overdue)
+            }
             (SessionMessage::Lag { scope, delay }, true) => {
                 self.forwarder.handle_lag(&mut node.context, id.into(), scope, delay)
             }

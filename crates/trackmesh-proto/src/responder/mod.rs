@@ -16,6 +16,7 @@ mod scheduler;
 mod send;
 mod send_buffer;
 mod snapshot;
+mod starvation;
 mod transmit;
 
 use crate::Path;

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Cursor;
@@ -53,6 +54,15 @@ impl Class {
 /// A track's priority, and its start tag in start-time fair queueing. The lowest goes first.
 type Rank = (Reverse<u8>, u128);
 
+/// One pass over the ranked cursors that have not been served since the previous pass began.
+#[derive(Debug, Default)]
+struct StarvationScan {
+    started_at: Timestamp,
+    /// The scheduler's, at `started_at`.
+    ticket_count: u64,
+    remaining_tickets: Range<u64>,
+}
+
 /// The cursors that may have records to send. Each is in at most one queue.
 #[derive(Debug, Default)]
 pub(super) struct Scheduler {
@@ -64,6 +74,7 @@ pub(super) struct Scheduler {
     by_rank: BTreeSet<(Rank, u64)>,
     by_ticket: BTreeMap<u64, (Rank, EntryId)>,
     ticket_count: u64,
+    starvation_scan: StarvationScan,
     /// For each priority: the start tag of the cursor that was last served in order of rank.
     start_tags: BTreeMap<Reverse<u8>, u128>,
     /// That of the last cursor popped, if it was ranked.
@@ -134,6 +145,23 @@ impl Scheduler {
         }
         self.by_rank.remove(&(rank, ticket));
         Some(entry)
+    }
+
+    #[inline]
+    pub fn has_ranked_cursors(&self) -> bool {
+        !self.by_ticket.is_empty()
+    }
+
+    /// Returns the next ranked cursor that has waited for at least `interval`. Each is returned once in an `interval`.
+    pub fn poll_starved(&mut self, now: Timestamp, interval: Duration) -> Option<EntryId> {
+        let scan = &mut self.starvation_scan;
+        if scan.remaining_tickets.is_empty() && now >= scan.started_at + interval {
+            let remaining_tickets = 0..scan.ticket_count + 1;
+            *scan = StarvationScan { started_at: now, ticket_count: self.ticket_count, remaining_tickets };
+        }
+        let next = self.by_ticket.range(scan.remaining_tickets.clone()).next();
+        scan.remaining_tickets.start = next.map_or(scan.remaining_tickets.end, |(ticket, _)| ticket + 1);
+        next.map(|(_, (_, entry))| *entry)
     }
 
     pub fn mark_saturated(&mut self, now: Timestamp) {

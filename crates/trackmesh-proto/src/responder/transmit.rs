@@ -13,6 +13,8 @@ use crate::store::{PREFETCH_LENGTH, TrackStore};
 
 /// A class, and a track within it, yields after about this many bytes.
 const QUANTUM_BYTES: usize = 16 * 1024;
+/// `OVERDUE` messages for starved cursors take at most a fifth of a batch.
+const OVERDUE_SHARE_DIVISOR: usize = 5;
 
 /// Whether a batch may have route changes (E9).
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -56,6 +58,11 @@ impl Responder {
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
+        if self.scheduler.has_ranked_cursors() {
+            batch.with_limit(batch.count_free_bytes() / OVERDUE_SHARE_DIVISOR, |batch| {
+                self.write_starved_cursors(context, provider.get_store(), batch)
+            });
+        }
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting();
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
         while batch.has_capacity()

@@ -51,6 +51,8 @@ pub(super) struct Delivery {
     /// The group and the frame index at the cursor, until the start is reported.
     unreported_start: Option<(u64, u64)>,
     last_progress_at: Timestamp,
+    /// Whether `TrackInterrupted` has been reported since `last_progress_at`.
+    is_interrupted: bool,
     /// Whether a later epoch had been started before it was lost, and therefore did not replace it.
     pub follows_later_epoch: bool,
     hole_policy: HolePolicy,
@@ -89,6 +91,7 @@ impl Delivery {
         Self {
             unreported_start: Some(position),
             last_progress_at: now,
+            is_interrupted: false,
             hole_policy: HolePolicy::Wait,
             ..self
         }
@@ -123,6 +126,15 @@ impl Delivery {
         self.report_gap(track, queue);
         if !self.is_start_due() {
             queue.events.push_back(Event::TrackInterrupted { track: track.path.clone(), epoch: track.epoch });
+            self.is_interrupted = true;
+        }
+    }
+
+    /// Reports one interruption if the track, whose path lags, has been silent for the pending timeout (D16).
+    pub fn report_stall(&mut self, context: &Context, track: &Track, queue: &mut EventQueue) {
+        if !self.is_interrupted && context.now >= self.last_progress_at + context.timers.get_pending_timeout()
+        {
+            self.report_interruption(track, queue);
         }
     }
 
@@ -197,7 +209,7 @@ impl Delivery {
             } else {
                 break;
             }
-            self.last_progress_at = context.now;
+            (self.last_progress_at, self.is_interrupted) = (context.now, false);
         }
         if let Some(seq) = group_start {
             feed.evict_before(id, seq);

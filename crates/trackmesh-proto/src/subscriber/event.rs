@@ -47,7 +47,8 @@ pub enum Event {
         prefix: Prefix,
         reason: PrefixGapReason,
     },
-    /// There is no path to the publisher. Delivery continues without loss if one returns in time.
+    /// There is no path to the publisher, or the track is silent while its path lags. Delivery continues without loss
+    /// if the path recovers in time.
     #[non_exhaustive]
     TrackInterrupted {
         track: Path,

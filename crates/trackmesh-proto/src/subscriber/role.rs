@@ -53,6 +53,7 @@ pub(super) trait Consumer: Default {
         interest: &PrefixSet,
     );
     fn handle_track_readable(&mut self, _context: &mut Context, _feed: &mut Feed, _id: TrackId) {}
+    fn handle_track_overdue(&mut self, _context: &Context, _feed: &Feed, _id: TrackId) {}
     fn handle_message(
         &mut self,
         _context: &mut Context,
@@ -295,6 +296,9 @@ impl<C: Consumer> Role for Receiver<C> {
                 message,
                 &self.interest.applied,
             ),
+            SessionMessage::Overdue(overdue) => {
+                self.feed.handle_overdue(&node.context, session.into(), overdue)
+            }
             SessionMessage::Deny { path, epoch, is_denied } => {
                 self.feed.observe_denial(&path, epoch, is_denied)
             }
@@ -345,6 +349,7 @@ impl<C: Consumer> Role for Receiver<C> {
                 FeedEvent::TrackReadable(id) => {
                     self.consumer.handle_track_readable(context, &mut self.feed, id)
                 }
+                FeedEvent::TrackOverdue(id) => self.consumer.handle_track_overdue(context, &self.feed, id),
                 FeedEvent::TrackChanged(id) => {
                     context.budget.spend(Work::Change, 1);
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);

@@ -95,6 +95,11 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
+        MessageType::Overdue => Message::Session(SessionMessage::Overdue(super::Overdue {
+            scope: reader.read_scope()?,
+            alias: Alias(reader.read_varint()?),
+            delay: reader.read_u8()?,
+        })),
         MessageType::Health => Message::Session(SessionMessage::Health(super::Health {
             is_short_of_cpu: reader.read_bool("is_short_of_cpu")?,
             has_saturated_upstreams: reader.read_bool("has_saturated_upstreams")?,

@@ -128,6 +128,12 @@ impl SessionMessage<'_> {
                 body.write_duration(*lag);
                 MessageType::LinkLag
             }
+            Self::Overdue(overdue) => {
+                body.write_u64(overdue.scope.0);
+                body.write_varint(overdue.alias.0);
+                body.push(overdue.delay);
+                MessageType::Overdue
+            }
             Self::Health(health) => {
                 body.extend([health.is_short_of_cpu, health.has_saturated_upstreams].map(u8::from));
                 body.extend(health.full_uplink_rank.map_or([0, 0], |rank| [1, rank]));

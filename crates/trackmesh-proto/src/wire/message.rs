@@ -62,6 +62,7 @@ pub(super) enum MessageType {
     Pause = 0x58,
     Paused = 0x59,
     LinkLag = 0x5a,
+    Overdue = 0x5f,
     Probe = 0x51,
     Padding = 0x52,
 }
@@ -150,6 +151,7 @@ pub enum SessionMessage<'a> {
     },
     /// How long the sender's records wait for this link. Only between relays, and only for their status.
     LinkLag(Duration),
+    Overdue(Overdue),
     /// Only from a relay. It holds until the next one.
     Health(Health),
     /// The sender's monotonic time, and the delay that it measures in the other direction (L6).
@@ -351,6 +353,15 @@ pub struct GapRange {
     /// The group of the last record.
     pub last_group: u64,
     pub reason: GapReason,
+}
+
+/// The next record of a live route, if one has been published, may be waiting upstream (D16).
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Overdue {
+    pub scope: Scope,
+    pub alias: Alias,
+    /// The wait at relays and on links so far, in [`Chunk::DELAY_UNIT`].
+    pub delay: u8,
 }
 
 /// Stops the live stream of a track for `duration`, after which it continues at `seq` or later (D15).

@@ -60,6 +60,7 @@ mod rolling_restart;
 mod slices;
 mod small_caches;
 mod soaks;
+mod stall_notices;
 mod succession;
 mod tails;
 mod tombstone_floods;

@@ -9,6 +9,7 @@ mod close;
 mod downstream;
 mod failover;
 mod listings;
+mod overdue;
 mod publishers;
 mod refusals;
 mod shares;

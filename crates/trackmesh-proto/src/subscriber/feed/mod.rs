@@ -1,6 +1,7 @@
 //! The tracks that a subscriber or watcher has received, and their routes on its active sessions (E7, D5).
 
 mod input;
+mod overdue;
 
 use crate::CloseReason;
 use crate::Prefix;
@@ -54,6 +55,8 @@ pub(super) enum FeedEvent {
     TrackChanged(TrackId),
     /// A record or gap of the track arrived, or a fetch for it ended.
     TrackReadable(TrackId),
+    /// The track's path lags by the pending timeout or more (D16).
+    TrackOverdue(TrackId),
 }
 
 impl Feed {
@@ -263,7 +266,9 @@ impl Feed {
     pub fn advance_sweep(&mut self, context: &mut Context, consumer: &impl Consumer) {
         let mut step = self.store.advance_sweep(context);
         while let Some(id) = step.pop_track(&self.store) {
-            if !consumer.needs_records(id) {
+            if consumer.needs_records(id) {
+                self.check_link_delays(context, id);
+            } else {
                 self.store.expire_records(context, &(), id);
             }
             self.links.iter_mut().for_each(|link| link.requester.expire_gaps(context, &(), id));

@@ -136,6 +136,14 @@ impl Consumer for Subscriber {
         }
     }
 
+    fn handle_track_overdue(&mut self, context: &Context, feed: &Feed, id: TrackId) {
+        if let Some(Subscription { progress: Progress::Delivering(delivery), .. }) =
+            self.subscriptions.get_mut(&id)
+        {
+            delivery.report_stall(context, &feed[id], &mut self.queue);
+        }
+    }
+
     fn handle_message(
         &mut self,
         context: &mut Context,

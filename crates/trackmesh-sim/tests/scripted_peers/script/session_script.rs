@@ -55,6 +55,10 @@ pub enum ScriptedSessionMessage {
         age: Number,
         reason: u8,
     },
+    Overdue {
+        alias: Number,
+        delay: u8,
+    },
     Lag {
         delay: u8,
     },
@@ -134,6 +138,9 @@ impl ScriptedSessionMessage {
             }
             Self::Clock { time_ms, shift, delay } => {
                 SessionMessage::Clock { time_ms: time_ms >> (1 + shift % 63), delay }
+            }
+            Self::Overdue { alias, delay } => {
+                SessionMessage::Overdue(Overdue { scope, alias: Alias(alias.to_u64()), delay })
             }
             Self::Lag { delay } => SessionMessage::Lag { scope, delay },
             Self::Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank } => {

@@ -1,0 +1,134 @@
+//! A track whose records wait at any hop gets `TrackInterrupted`, and one that is only idle does not (D16).
+
+use std::time::Duration;
+
+use trackmesh_proto::{Event, Timestamp};
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+
+const SCORE: &str = "/league/match-17/score";
+const NOTICE_TIMEOUT: Duration = seconds(3);
+/// One frame; a test writes any further ones itself.
+const IDLE: TrackPattern = TrackPattern { max_frame_count: 1, ..TrackPattern::VIDEO };
+/// Offsets into the period of the sweep.
+const PHASES_MS: [u64; 4] = [0, 250, 500, 750];
+
+fn throttle_hop(simulation: &mut Simulation, chain: &Chain, hop: Hop, bytes_per_second: Option<u64>) {
+    let [first, second] = chain.get_ends(hop);
+    simulation.world.update_link(first, second, |link| link.bytes_per_second = bytes_per_second);
+}
+
+/// Checks that `track` has had exactly one notice, within [`NOTICE_TIMEOUT`] of `due_at`.
+fn check_notice(simulation: &Simulation, track: TrackId, due_at: Timestamp) -> Result<()> {
+    let track_epoch = simulation.oracle.history.get_publication(track).epoch;
+    let notices = simulation.observations.iter().filter(|(_, _, observation)| {
+        matches!(observation, Observation::Subscriber(Event::TrackInterrupted { epoch, .. }) if *epoch == track_epoch)
+    });
+    let delays = Vec::from_iter(notices.map(|(time, _, _)| time.duration_since(due_at)));
+    ensure!(delays.len() == 1, "the notices came after {delays:?}, expected one");
+    check_at_most("the notice's delay", delays[0], NOTICE_TIMEOUT).map(drop)
+}
+
+fn check_no_notice(simulation: &Simulation, chain: &Chain, track: TrackId) -> Result<()> {
+    let transitions = list_transitions(simulation, chain.subscriber, track);
+    ensure!(transitions == ["started at 0"], "`transitions` is {transitions:?}, expected only the start");
+    Ok(())
+}
+
+#[test]
+fn frame_behind_the_queue_of_any_link_gets_a_notice() {
+    run_cases(iproduct!(HOPS, PHASES_MS), |simulation, &(hop, phase_ms)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let [camera, score] =
+            [CAMERA, SCORE].map(|path| simulation.publish_track(chain.publisher, path, IDLE));
+        simulation.run_for(millis(1_000 + phase_ms))?;
+        throttle_hop(simulation, &chain, hop, Some(3_000));
+        simulation.write_frame(camera, true, 16_000);
+        simulation.run_for(millis(50))?;
+        let due_at = simulation.world.now();
+        simulation.write_frame(score, true, 10);
+        simulation.run_for(seconds(5))?;
+        check_notice(simulation, score, due_at)?;
+        throttle_hop(simulation, &chain, hop, None);
+        finish_tracks(simulation)
+    });
+}
+
+/// The delay of each link in `hops` grows by 900 ms, which only other subscribers' tracks show.
+#[test]
+fn delays_of_several_links_add_up() {
+    run_cases([&[Hop::Origin][..], &[Hop::Transit], &[Hop::Origin, Hop::Transit]], |simulation, hops| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let score = simulation.publish_track(chain.publisher, SCORE, IDLE);
+        for (index, hop) in hops.iter().enumerate() {
+            let ([first, second], name) = (chain.get_ends(*hop), format!("other-{index}"));
+            let publisher = Encoder::DEFAULT.add_publisher(&mut simulation.world, &name, first);
+            simulation.publish_track(publisher, &format!("/{name}"), TrackPattern::VIDEO);
+            add_viewer(simulation, second, &format!("/{name}"));
+        }
+        // A step of the delay would make the link unusable (L1).
+        for delay_ms in (0..=900).step_by(50) {
+            for [first, second] in hops.iter().map(|hop| chain.get_ends(*hop)) {
+                simulation.world.update_link(first, second, |link| link.delay = millis(10 + delay_ms));
+            }
+            hops.iter().for_each(|hop| throttle_hop(simulation, &chain, *hop, Some(20_000)));
+            simulation.run_for(millis(250))?;
+        }
+        let due_at = simulation.world.now();
+        simulation.run_for(seconds(4))?;
+        if hops.len() == 1 {
+            check_no_notice(simulation, &chain, score)
+        } else {
+            check_notice(simulation, score, due_at)
+        }
+    });
+}
+
+/// The link's buffers are short, so only the sender knows that the tracks of low priority wait.
+#[test]
+fn starved_tracks_get_a_notice_and_an_idle_one_beside_them_does_not() {
+    run_cases(HOPS, |simulation, &hop| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let score = simulation.publish_track(chain.publisher, SCORE, IDLE);
+        let clips = Vec::from_iter((0..40).map(|index| {
+            let pattern = TrackPattern { priority: 0, ..IDLE };
+            simulation.publish_track(chain.publisher, &format!("/league/match-17/clip-{index}"), pattern)
+        }));
+        simulation.publish_track(chain.publisher, CAMERA, TrackPattern::with_frame_bytes(5_000));
+        simulation.run_for(seconds(1))?;
+        throttle_hop(simulation, &chain, hop, Some(100_000));
+        simulation.run_for(seconds(3))?;
+        let due_at = simulation.world.now();
+        clips.iter().for_each(|clip| simulation.write_frame(*clip, true, 2_000));
+        simulation.run_for(seconds(4))?;
+        let is_starved = |clip: &&TrackId| list_delays(simulation, chain.subscriber, **clip).len() == 1;
+        let starved_clips = Vec::from_iter(clips.iter().filter(is_starved));
+        ensure!(
+            starved_clips.len() >= 10,
+            "{} tracks are starved, expected at least 10",
+            starved_clips.len()
+        );
+        starved_clips.into_iter().try_for_each(|clip| check_notice(simulation, *clip, due_at))?;
+        check_no_notice(simulation, &chain, score)
+    });
+}
+
+#[test]
+fn subscriber_that_reads_slowly_gets_no_notice_for_its_own_backlog() {
+    run_cases(PHASES_MS, |simulation, &phase_ms| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let score = simulation.publish_track(chain.publisher, SCORE, IDLE);
+        simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(millis(1_000 + phase_ms))?;
+        // The library pauses its input whenever the event queue is full.
+        for bytes_per_second in [0, 2_000].repeat(10) {
+            simulation.world.set_read_rate(chain.subscriber, Some(bytes_per_second));
+            simulation.run_for(millis(250))?;
+        }
+        simulation.world.set_read_rate(chain.subscriber, None);
+        simulation.run_for(seconds(3))?;
+        check_no_notice(simulation, &chain, score)
+    });
+}
