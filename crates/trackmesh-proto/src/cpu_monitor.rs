@@ -3,16 +3,12 @@
 use std::time::Duration;
 
 use crate::Timestamp;
-use crate::client::MIN_OVERLOAD_LAG;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A thread that is runnable for a greater share of a sample has no capacity for a backlog.
 const MAX_RUNNABLE_RATIO: f64 = 0.8;
 /// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
 const MIN_WAIT_RATIO: f64 = 0.05;
-/// A later timer shows what the run queue does not: `SIGSTOP`, a stolen virtual CPU, or a blocked runtime.
-/// A shorter pause cannot look like an overload, and would block every move if it recurred.
-const MAX_TIMER_DELAY: Duration = MIN_OVERLOAD_LAG;
 
 /// The totals since a thread started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,17 +23,15 @@ pub struct ThreadTimes {
 #[derive(Debug, Default)]
 pub struct CpuMonitor {
     last_sample: Option<(Timestamp, ThreadTimes)>,
-    /// The result of the last sample, or of a late timer since then.
+    /// The result of the last sample.
     is_short_of_cpu: bool,
 }
 
 impl CpuMonitor {
-    /// Returns whether the thread is short of CPU. `deadline` is that of the endpoint's next timer.
-    /// It calls `read_times` at most every 250 ms.
+    /// Returns whether the thread is short of CPU. It calls `read_times` at most every 250 ms.
     pub fn detect_shortage(
         &mut self,
         now: Timestamp,
-        deadline: Timestamp,
         read_times: impl FnOnce() -> Option<ThreadTimes>,
     ) -> bool {
         if self.last_sample.is_none_or(|(time, _)| now >= time + SAMPLE_INTERVAL) {
@@ -49,7 +43,6 @@ impl CpuMonitor {
                 wait_ratio > run_ratio.max(MIN_WAIT_RATIO) || run_ratio + wait_ratio > MAX_RUNNABLE_RATIO
             });
         }
-        self.is_short_of_cpu |= now.duration_since(deadline) > MAX_TIMER_DELAY;
         self.is_short_of_cpu
     }
 }
@@ -78,27 +71,9 @@ mod tests {
             times.run_time += Duration::from_millis(run_ms);
             times.wait_time += Duration::from_millis(wait_ms);
             let now = to_timestamp(250 * index as u64);
-            assert_eq!(
-                monitor.detect_shortage(now, Timestamp::MAX, || Some(times)),
-                expected,
-                "sample {index}"
-            );
+            assert_eq!(monitor.detect_shortage(now, || Some(times)), expected, "sample {index}");
             let read_times = || panic!("the times were read within `SAMPLE_INTERVAL`");
-            assert_eq!(
-                monitor.detect_shortage(now + SAMPLE_INTERVAL / 2, Timestamp::MAX, read_times),
-                expected
-            );
-        }
-    }
-
-    #[test]
-    fn late_timer_counts_until_the_next_sample_without_thread_times() {
-        let mut monitor = CpuMonitor::default();
-        for (now_ms, deadline_ms, expected) in
-            [(310, 10, false), (700, 320, true), (710, 800, true), (950, 950, false)]
-        {
-            let actual = monitor.detect_shortage(to_timestamp(now_ms), to_timestamp(deadline_ms), || None);
-            assert_eq!(actual, expected, "at {now_ms} ms");
+            assert_eq!(monitor.detect_shortage(now + SAMPLE_INTERVAL / 2, read_times), expected);
         }
     }
 }

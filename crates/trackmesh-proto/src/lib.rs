@@ -24,6 +24,7 @@ mod local_health;
 mod node;
 mod outbox;
 mod path;
+mod prober;
 mod publisher;
 mod rate;
 mod relay;

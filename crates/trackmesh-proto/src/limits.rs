@@ -38,6 +38,10 @@ pub const MAX_QUERY_HOPS: usize = 1024;
 
 /// The padding in the answer to one `PROBE`. It is fixed, so that a peer cannot ask for more.
 pub const PADDING_BYTES: usize = 2048;
+/// The links between relays that one `UPLINK_PROBE` crosses.
+pub const MAX_PROBE_ROUTE_LENGTH: usize = 8;
+/// The `SEEK`s and probes per second that a client may send, whatever its number of tracks.
+pub const MIN_CLIENT_QUERY_RATE: usize = 64;
 
 /// Bounds the tombstones of an origin, and the ended tracks that a publisher keeps while it has no relay.
 pub const MAX_TOMBSTONES: usize = 65_536;

@@ -1,13 +1,23 @@
 //! Whether this node can trust its own measurements of lag (R9, L8).
 
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
 use crate::Timestamp;
+use crate::client::MIN_OVERLOAD_LAG;
+
+/// Bounds the recorded pauses. Each lasts at least 10 ms, so they span at least 2.5 s.
+const MAX_PAUSE_COUNT: usize = 256;
 
 /// A node that is short of CPU, or was paused, reads its input late. That lag is no evidence against a peer.
 #[derive(Default)]
 pub(crate) struct LocalHealth {
     is_short_of_cpu: bool,
-    /// The end of the last CPU shortage or pause.
+    /// The end of the last shortage: one of CPU, or of the application's capacity for input.
     recovered_at: Option<Timestamp>,
+    /// The latest periods in which a timer was overdue, oldest first.
+    pauses: VecDeque<Range<Timestamp>>,
 }
 
 impl LocalHealth {
@@ -17,13 +27,40 @@ impl LocalHealth {
         }
     }
 
-    /// Records that the process did not run until `now`.
-    pub fn record_pause(&mut self, now: Timestamp) {
+    /// Records that the application accepted no input until `now`.
+    pub fn record_backpressure(&mut self, now: Timestamp) {
         self.recovered_at = Some(now);
     }
 
-    /// Returns whether the node has been neither short of CPU nor paused at any time from `start` until now.
+    /// Records that the process did not run in `period`, as after `SIGSTOP`, on a stolen virtual CPU or in a blocked runtime.
+    pub fn record_pause(&mut self, period: Range<Timestamp>) {
+        if self.pauses.len() == MAX_PAUSE_COUNT {
+            self.pauses.pop_front();
+        }
+        self.pauses.push_back(period);
+    }
+
+    fn iter_pauses(&self, start: Timestamp) -> impl Iterator<Item = &Range<Timestamp>> {
+        self.pauses.iter().rev().take_while(move |pause| pause.end >= start)
+    }
+
+    /// Returns whether the node has had a shortage at any time from `start` until now. That can explain any lag.
+    pub fn has_shortage_since(&self, start: Timestamp) -> bool {
+        self.is_short_of_cpu || self.recovered_at.is_some_and(|recovered_at| recovered_at >= start)
+    }
+
+    /// Returns whether the node's pauses account for over half of `lag`, and for all but [`MIN_OVERLOAD_LAG`] of it.
+    /// The measurement may itself be that old at `now`.
+    pub fn do_pauses_explain(&self, now: Timestamp, lag: Duration) -> bool {
+        let start = now.saturating_sub(lag + MIN_OVERLOAD_LAG);
+        let paused_time: Duration =
+            self.iter_pauses(start).map(|pause| pause.end.duration_since(pause.start.max(start))).sum();
+        lag < paused_time + paused_time.min(MIN_OVERLOAD_LAG)
+    }
+
+    /// Returns whether the node has had neither a shortage nor a pause of [`MIN_OVERLOAD_LAG`] from `start` until now.
     pub fn is_healthy_since(&self, start: Timestamp) -> bool {
-        !self.is_short_of_cpu && self.recovered_at.is_none_or(|recovered_at| recovered_at < start)
+        !self.has_shortage_since(start)
+            && self.iter_pauses(start).all(|pause| pause.end < pause.start + MIN_OVERLOAD_LAG)
     }
 }

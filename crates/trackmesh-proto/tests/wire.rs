@@ -197,6 +197,11 @@ fn encodes_queries() {
         ),
         (QueryBody::Recall { prefix: path.clone(), max_age: AGE, cursor: 3 }, b"\x44\x17", b"\x02/a\x64\x03"),
         (QueryBody::Probe { is_padded: true }, b"\x51\x13", b"\x01"),
+        (
+            QueryBody::UplinkProbe { route: vec![SessionId(4)], is_padded: false },
+            b"\x53\x1c",
+            b"\x01\x04\0\0\0\0\0\0\0\0",
+        ),
         (QueryBody::Padding { is_padded: false }, b"\x52\x13", b"\0"),
         (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
         (

@@ -17,16 +17,15 @@ thread_local! {
 /// Calls [`Endpoint::set_cpu_shortage`] with the state of the calling thread.
 ///
 /// A driver calls this whenever it wakes, before it passes input or a timeout to `endpoint`. It needs no timer, and
-/// reads one file at most every 250 ms. Without Linux's `/proc`, only late timers count.
+/// reads one file at most every 250 ms. Without Linux's `/proc`, the endpoint notices only its late timers.
 pub fn report_cpu_shortage(endpoint: &mut impl Endpoint, now: Timestamp) {
-    let is_short_of_cpu = detect_cpu_shortage(now, endpoint.poll_timeout());
+    let is_short_of_cpu = detect_cpu_shortage(now);
     endpoint.set_cpu_shortage(now, is_short_of_cpu);
 }
 
-fn detect_cpu_shortage(now: Timestamp, deadline: Timestamp) -> bool {
-    MONITOR.with_borrow_mut(|(monitor, file)| {
-        monitor.detect_shortage(now, deadline, || read_thread_times(file.as_mut()?))
-    })
+fn detect_cpu_shortage(now: Timestamp) -> bool {
+    MONITOR
+        .with_borrow_mut(|(monitor, file)| monitor.detect_shortage(now, || read_thread_times(file.as_mut()?)))
 }
 
 fn read_thread_times(schedstat: &mut File) -> Option<ThreadTimes> {
@@ -50,13 +49,13 @@ mod tests {
             let mut file = File::open("/proc/thread-self/schedstat").unwrap();
             let mut read_runnable_time =
                 || read_thread_times(&mut file).map(|times| times.run_time + times.wait_time).unwrap();
-            assert!(!detect_cpu_shortage(Timestamp::ZERO, Timestamp::MAX));
+            assert!(!detect_cpu_shortage(Timestamp::ZERO));
             let end_time = read_runnable_time() + min_runnable_time;
             while read_runnable_time() < end_time {}
         };
         let sample_duration = Duration::from_millis(250);
         sample_thread(sample_duration);
-        assert!(detect_cpu_shortage(Timestamp::ZERO + sample_duration, Timestamp::MAX));
+        assert!(detect_cpu_shortage(Timestamp::ZERO + sample_duration));
         std::thread::spawn(move || sample_thread(Duration::ZERO)).join().unwrap();
     }
 }

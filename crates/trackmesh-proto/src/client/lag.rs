@@ -37,8 +37,8 @@ pub(super) struct LagTrend {
 }
 
 impl LagTrend {
-    /// Returns whether `sample` shows growth, in a period that has lasted for [`BACKLOG_DURATION`].
-    pub fn add_sample(&mut self, now: Timestamp, sample: LagSample) -> bool {
+    /// Returns the lag that `sample` shows, if that grows in a period that has lasted for [`BACKLOG_DURATION`].
+    pub fn add_sample(&mut self, now: Timestamp, sample: LagSample) -> Option<Duration> {
         if !matches!(sample, LagSample::Link(Duration::ZERO) | LagSample::Path(_) | LagSample::Skip) {
             self.link_delayed_at = now;
         }
@@ -48,9 +48,9 @@ impl LagTrend {
             LagSample::Link(lag) | LagSample::Path(lag) if lag >= MIN_QUEUE_LAG => {
                 now.saturating_sub(lag)..now + lag
             }
-            LagSample::Link(_) | LagSample::Path(_) => return false,
+            LagSample::Link(_) | LagSample::Path(_) => return None,
             // Without a queue on the link, the relay has only forwarded the gap.
-            LagSample::Skip if self.link_delayed_at < queued_at => return false,
+            LagSample::Skip if self.link_delayed_at < queued_at => return None,
             LagSample::Skip => queued_at..now + REPORT_LIFETIME,
             LagSample::Stall(start) => start..now + now.duration_since(start),
         };
@@ -58,14 +58,16 @@ impl LagTrend {
             (self.period, self.max_lag) = (span.clone(), None);
         }
         self.period.end = self.period.end.max(span.end);
-        let (max_lag, is_growing) = match sample {
+        let (max_lag, growing_lag) = match sample {
             LagSample::Link(lag) | LagSample::Path(lag) => (
                 self.max_lag.max(Some(lag)),
-                lag >= MIN_OVERLOAD_LAG && self.max_lag.is_some_and(|max_lag| lag > max_lag),
+                self.max_lag.filter(|max_lag| lag > *max_lag && lag >= MIN_OVERLOAD_LAG).and(Some(lag)),
             ),
-            LagSample::Skip | LagSample::Stall(_) => (None, true),
+            LagSample::Skip | LagSample::Stall(_) => (None, Some(now.duration_since(span.start))),
         };
         self.max_lag = max_lag;
-        is_growing && self.link_delayed_at >= self.period.start && now >= self.period.start + BACKLOG_DURATION
+        growing_lag.filter(|_| {
+            self.link_delayed_at >= self.period.start && now >= self.period.start + BACKLOG_DURATION
+        })
     }
 }

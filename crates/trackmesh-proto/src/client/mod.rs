@@ -3,14 +3,15 @@
 //! The driver redials after `SessionEvent::Closed`. Every method of a client also works while there is no session.
 
 mod lag;
-mod move_budget;
 mod overloads;
+mod probes;
 mod selection;
 mod token;
 
+use std::time::Duration;
+
 use self::lag::{BACKLOG_DURATION, LagTrend};
 pub(crate) use self::lag::{LagSample, MIN_OVERLOAD_LAG};
-use self::move_budget::{MoveBudget, REFILL_INTERVAL, TRIAL_TOKEN_COUNT};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 use self::token::Renewal;
@@ -21,9 +22,12 @@ use crate::CloseCode;
 use crate::CloseReason;
 use crate::OriginId;
 use crate::PeerKind;
+use crate::SessionId;
 use crate::Timestamp;
 use crate::context::Context;
+use crate::limits::MAX_PROBE_ROUTE_LENGTH;
 use crate::node::Node;
+use crate::prober::ProbePath;
 use crate::slot::Slot;
 use crate::wire::Hello;
 use crate::wire::SessionMessage;
@@ -31,6 +35,17 @@ use crate::wire::Token;
 
 /// The `source_id` of an `OVERLOAD` that a relay sends to its own publishers, which must not learn of other sources.
 pub(crate) const ANY_SOURCE_ID: u64 = 0;
+/// The longest time for which a report keeps a client away from a relay, unless probes confirm it.
+const RETURN_DELAY: Duration = Duration::from_secs(150);
+
+/// What is known of an overload. The default of each field means unknown.
+#[derive(Default)]
+pub(crate) struct Evidence {
+    path: Option<ProbePath>,
+    /// The lowest on `path`, in bytes per second.
+    path_throughput: u64,
+    lag: Duration,
+}
 
 pub(crate) struct Client {
     kind: PeerKind,
@@ -41,7 +56,6 @@ pub(crate) struct Client {
     renewal: Renewal,
     has_changed: bool,
     overloads: Overloads,
-    move_budget: MoveBudget,
     /// When the client returns to its first relay, unless there is another overload.
     return_at: Option<Timestamp>,
     sampled_at: Timestamp,
@@ -95,7 +109,6 @@ impl Client {
             renewal: Renewal::Done,
             has_changed: false,
             overloads: Overloads::default(),
-            move_budget: MoveBudget::default(),
             return_at: None,
             sampled_at: Timestamp::ZERO,
         }
@@ -179,38 +192,33 @@ impl Client {
     /// Adds `sample` to the lag of the session in `slot`, if that is active, and reports a lag that keeps growing.
     pub fn sample_session_lag(&mut self, context: &Context, slot: Slot, sample: LagSample) {
         let link = self.get_link(slot);
-        if link.is_active() && link.lag.add_sample(context.now, sample) {
-            self.report_overload(context, slot, Overload::Session);
+        if link.is_active()
+            && let Some(lag) = link.lag.add_sample(context.now, sample)
+        {
+            self.record_overload(context, slot, Overload::Session, Evidence { lag, ..Evidence::default() });
         }
     }
 
-    /// Records `overload` on the session in `slot`, with the throughput of that session.
-    pub fn report_overload(&mut self, context: &Context, slot: Slot, overload: Overload) {
-        let throughput = self.get_link(slot).throughput;
-        self.record_overload(context, slot, overload, throughput);
-    }
-
-    /// Also lets old reports of the standby sessions expire, which causes a trial (L8).
-    fn record_overload(&mut self, context: &Context, slot: Slot, overload: Overload, throughput: f64) {
+    /// Records `overload` on the session in `slot`, unless the client may have caused it.
+    pub fn record_overload(&mut self, context: &Context, slot: Slot, overload: Overload, evidence: Evidence) {
         let (now, start) = (context.now, context.now.saturating_sub(BACKLOG_DURATION));
-        let Link { relay_index, change_at, activated_at, .. } = *self.get_link(slot);
+        let Link { relay_index, change_at, activated_at, throughput, .. } = *self.get_link(slot);
+        let Evidence { path, path_throughput, lag } = evidence;
         // The client's own move, pause or shortage of CPU causes a backlog, which is no evidence against a relay.
         if activated_at.is_none_or(|time| time > start)
             || change_at.is_some()
-            || !context.local_health.is_healthy_since(start)
+            || context.local_health.has_shortage_since(start)
+            || context.local_health.do_pauses_explain(now, lag.max(MIN_OVERLOAD_LAG))
         {
             return;
         }
+        let throughput =
+            if path_throughput > 0 { throughput.min(path_throughput as f64) } else { throughput };
         self.has_changed |= !self.overloads.contains(relay_index, overload);
-        self.overloads.insert(now, relay_index, overload, throughput);
+        self.overloads.insert(now, relay_index, overload, path, throughput);
         // Clients that left together return at different times, because their clocks differ.
-        let jitter = fastrand::Rng::with_seed(now.as_micros()).f64() * 0.4;
-        self.return_at = Some(now + REFILL_INTERVAL.mul_f64(2.0 - jitter));
-        if self.move_budget.has_tokens(now, TRIAL_TOKEN_COUNT) {
-            for link in self.links.iter().filter(|link| !link.is_active()) {
-                self.overloads.expire_reports(now, link.relay_index, overloads::REPORT_LIFETIME);
-            }
-        }
+        let jitter = fastrand::Rng::with_seed(now.as_micros()).f64() * 0.2;
+        self.return_at = Some(now + RETURN_DELAY.mul_f64(1.0 - jitter));
     }
 
     /// Handles a subscriber's `OVERLOAD`: a source lags on its way from `origin` to the relay in `slot`.
@@ -220,18 +228,22 @@ impl Client {
         slot: Slot,
         origin: Option<OriginId>,
         source_id: u64,
+        path_throughput: u64,
     ) {
         self.mark_path_end(node, origin);
-        self.report_overload(&node.context, slot, Overload::Source(source_id));
+        let evidence =
+            Evidence { path: origin.map(ProbePath::FromOrigin), path_throughput, ..Evidence::default() };
+        self.record_overload(&node.context, slot, Overload::Source(source_id), evidence);
     }
 
-    /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`, which has `throughput`.
+    /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`.
     pub fn handle_remote_overload(
         &mut self,
         node: &Node,
         origin: Option<OriginId>,
         relay: OriginId,
-        throughput: u64,
+        path_throughput: u64,
+        return_path: &[SessionId],
     ) {
         let [origin_link, relay_link] = [origin, Some(relay)].map(|origin| {
             let link = self.links.iter().find(|link| link.is_active() && link.has_origin(node, origin))?;
@@ -239,7 +251,10 @@ impl Client {
         });
         let Some((slot, _)) = origin_link else { return };
         self.mark_path_end(node, Some(relay));
-        self.record_overload(&node.context, slot, Overload::Relay(relay), throughput as f64);
+        let path =
+            return_path.rchunks(MAX_PROBE_ROUTE_LENGTH).next().map(|route| ProbePath::Uplink(route.into()));
+        let evidence = Evidence { path, path_throughput, ..Evidence::default() };
+        self.record_overload(&node.context, slot, Overload::Relay(relay), evidence);
         // The path between two of its origins is full. Subscribers that `origin` supplies no longer report `relay`.
         if let Some((_, relay_index)) = relay_link {
             self.overloads.renew_reports(node.now(), relay_index);

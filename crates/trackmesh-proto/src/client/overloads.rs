@@ -4,14 +4,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::move_budget::REFILL_INTERVAL;
+use super::RETURN_DELAY;
 use super::selection::SAMPLE_INTERVAL;
+use crate::context::Context;
+use crate::limits::MIN_CLIENT_QUERY_RATE;
+use crate::prober::{MIN_RECOVERY_RATIO, ProbePath, Prober};
+use crate::slot::Slot;
+use crate::wire::Query;
 use crate::{OriginId, Timestamp};
 
 /// An overload that lasts is reported again within this time, even if the sender skips whole groups.
 pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(4);
-/// A throughput must exceed another by this factor to count as higher.
-const THROUGHPUT_MARGIN: f64 = 1.25;
 /// Bounds the memory for one relay.
 const MAX_OVERLOAD_COUNT: usize = 4096;
 
@@ -34,21 +37,39 @@ pub(super) struct Overloads(BTreeMap<usize, RelayOverloads>);
 
 #[derive(Debug, Default)]
 struct RelayOverloads {
-    /// When each overload was last reported.
-    reports: BTreeMap<Overload, Timestamp>,
+    reports: BTreeMap<Overload, Report>,
     last_report_at: Timestamp,
-    /// That of the overloaded path, in bytes per second. It is a decaying maximum, so that one low sample causes no move.
+    /// What the client gets of the overloaded path, in bytes per second.
+    /// It is a decaying maximum, so that one low sample causes no move.
     throughput: f64,
+    prober: Prober,
+}
+
+#[derive(Debug)]
+struct Report {
+    /// When the overload was last reported, or confirmed by a probe.
+    time: Timestamp,
+    /// `None` if no part of it beyond the client's own link is known.
+    path: Option<ProbePath>,
 }
 
 impl Overloads {
-    /// Records `overload` on a path that has `throughput`.
-    pub fn insert(&mut self, now: Timestamp, relay: usize, overload: Overload, throughput: f64) {
+    /// Records `overload` on `path`, which has `throughput`.
+    pub fn insert(
+        &mut self,
+        now: Timestamp,
+        relay: usize,
+        overload: Overload,
+        path: Option<ProbePath>,
+        throughput: f64,
+    ) {
         let entry = self.0.entry(relay).or_default();
-        let decay = now.duration_since(entry.last_report_at).div_duration_f64(REFILL_INTERVAL);
+        let decay = now.duration_since(entry.last_report_at).div_duration_f64(RETURN_DELAY / 2);
         (entry.last_report_at, entry.throughput) =
             (now, throughput.max(entry.throughput * (1.0 - decay)).max(1.0));
-        entry.reports.insert(overload, now);
+        entry.prober.record_overload(now);
+        let path = path.or_else(|| entry.reports.remove(&overload)?.path);
+        entry.reports.insert(overload, Report { time: now, path });
         if entry.reports.len() > MAX_OVERLOAD_COUNT {
             entry.reports.pop_last();
         }
@@ -56,16 +77,63 @@ impl Overloads {
 
     /// Restarts the lifetime of each report of `relay`.
     pub fn renew_reports(&mut self, now: Timestamp, relay: usize) {
-        self.0.entry(relay).and_modify(|entry| entry.reports.values_mut().for_each(|time| *time = now));
+        self.0
+            .entry(relay)
+            .and_modify(|entry| entry.reports.values_mut().for_each(|report| report.time = now));
     }
 
     /// Removes the reports of `relay` that are `lifetime` old.
     pub fn expire_reports(&mut self, now: Timestamp, relay: usize, lifetime: Duration) {
-        self.0.entry(relay).and_modify(|entry| entry.reports.retain(|_, time| now < *time + lifetime));
+        self.0
+            .entry(relay)
+            .and_modify(|entry| entry.reports.retain(|_, report| now < report.time + lifetime));
+    }
+
+    /// Probes one reported path of the standby `relay` through `slot`, if that is due. To count as recovered, it must be
+    /// faster than `active_relay`. `link_path` is the client's own link.
+    pub fn start_probe(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        [relay, active_relay]: [usize; 2],
+        link_path: ProbePath,
+    ) {
+        let (now, entry, active) = (context.now, &self.0[&relay], &self.0[&active_relay]);
+        if !entry.prober.is_probe_due(now) {
+            return;
+        }
+        let paths = Vec::from_iter(entry.reports.iter().filter_map(|(overload, report)| match overload {
+            // The source may have moved to another origin.
+            Overload::Source(_) => active.reports.get(overload).unwrap_or(report).path.as_ref(),
+            _ => report.path.as_ref(),
+        }));
+        let path = fastrand::Rng::with_seed(now.as_micros()).choice(paths).cloned().unwrap_or(link_path);
+        let capacity = active.throughput;
+        if entry.prober.is_path_full() {
+            self.renew_reports(now, relay);
+        }
+        // A probe also has two empty queries.
+        let max_padded_count = MIN_CLIENT_QUERY_RATE as u32 - 2;
+        self.0.entry(relay).or_default().prober.start_probe(context, slot, path, capacity, max_padded_count);
+    }
+
+    /// Handles `PADDING` from `relay`. If it shows a recovery, removes the relay's reports and returns true.
+    pub fn handle_answer(&mut self, context: &mut Context, slot: Slot, relay: usize, answer: &Query) -> bool {
+        let entry = self.0.entry(relay).or_default();
+        let has_recovered = entry.prober.handle_answer(context, slot, answer);
+        if has_recovered {
+            (entry.reports, entry.throughput) = Default::default();
+        }
+        has_recovered
     }
 
     pub fn has_reports(&self, relay: usize) -> bool {
         self.0.get(&relay).is_some_and(|entry| !entry.reports.is_empty())
+    }
+
+    /// Returns whether `relay` has reports, of which one arrived after `start`.
+    pub fn has_reports_since(&self, relay: usize, start: Timestamp) -> bool {
+        self.has_reports(relay) && self.0[&relay].last_report_at > start
     }
 
     pub fn contains(&self, relay: usize, overload: Overload) -> bool {
@@ -73,23 +141,25 @@ impl Overloads {
     }
 
     /// Returns whether `relay` makes `other_relay` redundant, unless nothing lags through either.
-    pub fn is_better(&self, relay: usize, other_relay: usize) -> Option<bool> {
+    pub fn is_better(&self, relay: usize, other_relay: usize, is_other_active: bool) -> Option<bool> {
         let [entry, other] =
             match [relay, other_relay].map(|relay| self.0.get(&relay).filter(|_| self.has_reports(relay))) {
                 [Some(entry), Some(other)] => [entry, other],
                 [None, None] => return None,
                 [entry, _] => return Some(entry.is_none()),
             };
-        // A margin for each position in the list keeps the order transitive.
-        let is_faster =
-            entry.throughput > other.throughput * THROUGHPUT_MARGIN.powi(relay as i32 - other_relay as i32);
+        // A margin for each position in the list keeps the order transitive. Only a probe shows that a later standby
+        // is faster, so that varying throughputs cannot move the client back and forth.
+        let is_faster = (relay < other_relay && !is_other_active)
+            || entry.throughput
+                > other.throughput * MIN_RECOVERY_RATIO.powi(relay as i32 - other_relay as i32);
         if self.contains(relay, Overload::Session) || self.contains(other_relay, Overload::Session) {
             return Some(is_faster);
         }
         let is_subset = entry.reports.keys().all(|overload| other.reports.contains_key(overload));
         // A report that has stopped may be that of a subscriber or a track that has left.
-        let has_fewer = other.reports.iter().any(|(overload, time)| {
-            !entry.reports.contains_key(overload) && *time + SAMPLE_INTERVAL >= other.last_report_at
+        let has_fewer = other.reports.iter().any(|(overload, report)| {
+            !entry.reports.contains_key(overload) && report.time + SAMPLE_INTERVAL >= other.last_report_at
         });
         Some(is_subset && (has_fewer || is_faster))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::overloads::REPORT_LIFETIME;
 use super::token::Renewal;
-use super::{Client, Link, Overloads, TRIAL_TOKEN_COUNT, close_unused_session};
+use super::{Client, Link, Overloads, RETURN_DELAY, close_unused_session};
 use crate::node::Node;
 use crate::statistics::Counter;
 use crate::timer::Timer;
@@ -31,6 +31,7 @@ impl Client {
                 _ => self.iter_active_slots().min_by_key(|slot| !node.sessions[*slot].is_working()),
             };
             self.wake_sessions(&mut node.context);
+            self.probe_standbys(node);
         }
         has_changed
     }
@@ -39,26 +40,15 @@ impl Client {
     fn sample_sessions(&mut self, node: &mut Node) {
         let now = node.now();
         let duration = now.duration_since(std::mem::replace(&mut self.sampled_at, now));
-        // Relays receive duplicates for as long as a report keeps a second origin (P6).
-        let has_two_origins = self.kind == PeerKind::Publisher && self.iter_active_slots().nth(1).is_some();
-        let lifetime = if has_two_origins { REPORT_LIFETIME / 2 } else { REPORT_LIFETIME };
         for link in &mut self.links {
             let session = &node.sessions[link.slot];
             let byte_count = session.bytes_read + session.detector.count_acknowledged_bytes();
             link.throughput = (byte_count - link.byte_count) as f64 / duration.as_secs_f64();
             link.byte_count = byte_count;
-            if link.is_active() {
-                // The reports may expire, or the client may have gained a token.
-                self.has_changed |= self.overloads.has_reports(link.relay_index);
-                self.overloads.expire_reports(now, link.relay_index, lifetime);
-            }
-        }
-
-        if self.kind == PeerKind::Publisher
-            && let Some(link) = self.links.first()
-            && self.overloads.has_reports(link.relay_index)
-        {
-            self.move_budget.delay_refill(duration);
+            // The reports may expire, or a relay's `HEALTH` may have changed.
+            self.has_changed |= link.is_active() && self.overloads.has_reports(link.relay_index);
+            let lifetime = if link.is_active() { REPORT_LIFETIME } else { RETURN_DELAY };
+            self.overloads.expire_reports(now, link.relay_index, lifetime);
         }
 
         let candidates = self
@@ -67,7 +57,6 @@ impl Client {
             .enumerate()
             .filter(|(_, link)| node.sessions[link.slot].is_working() && !link.is_draining);
         if self.return_at.is_some_and(|time| now >= time)
-            && self.move_budget.has_tokens(now, 1 + TRIAL_TOKEN_COUNT)
             && node.context.local_health.is_healthy_since(now.saturating_sub(duration))
             && let Some((index, link)) = candidates.min_by_key(|(_, link)| link.relay_index)
             && node.sessions[link.slot].peer_health == Health::default()
@@ -92,25 +81,19 @@ impl Client {
                 true if !other.is_active() && !self.may_move_to(node, other) => true,
                 true => self
                     .overloads
-                    .is_better(link.relay_index, other.relay_index)
+                    .is_better(link.relay_index, other.relay_index, other.is_active())
                     .unwrap_or(index < other_index),
                 false => other.is_draining,
             }
     }
 
     /// Returns whether an overload may activate the standby session of `link`.
-    fn may_move_to(&self, node: &Node, link: &Link) -> bool {
-        let has_reports = self.overloads.has_reports(link.relay_index);
-        // It may overdraw the budget, so that a failed trial never leaves the client worse off than no move.
-        let is_return = has_reports && link.relay_index < self.links[0].relay_index;
-        let token_count = if has_reports { 1 } else { TRIAL_TOKEN_COUNT };
+    pub(super) fn may_move_to(&self, node: &Node, link: &Link) -> bool {
         let health = node.sessions[link.slot].peer_health;
         let may_help = !health.has_saturated_upstreams
             || link.is_path_end
             || self.iter_active_slots().any(|slot| self.is_slow(slot));
-        may_help
-            && !health.is_short_of_cpu
-            && (is_return || self.move_budget.has_tokens(node.now(), token_count))
+        may_help && !health.is_short_of_cpu
     }
 
     fn reconcile_link(&mut self, node: &mut Node, index: usize) {
@@ -165,10 +148,7 @@ impl Client {
         });
         let link = &mut self.links[index];
         if !link.is_active() {
-            if is_overloaded {
-                self.move_budget.take_token(node.now());
-                node.context.statistics.increment(Counter::LoadMoves);
-            }
+            node.context.statistics.add(Counter::LoadMoves, is_overloaded.into());
             link.activated_at = Some(node.now());
             // The session needs `BACKLOG_DURATION` to repeat them.
             self.overloads.renew_reports(node.now(), link.relay_index);

@@ -19,21 +19,27 @@ impl<R: Role> Engine<R> {
         let previous = self.node.now();
         if now > previous {
             self.node.context.now = now;
-            if now > previous + MIN_CHECK_INTERVAL
-                && let Some(due_at) =
-                    self.node.context.timer_table.get(Timer::Heartbeat).filter(|due_at| now > *due_at)
-            {
-                self.handle_late_heartbeat(previous, due_at);
+            if now > previous + MIN_CHECK_INTERVAL {
+                self.check_overdue_timers(previous);
             }
+        }
+    }
+
+    fn check_overdue_timers(&mut self, last_run_at: Timestamp) {
+        let (now, due_at) = (self.node.now(), self.get_next_deadline().max(last_run_at));
+        if now > due_at.min(now) + MIN_CHECK_INTERVAL {
+            self.node.context.local_health.record_pause(due_at..now);
+        }
+        if let Some(due_at) =
+            self.node.context.timer_table.get(Timer::Heartbeat).filter(|due_at| now > *due_at)
+        {
+            self.handle_late_heartbeat(last_run_at, due_at);
         }
     }
 
     fn handle_late_heartbeat(&mut self, last_run_at: Timestamp, due_at: Timestamp) {
         let now = self.node.now();
         let (pause, delay) = (now.duration_since(last_run_at), now.duration_since(last_run_at.max(due_at)));
-        if delay >= self.node.timers().heartbeat_interval {
-            self.node.context.local_health.record_pause(now);
-        }
         if pause <= self.node.timers().close_timeout {
             return self.discount_local_stall(delay);
         }
@@ -65,7 +71,7 @@ impl<R: Role> Engine<R> {
         self.advance_clock(now);
         if self.is_input_paused() {
             self.node.context.input_resumed_at = now;
-            self.node.context.local_health.record_pause(now);
+            self.node.context.local_health.record_backpressure(now);
             self.discount_local_stall(Duration::MAX);
         }
         if is_paused {

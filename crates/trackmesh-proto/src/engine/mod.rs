@@ -97,8 +97,12 @@ impl<R: Role> Engine<R> {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
+        self.get_next_deadline().max(self.node.now())
+    }
+
+    fn get_next_deadline(&self) -> Timestamp {
         let [sessions, tracks] = Lane::ALL.map(|lane| self.node.context.timer_table.get_next_deadline(lane));
-        sessions.min(tracks).max(self.node.now())
+        sessions.min(tracks)
     }
 
     /// Lets the role act on its events, and closes the sessions that it asks to close.

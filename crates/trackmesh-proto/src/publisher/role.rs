@@ -365,7 +365,13 @@ impl Role for Publisher {
                 if let QueryBody::Overload { source_id, relay, throughput } = query.body
                     && self.has_tracks_of(source_id)
                 {
-                    self.client.handle_remote_overload(node, query.scope.get_origin(), relay, throughput);
+                    self.client.handle_remote_overload(
+                        node,
+                        query.scope.get_origin(),
+                        relay,
+                        throughput,
+                        &query.return_path,
+                    );
                 }
                 if let QueryBody::Seek { path, epoch, target } = &query.body
                     && let Some(id) = store.find(path, *epoch)
@@ -374,6 +380,8 @@ impl Role for Publisher {
                     node.context.try_send_query(slot, query);
                 } else if let QueryBody::Recall { cursor, .. } = query.body {
                     self.send_tombstones(&mut node.context, slot, cursor);
+                } else if let QueryBody::Padding { .. } = query.body {
+                    self.client.handle_padding(&mut node.context, slot, &query);
                 }
             }
             message => self.client.handle_message(node, slot, message)?,
@@ -385,6 +393,10 @@ impl Role for Publisher {
         if let Some(checkpoint) = get_session(&mut self.sessions, slot).confirmations.handle_ack(bytes_read) {
             self.acknowledged = self.acknowledged.max(checkpoint);
         }
+    }
+
+    fn handle_heartbeat(&mut self, node: &mut Node) {
+        self.client.probe_standbys(node);
     }
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {

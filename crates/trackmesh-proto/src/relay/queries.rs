@@ -11,7 +11,7 @@ use crate::Timers;
 use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
-use crate::limits::MAX_QUERY_HOPS;
+use crate::limits::{MAX_QUERY_HOPS, MIN_CLIENT_QUERY_RATE};
 use crate::node::Node;
 use crate::relay::local_tracks::LocalState;
 use crate::relay::role::Relay;
@@ -26,9 +26,6 @@ use crate::wire::SessionMessage;
 use crate::wire::Tombstone;
 use std::time::Duration;
 
-/// The `SEEK`s per second that a client may send for its fetches, whatever its number of tracks.
-const FETCH_SEEK_RATE: usize = 64;
-
 /// One `SEEK` starts a track. The others allow for retries.
 const SEEKS_PER_TRACK: usize = 4;
 /// Bounds the part of a client's rate that is [`SEEKS_PER_TRACK`] for each track: about 50 kB/s of a link.
@@ -36,7 +33,8 @@ const MAX_RETRY_SEEK_RATE: usize = 1024;
 /// The rate also allows one `SEEK` for each track in this many seconds.
 const TRACK_SEEK_INTERVAL_SECONDS: usize = 16;
 
-/// Limits a client's `SEEK`s to a rate and a burst, which bounds the work that it causes upstream.
+/// Limits a client's `SEEK`s to a rate and a burst, which bounds the work that it causes upstream. Each query
+/// of a probe counts as a `SEEK`.
 #[derive(Debug, Default)]
 pub(super) struct SeekAllowance {
     interval_end: Timestamp,
@@ -49,7 +47,7 @@ pub(super) struct SeekAllowance {
 impl SeekAllowance {
     fn try_spend(&mut self, now: Timestamp, track_count: usize) -> bool {
         let max_burst_count = SEEKS_PER_TRACK * track_count;
-        let rate = FETCH_SEEK_RATE
+        let rate = MIN_CLIENT_QUERY_RATE
             + max_burst_count.min(MAX_RETRY_SEEK_RATE)
             + track_count / TRACK_SEEK_INTERVAL_SECONDS;
         if now >= self.interval_end {
@@ -142,19 +140,12 @@ impl Relay {
                     None => !supply.is_local(id) && supply.local_tracks.get_state(id) == LocalState::Absent,
                 };
                 // The subscriber repeats a dropped `SEEK`, so it does not count toward the allowance.
-                if is_dropped
-                    || kind != PeerKind::Relay
-                        && !self
-                            .seek_allowances
-                            .entry(session)
-                            .or_default()
-                            .try_spend(context.now, responder.count_cursors())
-                {
+                if is_dropped || kind != PeerKind::Relay && !self.try_spend_allowance(context.now, session) {
                     return Ok(());
                 }
                 match route {
                     Some(route) => query.scope = route.scope,
-                    None => query.body = supply.store[id].answer_seek(context, *target),
+                    None => query.body = self.forwarder.get_supply().store[id].answer_seek(context, *target),
                 }
                 route.map(|route| route.slot)
             }
@@ -197,8 +188,12 @@ impl Relay {
                 }
                 return Ok(());
             }
-            (&QueryBody::Probe { is_padded }, PeerKind::Relay) => {
-                self.route_probe(context, &mut query, is_padded)
+            (QueryBody::Probe { .. }, PeerKind::Relay | PeerKind::Subscriber)
+            | (QueryBody::UplinkProbe { .. }, PeerKind::Relay | PeerKind::Publisher) => {
+                if kind != PeerKind::Relay && !self.try_spend_allowance(context.now, session) {
+                    return Ok(());
+                }
+                self.route_probe(node, &mut query, kind != PeerKind::Relay)
             }
             (QueryBody::Padding { .. }, PeerKind::Relay) if query.return_path.is_empty() => {
                 self.handle_padding(context, session, &query);
@@ -230,12 +225,18 @@ impl Relay {
             _ => return Err(CloseReason::unexpected_message("a query")),
         };
         match next_hop {
-            Some(slot) if query.is_repeated() => context.try_send_query(slot, query),
-            Some(slot) => context.try_send_message(slot, SessionMessage::Query(query)),
+            Some(slot) if query.is_repeated() => node.context.try_send_query(slot, query),
+            Some(slot) => node.context.try_send_message(slot, SessionMessage::Query(query)),
             None if query.is_question() => {}
             None => self.return_answer(node, query),
         }
         Ok(())
+    }
+
+    /// Returns whether the client on `session` may send one more query.
+    fn try_spend_allowance(&mut self, now: Timestamp, session: SessionId) -> bool {
+        let track_count = self.forwarder.get_fan_out()[session.into()].count_cursors();
+        self.seek_allowances.entry(session).or_default().try_spend(now, track_count)
     }
 
     /// Takes over a page of the tombstones of the publisher in `slot`, whose earlier origin may be unreachable.
@@ -286,6 +287,12 @@ impl Relay {
                 .store
                 .find(path, *epoch)
                 .is_some_and(|id| self.forwarder.get_fan_out()[slot].find_cursor(id).is_some()),
+            // The window for a client's answers (D11) would add a round trip to the transfer time.
+            QueryBody::Padding { .. }
+                if node.sessions[slot].peer.as_ref().is_some_and(|peer| peer.kind != PeerKind::Relay) =>
+            {
+                return node.context.try_send_message(slot, SessionMessage::Query(answer));
+            }
             _ => node.sessions[slot].has_relay_peer(),
         };
         if is_expected {

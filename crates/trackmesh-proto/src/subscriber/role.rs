@@ -10,7 +10,7 @@ use super::interest::{Interest, Request};
 use super::recalls::Recalls;
 use crate::batch::Batch;
 use crate::budget::Work;
-use crate::client::{Client, LagSample, Overload};
+use crate::client::{Client, Evidence, LagSample, Overload};
 use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::node::Node;
@@ -275,9 +275,15 @@ impl<C: Consumer> Role for Receiver<C> {
     ) -> Result<(), CloseReason> {
         self.finish_cut(&mut node.context);
         if let SessionMessage::Query(query) = &message
-            && let QueryBody::Overload { source_id, .. } = query.body
+            && let QueryBody::Overload { source_id, throughput, .. } = query.body
         {
-            self.client.handle_source_overload(node, session.into(), query.scope.get_origin(), source_id);
+            self.client.handle_source_overload(
+                node,
+                session.into(),
+                query.scope.get_origin(),
+                source_id,
+                throughput,
+            );
         }
         match message {
             SessionMessage::Grant(grant) => {
@@ -289,6 +295,9 @@ impl<C: Consumer> Role for Receiver<C> {
                     self.finish_cut(context);
                 }
                 self.advance_requests(context);
+            }
+            SessionMessage::Query(answer) if matches!(answer.body, QueryBody::Padding { .. }) => {
+                self.client.handle_padding(&mut node.context, session.into(), &answer)
             }
             SessionMessage::Query(_) | SessionMessage::PrefixGap { .. } => self.consumer.handle_message(
                 &mut node.context,
@@ -314,8 +323,12 @@ impl<C: Consumer> Role for Receiver<C> {
             .any(|prefix| self.interest.applied.contains(prefix) && !self.unsynced.contains(prefix))
             && self.unfinished_cut.is_none()
         {
-            self.client.report_overload(context, slot, Overload::Listing);
+            self.client.record_overload(context, slot, Overload::Listing, Evidence::default());
         }
+    }
+
+    fn handle_heartbeat(&mut self, node: &mut Node) {
+        self.client.probe_standbys(node);
     }
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {

@@ -125,6 +125,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         | MessageType::Tombstones
         | MessageType::Overload
         | MessageType::Probe
+        | MessageType::UplinkProbe
         | MessageType::Padding
         | MessageType::Absence => {
             Message::Session(SessionMessage::Query(Query::decode(message_type, reader)?.into()))

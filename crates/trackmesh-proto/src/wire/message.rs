@@ -65,6 +65,7 @@ pub(super) enum MessageType {
     Overdue = 0x5f,
     Probe = 0x51,
     Padding = 0x52,
+    UplinkProbe = 0x53,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]

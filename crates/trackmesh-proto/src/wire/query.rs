@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::message::MessageType;
 use super::{JoinPoint, Reader, WireError, Writer};
-use crate::limits::{MAX_QUERY_HOPS, MAX_SEQ, PADDING_BYTES};
+use crate::limits::{MAX_PROBE_ROUTE_LENGTH, MAX_QUERY_HOPS, MAX_SEQ, PADDING_BYTES};
 use crate::{Epoch, OriginId, Path, Prefix, Scope, Seq, SessionId};
 
 /// Relays keep no state for one, and may drop it. Its sender repeats it until it is answered.
@@ -34,9 +34,12 @@ pub enum QueryBody {
     /// Tells a source's clients that `relay` has subscribers for it, and only full paths from the origin (L8).
     /// `throughput` is the lowest on its path, in bytes per second, or 0 if unknown. It is encoded in place of `query_id`.
     Overload { source_id: u64, relay: OriginId, throughput: u64 },
-    /// Asks the origin for `Padding`, to measure the path (R9). Only between relays.
+    /// Asks the origin for `Padding`, to measure the path (R9, L8).
     Probe { is_padded: bool },
-    /// Answers `Probe`. If it `is_padded`, it has [`PADDING_BYTES`] of zeros.
+    /// Asks the relay at the end of `route` for an empty `Padding`, to measure the path from a publisher (L8). `route` is
+    /// from the `return_path` of an `Overload`, and each relay removes its last session. It has the padding itself.
+    UplinkProbe { route: Vec<SessionId>, is_padded: bool },
+    /// Answers `Probe` and `UplinkProbe`. If it `is_padded`, it has [`PADDING_BYTES`] of zeros.
     Padding { is_padded: bool },
     /// Answers `Recall`. `next_cursor` is 0 on the last page. Tombstones older than `complete_age` have been dropped.
     Tombstones { entries: Vec<Tombstone>, next_cursor: u64, complete_age: Duration },
@@ -82,7 +85,13 @@ impl Query {
 
     /// Returns whether its sender repeats it until it is answered, so that it may wait or be dropped.
     pub(crate) fn is_repeated(&self) -> bool {
-        matches!(self.body, QueryBody::Seek { .. } | QueryBody::Recall { .. } | QueryBody::Probe { .. })
+        matches!(
+            self.body,
+            QueryBody::Seek { .. }
+                | QueryBody::Recall { .. }
+                | QueryBody::Probe { .. }
+                | QueryBody::UplinkProbe { .. }
+        )
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) -> MessageType {
@@ -91,8 +100,7 @@ impl Query {
             _ => self.query_id,
         });
         body.write_u64(self.scope.0);
-        body.write_varint(self.return_path.len() as u64);
-        self.return_path.iter().for_each(|session| body.write_u64(session.0));
+        write_sessions(body, &self.return_path);
         match &self.body {
             QueryBody::Seek { path, epoch, target } => {
                 write_track(body, path, *epoch);
@@ -119,9 +127,13 @@ impl Query {
                 body.push((*is_padded).into());
                 MessageType::Probe
             }
+            QueryBody::UplinkProbe { route, is_padded } => {
+                write_sessions(body, route);
+                write_padding(body, *is_padded);
+                MessageType::UplinkProbe
+            }
             QueryBody::Padding { is_padded } => {
-                body.push((*is_padded).into());
-                body.resize(body.len() + usize::from(*is_padded) * PADDING_BYTES, 0);
+                write_padding(body, *is_padded);
                 MessageType::Padding
             }
             QueryBody::Absence { relay_id, prefix } => {
@@ -152,8 +164,7 @@ impl Query {
 
     pub(super) fn decode(message_type: MessageType, reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let (mut query_id, scope) = (reader.read_varint()?, reader.read_scope()?);
-        let hops = 0..reader.read_bounded("return_path length", MAX_QUERY_HOPS as u64)?;
-        let return_path = hops.map(|_| reader.read_u64().map(SessionId)).collect::<Result<_, _>>()?;
+        let return_path = read_sessions(reader, "return_path length", MAX_QUERY_HOPS)?;
         let body = match message_type {
             MessageType::Seek => QueryBody::Seek {
                 path: reader.read_path()?,
@@ -176,11 +187,11 @@ impl Query {
                 throughput: std::mem::take(&mut query_id),
             },
             MessageType::Probe => QueryBody::Probe { is_padded: reader.read_bool("is_padded")? },
-            MessageType::Padding => {
-                let is_padded = reader.read_bool("is_padded")?;
-                reader.read_bytes(usize::from(is_padded) * PADDING_BYTES)?;
-                QueryBody::Padding { is_padded }
-            }
+            MessageType::UplinkProbe => QueryBody::UplinkProbe {
+                route: read_sessions(reader, "route length", MAX_PROBE_ROUTE_LENGTH)?,
+                is_padded: read_padding(reader)?,
+            },
+            MessageType::Padding => QueryBody::Padding { is_padded: read_padding(reader)? },
             MessageType::Absence => QueryBody::Absence {
                 relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),
                 prefix: (!reader.is_empty()).then(|| reader.read_path()).transpose()?,
@@ -198,6 +209,31 @@ impl Query {
         };
         Ok(Self { query_id, scope, return_path, body })
     }
+}
+
+fn write_sessions(body: &mut Vec<u8>, sessions: &[SessionId]) {
+    body.write_varint(sessions.len() as u64);
+    sessions.iter().for_each(|session| body.write_u64(session.0));
+}
+
+fn read_sessions(
+    reader: &mut Reader<'_>,
+    field: &'static str,
+    max_count: usize,
+) -> Result<Vec<SessionId>, WireError> {
+    (0..reader.read_bounded(field, max_count as u64)?).map(|_| reader.read_u64().map(SessionId)).collect()
+}
+
+fn write_padding(body: &mut Vec<u8>, is_padded: bool) {
+    body.push(is_padded.into());
+    body.resize(body.len() + usize::from(is_padded) * PADDING_BYTES, 0);
+}
+
+/// Returns `is_padded`.
+fn read_padding(reader: &mut Reader<'_>) -> Result<bool, WireError> {
+    let is_padded = reader.read_bool("is_padded")?;
+    reader.read_bytes(usize::from(is_padded) * PADDING_BYTES)?;
+    Ok(is_padded)
 }
 
 fn write_track(body: &mut Vec<u8>, path: &Path, epoch: Epoch) {

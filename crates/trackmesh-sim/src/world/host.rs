@@ -183,7 +183,7 @@ impl World {
         if self.has_permanent_cpu_shortage {
             endpoint.set_cpu_shortage(clock, true);
         } else if let Some(Thread { monitor, times, .. }) = thread {
-            let is_short_of_cpu = monitor.detect_shortage(clock, endpoint.poll_timeout(), || Some(*times));
+            let is_short_of_cpu = monitor.detect_shortage(clock, || Some(*times));
             endpoint.set_cpu_shortage(clock, is_short_of_cpu);
         }
     }

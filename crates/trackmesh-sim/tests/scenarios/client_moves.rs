@@ -90,6 +90,26 @@ fn repeated_pauses_of_a_client_do_not_move_it() {
 }
 
 #[test]
+fn client_leaves_a_slow_path_despite_recurring_pauses() {
+    let cases = iproduct!([false, true], [false, true], [400, 600, 700]);
+    run_cases(cases, |simulation, &(is_publisher, is_own_link, pause_ms)| {
+        let mesh = Mesh::start(simulation)?;
+        let (client, relay) =
+            if is_publisher { (mesh.publisher, mesh.origins[0]) } else { (mesh.subscriber, mesh.edges[0]) };
+        limit_link(simulation, [relay, if is_own_link { client } else { mesh.hub }], Some(400));
+        for _ in 0..3 {
+            simulation.world.pause_node(client);
+            simulation.run_for(millis(pause_ms))?;
+            simulation.world.resume_node(client);
+            simulation.run_for(SETTLING_TIME / 3 - millis(pause_ms))?;
+        }
+        let move_count = simulation.world.get_metrics(client).counters["load_moves"];
+        ensure!(move_count == 1, "the client has moved {move_count} times, expected once");
+        Ok(())
+    });
+}
+
+#[test]
 fn subscriber_leaves_a_slow_link_only_once_neither_it_nor_its_fallback_is_short_of_cpu() {
     run_cases([false, true], |simulation, &is_fallback| {
         let mesh = Mesh::start(simulation)?;

@@ -11,7 +11,7 @@ use crate::relay::supply::Supply;
 use crate::{OriginId, SessionId, Timestamp};
 
 /// How long a measurement counts after its sample, or after the last move that it has prevented.
-pub(super) const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(4);
+const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(4);
 /// A neighbour that cannot carry the interest that has moved to it lags within this time.
 const TRIAL_DURATION: Duration = Duration::from_millis(900);
 

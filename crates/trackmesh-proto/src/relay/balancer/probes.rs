@@ -1,110 +1,17 @@
-//! Finding out that a full path has recovered, without moving interest to it (R9).
-//!
-//! A relay times an empty answer from the origin, and then a few padded ones. The difference is their transfer time.
+//! Probing the paths that prevent a move, and routing the probes of relays and clients (R9, L8).
 
-use std::time::Duration;
-
-use super::capacities::MEASUREMENT_LIFETIME;
 use super::health::is_short_of_cpu;
+use super::sample::MIN_SAMPLED_LAG;
 use crate::context::Context;
-use crate::limits::PADDING_BYTES;
+use crate::node::Node;
+use crate::prober::ProbePath;
 use crate::relay::role::Relay;
 use crate::slot::Slot;
-use crate::statistics::Counter;
-use crate::wire::{Query, QueryBody};
-use crate::{OriginId, SessionId, Timestamp};
+use crate::wire::{Chunk, Query, QueryBody};
+use crate::{OriginId, SessionId};
 
-/// A path that has recovered is found before a full one skips the records that were published since (D11).
-const PROBE_INTERVAL: Duration = Duration::from_millis(2500);
-/// The transfer time of a probe at the measured capacity, so probes take 2.4% of that.
-const PROBE_DURATION: Duration = Duration::from_millis(60);
-/// Bounds the padded answers of one probe. A path that needs more is not probed.
-const MAX_ANSWER_COUNT: u32 = 128;
-/// A path has recovered if a probe shows this multiple of its measured capacity.
-const MIN_RECOVERY_RATIO: f64 = 1.25;
-
-/// The probes of the paths through one session.
-#[derive(Debug, Default)]
-pub(super) struct Prober {
-    next_probe_at: Timestamp,
-    /// That of the latest probe.
-    query_id: u64,
-    pending: Option<Probe>,
-    /// When a probe last showed a recovery, unless the session has lagged since.
-    recovered_at: Option<Timestamp>,
-    /// The consecutive recoveries that were false, as behind a token bucket. Each quadruples the size of a probe.
-    error_count: i32,
-}
-
-#[derive(Debug)]
-struct Probe {
-    sent_at: Timestamp,
-    /// The shortest of the empty answers.
-    round_trip: Option<Duration>,
-    /// The padded answers that have not arrived.
-    answer_count: u32,
-    /// The longest transfer time that shows a recovery.
-    max_transfer_time: Duration,
-}
-
-impl Prober {
-    /// Starts a probe of the path to `origin` through `session`, if one is due. `capacity` is in bytes per second.
-    fn start_probe(&mut self, context: &mut Context, session: SessionId, origin: OriginId, capacity: i64) {
-        let answer_rate = capacity as f64 / PADDING_BYTES as f64;
-        let answer_count =
-            (answer_rate * PROBE_DURATION.as_secs_f64()).round().max(1.0) * 4_f64.powi(self.error_count);
-        if context.now < self.next_probe_at || answer_count > MAX_ANSWER_COUNT.into() {
-            return;
-        }
-        let transfer_time = Duration::from_secs_f64(answer_count / answer_rate);
-        self.next_probe_at = context.now + PROBE_INTERVAL;
-        self.query_id += 1;
-        self.pending = Some(Probe {
-            sent_at: context.now,
-            round_trip: None,
-            answer_count: answer_count as u32,
-            max_transfer_time: transfer_time.div_f64(MIN_RECOVERY_RATIO),
-        });
-        context.statistics.increment(Counter::LoadProbes);
-        let query = Query::new(self.query_id, origin.into(), QueryBody::Probe { is_padded: false });
-        context.try_send_query(session.into(), query.into());
-    }
-
-    /// Handles `PADDING` from `session`. Returns whether it completes a probe that shows a recovery.
-    fn handle_answer(&mut self, context: &mut Context, session: SessionId, answer: &Query) -> bool {
-        let Some(probe) = self.pending.as_mut().filter(|_| self.query_id == answer.query_id) else {
-            return false;
-        };
-        let Some(round_trip) = probe.round_trip else {
-            (probe.round_trip, probe.sent_at) =
-                (Some(context.now.duration_since(probe.sent_at)), context.now);
-            // The first empty answer may have met a longer queue. This one may share a TLS record with the padding.
-            for index in 0..=probe.answer_count {
-                let query =
-                    Query::new(answer.query_id, answer.scope, QueryBody::Probe { is_padded: index > 0 });
-                context.try_send_query(session.into(), query.into());
-            }
-            return false;
-        };
-        if answer.body == (QueryBody::Padding { is_padded: false }) {
-            probe.round_trip = Some(round_trip.min(context.now.duration_since(probe.sent_at)));
-            return false;
-        }
-        probe.answer_count -= 1;
-        let has_recovered = (self.pending.take_if(|probe| probe.answer_count == 0))
-            .is_some_and(|probe| context.now <= probe.sent_at + round_trip + probe.max_transfer_time);
-        self.recovered_at = has_recovered.then_some(context.now).or(self.recovered_at);
-        has_recovered
-    }
-
-    /// Records that the session is overloaded or late.
-    pub fn record_overload(&mut self, now: Timestamp) {
-        if let Some(recovered_at) = self.recovered_at.take() {
-            self.error_count =
-                if now < recovered_at + MEASUREMENT_LIFETIME { self.error_count + 1 } else { 0 };
-        }
-    }
-}
+/// Bounds the padded queries of one of a relay's probes.
+const MAX_PADDED_COUNT: u32 = 128;
 
 impl Relay {
     /// Probes the path to `origin` through `session`, whose measurement has prevented a move. Samples measure one that lags.
@@ -115,29 +22,55 @@ impl Relay {
         {
             balancer.probers.entry(session).or_default().start_probe(
                 context,
-                session,
-                origin,
-                measurement.capacity,
+                session.into(),
+                ProbePath::FromOrigin(origin),
+                measurement.capacity as f64,
+                MAX_PADDED_COUNT,
             );
         }
     }
 
-    /// Answers `PROBE` at its origin, or returns the slot to which it goes on. It is dropped where the path is known to be full.
-    pub fn route_probe(&self, context: &Context, query: &mut Query, is_padded: bool) -> Option<Slot> {
-        if is_short_of_cpu(context) || context.now < self.balancer.uplink_full_until {
+    /// Answers `PROBE` or `UPLINK_PROBE` at the end of its path, or returns the slot to which it goes on. A padded one is
+    /// dropped where the path is known to be full. A client's path ends where the relay no longer knows its next hop.
+    pub fn route_probe(&self, node: &Node, query: &mut Query, is_from_client: bool) -> Option<Slot> {
+        let (now, supply) = (node.now(), self.forwarder.get_supply());
+        let (is_padded, next_hop, is_lagging, answer) = match &mut query.body {
+            QueryBody::Probe { is_padded } => {
+                let slot = supply.find_upstream_slot(query.scope);
+                let is_lagging = slot.is_some_and(|slot| self.forwarder.get_samples().is_lagging(slot));
+                let may_answer = is_from_client || query.scope == self.origin.into();
+                (
+                    *is_padded,
+                    slot,
+                    is_lagging,
+                    may_answer.then_some(QueryBody::Padding { is_padded: *is_padded }),
+                )
+            }
+            QueryBody::UplinkProbe { route, is_padded } => {
+                let slot = route.pop().and_then(|session| node.find_slot(session));
+                let slot = slot.filter(|slot| node.sessions[*slot].has_relay_peer());
+                let lag =
+                    slot.map(|slot| self.forwarder.get_fan_out()[slot].estimate_lag(now, &supply.store));
+                let is_lagging = lag.is_some_and(|lag| Chunk::encode_delay(lag) >= MIN_SAMPLED_LAG);
+                (*is_padded, slot, is_lagging, Some(QueryBody::Padding { is_padded: false }))
+            }
+            body => unreachable!("{body:?} is not a probe"),
+        };
+        if is_short_of_cpu(&node.context)
+            || is_padded && (is_lagging || now < self.balancer.uplink_full_until)
+        {
             return None;
         }
-        if query.scope == self.origin.into() {
-            query.body = QueryBody::Padding { is_padded };
+        if let (None, Some(answer)) = (next_hop, answer) {
+            query.body = answer;
         }
-        let slot = self.forwarder.get_supply().find_upstream_slot(query.scope);
-        slot.filter(|slot| !self.forwarder.get_samples().is_lagging(*slot))
+        next_hop
     }
 
     /// Handles the answer to one of this relay's probes.
     pub fn handle_padding(&mut self, context: &mut Context, session: SessionId, answer: &Query) {
         if let Some(prober) = self.balancer.probers.get_mut(&session)
-            && prober.handle_answer(context, session, answer)
+            && prober.handle_answer(context, session.into(), answer)
         {
             self.balancer.capacities.forget_measurement(session);
         }

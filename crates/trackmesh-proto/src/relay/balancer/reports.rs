@@ -145,13 +145,20 @@ impl Relay {
         let supply = self.forwarder.get_supply();
         let source_id = supply.store[id].metadata.source.id;
         let throughput = self.find_upstream_throughput(context.now, scope).unwrap_or(0);
-        let build_message = |source_id| {
+        let build_message = |scope, source_id| {
             Query::new(0, scope, QueryBody::Overload { source_id, relay: self.origin, throughput }).into()
         };
         for slot in self.iter_subscribers(id).take_while(|_| !is_supplied) {
             context.budget.spend(Work::Visit, 1);
             if reports.subscribers.insert((slot, source_id)) {
-                context.try_send_message(slot, build_message(source_id));
+                // It probes the path from this origin, and `scope` may only have the backlog of a previous one.
+                let live_route = (supply.iter_selected_routes(id, scope.get_class()))
+                    .filter(|route| route.state == RouteState::Live)
+                    .max_by_key(|route| route.scope.get_origin() == scope.get_origin());
+                context.try_send_message(
+                    slot,
+                    build_message(live_route.map_or(scope, |route| route.scope), source_id),
+                );
             }
         }
         if self.iter_subscribers(id).next().is_none() || reports.sources.len() == MAX_PUBLISHER_REPORTS {
@@ -162,7 +169,7 @@ impl Relay {
             && !self.balancer.has_saturated_upstreams
             && let Some(slot) = supply.find_upstream_slot(scope)
         {
-            context.try_send_message(slot, build_message(source_id));
+            context.try_send_message(slot, build_message(scope, source_id));
         }
         // Any publisher of that origin may have a standby session here. The full path may delay both its
         // announcements and the report above.
@@ -171,7 +178,7 @@ impl Relay {
                 supply.fan_in.iter_publishers().take(MAX_PUBLISHER_REPORTS - reports.local_publisher_count)
             {
                 reports.local_publisher_count += 1;
-                context.try_send_message(slot, build_message(ANY_SOURCE_ID));
+                context.try_send_message(slot, build_message(scope, ANY_SOURCE_ID));
             }
         }
     }

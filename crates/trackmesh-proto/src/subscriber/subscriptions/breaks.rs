@@ -140,6 +140,7 @@ impl Subscriber {
             | QueryBody::Recall { .. }
             | QueryBody::Absence { .. }
             | QueryBody::Probe { .. }
+            | QueryBody::UplinkProbe { .. }
             | QueryBody::Padding { .. }
             | QueryBody::Overload { .. } => {}
         }

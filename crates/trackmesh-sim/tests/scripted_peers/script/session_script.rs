@@ -104,6 +104,7 @@ pub enum ScriptedQueryBody {
     Recall { max_age: Number, cursor: Number },
     Tombstones { paths: u8, group_count: Number, ages: [Number; 2], next_cursor: Number },
     Probe { is_padded: bool },
+    UplinkProbe { route: [Option<Number>; 2], is_padded: bool },
     Padding { is_padded: bool },
     Absence { relay_id: u8, has_prefix: bool },
 }
@@ -237,6 +238,10 @@ impl ScriptedQueryBody {
                 QueryBody::Tombstones { entries, next_cursor: next_cursor.to_u64(), complete_age }
             }
             Self::Probe { is_padded } => QueryBody::Probe { is_padded },
+            Self::UplinkProbe { route, is_padded } => {
+                let route = route.into_iter().flatten().map(|number| SessionId(number.to_u64())).collect();
+                QueryBody::UplinkProbe { route, is_padded }
+            }
             Self::Padding { is_padded } => QueryBody::Padding { is_padded },
             Self::Absence { relay_id, has_prefix } => QueryBody::Absence {
                 relay_id: choose_item(&["raw", "relay", "edge", ""], relay_id).into(),

@@ -1,0 +1,41 @@
+//! Probing the standby relays whose reports prevent a move (L8).
+
+use super::{Client, Link};
+use crate::PeerKind;
+use crate::context::Context;
+use crate::node::Node;
+use crate::prober::ProbePath;
+use crate::slot::Slot;
+use crate::wire::Query;
+
+impl Client {
+    /// Starts the probes that are due, if an active session has an overload.
+    pub fn probe_standbys(&mut self, node: &mut Node) {
+        for link in self.links.iter().filter(|link| !link.is_active()) {
+            let session = &node.sessions[link.slot];
+            // A report from before the client left this relay may only be awaiting its expiry.
+            let is_overloaded = |other: &&Link| {
+                other.is_active() && self.overloads.has_reports_since(other.relay_index, session.opened_at)
+            };
+            if self.overloads.has_reports(link.relay_index)
+                && let Some(active) = self.links.iter().find(is_overloaded)
+                && session.is_working()
+                && self.may_move_to(node, link)
+                && let Some(origin) = session.get_peer().origin
+            {
+                let link_path = match self.kind {
+                    PeerKind::Publisher => ProbePath::Uplink(Vec::new()),
+                    _ => ProbePath::FromOrigin(origin),
+                };
+                let relays = [link.relay_index, active.relay_index];
+                self.overloads.start_probe(&mut node.context, link.slot, relays, link_path);
+            }
+        }
+    }
+
+    /// Handles the answer to one of this client's probes.
+    pub fn handle_padding(&mut self, context: &mut Context, slot: Slot, answer: &Query) {
+        let relay_index = self.get_link(slot).relay_index;
+        self.has_changed |= self.overloads.handle_answer(context, slot, relay_index, answer);
+    }
+}
