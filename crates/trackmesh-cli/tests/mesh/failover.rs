@@ -1,5 +1,8 @@
 //! Relays, publishers and subscribers that crash or pause (P1, P4).
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use nix::sys::signal::Signal;
 
 use crate::harness::{
@@ -72,6 +75,22 @@ fn publisher_moves_to_its_fallback_when_its_relay_crashes() {
 #[test]
 fn publisher_moves_to_its_fallback_when_its_relay_pauses() {
     check_publisher_failover(Signal::SIGSTOP);
+}
+
+#[test]
+fn crashed_origin_causes_no_prefix_gap_if_its_publisher_reports_the_refused_redial() {
+    let [edge, mut primary, fallback] = start_star();
+    let mut clients = Clients::start(&[&primary, &fallback], &[&edge]);
+
+    primary.process.kill();
+    // Without the report, a downtime of over 6 s causes a gap 2 s after the restart.
+    sleep(Duration::from_secs(7));
+    primary.restart();
+    sleep(Duration::from_secs(1));
+
+    clients.assert_lossless_delivery();
+    let gaps = clients.subscriber.history.list_events("prefix_gap");
+    assert!(gaps.is_empty(), "`gaps` is {gaps:?}");
 }
 
 #[test]

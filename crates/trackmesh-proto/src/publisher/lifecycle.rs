@@ -14,7 +14,6 @@ use crate::publisher::confirmations::Checkpoint;
 use crate::publisher::role::PublisherSession;
 use crate::slot::Slot;
 use crate::timer::Timer;
-use crate::wire::SessionMessage;
 use crate::wire::{Query, QueryBody, Tombstone};
 use std::time::Duration;
 
@@ -58,16 +57,6 @@ impl Publisher {
                 entries.retain(|entry| self.has_lost_records || !entry.is_eviction_marker());
             }
             context.try_send_query(slot, Query::new(0, Scope::ANY, page).into());
-        }
-    }
-
-    /// Sends `last_reset` on the session in `slot`, unless that origin has proved to be alive (D12).
-    pub(super) fn report_reset(&mut self, node: &mut Node, slot: Slot) {
-        let origins = || node.sessions.iter().filter_map(|session| session.peer.as_ref()?.origin);
-        self.last_reset.take_if(|reset| origins().any(|origin| origin == reset.0));
-        if let Some((origin, time)) = self.last_reset {
-            let age = node.now().duration_since(time);
-            node.context.send_message(slot, SessionMessage::OriginReset { origin, age });
         }
     }
 

@@ -3,6 +3,7 @@
 mod confirmations;
 mod health;
 mod lifecycle;
+mod resets;
 mod role;
 mod tracks;
 

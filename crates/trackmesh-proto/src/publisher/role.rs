@@ -1,12 +1,12 @@
 //! A publisher's reactions to its application, its sessions and its timers.
 
 use super::confirmations::{Checkpoint, Confirmations};
+use super::resets::Resets;
 use super::tracks::{PublishedTracks, SessionTracks};
 use crate::CloseCode;
 use crate::CloseReason;
 use crate::Epoch;
 use crate::GapReason;
-use crate::OriginId;
 use crate::Path;
 use crate::Scope;
 use crate::Seq;
@@ -69,8 +69,7 @@ pub(super) struct Publisher {
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
     /// The tracks that have been released (D12).
     pub tombstones: TombstoneLog,
-    /// The last origin whose host closed an active session's connection, and when (D12).
-    pub last_reset: Option<(OriginId, Timestamp)>,
+    resets: Resets,
 }
 
 pub(super) struct PublisherSession {
@@ -139,7 +138,7 @@ impl Publisher {
             running_track_count,
             ended_tracks,
             tombstones: TombstoneLog::default(),
-            last_reset: None,
+            resets: Resets::new(seed),
         }
     }
 
@@ -316,14 +315,18 @@ impl Role for Publisher {
     }
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
-        if let Some(origin) = session.peer.as_ref().and_then(|peer| peer.origin)
-            && reason.code == CloseCode::ConnectionLost
-            && !session.is_standby
-        {
-            self.last_reset = Some((origin, node.now()));
+        if session.is_closed_by_peer {
+            self.resets.remove_origin(session.options.relay_index);
+        } else if session.peer.is_none() && reason.code == CloseCode::ConnectionLost {
+            // A proxy accepts a connection before its own dial is refused.
+            self.handle_refused_dial(&mut node.context, session.options.relay_index);
         }
         self.client.handle_closed(&mut node.context, session.id.into());
         self.sessions.remove(&session.id.into());
+    }
+
+    fn handle_refused_dial(&mut self, context: &mut Context, relay_index: usize) {
+        self.resets.handle_refused_dial(context, relay_index, self.client.iter_active_slots());
     }
 
     fn handle_chunk(&mut self, _: &mut Context, _: Slot, _: &Chunk<'_>, _: usize) -> Result<(), CloseReason> {
@@ -357,6 +360,7 @@ impl Role for Publisher {
                     (flush_id.min(self.flush_id), is_complete);
                 self.client.set_degraded(slot, !is_complete && flush_id > self.confirmed_flush_id);
             }
+            SessionMessage::PublisherCount(count) => self.resets.insert_origin(&node.sessions[slot], count),
             SessionMessage::Deny { path, epoch, is_denied } => {
                 self.tracks.observe_denial(&path, epoch, is_denied);
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());
@@ -430,7 +434,7 @@ impl Role for Publisher {
                 if self.sessions[&slot].activated_at.is_none() {
                     self.activate_session(node, slot);
                     self.send_tombstones(&mut node.context, slot, 0);
-                    self.report_reset(node, slot);
+                    self.resets.send_reports(&mut node.context, slot);
                 }
             }
             self.check_flush(node);

@@ -246,6 +246,7 @@ impl Role for Relay {
         match node.sessions[Slot::from(session)].get_peer().kind {
             PeerKind::Relay => return self.add_neighbour(node, session),
             PeerKind::Publisher => {
+                self.origin_tracks.publisher_count.insert_session(&mut node.context, session);
                 let requester = self.forwarder.get_requester_mut(session.into());
                 requester.request_edit(
                     &mut node.context,
@@ -296,10 +297,8 @@ impl Role for Relay {
             (SessionMessage::Expiry(expiry), true) => {
                 self.recalls.handle_expiry(node, &self.router, id, expiry)
             }
-            (SessionMessage::OriginReset { origin, age }, _)
-                if session.get_peer().kind != PeerKind::Subscriber =>
-            {
-                self.recalls.handle_origin_reset(node, id, origin, age)
+            (SessionMessage::OriginReset(reset), _) if session.get_peer().kind != PeerKind::Subscriber => {
+                self.recalls.handle_origin_reset(node, id, reset)
             }
             (SessionMessage::LastPartition { partition, age }, false) => {
                 self.recalls.handle_last_partition(&node.context, id, partition, age)
@@ -362,6 +361,7 @@ impl Role for Relay {
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
+        self.origin_tracks.publisher_count.send_changes(node, self.is_standalone());
     }
 
     fn handle_link_delays(&mut self, _context: &Context, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
@@ -406,6 +406,7 @@ impl Role for Relay {
         self.forget_session_load(session.id);
         self.seek_allowances.remove(&session.id);
         self.origin_tracks.confirmations.remove_session(session.id.into());
+        self.origin_tracks.publisher_count.remove_session(&node.context, session.id, reason.code);
         let neighbour = self.get_neighbour(session);
         if let Some(origin) = neighbour {
             self.neighbours.remove(&origin);

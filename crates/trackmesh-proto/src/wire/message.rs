@@ -54,6 +54,7 @@ pub(super) enum MessageType {
     Rate = 0x49,
     OriginStop = 0x4d,
     Expiry = 0x4e,
+    PublisherCount = 0x55,
     OriginReset = 0x56,
     LastPartition = 0x57,
     Lag = 0x4a,
@@ -172,11 +173,9 @@ pub enum SessionMessage<'a> {
         age: Duration,
     },
     Expiry(Expiry),
-    /// The host of `origin` closed a publisher's connection `age` ago, without `CLOSE` (D12).
-    OriginReset {
-        origin: OriginId,
-        age: Duration,
-    },
+    /// How many publishers must report the sender's crash (D12).
+    PublisherCount(u64),
+    OriginReset(OriginReset),
     /// A subscriber's relay last reached an origin `age` ago, and last kept `partition` for one retention (D12).
     LastPartition {
         partition: Option<OriginId>,
@@ -202,6 +201,17 @@ pub struct Expiry {
     pub is_missed: bool,
     /// Set if they were lost with the origin: for how long that had been known.
     pub lifetime: Option<Duration>,
+}
+
+/// A publisher has lost its session with `origin`, whose address refused its redial `age` ago (D12).
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct OriginReset {
+    pub origin: OriginId,
+    /// Random for each publisher process.
+    pub publisher_id: u64,
+    /// The last `PUBLISHER_COUNT` of that session.
+    pub publisher_count: u64,
+    pub age: Duration,
 }
 
 /// A client credential. `Debug` omits the text.

@@ -48,6 +48,7 @@ mod memory;
 mod message_floods;
 mod missed_tracks;
 mod oracle_checks;
+mod origin_crashes;
 mod outages;
 mod partitions;
 mod prefix_gaps;

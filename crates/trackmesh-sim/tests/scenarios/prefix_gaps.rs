@@ -8,22 +8,22 @@ use crate::grid::*;
 use crate::recalls::{CLIP, is_prefix_gap, publish_clip};
 
 /// Exceeds the 60 s after which an unreachable origin is forgotten.
-const FORGET_TIME: Duration = seconds(70);
+pub const FORGET_TIME: Duration = seconds(70);
 
-fn add_league_subscriber(world: &mut World, relay: NodeId) -> NodeId {
+pub fn add_league_subscriber(world: &mut World, relay: NodeId) -> NodeId {
     let subscriber = add_linked_subscriber(world, relay, LinkConfig::default(), None);
     request_interest(world, subscriber, &["/league"]);
     subscriber
 }
 
-fn add_camera(world: &mut World, relays: &[NodeId], path: &str) -> NodeId {
+pub fn add_camera(world: &mut World, relays: &[NodeId], path: &str) -> NodeId {
     let publisher = world.add_publisher(path, relays);
     world.update_publisher(publisher, |core, now| core.create_track(now, parse_path(path))).unwrap();
     publisher
 }
 
 /// Runs for `FORGET_TIME`, and checks for each subscriber whether it has ever had a prefix gap.
-fn check_gaps(world: &mut World, expectations: &[(NodeId, bool)]) -> Result<()> {
+pub fn check_gaps(world: &mut World, expectations: &[(NodeId, bool)]) -> Result<()> {
     let observations = collect_observations(world, FORGET_TIME);
     for &(subscriber, expects_gap) in expectations {
         let gap_count = count_events(&observations, subscriber, is_prefix_gap);

@@ -3,12 +3,14 @@
 mod confirmations;
 mod holds;
 mod local_watch;
+mod publisher_count;
 mod switches;
 mod tombstones;
 
 pub(super) use self::confirmations::Confirmations;
 use self::holds::Holds;
 use self::local_watch::LocalWatch;
+use self::publisher_count::PublisherCount;
 use self::switches::Switches;
 use self::tombstones::Tombstones;
 use crate::Prefix;
@@ -29,6 +31,7 @@ pub(super) struct OriginTracks {
     local_watch: LocalWatch,
     pub holds: Holds,
     pub confirmations: Confirmations,
+    pub publisher_count: PublisherCount,
     pub switches: Switches,
     pub tombstones: Tombstones,
 }

@@ -38,8 +38,6 @@ pub(super) struct OriginHistory {
     pub is_lost: bool,
     /// A time by which the process had stopped.
     pub stopped_at: Timestamp,
-    /// When its host last closed a publisher's connection, as it does if the process crashes.
-    pub reset_at: Timestamp,
     /// When the router last forgot it with no known stop.
     pub forgotten_at: Timestamp,
     /// This relay has reached it, or has reported its gaps, until this time.
@@ -84,12 +82,6 @@ impl OriginHistory {
     /// If it stayed reachable after `stopped_at`, the relay that seemed to replace it only has the same id.
     pub fn has_stopped(&self, context: &Context) -> bool {
         self.get_last_contact(context) <= self.stopped_at + context.timers.retention
-    }
-
-    /// Returns whether the relays lost it when its host closed a publisher's connection.
-    fn has_crashed(&self, context: &Context) -> bool {
-        let start = self.reset_at.saturating_sub(get_min_break(context));
-        self.is_lost && (start..self.reset_at + get_min_break(context)).contains(&self.lifetime.end)
     }
 
     pub fn mark_reachable(&mut self, context: &Context, claims: &[Prefix], claims_version: u64) {
@@ -163,7 +155,6 @@ impl OriginHistory {
             }))
         };
         let stop = SessionMessage::OriginStop { origin, age: now.duration_since(self.stopped_at) };
-        let reset = SessionMessage::OriginReset { origin, age: now.duration_since(self.reset_at) };
         let lifetime = self.is_lost.then(|| end.duration_since(self.lifetime.start));
         // The neighbour gets no path to such an origin, and would otherwise never hear of it.
         let is_failing = router.get_upstream(origin) == Upstream::Pending
@@ -173,7 +164,6 @@ impl OriginHistory {
             is_failing.then(|| build_expiry(Some(Duration::ZERO))).flatten(),
             (joins_partition && has_gap).then(|| build_expiry(lifetime)).flatten(),
             (age < FORGET_DELAY && self.has_stopped(context)).then_some(stop),
-            (age < FORGET_DELAY && self.has_crashed(context)).then_some(reset),
         ];
         messages.into_iter().flatten()
     }
@@ -204,13 +194,7 @@ impl OriginHistory {
 
     /// Returns the gap of a receiver that has had no path to the origin since `absent_since`. A loss counts only
     /// if it `is_loss_final`.
-    pub fn find_gap(
-        &self,
-        context: &Context,
-        router: &Router,
-        absent_since: Timestamp,
-        is_loss_final: bool,
-    ) -> Option<Gap> {
+    pub fn find_gap(&self, context: &Context, absent_since: Timestamp, is_loss_final: bool) -> Option<Gap> {
         let min_end = absent_since + get_min_break(context);
         let build_gap = |prefixes, end, reason| {
             Some(Gap { prefixes, time: context.now, age: get_time(context).duration_since(end), reason })
@@ -220,16 +204,11 @@ impl OriginHistory {
             let end = expiry_time?;
             return build_gap(Vec::from_iter(self.ancestor.clone()), end, PrefixGapReason::Expired);
         };
-        let mut prefixes = match self.lost_claims.is_empty() || expiry_time.is_some() {
+        let prefixes = match self.lost_claims.is_empty() || expiry_time.is_some() {
             true => Vec::from_iter(self.ancestor.clone()),
             false => self.lost_claims.clone(),
         };
-        // It had no publisher after its crash. A publisher that has found no other relay still misses tracks.
-        if self.has_crashed(context) && self.lifetime.end < min_end {
-            let is_reachable = |origin| router.get_upstream(origin) != Upstream::Unreachable;
-            prefixes.retain(|claim| !router.find_origins(claim).into_iter().any(is_reachable));
-        }
-        build_gap(prefixes, end, PrefixGapReason::OriginLost).filter(|gap| !gap.prefixes.is_empty())
+        build_gap(prefixes, end, PrefixGapReason::OriginLost)
     }
 
     /// Returns when the break began for a subscriber that left at `time`: earlier, if this relay was in a break then.

@@ -4,11 +4,13 @@
 
 mod history;
 mod reports;
+mod resets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use self::history::{OriginHistory, get_min_break, get_time};
+use self::resets::Resets;
 use super::{Gap, Recalls, find_demand_ancestor, send_prefix_gap};
 use crate::budget::Work;
 use crate::context::Context;
@@ -40,6 +42,7 @@ pub(super) struct Outages {
     /// By relay id: the last process that has been a neighbour.
     incarnations: BTreeMap<String, OriginId>,
     reports: BTreeMap<SessionId, Report>,
+    resets: Resets,
     isolation_reported_at: Timestamp,
 }
 
@@ -48,8 +51,6 @@ pub(super) struct Outages {
 enum Report {
     /// A neighbour's `GOAWAY`.
     Drain,
-    /// A publisher's `ORIGIN_RESET`, which may precede the history of that origin.
-    Reset(OriginId, Timestamp),
     /// A subscriber's `LAST_PARTITION`.
     Partition(Option<OriginId>, Timestamp),
 }
@@ -142,7 +143,6 @@ impl Outages {
     fn find_gap(
         &self,
         context: &Context,
-        router: &Router,
         (origin, history): (OriginId, &OriginHistory),
         (absent_since, shared_until): (Timestamp, Timestamp),
     ) -> Option<Gap> {
@@ -152,7 +152,10 @@ impl Outages {
             || last_contact + retention <= get_time(context)
                 && (history.missed.end > last_contact || !self.absent_origins.contains_key(&origin));
         let absent_since = history.extend_absence(if was_separated { shared_until } else { absent_since });
-        history.find_gap(context, router, absent_since, is_loss_final)
+        // A crash loses the tombstones that the subscriber has missed before it, and no later ones.
+        let has_crashed = last_contact < absent_since + get_min_break(context)
+            && self.resets.has_crashed(context, origin, last_contact);
+        history.find_gap(context, absent_since, is_loss_final && !has_crashed)
     }
 
     /// Sends the subscriber of `session`, which recalls `prefix`, the gaps of its `absence`.
@@ -160,7 +163,6 @@ impl Outages {
         &self,
         node: &mut Node,
         forwarder: &Forwarder,
-        router: &Router,
         (session, prefix): (SessionId, &Prefix),
         absence: Duration,
     ) {
@@ -181,7 +183,7 @@ impl Outages {
         let gaps = self.histories.iter().filter_map(|(origin, history)| {
             // A pending check reports all that does not depend on `absence`.
             (history.check_at.is_none() || history.may_hide_tracks(context, times.0))
-                .then(|| self.find_gap(context, router, (*origin, history), times))?
+                .then(|| self.find_gap(context, (*origin, history), times))?
         });
         for gap in Vec::from_iter(gaps.chain(gap)) {
             send_prefix_gap(node, forwarder, Some(session), &gap);
@@ -190,7 +192,7 @@ impl Outages {
     }
 
     /// Sends the gaps that are due, and drops the brief histories that nobody needs.
-    pub fn send_gaps(&mut self, node: &mut Node, forwarder: &Forwarder, router: &Router) {
+    pub fn send_gaps(&mut self, node: &mut Node, forwarder: &Forwarder) {
         let (now, mut subscribers) = (get_time(&node.context), None);
         while let Some(&(time, origin)) = self.deadlines.first() {
             let context = &mut node.context;
@@ -217,8 +219,7 @@ impl Outages {
             let subscribers = subscribers.get_or_insert_with(|| {
                 BTreeSet::from_iter(self.reports.keys().map(|id| (self.get_shared_until(context, *id), *id)))
             });
-            let find_gap =
-                |shared_until| self.find_gap(context, router, (origin, history), (now, shared_until));
+            let find_gap = |shared_until| self.find_gap(context, (origin, history), (now, shared_until));
             let gaps = match find_gap(Timestamp::MAX) {
                 Some(gap) => vec![(None, gap)],
                 None => {

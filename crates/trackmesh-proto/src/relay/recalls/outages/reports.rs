@@ -8,7 +8,7 @@ use super::{REPORT_DELAY, Recalls, Report};
 use crate::context::Context;
 use crate::node::Node;
 use crate::routing::{FORGET_DELAY, Router, Upstream};
-use crate::wire::{Expiry, SessionMessage};
+use crate::wire::{Expiry, OriginReset, SessionMessage};
 use crate::{OriginId, SessionId, Timestamp};
 
 /// Beyond this many, `Outages::incarnations` keeps only those that are origins or neighbours.
@@ -52,6 +52,9 @@ impl Recalls {
             for message in history.iter_messages(&node.context, router, origin, joins_partition) {
                 node.context.send_message(session.into(), message);
             }
+        }
+        for message in self.outages.resets.iter_messages(get_time(&node.context)) {
+            node.context.send_message(session.into(), message);
         }
         self.outages.first_link_at.get_or_insert(get_time(&node.context));
     }
@@ -108,23 +111,10 @@ impl Recalls {
     }
 
     /// Handles the `ORIGIN_RESET` of a publisher or a neighbour, and passes it on once.
-    pub fn handle_origin_reset(
-        &mut self,
-        node: &mut Node,
-        sender: SessionId,
-        origin: OriginId,
-        age: Duration,
-    ) {
-        let (context, time) = (&node.context, get_time(&node.context).saturating_sub(age));
-        if !node.sessions[sender.into()].has_relay_peer() {
-            self.outages.reports.insert(sender, Report::Reset(origin, time));
-        }
-        if let Some(history) = self.outages.histories.get_mut(&origin)
-            && age < context.timers.tombstone_duration
-            && time > history.reset_at + REPORT_DELAY
-        {
-            history.reset_at = time;
-            flood_message(node, Some(sender), &SessionMessage::OriginReset { origin, age });
+    pub fn handle_origin_reset(&mut self, node: &mut Node, sender: SessionId, reset: OriginReset) {
+        let publisher_session = (!node.sessions[sender.into()].has_relay_peer()).then_some(sender);
+        if self.outages.resets.insert(&mut node.context, reset, publisher_session) {
+            flood_message(node, Some(sender), &SessionMessage::OriginReset(reset));
         }
     }
 
@@ -174,15 +164,6 @@ impl Recalls {
                 sender,
                 &SessionMessage::Expiry(Expiry { is_missed: is_missed || is_new_miss, ..expiry }),
             );
-        }
-        if !is_known && expiry.lifetime.is_some() {
-            let resets = outages.reports.iter().filter_map(|(session, report)| match *report {
-                Report::Reset(other, time) if other == origin => Some((time, *session)),
-                _ => None,
-            });
-            if let Some((time, session)) = resets.max() {
-                self.handle_origin_reset(node, session, origin, now.duration_since(time));
-            }
         }
     }
 }
