@@ -94,10 +94,22 @@ impl Track<'_> {
         started_epochs.iter().any(|(other, delivery)| {
             other.source != *source
                 && other.created_at + conditions.path_delay >= *created_at
+                && !self.precedes_at_common_origin(other, delivery.first_started_at)
                 && !self
                     .get_paths()
                     .can_transfer(since..delivery.first_started_at, conditions.propagation_bound)
         })
+    }
+
+    /// Returns whether this epoch reached the only origin of `other` first, and had its route there until `end`.
+    fn precedes_at_common_origin(&self, other: &Publication, end: Timestamp) -> bool {
+        let Context { network, conditions, .. } = *self.context;
+        let Publication { publisher, created_at, .. } = *self.publication;
+        let origin = network.find_first_relay(publisher, created_at..end);
+        let mut relays = network.iter_relays(publisher).chain(network.iter_relays(other.publisher));
+        relays.all(|relay| Some(relay) == origin)
+            && !network.was_slow([publisher; 2], created_at..end)
+            && created_at + conditions.path_delay < other.created_at
     }
 
     pub fn check_skip(&self, started_epochs: &StartedEpochs) -> CheckResult {

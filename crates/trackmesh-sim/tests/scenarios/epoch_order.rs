@@ -100,7 +100,7 @@ fn later_clip_of_a_distant_source_with_a_slow_clock_is_delivered() {
 #[test]
 fn clips_of_two_sources_keep_their_order_after_a_break() {
     let skews = [millis(0), millis(150), millis(600), CLOCK_SKEW];
-    let cases = iproduct!(BREAKS, [Hop::Origin, Hop::Subscriber], skews, [50, 300].map(millis));
+    let cases = iproduct!(BREAKS, [Hop::Origin, Hop::Subscriber], skews, [50, 300, 700].map(millis));
     run_cases(cases, |simulation, &(link_break, hop, skew, interval)| {
         let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
         let sources = start_sources(simulation, [chain.relays[0]; 2], skew)?;

@@ -76,3 +76,15 @@ fn refuses_a_prefix_gap_after_the_restart_of_a_transit_relay() -> Result<()> {
     let result = simulation.oracle.check_observation(&simulation.world, chain.subscriber, &observation);
     check_violation(result, "needless prefix gap")
 }
+
+/// The oracle gets none of the subscriber's events for the clip.
+#[test]
+fn refuses_a_missed_clip_before_a_live_epoch() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+    let clip = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.end_track(clip);
+    collect_observations(&mut simulation.world, seconds(1));
+    simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+    check_violation(simulation.end_faults(RECOVERY_TIME), "required track is missed")
+}
