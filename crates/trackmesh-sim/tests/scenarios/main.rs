@@ -28,6 +28,7 @@ mod fixtures;
 mod flapping;
 mod flushing;
 mod grid;
+mod held_epochs;
 mod interest_monitor;
 mod isolation;
 mod large_unpark;

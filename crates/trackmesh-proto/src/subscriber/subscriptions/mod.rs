@@ -30,7 +30,7 @@ use crate::interest::Availability;
 use crate::path::PathRanges;
 use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::{Prefix, PrefixSet};
+use crate::{Path, Prefix, PrefixSet};
 
 /// How soon an epoch that lacks a record is examined, and how long a gap may grow unreported.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,6 +53,8 @@ pub(super) struct Subscriber {
     deferred_starts: BTreeSet<TrackId>,
     /// The listed prefixes whose `Synced` waits for one of `deferred_starts`.
     deferred_syncs: Vec<Prefix>,
+    /// The held epochs that are reviewed when a delivery next starts on their path.
+    held_epochs: BTreeSet<(Path, TrackId)>,
     selector: SourceSelector,
     /// Has only the tracks that have had a late `POSITION`.
     seek_margins: HashMap<TrackId, SeekMargin>,
@@ -234,6 +236,9 @@ impl Subscriber {
         context.timer_table.stop(Timer::Track(id));
         self.gap_tracks.remove(&id);
         self.seek_margins.remove(&id);
+        if !self.held_epochs.is_empty() {
+            self.held_epochs.remove(&(feed[id].path.clone(), id));
+        }
         self.resolve_deferred_start(context, id);
         self.selector.update_track(feed, id, None);
         let (track, start) = (&feed[id], feed[id].get_epoch_start());

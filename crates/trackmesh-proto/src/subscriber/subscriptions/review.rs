@@ -223,7 +223,7 @@ impl Subscriber {
     }
 
     /// Returns whether a waiting epoch gives up its past records, because another has been or stays selected.
-    fn is_passed_over(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+    fn is_passed_over(&mut self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
         let subscription = &self.subscriptions[&id];
         let was_selected_again =
             matches!(&subscription.progress, Progress::Lost(delivery) if delivery.follows_later_epoch);
@@ -235,10 +235,11 @@ impl Subscriber {
     /// Returns whether the delivered epoch has run beside the waiting epoch `id` after `since`. Otherwise `id` is
     /// reviewed again. Only a record shows that, because the end may be behind a silent link. Such a link is closed
     /// within half a retention, after which an epoch without records is idle.
-    fn check_overlap(&self, context: &mut Context, feed: &Feed, id: TrackId, since: Timestamp) -> bool {
+    fn check_overlap(&mut self, context: &mut Context, feed: &Feed, id: TrackId, since: Timestamp) -> bool {
         let review_at = (since + OVERLAP_TIMEOUT).max(context.now) + REVIEW_INTERVAL;
         let Some(current) = self.get_epochs(feed, id).find_current() else {
-            return check_deadline(context, id, review_at);
+            self.held_epochs.insert((feed[id].path.clone(), id));
+            return false;
         };
         let (track, subscription) = (&feed[current], &self.subscriptions[&current]);
         let threshold = since + OVERLAP_TIMEOUT + Chunk::decode_delay(track.queue_delay);
@@ -364,6 +365,12 @@ impl Subscriber {
             }
             _ => Delivery::join(now, track, queue),
         });
+        if !self.held_epochs.is_empty() {
+            let keys = (track.path.clone(), TrackId::default())..=(track.path.clone(), TrackId::MAX);
+            for (_, held) in self.held_epochs.extract_if(keys, |_| true) {
+                context.timer_table.set_if_earlier(Timer::Track(held), now + REVIEW_INTERVAL);
+            }
+        }
         self.review_epoch(context, feed, id);
         true
     }
