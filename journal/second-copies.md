@@ -16,11 +16,13 @@ Only the last was built.
 | Stop and start messages | Two relays that stop each other's supplier would starve silently, and each way to lose a supplier needs its own start. |
 | `PAUSE` as a lease that only new records renew (D15) | Chosen. It costs two optional messages, and removes no other rule. |
 
-Only a stream that lags by 350 ms is paused. One that keeps up is what makes a publisher's move invisible to viewers.
+A stream that lags by 350 ms is paused at once. One that keeps up is what makes a publisher's move invisible to viewers, so it
+is paused only after 4 s of duplicates, and is not reported.
 
 The duplicates had a use: their lag was the evidence that kept a publisher on both origins (L8). A pause therefore repeats
 `OVERLOAD`, and ends after 120 s to test the path. That alone failed seed 31370: only one direction had been slow, so the reports
-kept two origins after the recovery, and the other direction carried duplicates. Such a pause now ends after 1.5 s.
+kept two origins after the recovery, and the other direction carried duplicates. Ending such a pause after 1.5 s fixed that
+seed, but not its kind: see seed 612923 below.
 
 An origin to which the publisher returns sends old records that show no lag. A `PAUSE` of no duration skips them.
 
@@ -45,6 +47,22 @@ The first guess was that all of them had the cause above. None had.
 | 512228, 517668 | A new origin renames the partition, and a client's two relays say so at different times. In between, a redundant session counted as needed. The relays could not have prevented the duplicate: their edits were already in flight. | The difference counts only at the session's deadline, as for a standby. |
 | 509395 | A subscriber's second session got a removal before the primary one had applied it. | Every active session gets every edit, and the first marker applies it. |
 | Dense 2000954 | An edit crossed a withdrawal, and its listing waited for a failover until the cursor had expired. | The cursor stays while a listing is open, for at most one retention. |
+
+## Seed 612923
+
+A link recovered while one publisher's stream was paused. The pause repeated its reports, which reach every publisher of the
+relay. Another publisher therefore kept two origins, and its stream had no lag, so it arrived twice for up to 120 s. The audio
+beside a paused camera does the same while the link is still slow: 640 kB in 20 s, and now none.
+
+| Option | Result |
+|---|---|
+| Let a report no longer renew those of the other origin (`handle_remote_overload`) | The seed passed. Four tests failed, two with needless gaps: the publisher left the fallback that remote viewers need. |
+| End every pause on a link that has duplicates without lag | Not built. Audio passes a slow link without lag, so the camera would restart every 1.5 s. |
+| Pause a stream without lag after 1.5 s, or 3.5 s | A publisher's trial can last longer. A viewer then waited 415 to 470 ms at its end, against a bound of 100 ms. |
+| The same after 4 s | Chosen. It replaces the rule of seed 31370. |
+
+The wait was first 1.2 s, because a stalled route counted as the other supplier. Two costs remain. A publisher that leaves one
+of two origins after over 4 s can delay a viewer by those 470 ms. And a lease lasts 750 ms, so it cannot stop a track with longer intervals.
 
 ## The replay with a slow hub
 
