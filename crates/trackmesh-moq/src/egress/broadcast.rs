@@ -55,9 +55,11 @@ pub(super) enum Binding {
 
 impl Broadcast {
     pub(super) fn is_empty(&self) -> bool {
-        self.tracks.is_empty()
-            && self.local_encoders.is_empty()
-            && self.sources.iter_sources().chain(self.track_sources.iter_sources()).next().is_none()
+        self.tracks.is_empty() && self.local_encoders.is_empty() && self.iter_sources().next().is_none()
+    }
+
+    pub(super) fn iter_sources(&self) -> impl Iterator<Item = Source> {
+        self.sources.iter_sources().chain(self.track_sources.iter_sources())
     }
 
     /// Without a catalog the tracks may have several sources, so the announced one is preferred.
@@ -101,20 +103,23 @@ impl Broadcast {
     }
 
     /// Keeps the announcement when the encoder has a second session, as after `GOAWAY`. Both carry the same groups.
-    pub(super) fn follow_migration(&mut self) {
-        if let Some(bound) = self.bound_source.filter(|bound| self.sources.is_live(*bound))
+    /// The first may have stalled, if viewers still have a catalog: a track for which `is_viewed_catalog` is true.
+    pub(super) fn follow_migration(&mut self, is_viewed_catalog: impl Fn(&Path) -> bool) {
+        if let Some(bound) = self.bound_source
             && let Some(selected) = self.sources.select_source(Some(bound))
             && selected != bound
             && selected.id == bound.id
+            && (self.sources.is_live(bound) || self.tracks.keys().any(is_viewed_catalog))
         {
             self.clear_bindings();
             self.bound_source = Some(selected);
         }
     }
 
-    /// Returns whether the encoder of `source` is being served from a later session.
-    pub(super) fn has_migrated(&self, source: Source) -> bool {
-        self.bound_source.is_some_and(|bound| bound != source && bound.id == source.id)
+    /// Returns whether the announcement is bound to another live session of the encoder of `source`.
+    fn is_other_session(&self, source: Source) -> bool {
+        self.bound_source
+            .is_some_and(|bound| bound != source && bound.id == source.id && self.sources.is_live(bound))
     }
 
     /// Returns whether it has a local encoder and no catalog.
@@ -124,6 +129,9 @@ impl Broadcast {
 
     /// Binds `track` to `epoch`, and the broadcast to its `source`, which is `None` for a native track.
     pub(super) fn bind_track(&mut self, track: &Path, epoch: Epoch, source: Option<Source>) -> Binding {
+        if source.is_some_and(|source| self.is_other_session(source)) {
+            return Binding::Serve;
+        }
         let selected = self.sources.select_source(self.bound_source);
         if source.is_some() && selected.is_some() && source != self.bound_source {
             if source != selected {

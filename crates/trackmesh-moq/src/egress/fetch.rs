@@ -12,12 +12,19 @@ use trackmesh::{Epoch, FetchError, Frame, Path};
 
 use crate::message::{Message, parse_timestamp};
 
-/// How long after a track is accepted its first groups may still be unwritten.
+/// How long after the first demand for a track its first groups may still be unwritten.
 const START_TIMEOUT: Duration = Duration::from_millis(300);
 /// Bounds the search for a group of a track that skips numbers. Otherwise the first probe finds it.
 const MAX_PROBES: usize = 16;
 /// Small groups, such as single audio frames, are fetched about this many bytes at a time.
 const READ_AHEAD_BYTES: usize = 32 << 10;
+
+/// What a [`Fetcher`] asks of the task of the mesh subscriber.
+pub(super) enum FetcherRequest {
+    /// The track has its first subscription or fetch.
+    Start(Path),
+    Fetch(MeshFetch),
+}
 
 /// A request that the task of the mesh subscriber passes on.
 pub(super) struct MeshFetch {
@@ -40,7 +47,7 @@ pub(super) struct Fetcher {
     path: Path,
     /// `None` for a native track.
     timescale: Option<Timescale>,
-    fetch_sender: mpsc::UnboundedSender<MeshFetch>,
+    fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     /// The complete groups in the last answer of the mesh.
     groups: BTreeMap<u64, Vec<(Timestamp, Bytes)>>,
     read_ahead_count: u64,
@@ -50,22 +57,37 @@ impl Fetcher {
     pub(super) fn new(
         path: Path,
         timescale: Option<Timescale>,
-        fetch_sender: mpsc::UnboundedSender<MeshFetch>,
+        fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     ) -> Self {
         Self { path, timescale, fetch_sender, groups: BTreeMap::new(), read_ahead_count: 1 }
     }
 
-    /// Answers one request at a time, until the sender of `newest_group` is dropped.
+    /// Reports the first demand for the track of `producer`. Then answers one request at a time, until the sender of
+    /// `newest_group` is dropped.
     pub(super) async fn serve_fetches(
         mut self,
+        mut producer: track::Producer,
         requests: track::Dynamic,
         mut newest_group: watch::Receiver<GroupNumbers>,
     ) {
+        let mut first_request = tokio::select! {
+            Ok(request) = requests.requested_group() => Some(request),
+            _ = producer.subscription_changed() => None,
+        };
+        if producer.is_closed()
+            || self.fetch_sender.send(FetcherRequest::Start(self.path.clone())).is_err()
+            || newest_group.changed().await.is_err()
+        {
+            return;
+        }
         let start_deadline = Instant::now() + START_TIMEOUT;
         loop {
-            let request = tokio::select! {
-                Ok(request) = requests.requested_group() => request,
-                _ = newest_group.wait_for(|_| false) => return,
+            let request = match first_request.take() {
+                Some(request) => request,
+                None => tokio::select! {
+                    Ok(request) = requests.requested_group() => request,
+                    _ = newest_group.wait_for(|_| false) => return,
+                },
             };
             let sequence = request.sequence();
             drop(
@@ -92,14 +114,10 @@ impl Fetcher {
             let ((reply, result), groups) = (oneshot::channel(), probe..probe + self.read_ahead_count);
             let fetch =
                 MeshFetch { path: self.path.clone(), epoch: newest.epoch, groups: groups.clone(), reply };
-            self.fetch_sender.send(fetch).or(Err(Error::Cancel))?;
+            self.fetch_sender.send(FetcherRequest::Fetch(fetch)).or(Err(Error::Cancel))?;
             match result.await.or(Err(Error::Cancel))? {
                 Ok(frames) => {
-                    let byte_count: usize =
-                        frames.iter().map(|frame| size_of_val(frame) + frame.payload.len()).sum();
-                    let group_count = frames.iter().filter(|frame| frame.index == 0).count();
-                    self.read_ahead_count =
-                        (group_count * READ_AHEAD_BYTES / byte_count.max(1)).max(1) as u64;
+                    self.read_ahead_count = get_read_ahead_count(&frames);
                     match self.decode_groups(frames)? {
                         Some(first_sequence) if first_sequence > sequence => candidates.end = groups.start,
                         _ => candidates.start = groups.end,
@@ -140,6 +158,13 @@ impl Fetcher {
         }
         Ok(first_sequence)
     }
+}
+
+/// Returns how many mesh groups like the complete ones in `frames` to fetch at once.
+pub(super) fn get_read_ahead_count(frames: &[Frame]) -> u64 {
+    let byte_count: usize = frames.iter().map(|frame| size_of_val(frame) + frame.payload.len()).sum();
+    let group_count = frames.iter().filter(|frame| frame.index == 0).count();
+    (group_count * READ_AHEAD_BYTES / byte_count.max(1)).max(1) as u64
 }
 
 fn write_group(request: group::Request, frames: Vec<(Timestamp, Bytes)>) -> moq_net::Result<()> {

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use moq_net::origin;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use trackmesh::{Prefix, SubscriberHandle, WatcherHandle};
 
 use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
 use crate::names::TrackName;
 
-/// The prefix and the source id of a local encoder's broadcast, and the channel that requests tracks from it.
-pub(super) type LocalEncoder = (Prefix, u64, mpsc::Sender<TrackName>);
+/// The prefix and the source id of a local encoder's broadcast, the channel that requests tracks from it, and the one
+/// that tells it whether the source id is listed.
+pub(super) type LocalEncoder = (Prefix, u64, mpsc::Sender<TrackName>, oneshot::Sender<bool>);
 
 pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
@@ -24,13 +25,17 @@ pub(crate) struct EgressHandle {
 }
 
 impl EgressHandle {
-    /// Announces the broadcast at `prefix` until the result is closed. It receives the names of the
-    /// tracks that viewers request, in it or below it.
-    pub(crate) fn register_encoder(&self, prefix: Prefix, source_id: u64) -> mpsc::Receiver<TrackName> {
-        let (sender, receiver) = mpsc::channel(MAX_TRACKS);
+    /// Announces the broadcast at `prefix` until the returned channel is closed. That receives the names of the tracks
+    /// that viewers request, in it or below it. Also returns whether the mesh has `source_id` from another session.
+    pub(crate) async fn register_encoder(
+        &self,
+        prefix: Prefix,
+        source_id: u64,
+    ) -> (mpsc::Receiver<TrackName>, bool) {
+        let ((sender, receiver), (reply, is_listed)) = (mpsc::channel(MAX_TRACKS), oneshot::channel());
         // Sending fails only at shutdown.
-        let _ = self.encoder_sender.send((prefix, source_id, sender));
-        receiver
+        let _ = self.encoder_sender.send((prefix, source_id, sender, reply));
+        (receiver, is_listed.await == Ok(true))
     }
 
     /// Returns whether the mesh has been listed, and a relay is connected.

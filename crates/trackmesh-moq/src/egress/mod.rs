@@ -1,9 +1,11 @@
 //! Serves mesh tracks to all MoQ viewers from one subscriber, whose interest is the union of theirs.
 
 mod announcement;
+mod backfill;
 mod broadcast;
 mod directory;
 mod fetch;
+mod group_log;
 mod handle;
 mod open_group;
 mod overlap;
@@ -26,10 +28,11 @@ use trackmesh_auth::AccessPolicy;
 use self::announcement::TrackRequest;
 use self::broadcast::Binding;
 use self::directory::Directory;
-use self::fetch::MeshFetch;
+use self::fetch::{FetcherRequest, MeshFetch};
 pub(crate) use self::handle::EgressHandle;
 use self::handle::LocalEncoder;
 use self::track::EgressTrack;
+use self::writer::TrackWriter;
 use crate::config::GatewayConfig;
 use crate::ingest::is_catalog_name;
 use crate::names::get_broadcast_prefix;
@@ -51,9 +54,11 @@ pub(crate) struct Egress {
     directory: Directory,
     request_receiver: mpsc::Receiver<TrackRequest>,
     /// Each viewed track has at most one fetch in flight.
-    fetch_sender: mpsc::UnboundedSender<MeshFetch>,
-    fetch_receiver: mpsc::UnboundedReceiver<MeshFetch>,
+    fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
+    fetch_receiver: mpsc::UnboundedReceiver<FetcherRequest>,
     fetch_replies: HashMap<u64, oneshot::Sender<Result<Vec<Frame>, FetchError>>>,
+    /// The track of each fetch that a backfill has in flight, by `fetch_id`.
+    backfill_paths: HashMap<u64, Path>,
     encoder_receiver: mpsc::UnboundedReceiver<LocalEncoder>,
     /// Each task returns the prefix of a local encoder's broadcast when that ends.
     encoder_ends: JoinSet<Prefix>,
@@ -104,6 +109,7 @@ impl Egress {
             fetch_sender,
             fetch_receiver,
             fetch_replies: HashMap::new(),
+            backfill_paths: HashMap::new(),
             encoder_receiver,
             encoder_ends: JoinSet::new(),
             tracks: HashMap::new(),
@@ -126,7 +132,10 @@ impl Egress {
                 _ = self.request_receiver.recv_many(&mut requests, MAX_QUEUED_REQUESTS) => {
                     requests.drain(..).for_each(|request| self.handle_request(request));
                 }
-                Some(fetch) = self.fetch_receiver.recv() => self.start_fetch(fetch),
+                Some(request) = self.fetch_receiver.recv() => match request {
+                    FetcherRequest::Start(path) => self.update_writer(&path, TrackWriter::start_track),
+                    FetcherRequest::Fetch(fetch) => self.start_fetch(fetch),
+                },
                 Some(encoder) = self.encoder_receiver.recv() => self.add_local_encoder(encoder),
                 Some(Ok(prefix)) = self.encoder_ends.join_next() => self.remove_ended_encoders(&prefix),
                 Ok(()) = self.policy.changed() => self.apply_deny_list(),
@@ -182,27 +191,21 @@ impl Egress {
 
     fn replace_announcement(&mut self, prefix: &Prefix) {
         for path in self.directory.replace_announcement(prefix) {
-            self.record_aborted_group(&path);
+            self.record_served_groups(&path);
             self.get_track(&path).abort_viewers(moq_net::Error::Dropped);
         }
     }
 
     /// A catalog is exempt, because each announcement needs it from the start of its group.
-    fn record_aborted_group(&mut self, path: &Path) {
+    fn record_served_groups(&mut self, path: &Path) {
         if !is_catalog(path) {
-            self.get_track(path).record_aborted_group();
+            self.get_track(path).record_served_groups();
         }
     }
 
     fn handle_track_end(&mut self, path: &Path, reason: EndReason) {
-        let source = self.get_track(path).source;
-        if reason == EndReason::Superseded
-            && self.directory.get_broadcast(path).is_some_and(|entry| entry.has_migrated(source))
-        {
-            return self.get_track(path).handle_migration();
-        }
         if matches!(reason, EndReason::Superseded | EndReason::Finished | EndReason::Lost) {
-            self.record_aborted_group(path);
+            self.record_served_groups(path);
         }
         self.get_track(path).handle_end(reason);
     }
@@ -214,15 +217,31 @@ impl Egress {
         }
     }
 
+    /// Calls `update` if the track has a writer, and then takes the steps that the writer needs.
+    fn update_writer(&mut self, path: &Path, update: impl FnOnce(&mut TrackWriter)) {
+        let Some(writer) = self.tracks.get_mut(path).and_then(|track| track.writer.as_mut()) else { return };
+        update(writer);
+        writer.advance_backfill(|epoch, groups| {
+            let fetch_id = self.subscriber.request_groups(path.clone(), epoch, groups);
+            self.backfill_paths.insert(fetch_id, path.clone());
+            fetch_id
+        });
+        if writer.has_diverged() {
+            self.replace_announcement(&get_broadcast_prefix(path));
+        }
+    }
+
     fn start_fetch(&mut self, MeshFetch { path, epoch, groups, reply }: MeshFetch) {
         self.get_track(&path).writer.iter_mut().for_each(|writer| writer.record_fetch());
         self.fetch_replies.insert(self.subscriber.request_groups(path, epoch, groups), reply);
     }
 
-    fn add_local_encoder(&mut self, (prefix, source_id, encoder): LocalEncoder) {
+    fn add_local_encoder(&mut self, (prefix, source_id, encoder, reply): LocalEncoder) {
         self.directory.update_broadcast(&prefix, |entry| {
             entry.local_encoders.push(encoder.clone());
             entry.local_source_id = Some(source_id);
+            // Sending fails only if the session has closed.
+            let _ = reply.send(entry.iter_sources().any(|source| source.id == source_id));
         });
         self.encoder_ends.spawn(async move {
             encoder.closed().await;
@@ -241,21 +260,13 @@ impl Egress {
             Event::Frame(frame) => {
                 let path = frame.track.clone();
                 self.get_track(&path).handle_frame(frame);
-                if self.get_track(&path).writer.as_ref().is_some_and(|writer| writer.has_diverged()) {
-                    self.replace_announcement(&get_broadcast_prefix(&path));
-                }
+                self.update_writer(&path, |_| ());
                 self.serve_waiting_request(&path);
             }
             Event::Gap(gap) => self.get_track(&gap.track).handle_gap(gap.first_group),
             Event::TrackEnded { track, reason, .. } => self.handle_track_end(&track, reason),
             Event::TrackStarted { track, epoch, group, frame, source, .. } => {
-                self.get_track(&track).source = source;
-                self.get_track(&track).open_group.start_epoch(epoch, group, frame);
-                if self.get_track(&track).finish_migration()
-                    && self.bind_track(&track, epoch, Some(source)) == Binding::Wait
-                {
-                    self.replace_announcement(&get_broadcast_prefix(&track));
-                }
+                self.get_track(&track).handle_start(source, epoch, group, frame);
                 self.serve_waiting_request(&track);
             }
             // A path that is covered again starts at the first frame of a group.
@@ -264,10 +275,13 @@ impl Egress {
                     track.open_group.retain_suspended(|_| prefixes.covers(path));
                 }
             }
-            // Sending fails only if the track has ended.
-            Event::Fetched { fetch_id, result, .. } => {
-                drop(self.fetch_replies.remove(&fetch_id).map(|reply| reply.send(result)))
-            }
+            Event::Fetched { fetch_id, result, .. } => match self.backfill_paths.remove(&fetch_id) {
+                Some(path) => {
+                    self.update_writer(&path, |writer| writer.handle_backfill_result(fetch_id, result))
+                }
+                // Sending fails only if the track has ended.
+                None => drop(self.fetch_replies.remove(&fetch_id).map(|reply| reply.send(result))),
+            },
             Event::Synced { .. }
             | Event::TrackSkipped { .. }
             | Event::PrefixGap { .. }
@@ -301,9 +315,9 @@ impl Egress {
                     let sources =
                         if is_catalog(&track) { &mut entry.sources } else { &mut entry.track_sources };
                     sources.update_track(source, previous_state, state);
-                    entry.follow_migration();
-                    entry.is_outdated(|path| self.tracks.get(path).is_some_and(EgressTrack::is_writing))
-                        || entry.has_outdated_first_hop() && !has_viewers()
+                    let is_viewed = |path: &Path| self.tracks.get(path).is_some_and(EgressTrack::is_writing);
+                    entry.follow_migration(|path| is_catalog(path) && is_viewed(path));
+                    entry.is_outdated(is_viewed) || entry.has_outdated_first_hop() && !has_viewers()
                 });
                 if is_outdated {
                     self.replace_announcement(&prefix);
@@ -339,6 +353,7 @@ impl Egress {
             let is_unselected = self.serve_waiting_request(&path);
             let is_expected =
                 if is_catalog(&path) { is_listed || is_starting } else { is_listed && !is_unselected };
+            self.update_writer(&path, |_| ());
             self.get_track(&path).release_unused(is_listed, is_expected);
             self.update_interest(&path);
         }

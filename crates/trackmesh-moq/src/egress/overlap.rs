@@ -1,75 +1,144 @@
 //! Skips what an encoder has sent on both its old session and its new one.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use crate::message::Message;
+use moq_net::group;
+use tokio::time::Instant;
 
-/// A new session that is still behind the old one after this time is another encoder with the same `--hop`.
+use super::group_log::GroupLog;
+use super::writer::INCOMPLETE_GROUP_ERROR;
+
+/// A new session that sends only groups below the recorded ones for this long is another encoder with the same `--hop`.
+/// It is also how long the new session may take to continue a group after it has begun a later one.
 const MAX_OVERLAP_DURATION: Duration = Duration::from_secs(1);
 
+/// What to do with a group that begins.
+pub(super) enum GroupAction {
+    Create,
+    Continue(group::Producer),
+    Skip,
+}
+
+#[derive(Default)]
 pub(super) struct Overlap {
-    /// The highest group or datagram from the old session.
-    last_sequence: Option<u64>,
-    /// The sequence and the frame count of the group that the old session left open.
-    open_group: Option<(u64, usize)>,
-    /// The repeated frames that remain in the new session's current group, or `None` if all of it is repeated.
-    repeated_frame_count: Option<usize>,
-    start_time: Instant,
-    /// Whether a frame was skipped after [`MAX_OVERLAP_DURATION`], before any new group.
+    pub log: GroupLog,
+    /// The groups that earlier sessions left open.
+    suspended_groups: Vec<group::Producer>,
+    /// Lower groups precede what viewers had when the encoder migrated.
+    min_sequence: u64,
+    /// The sequence of the current group, and the index of its next frame.
+    position: Option<(u64, usize)>,
+    /// The frames of the current group that viewers have had.
+    repeated_frame_count: usize,
+    /// Whether the new session has yet to reach `min_sequence`.
+    is_behind: bool,
+    first_skip_time: Option<Instant>,
+    /// Whether the new session has other content than the old one.
     pub has_diverged: bool,
-    has_new_group: bool,
 }
 
 impl Overlap {
-    pub(super) fn new(last_sequence: Option<u64>, open_group: Option<(u64, usize)>) -> Self {
-        Self {
-            last_sequence,
-            open_group,
-            repeated_frame_count: None,
-            start_time: Instant::now(),
-            has_diverged: false,
-            has_new_group: false,
-        }
+    /// Ends a session that left `open_group` open. Returns the first group that the next one must supply, if any was written.
+    pub(super) fn end_session(&mut self, open_group: Option<group::Producer>) -> Option<u64> {
+        self.suspended_groups.extend(open_group);
+        self.min_sequence = self.log.get_first_sequence().unwrap_or(0);
+        (self.position, self.is_behind, self.first_skip_time) = (None, true, None);
+        self.suspended_groups.iter().map(|group| group.sequence).chain(self.log.find_missing_sequence()).min()
     }
 
-    /// Follows the new session's next `message`, and returns whether the old session had it too.
-    pub(super) fn skip_message(&mut self, message: &Message) -> bool {
-        match *message {
-            Message::GroupStart { sequence } if Some(sequence) > self.last_sequence => {
-                (self.repeated_frame_count, self.has_new_group) = (Some(0), true);
-                false
+    pub(super) fn start_group(&mut self, sequence: u64) -> GroupAction {
+        self.is_behind &= sequence < self.min_sequence;
+        let suspended_group = self.suspended_groups.extract_if(.., |group| group.sequence == sequence).next();
+        let (repeated_frame_count, action) = match suspended_group {
+            Some(group) => (group.frame_count(), GroupAction::Continue(group)),
+            None if sequence < self.min_sequence || self.log.contains_group(sequence) => {
+                (usize::MAX, GroupAction::Skip)
             }
-            Message::GroupStart { sequence } => {
-                self.repeated_frame_count =
-                    self.open_group.take_if(|(open, _)| *open == sequence).map(|(_, count)| count);
-                true
+            None => {
+                self.log.record_group(sequence);
+                (0, GroupAction::Create)
             }
-            Message::Frame { .. } => {
-                let count = self.repeated_frame_count;
-                self.repeated_frame_count = count.map(|count| count.saturating_sub(1));
-                let is_repeated = count != Some(0);
-                self.has_diverged |=
-                    is_repeated && !self.has_new_group && self.start_time.elapsed() > MAX_OVERLAP_DURATION;
-                is_repeated
-            }
-            Message::GroupEnd | Message::GroupAbort => self.repeated_frame_count.is_none(),
-            Message::Datagram { sequence, .. } => Some(sequence) <= self.last_sequence,
-            Message::TrackInfo(_) | Message::TrackEnd => false,
-        }
+        };
+        (self.position, self.repeated_frame_count) = (Some((sequence, 0)), repeated_frame_count);
+        action
     }
+
+    /// Follows the next frame of the current group, and returns whether it is to be written.
+    pub(super) fn accept_frame(&mut self, payload: &[u8]) -> bool {
+        let Some((sequence, index)) = self.position else { return false };
+        self.position = Some((sequence, index + 1));
+        if self.is_behind {
+            self.has_diverged |=
+                self.first_skip_time.get_or_insert_with(Instant::now).elapsed() > MAX_OVERLAP_DURATION;
+        } else if index == 0 && self.repeated_frame_count == 0 {
+            self.log.record_frame(sequence, payload);
+        } else if index == 0 {
+            self.has_diverged |= self.log.matches_first_frame(sequence, payload) == Some(false);
+        }
+        index >= self.repeated_frame_count && !self.has_diverged
+    }
+
+    /// Aborts the suspended groups that the new session has passed.
+    pub(super) fn handle_timeout(&mut self) {
+        let is_passed =
+            |group: &mut group::Producer| self.log.get_successor_age(group.sequence) > MAX_OVERLAP_DURATION;
+        self.suspended_groups.extract_if(.., is_passed).for_each(abort_group);
+    }
+}
+
+impl Drop for Overlap {
+    fn drop(&mut self) {
+        self.suspended_groups.drain(..).for_each(abort_group);
+    }
+}
+
+fn abort_group(group: group::Producer) {
+    // Aborting fails only if the group is already closed.
+    let _ = group.abort(INCOMPLETE_GROUP_ERROR);
 }
 
 #[cfg(test)]
 mod tests {
+    use moq_net::{Timestamp, broadcast};
+
     use super::*;
 
-    #[test]
-    fn continues_the_open_group_at_its_next_frame() {
-        let mut overlap = Overlap::new(Some(7), Some((7, 1)));
-        let frame = &Message::Frame { timestamp: 0, payload: "frame".into() };
-        for (sequence, expected) in [(6, [true; 4]), (7, [true, true, false, false]), (8, [false; 4])] {
-            let messages = [&Message::GroupStart { sequence }, frame, frame, &Message::GroupEnd];
-            assert_eq!(messages.map(|message| overlap.skip_message(message)), expected, "group {sequence}");
+    /// Returns the state after a session that sent groups 4 and 6, and one frame of group 7.
+    fn end_first_session() -> Overlap {
+        let track = broadcast::Info::new().produce().create_track("hd", None).unwrap();
+        let (mut overlap, mut group) =
+            (Overlap::default(), track.create_group(group::Info { sequence: 7 }).unwrap());
+        for sequence in [4, 6, 7] {
+            overlap.start_group(sequence);
+            assert!(overlap.accept_frame(b"key"));
         }
+        group.write_frame(Timestamp::now(), "key").unwrap();
+        assert_eq!(overlap.end_session(Some(group)), Some(5));
+        overlap
+    }
+
+    #[test]
+    fn accepts_only_the_frames_that_the_old_session_lacked() {
+        let mut overlap = end_first_session();
+        for (sequence, expected) in [
+            (3, [false; 2]),
+            (4, [false; 2]),
+            (5, [true; 2]),
+            (8, [true; 2]),
+            (6, [false; 2]),
+            (7, [false, true]),
+        ] {
+            overlap.start_group(sequence);
+            let actual = ["key", "delta"].map(|payload| overlap.accept_frame(payload.as_bytes()));
+            assert_eq!((actual, overlap.has_diverged), (expected, false), "group {sequence}");
+        }
+    }
+
+    #[test]
+    fn does_not_continue_a_group_that_has_another_first_frame() {
+        let mut overlap = end_first_session();
+        overlap.start_group(7);
+        let actual = ["other key", "delta"].map(|payload| overlap.accept_frame(payload.as_bytes()));
+        assert_eq!((actual, overlap.has_diverged), ([false; 2], true));
     }
 }

@@ -6,16 +6,18 @@ use moq_net::{Error, kio, track};
 use tokio::sync::mpsc;
 use trackmesh::{EndReason, Epoch, Frame, Source};
 
-use super::fetch::MeshFetch;
+use super::fetch::FetcherRequest;
+use super::group_log::GroupLog;
 use super::open_group::OpenGroup;
 use super::writer::{TrackWriter, decode_track_info};
+use crate::ingest::may_be_same_encoder;
 use crate::message::Message;
 
 /// How long a request waits for its track to be listed. A catalog may arrive before the listing does.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the suspended groups of an unlisted track, which a viewed ancestor can keep covered.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long a request waits for the group after an aborted one. A track may consist of a single group.
+/// How long a request waits for a group that viewers have not had. A track may consist of a single group.
 const NEXT_GROUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -26,16 +28,16 @@ pub(super) struct EgressTrack {
     /// That of the epoch which the relay is delivering.
     pub source: Source,
     pub open_group: OpenGroup,
-    aborted_groups: Vec<AbortedGroup>,
+    lost_sources: Vec<LostSource>,
     /// Whether `writer` has outlasted its epoch, and the next has not started.
-    is_migrating: bool,
+    is_superseded: bool,
 }
 
-/// A MoQ group of which viewers had a part when they lost its encoder.
-struct AbortedGroup {
-    source_id: u64,
-    sequence: u64,
-    aborted_at: Instant,
+/// What viewers had of an encoder when they lost it.
+struct LostSource {
+    source: Source,
+    served_groups: GroupLog,
+    lost_at: Instant,
 }
 
 impl EgressTrack {
@@ -49,7 +51,7 @@ impl EgressTrack {
 
     pub(super) fn is_idle(&self) -> bool {
         !self.has_viewers()
-            && self.aborted_groups.is_empty()
+            && self.lost_sources.is_empty()
             && self.open_group.get_frames().is_empty()
             && !self.open_group.has_suspended()
     }
@@ -62,29 +64,48 @@ impl EgressTrack {
     /// Returns the epoch that can serve the waiting request, if there are both, and its source unless it is native.
     pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
         let frame = self.open_group.get_frames().first().filter(|_| self.request.is_some())?;
-        self.find_start_index()?;
+        self.find_start()?;
         let is_native = decode_track_info(frame).is_none();
         Some((frame.epoch, (!is_native).then_some(self.source)))
     }
 
-    /// Returns the index in the open mesh group from which no viewer receives a frame twice, if there is one. An encoder
-    /// may return within the MoQ group in which it was lost, in the same epoch or through a new session.
-    fn find_start_index(&self) -> Option<usize> {
-        let Some(aborted) = self.aborted_groups.iter().rfind(|group| group.source_id == self.source.id)
-        else {
-            return Some(0);
-        };
-        self.open_group.get_frames().iter().position(|frame| {
-            matches!(Message::decode(frame.payload.clone()), Some(Message::GroupStart { sequence }) if sequence != aborted.sequence)
+    fn iter_served_groups(&self) -> impl Iterator<Item = &GroupLog> {
+        let sources = self.lost_sources.iter().filter(|lost| may_be_same_encoder(lost.source, self.source));
+        sources.map(|lost| &lost.served_groups)
+    }
+
+    /// Returns the index in the open mesh group and the sequence of the first MoQ group that no viewer has had, if there
+    /// is one. An encoder may return at or before the group in which it was lost, in the same epoch or through a new session.
+    fn find_start(&self) -> Option<(usize, u64)> {
+        if self.iter_served_groups().next().is_none() {
+            return Some((0, 0));
+        }
+        self.open_group.get_frames().windows(2).enumerate().find_map(|(index, frames)| {
+            let [Some(Message::GroupStart { sequence }), Some(Message::Frame { payload, .. })] =
+                [0, 1].map(|index| Message::decode(frames[index].payload.clone()))
+            else {
+                return None;
+            };
+            let is_repeated = self
+                .iter_served_groups()
+                .any(|log| log.matches_first_frame(sequence, &payload) == Some(true));
+            (!is_repeated).then_some((index, sequence))
         })
     }
 
     /// Serves the waiting request from the open group.
-    pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<MeshFetch>) {
+    pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<FetcherRequest>) {
         let Some(first_frame) = self.open_group.get_frames().first() else { return };
-        let Some(start_index) = self.find_start_index() else { return };
+        let Some((start_index, start_sequence)) = self.find_start() else { return };
         let Some((request, _)) = self.request.take() else { return };
-        let writer = self.writer.insert(TrackWriter::accept_request(request, first_frame, fetch_sender));
+        let mut served_groups = GroupLog::default();
+        self.iter_served_groups().for_each(|log| served_groups.merge_groups(log, start_sequence));
+        let writer = self.writer.insert(TrackWriter::accept_request(
+            request,
+            first_frame,
+            served_groups,
+            fetch_sender,
+        ));
         self.open_group.get_frames()[start_index..].iter().for_each(|frame| writer.write_frame(frame));
     }
 
@@ -103,26 +124,30 @@ impl EgressTrack {
     }
 
     /// Must precede the end of the writer when the viewers lose its encoder.
-    pub(super) fn record_aborted_group(&mut self) {
-        if let Some(sequence) = self.writer.as_ref().and_then(TrackWriter::find_incomplete_group) {
-            self.aborted_groups.push(AbortedGroup {
-                source_id: self.source.id,
-                sequence,
-                aborted_at: Instant::now(),
+    pub(super) fn record_served_groups(&mut self) {
+        if let Some(served_groups) = self.writer.as_ref().and_then(TrackWriter::get_served_groups).cloned() {
+            self.lost_sources.push(LostSource {
+                source: self.source,
+                served_groups,
+                lost_at: Instant::now(),
             });
         }
     }
 
-    /// Ends the epoch but not the MoQ track, which the encoder continues from another session.
-    pub(super) fn handle_migration(&mut self) {
-        self.open_group.suspend_epoch();
-        self.writer.iter_mut().for_each(TrackWriter::await_next_epoch);
-        self.is_migrating = true;
-    }
-
-    /// Returns whether the epoch that starts now continues the writer of another.
-    pub(super) fn finish_migration(&mut self) -> bool {
-        std::mem::take(&mut self.is_migrating) && self.is_writing()
+    /// Starts `epoch` at frame `index` of `group`. It continues the MoQ track of a superseded epoch if `source` is another
+    /// session of the same encoder.
+    pub(super) fn handle_start(&mut self, source: Source, epoch: Epoch, group: u64, index: u64) {
+        let previous_source = std::mem::replace(&mut self.source, source);
+        self.open_group.start_epoch(epoch, group, index);
+        match (std::mem::take(&mut self.is_superseded), &mut self.writer) {
+            (true, Some(writer)) if source != previous_source && source.id == previous_source.id => {
+                self.lost_sources.pop_if(|lost| lost.source == previous_source);
+                writer.await_next_epoch();
+                self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
+            }
+            (true, _) => self.end_writer(false),
+            (false, _) => {}
+        }
     }
 
     pub(super) fn handle_end(&mut self, reason: EndReason) {
@@ -133,6 +158,7 @@ impl EgressTrack {
         match (&mut self.writer, reason) {
             // A viewer returned before the edit took effect, so a later edit covers the track again.
             (Some(writer), EndReason::Uncovered) => writer.mark_interrupted(),
+            (Some(writer), EndReason::Superseded) if !writer.is_native() => self.is_superseded = true,
             _ => self.end_writer(reason == EndReason::Finished),
         }
     }
@@ -154,7 +180,7 @@ impl EgressTrack {
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
     pub(super) fn release_unused(&mut self, is_listed: bool, is_expected: bool) {
         self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
-        self.aborted_groups.retain(|group| group.aborted_at.elapsed() < NEXT_GROUP_TIMEOUT);
+        self.lost_sources.retain(|lost| lost.lost_at.elapsed() < NEXT_GROUP_TIMEOUT);
         self.open_group
             .retain_suspended(|suspended_at| is_listed || suspended_at.elapsed() < SUSPENSION_TIMEOUT);
         if let Some((_, expected_at)) = self.request.as_mut().filter(|_| is_expected) {

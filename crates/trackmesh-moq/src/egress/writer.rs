@@ -1,20 +1,23 @@
 //! Turns the frames of a mesh track into a MoQ track.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use moq_net::{Error, Timescale, Timestamp, group, track};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
-use trackmesh::Frame;
+use trackmesh::{Epoch, FetchError, Frame};
 
-use super::fetch::{Fetcher, GroupNumbers, MeshFetch};
-use super::overlap::Overlap;
+use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
+use super::fetch::{Fetcher, FetcherRequest, GroupNumbers};
+use super::group_log::GroupLog;
+use super::overlap::{GroupAction, Overlap};
 use crate::message::{Message, parse_timestamp};
 
 /// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
-const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
-/// Mesh group 0 holds several MoQ groups. An IETF subscription begins at the group that is newest when
-/// the MoQ library sets it up, so those after the first are held this long after the request.
+pub(super) const INCOMPLETE_GROUP_ERROR: Error = Error::Old;
+/// Mesh group 0 holds several MoQ groups. A session sends the newest first, and a player begins with the first that it
+/// receives, so those after the first are held this long after the subscription.
 const HOLD_DURATION: Duration = Duration::from_millis(100);
 /// A new track is kept this long without a viewer. A moq-lite viewer requests the track's properties
 /// and subscribes one round trip later, and the MoQ library reports the track as unused in between.
@@ -39,14 +42,19 @@ pub(super) struct TrackWriter {
     /// `None` for a native track, which no gateway published. Its payloads are not [`Message`]s.
     timescale: Option<Timescale>,
     open_group: Option<group::Producer>,
-    /// That of the last [`Message::GroupStart`], until its [`Message::GroupEnd`].
-    incomplete_sequence: Option<u64>,
+    /// That of a group which is created with its first frame. A viewer that changes sessions skips a group that it has empty.
+    pending_sequence: Option<u64>,
+    /// Whether the last [`Message::GroupStart`] has had no [`Message::GroupEnd`].
+    has_incomplete_group: bool,
+    /// The highest group or datagram when the encoder last migrated.
+    migration_sequence: Option<u64>,
     /// The mesh group and index of the last frame written.
     cursor: Option<(u64, u64)>,
     /// Whether frames after `cursor` may have been skipped.
     is_interrupted: bool,
-    /// `Some` once the encoder has migrated to another epoch.
-    overlap: Option<Overlap>,
+    overlap: Overlap,
+    /// `Some` until the first viewer's start is known and fetched, and again when the encoder migrates.
+    backfill: Option<Backfill>,
     hold_deadline: Option<Instant>,
     held_frames: Vec<Frame>,
     /// Until when the track is kept without a viewer.
@@ -59,30 +67,37 @@ pub(super) struct TrackWriter {
 }
 
 impl TrackWriter {
-    /// Accepts `request` with the properties in `first_frame`, which starts a mesh group.
+    /// Accepts `request` with the properties in `first_frame`, which starts a mesh group. It skips `served_groups`.
     pub(super) fn accept_request(
         request: track::Request,
         first_frame: &Frame,
-        fetch_sender: mpsc::UnboundedSender<MeshFetch>,
+        served_groups: GroupLog,
+        fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     ) -> Self {
         let info = decode_track_info(first_frame);
         let timescale = info.as_ref().map(|info| info.timescale);
         let (newest_group, receiver) =
             watch::channel(GroupNumbers { sequence: 0, mesh_group: 0, epoch: first_frame.epoch });
-        tokio::spawn(
-            Fetcher::new(first_frame.track.clone(), timescale, fetch_sender)
-                .serve_fetches(request.dynamic(), receiver),
-        );
+        let (requests, producer, mut overlap) = (request.dynamic(), request.accept(info), Overlap::default());
+        overlap.log = served_groups;
+        tokio::spawn(Fetcher::new(first_frame.track.clone(), timescale, fetch_sender).serve_fetches(
+            producer.clone(),
+            requests,
+            receiver,
+        ));
         Self {
             newest_group,
-            producer: request.accept(info),
+            producer,
             timescale,
             open_group: None,
-            incomplete_sequence: None,
+            pending_sequence: None,
+            has_incomplete_group: false,
+            migration_sequence: None,
             cursor: None,
-            overlap: None,
+            overlap,
+            backfill: Some(Backfill::new(timescale)),
             is_interrupted: false,
-            hold_deadline: Some(Instant::now() + HOLD_DURATION),
+            hold_deadline: None,
             held_frames: Vec::new(),
             subscribe_deadline: Instant::now() + SUBSCRIBE_TIMEOUT,
             recent_groups: Vec::new(),
@@ -90,9 +105,43 @@ impl TrackWriter {
         }
     }
 
+    /// Starts the track where its first subscription asks, and otherwise at the live frames.
+    pub(super) fn start_track(&mut self) {
+        let subscription = self.producer.subscription().unwrap_or_default();
+        let Some(backfill) = &mut self.backfill else { return };
+        match subscription.start {
+            Some(start) => backfill.set_target(start.group, subscription.max_age),
+            None => backfill.set_target(0, Duration::ZERO),
+        }
+    }
+
+    /// Writes the frames of a complete backfill, or calls `request_groups` if it needs more. That returns a `fetch_id`.
+    pub(super) fn advance_backfill(&mut self, request_groups: impl FnOnce(Epoch, Range<u64>) -> u64) {
+        if self.backfill.as_mut().is_some_and(|backfill| backfill.poll_completion(request_groups)) {
+            self.hold_deadline = self.producer.latest().is_none().then(|| Instant::now() + HOLD_DURATION);
+            self.finish_backfill();
+        }
+    }
+
+    pub(super) fn handle_backfill_result(&mut self, fetch_id: u64, result: Result<Vec<Frame>, FetchError>) {
+        if let Some(backfill) = &mut self.backfill {
+            backfill.handle_fetch_result(fetch_id, result);
+        }
+    }
+
+    fn finish_backfill(&mut self) {
+        if let Some(backfill) = self.backfill.take() {
+            backfill.frames.iter().for_each(|frame| self.write_frame(frame));
+            // The fetcher waits for a change, even if there is no group yet.
+            self.newest_group.send_modify(|_| ());
+        }
+    }
+
     /// Aborts the MoQ track if `frame` cannot be decoded.
     pub(super) fn write_frame(&mut self, frame: &Frame) {
-        if frame.group > 0 {
+        if let Some(backfill) = &mut self.backfill {
+            return backfill.frames.push(frame.clone());
+        } else if frame.group > 0 {
             self.release_held_frames();
         } else if self.hold_deadline.is_some()
             && self.open_group.is_none()
@@ -105,7 +154,7 @@ impl TrackWriter {
             self.is_interrupted = false;
             return;
         }
-        if frame.index == 0 && self.overlap.is_none() {
+        if frame.index == 0 {
             self.end_mesh_group();
         }
         (self.cursor, self.is_interrupted) = (Some((frame.group, frame.index)), false);
@@ -123,29 +172,40 @@ impl TrackWriter {
 
     fn release_held_frames(&mut self) {
         self.hold_deadline = None;
+        self.finish_backfill();
         std::mem::take(&mut self.held_frames).iter().for_each(|frame| self.write_frame(frame));
     }
 
     fn write_message(&mut self, frame: &Frame, timescale: Timescale) -> moq_net::Result<()> {
         let message = Message::decode(frame.payload.clone()).ok_or(Error::MalformedTrack)?;
-        if self.overlap.as_mut().is_some_and(|overlap| overlap.skip_message(&message)) {
-            return Ok(());
+        if matches!(message, Message::Frame { .. } | Message::GroupEnd | Message::GroupAbort)
+            && let Some(sequence) = self.pending_sequence.take()
+        {
+            match self.overlap.start_group(sequence) {
+                GroupAction::Create => self.start_group(sequence, frame)?,
+                GroupAction::Continue(group) => self.open_group = Some(group),
+                GroupAction::Skip => {}
+            }
         }
         match message {
-            Message::TrackInfo(_) => {}
+            Message::TrackInfo(_) => self.pending_sequence = None,
             Message::GroupStart { sequence } => {
-                self.incomplete_sequence = Some(sequence);
-                self.start_group(sequence, frame)?;
+                self.close_group(Err(INCOMPLETE_GROUP_ERROR));
+                (self.pending_sequence, self.has_incomplete_group) = (Some(sequence), true);
             }
             Message::Frame { timestamp, payload } => {
-                self.append_payload(parse_timestamp(timestamp, timescale)?, payload);
+                let timestamp = parse_timestamp(timestamp, timescale)?;
+                if self.overlap.accept_frame(&payload) {
+                    self.append_payload(timestamp, payload);
+                }
             }
+            Message::Datagram { sequence, .. } if Some(sequence) <= self.migration_sequence => {}
             // A datagram that is too large is lost, as on any other hop.
             Message::Datagram { sequence, timestamp, payload } => {
                 drop(self.producer.insert_datagram(sequence, parse_timestamp(timestamp, timescale)?, payload))
             }
             Message::GroupEnd => {
-                self.incomplete_sequence = None;
+                self.has_incomplete_group = false;
                 self.close_group(Ok(()));
             }
             Message::GroupAbort => self.close_group(Err(INCOMPLETE_GROUP_ERROR)),
@@ -168,7 +228,6 @@ impl TrackWriter {
             mesh_group: frame.group,
             epoch: frame.epoch,
         });
-        self.close_group(Err(INCOMPLETE_GROUP_ERROR));
         self.open_group = Some(self.producer.create_group(group::Info { sequence })?);
         Ok(())
     }
@@ -198,22 +257,32 @@ impl TrackWriter {
         self.close_group(if is_complete { Ok(()) } else { Err(INCOMPLETE_GROUP_ERROR) });
     }
 
-    /// Returns the number of an encoder's last group, if it is open or aborted and the track has not ended. The last
-    /// group of an idle native track never ends.
-    pub(super) fn find_incomplete_group(&self) -> Option<u64> {
-        self.incomplete_sequence.filter(|_| !self.has_end_message)
+    /// Returns the groups that viewers must not get again if the encoder returns. A track that has ended has none. Nor has
+    /// one that is idle after a complete group, because that group is its current state.
+    pub(super) fn get_served_groups(&self) -> Option<&GroupLog> {
+        let is_active = self.has_incomplete_group || self.overlap.log.count_recent_groups() > 1;
+        (is_active && !self.has_end_message).then_some(&self.overlap.log)
+    }
+
+    pub(super) fn is_native(&self) -> bool {
+        self.timescale.is_none()
     }
 
     /// Continues the MoQ track with the next epoch, which has the same groups from another session of the encoder.
     pub(super) fn await_next_epoch(&mut self) {
+        if let Some(backfill) = &mut self.backfill {
+            return backfill.discard_epoch();
+        }
         self.release_held_frames();
-        let open_group = self.open_group.as_ref().map(|group| (group.sequence, group.frame_count()));
-        (self.cursor, self.overlap) = (None, Some(Overlap::new(self.producer.latest(), open_group)));
+        (self.cursor, self.migration_sequence) = (None, self.producer.latest());
+        if let Some(sequence) = self.overlap.end_session(self.open_group.take()) {
+            self.backfill.insert(Backfill::new(self.timescale)).set_target(sequence, MAX_BACKFILL_DURATION);
+        }
     }
 
     /// Returns whether the epoch after [`Self::await_next_epoch`] does not continue the track.
     pub(super) fn has_diverged(&self) -> bool {
-        self.overlap.as_ref().is_some_and(|overlap| overlap.has_diverged)
+        self.overlap.has_diverged
     }
 
     pub(super) fn record_fetch(&mut self) {
@@ -222,6 +291,7 @@ impl TrackWriter {
 
     /// Records that delivery has stopped. The open group survives if delivery resumes within it.
     pub(super) fn mark_interrupted(&mut self) {
+        self.finish_backfill();
         self.is_interrupted = true;
     }
 
@@ -262,6 +332,7 @@ impl TrackWriter {
         if self.hold_deadline.is_some_and(|deadline| deadline <= now) {
             self.release_held_frames();
         }
+        self.overlap.handle_timeout();
         self.recent_groups.retain(|(_, deadline)| now < *deadline);
         if now < self.subscribe_deadline {
             return Some(self);
@@ -293,8 +364,10 @@ mod tests {
         let mut writer = TrackWriter::accept_request(
             request,
             &build_frame(0, 0, payloads[0].clone()),
+            GroupLog::default(),
             mpsc::unbounded_channel().0,
         );
+        writer.finish_backfill();
         for (index, payload) in (0..).zip(payloads) {
             writer.write_frame(&build_frame(0, index, payload));
         }

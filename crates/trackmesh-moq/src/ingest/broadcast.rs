@@ -31,6 +31,8 @@ pub(super) struct BroadcastCopy {
     pub origin: origin::Consumer,
     pub broadcast: broadcast::Consumer,
     pub version: moq_net::Version,
+    /// Whether the mesh has the broadcast from an earlier session of the same encoder.
+    pub is_migration: bool,
     pub prefix: Prefix,
     pub publisher: Publisher,
     /// Only this broadcast's tracks belong to it, so it is ranked, and stalls, apart from the session's others.
@@ -69,36 +71,36 @@ impl BroadcastCopy {
                 return Ok(());
             }
             tokio::select! {
-                            biased;
-                            Some(new_tracks) = track_receiver.recv() => {
-                                let continuous_names = new_tracks.iter().filter(|track| track.is_continuous).map(|track| track.name.clone());
-                                self.continuous_names.send_modify(|names| names.get_or_insert_default().extend(continuous_names));
-                                names.extend(new_tracks.into_iter().map(|track| track.name));
-                            }
-                            Some(result) = tracks.join_next() => {
-                                let (name, path) = result.expect("ingest does not panic")?;
-                                live_paths.remove(&path);
-                                expected_names.remove(&name);
-            self.continuous_names.send_modify(|names| names.iter_mut().for_each(|names| _ = names.remove(&name)));
-                            }
-                            Some(result) = requested_tracks.join_next() => {
-                                let (name, path) = result.expect("ingest does not panic")?;
-                                live_paths.remove(&path);
-                                names.extend(expected_names.take(&name));
-                            }
-                            _ = self.broadcast.closed(), if !is_closed => {
-                                requested_names.close();
-                                is_closed = true;
-                            }
-                            Some((prefix, name)) = requested_names.recv() => {
-                                if let Ok(path) = build_track_path(&prefix, &name)
-                                    && requested_tracks.len() < MAX_TRACKS
-                                    && live_paths.insert(path.clone())
-                                {
-                                    requested_tracks.spawn(self.clone().follow_track(name, path, false, track_sender.clone()));
-                                }
-                            }
-                        }
+                biased;
+                Some(new_tracks) = track_receiver.recv() => {
+                    let continuous_names = new_tracks.iter().filter(|track| track.is_continuous).map(|track| track.name.clone());
+                    self.continuous_names.send_modify(|names| names.get_or_insert_default().extend(continuous_names));
+                    names.extend(new_tracks.into_iter().map(|track| track.name));
+                }
+                Some(result) = tracks.join_next() => {
+                    let (name, path) = result.expect("ingest does not panic")?;
+                    live_paths.remove(&path);
+                    expected_names.remove(&name);
+                    self.continuous_names.send_modify(|names| names.iter_mut().for_each(|names| _ = names.remove(&name)));
+                }
+                Some(result) = requested_tracks.join_next() => {
+                    let (name, path) = result.expect("ingest does not panic")?;
+                    live_paths.remove(&path);
+                    names.extend(expected_names.take(&name));
+                }
+                _ = self.broadcast.closed(), if !is_closed => {
+                    requested_names.close();
+                    is_closed = true;
+                }
+                Some((prefix, name)) = requested_names.recv() => {
+                    if let Ok(path) = build_track_path(&prefix, &name)
+                        && requested_tracks.len() < MAX_TRACKS
+                        && live_paths.insert(path.clone())
+                    {
+                        requested_tracks.spawn(self.clone().follow_track(name, path, false, track_sender.clone()));
+                    }
+                }
+            }
         }
     }
 

@@ -10,6 +10,9 @@ use super::track_start::TrackStart;
 
 /// How long an open group may delay a newer one before it is aborted. It allows for retransmissions.
 const OVERLAP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a group waits for a missing predecessor. A client sends the newest group of a burst first. A viewer that
+/// changes sessions resumes after its highest group, so it would lose one that is still missing then.
+const REORDER_TIMEOUT: Duration = Duration::from_millis(100);
 /// Holds 20 s of audio at one frame per group. Beyond it, the lowest sequence is skipped.
 const MAX_QUEUED_GROUPS: usize = 1024;
 
@@ -18,6 +21,8 @@ pub(super) struct GroupQueue {
     groups: BTreeMap<u64, (Instant, group::Consumer)>,
     /// One more than the highest sequence that `pop_group` has returned.
     next_sequence: u64,
+    /// Whether `next_sequence` last advanced past a missing group. An encoder that skips numbers is not delayed again.
+    is_skipping: bool,
     /// Lower sequences are dropped.
     start_sequence: u64,
     /// Groups that were fetched, and that the subscription may deliver as well.
@@ -26,14 +31,10 @@ pub(super) struct GroupQueue {
 
 impl GroupQueue {
     pub(super) fn set_start(&mut self, start: TrackStart) {
-        match start {
-            TrackStart::New(groups) => {
-                let sequences = groups.iter().map(|group| group.sequence).collect();
-                groups.into_iter().for_each(|group| self.push_group(group));
-                self.fetched_sequences = sequences;
-            }
-            TrackStart::Resumed { sequence } => self.start_sequence = sequence,
-        }
+        let sequences = start.fetched_groups.iter().map(|group| group.sequence).collect();
+        start.fetched_groups.into_iter().for_each(|group| self.push_group(group));
+        (self.start_sequence, self.next_sequence, self.fetched_sequences) =
+            (start.sequence, start.sequence, sequences);
     }
 
     pub(super) fn push_group(&mut self, group: group::Consumer) {
@@ -51,17 +52,50 @@ impl GroupQueue {
     /// A late group waits until a newer one follows it or the track has ended. Subscribers join
     /// at the last group written, which must therefore be the newest.
     pub(super) fn pop_group(&mut self, has_track_ended: bool) -> Option<group::Consumer> {
-        if *self.groups.last_key_value()?.0 < self.next_sequence && !has_track_ended {
+        let is_late = *self.groups.last_key_value()?.0 < self.next_sequence;
+        let is_early = self.get_reorder_deadline().is_some_and(|deadline| Instant::now() < deadline);
+        if (is_late || is_early) && !has_track_ended {
             return None;
         }
         let (sequence, (_, group)) = self.groups.pop_first()?;
-        self.next_sequence = self.next_sequence.max(sequence.saturating_add(1));
+        if sequence >= self.next_sequence {
+            (self.is_skipping, self.next_sequence) =
+                (sequence > self.next_sequence, sequence.saturating_add(1));
+        }
         Some(group)
+    }
+
+    /// Returns until when the next new group waits, if its predecessor is missing.
+    pub(super) fn get_reorder_deadline(&self) -> Option<Instant> {
+        let (sequence, (arrival_time, _)) = self.groups.range(self.next_sequence..).next()?;
+        (*sequence > self.next_sequence && !self.is_skipping).then(|| *arrival_time + REORDER_TIMEOUT)
     }
 
     /// Returns when the group `open_sequence` is to be aborted, if a newer group is waiting for it.
     pub(super) fn get_deadline(&self, open_sequence: u64) -> Option<Instant> {
         let (_, (arrival_time, _)) = self.groups.range(open_sequence..).next()?;
         Some(*arrival_time + OVERLAP_TIMEOUT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn waits_for_a_missing_group_unless_the_encoder_skips_numbers() {
+        let track = moq_net::broadcast::Info::new().produce().create_track("hd", None).unwrap();
+        let mut queue = GroupQueue::default();
+        let mut exchange_groups = |sequences: &[u64]| {
+            for &sequence in sequences {
+                queue.push_group(track.create_group(group::Info { sequence }).unwrap().consume());
+            }
+            Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_group(false)?.sequence)))
+        };
+
+        assert_eq!(exchange_groups(&[0, 2]), [0]);
+        assert_eq!(exchange_groups(&[1, 10]), [1, 2]);
+        tokio::time::sleep(REORDER_TIMEOUT).await;
+        assert_eq!(exchange_groups(&[20]), [10, 20]);
     }
 }

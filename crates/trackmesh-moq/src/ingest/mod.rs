@@ -23,6 +23,7 @@ use self::broadcast::BroadcastCopy;
 pub(crate) use self::broadcast::MAX_TRACKS;
 pub(crate) use self::catalog::{MAX_CATALOG_BYTES, is_catalog_name};
 use self::source_ids::SourceIds;
+pub(crate) use self::source_ids::may_be_same_encoder;
 use crate::access::Access;
 use crate::context::Context;
 use crate::names::parse_broadcast_prefix;
@@ -85,17 +86,19 @@ impl Ingest {
         let mut announcements = self.origin.consume().with_hidden(true).announced();
         loop {
             tokio::select! {
-                            Some(update) = announcements.next() => {
-                                if update.kind.is_active() {
-                                    self.start_broadcast(update.prefix.as_str(), update.route.hops.iter().next().copied(), version).await?;
-                                } else {
-                                    self.announced.remove(update.prefix.as_str());
-            self.source_ids.record_retraction();
-                                }
-                                self.names.send_replace(self.announced.keys().cloned().collect());
-                            }
-                            Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
-                        }
+                Some(update) = announcements.next() => {
+                    if update.kind.is_active() {
+                        // The MoQ library stamps an anonymous route with a hop that lasts for one session.
+                        let first_hop = update.route.hops.iter().next().filter(|_| !update.route.is_anonymous());
+                        self.start_broadcast(update.prefix.as_str(), first_hop.copied(), version).await?;
+                    } else {
+                        self.announced.remove(update.prefix.as_str());
+                        self.source_ids.record_retraction();
+                    }
+                    self.names.send_replace(self.announced.keys().cloned().collect());
+                }
+                Some(result) = self.broadcasts.join_next() => result.expect("ingest does not panic")?,
+            }
         }
     }
 
@@ -117,7 +120,8 @@ impl Ingest {
             None => {}
         }
         let source_id = self.source_ids.choose_id(name, first_hop, self.source_priority);
-        let requested_names = self.context.egress.register_encoder(prefix.clone(), source_id);
+        let (requested_names, is_migration) =
+            self.context.egress.register_encoder(prefix.clone(), source_id).await;
         let publisher = match &self.publisher {
             Some(publisher) => publisher,
             None => self
@@ -128,6 +132,7 @@ impl Ingest {
             origin: self.origin.consume(),
             broadcast,
             version,
+            is_migration,
             prefix,
             publisher: publisher.clone(),
             source: Source { id: source_id, ..publisher.create_source(self.source_priority) },

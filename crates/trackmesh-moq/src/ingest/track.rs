@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use moq_net::{Datagram, Error, SessionError, frame, group, kio, track};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use trackmesh::{Path, Publisher, TrackHandle, TrackOptions};
 
 use super::broadcast::BroadcastCopy;
 use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, CatalogTrack, is_catalog_name};
 use super::group_queue::GroupQueue;
-use super::track_start::find_track_start;
+use super::track_start::{OVERLAP_FETCH_TIMEOUT, TrackStart, find_track_start};
 use crate::message::Message;
 use crate::refusal::Refusal;
 
@@ -34,8 +34,9 @@ pub(super) async fn copy_track(
     let is_catalog = is_catalog_name(input.name());
     let mut catalog = (is_catalog && input.name() != COMPRESSED_CATALOG_NAME).then(Catalog::default);
     // Only the newest group of a catalog is valid.
-    let (max_age, first_group_duration) =
-        if is_catalog { (Duration::ZERO, Duration::ZERO) } else { (MAX_AGE, FIRST_GROUP_DURATION) };
+    let max_age = if is_catalog { Duration::ZERO } else { MAX_AGE };
+    let BroadcastCopy { version, is_migration, .. } = *broadcast;
+    let first_group_duration = if is_catalog || is_migration { Duration::ZERO } else { FIRST_GROUP_DURATION };
     let Ok(mut subscription) = input.subscribe(track::Subscription::default().with_max_age(max_age)).await
     else {
         return Ok(false);
@@ -44,11 +45,13 @@ pub(super) async fn copy_track(
     // An encoder that has no input yet must not displace a live one.
     if is_catalog {
         let Ok(Some(group)) = subscription.recv_group().await else { return Ok(false) };
+        queue.set_start(TrackStart { sequence: group.sequence, fetched_groups: Vec::new() });
         queue.push_group(remove_age_limit(&input, group).await);
     }
     let options = broadcast.build_track_options(input.name()).await;
     let (publisher, info) = (broadcast.publisher.clone(), subscription.info().clone());
-    let creation_deadline = Instant::now() + MAX_CREATION_DELAY;
+    let creation_deadline =
+        Instant::now() + if is_migration { OVERLAP_FETCH_TIMEOUT } else { MAX_CREATION_DELAY };
     let (mut needs_first_groups, start_signal) = (!is_catalog, Notify::new());
     // An epoch replaces that of the encoder's previous session even if it has no frame yet.
     let (output, ()) = tokio::join!(
@@ -60,7 +63,7 @@ pub(super) async fn copy_track(
             if options.continuous
                 && let Ok(Ok(Some(group))) = timeout_at(creation_deadline, subscription.recv_group()).await
             {
-                queue.set_start(find_track_start(&input, group.sequence, broadcast.version).await);
+                queue.set_start(find_track_start(&input, group.sequence, version, is_migration).await);
                 queue.push_group(remove_age_limit(&input, group).await);
                 needs_first_groups = false;
             }
@@ -86,12 +89,14 @@ pub(super) async fn copy_track(
             }
         }
         output.publisher.wait_for_capacity().await?;
+        let reorder_deadline = queue.get_reorder_deadline().filter(|_| open_group.is_none());
         tokio::select! {
+            () = async { sleep_until(reorder_deadline.unwrap_or_else(Instant::now)).await }, if reorder_deadline.is_some() => {}
             result = receive_item(&mut subscription), if track_result.is_none() => match result {
                 Ok(Some(Item::Datagram(datagram))) => output.write_datagram(datagram, open_group.is_some())?,
                 Ok(Some(Item::Group(group))) => {
                     if std::mem::take(&mut needs_first_groups) {
-                        queue.set_start(find_track_start(&input, group.sequence, broadcast.version).await);
+                        queue.set_start(find_track_start(&input, group.sequence, version, is_migration).await);
                     }
                     queue.push_group(remove_age_limit(&input, group).await);
                 }

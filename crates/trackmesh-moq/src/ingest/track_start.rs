@@ -1,9 +1,10 @@
 //! Finds where the copy of a track starts: at group 0 if the track has just begun, and otherwise at its newest group.
+//! After a migration it starts earlier, because viewers may not have all that the old session sent.
 
 use std::time::Duration;
 
 use moq_net::{Version, group, track};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// A track that is older than this at its subscription was live before this session.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
@@ -16,12 +17,17 @@ const PROBE_OFFSETS: [u64; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
 /// Bounds the search on a track that begins a group in every round trip.
 const MAX_PROBE_ROUNDS: usize = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The media before the newest group that a migrated encoder sends again, and the same in frames of audio.
+const OVERLAP_DURATION: Duration = Duration::from_secs(2);
+const MAX_OVERLAP_FRAMES: u64 = 128;
+/// Bounds the fetches of that media. The old session supplies viewers meanwhile.
+pub(super) const OVERLAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) enum TrackStart {
-    /// The track has just begun. These are its groups before the first one received, which an IETF client never sends.
-    New(Vec<group::Consumer>),
-    /// Viewers may have had the groups before this one through an earlier session.
-    Resumed { sequence: u64 },
+pub(super) struct TrackStart {
+    /// Lower groups are not copied. Viewers may have had them through an earlier session.
+    pub sequence: u64,
+    /// Groups from `sequence` on that the subscription may lack. An IETF client sends none before its newest.
+    pub fetched_groups: Vec<group::Consumer>,
 }
 
 /// `first_sequence` is that of the first group that the subscription has delivered. On IETF versions it is the newest.
@@ -29,24 +35,68 @@ pub(super) async fn find_track_start(
     input: &track::Consumer,
     first_sequence: u64,
     version: Version,
+    is_migration: bool,
 ) -> TrackStart {
-    let sequence =
-        if version.is_lite() { find_newest_sequence(input, first_sequence).await } else { first_sequence };
+    let mut fetched_groups = Vec::new();
+    let newest_sequence = match version.is_lite() {
+        true => find_newest_sequence(input, first_sequence, &mut fetched_groups).await,
+        false => first_sequence,
+    };
     let deadline = Instant::now() + FETCH_TIMEOUT;
-    if sequence > 0
-        && timeout_at(deadline, is_backlog_short(input, first_sequence, sequence)).await != Ok(Some(true))
+    let sequence = if is_migration {
+        drop(
+            timeout(OVERLAP_FETCH_TIMEOUT, fetch_overlap(input, newest_sequence, &mut fetched_groups)).await,
+        );
+        fetched_groups.iter().map(|group| group.sequence).fold(newest_sequence, u64::min)
+    } else if newest_sequence == 0
+        || timeout_at(deadline, is_backlog_short(input, first_sequence, newest_sequence)).await
+            == Ok(Some(true))
     {
-        return TrackStart::Resumed { sequence };
+        for fetch in Vec::from_iter((0..first_sequence).map(|sequence| input.fetch_group(sequence, None))) {
+            fetched_groups.extend(timeout_at(deadline, fetch).await.ok().and_then(Result::ok));
+        }
+        0
+    } else {
+        newest_sequence
+    };
+    fetched_groups.retain(|group| group.sequence >= sequence);
+    TrackStart { sequence, fetched_groups }
+}
+
+/// Appends to `groups`, newest first, those that hold the [`OVERLAP_DURATION`] before group `end_sequence`.
+async fn fetch_overlap(input: &track::Consumer, mut end_sequence: u64, groups: &mut Vec<group::Consumer>) {
+    let (mut frame_count, mut end_time) = (0, Duration::ZERO);
+    loop {
+        // Each round requests as many groups as the earlier ones have received, so that large groups take few fetches.
+        let group_count = groups.len();
+        let sequences = end_sequence.saturating_sub(group_count.max(1) as u64)..end_sequence;
+        end_sequence = sequences.start;
+        for fetch in Vec::from_iter(sequences.rev().map(|sequence| input.fetch_group(sequence, None))) {
+            let Ok(group) = fetch.await else { continue };
+            let (mut reader, mut start_time) = (group.clone(), Duration::MAX);
+            while let Ok(Some(frame)) = reader.read_frame().await {
+                let time = Duration::from(frame.timestamp);
+                (start_time, end_time, frame_count) =
+                    (start_time.min(time), end_time.max(time), frame_count + 1);
+            }
+            groups.push(group);
+            if frame_count >= MAX_OVERLAP_FRAMES || end_time.saturating_sub(start_time) >= OVERLAP_DURATION {
+                return;
+            }
+        }
+        if groups.len() == group_count {
+            return;
+        }
     }
-    let mut groups = Vec::new();
-    for fetch in Vec::from_iter((0..first_sequence).map(|sequence| input.fetch_group(sequence, None))) {
-        groups.extend(timeout_at(deadline, fetch).await.ok().and_then(Result::ok));
-    }
-    TrackStart::New(groups)
 }
 
 /// Asks for later groups than have arrived, because a slow link or client may deliver the newest group last.
-async fn find_newest_sequence(input: &track::Consumer, mut sequence: u64) -> u64 {
+/// Appends the answers to `groups`, because a subscription does not deliver a group that a fetch received first.
+async fn find_newest_sequence(
+    input: &track::Consumer,
+    mut sequence: u64,
+    groups: &mut Vec<group::Consumer>,
+) -> u64 {
     sleep(REORDER_DURATION).await;
     let deadline = Instant::now() + FETCH_TIMEOUT;
     for _ in 0..MAX_PROBE_ROUNDS {
@@ -55,6 +105,7 @@ async fn find_newest_sequence(input: &track::Consumer, mut sequence: u64) -> u64
         for fetch in PROBE_OFFSETS.map(|offset| input.fetch_group(known_sequence + offset, None)) {
             if let Ok(Ok(group)) = timeout_at(deadline, fetch).await {
                 sequence = group.sequence;
+                groups.push(group);
             }
         }
         if sequence == known_sequence {

@@ -115,13 +115,19 @@ impl MoqClient {
     }
 
     pub fn publish_camera_with(&self, name: &str, route: origin::Route) -> Camera {
+        let camera = self.create_camera(name);
+        camera.broadcast.announce(route).unwrap();
+        camera
+    }
+
+    /// Returns a camera that is not announced yet.
+    pub fn create_camera(&self, name: &str) -> Camera {
         let broadcast = self.published.create_broadcast(name).unwrap();
         let info = track::Info::default().with_timescale(moq_net::Timescale::new(VIDEO_TIMESCALE).unwrap());
         let video = broadcast.create_track(VIDEO_TRACK, info).unwrap();
         let mut catalog = broadcast.create_track("catalog.json", None).unwrap();
         let content = serde_json::json!({"video": {"renditions": {VIDEO_TRACK: {}}}});
         catalog.write_frame(Timestamp::now(), content.to_string()).unwrap();
-        broadcast.announce(route).unwrap();
         Camera { video, catalog, broadcast }
     }
 

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use moq_tokio::moq_net::{Hop, Timestamp, origin};
+use moq_tokio::moq_net::{Hop, Timestamp, origin, track};
 
-use super::clients::{Camera, Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group};
-use crate::harness::{JsonPublisher, Relay};
+use super::clients::{
+    Camera, Gateway, MoqClient, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, expect_group, read_frame,
+};
+use crate::harness::{JsonPublisher, JsonSubscriber, Relay};
 
 async fn read_first_hop(viewer: &MoqClient, name: &str) -> Hop {
     let mut announcements = viewer.viewed.announced();
@@ -82,4 +84,91 @@ async fn announces_again_when_an_encoder_with_the_same_hop_has_lower_group_numbe
     tokio::spawn(write_groups(new_encoder.publish_camera_with("cam", route), 0));
 
     await_with_timeout("the retraction", broadcast.closed()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn first_viewer_starts_at_the_group_that_it_names_and_otherwise_at_the_newest() {
+    let relay = Relay::start("r0", &[]);
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    (0..10).for_each(|group| publisher.write_frame("/cam/audio", true, format!("{group}-0").as_bytes()));
+    JsonSubscriber::spawn(&[&relay], &["/"]).receive_until("the last group", |event, _| event["group"] == 9);
+
+    for (start, expected) in [(None, &[9][..]), (Some(track::Position::group(6)), &[6, 7, 8, 9])] {
+        let gateway = Gateway::start(&relay, &[]);
+        let viewer = gateway.connect_client();
+        let broadcast =
+            await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("cam")).await.unwrap();
+        let subscription =
+            track::Subscription::default().with_max_age(Duration::from_secs(5)).with_start(start);
+        let mut track = broadcast.track("audio").unwrap().subscribe(subscription).await.unwrap();
+        let mut sequences = Vec::new();
+        while !expected.iter().all(|sequence| sequences.contains(sequence)) {
+            sequences
+                .push(await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap().sequence);
+        }
+        sequences.sort();
+        assert_eq!(sequences, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_session_of_an_encoder_supplies_what_the_old_one_has_not_sent() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [old_encoder, new_encoder, viewer] = [(); 3].map(|()| gateway.connect_client());
+    let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap());
+    let old_camera = old_encoder.publish_camera_with("cam", route.clone());
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let mut catalog = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
+    await_with_timeout("the catalog", catalog.recv_group()).await.unwrap();
+    let _open_group = old_camera.start_group(100, "key");
+    let mut received = expect_group(&mut track, 100, "key").await;
+
+    let new_camera = new_encoder.create_camera("cam");
+    for sequence in 100..=102 {
+        let mut group = new_camera.start_group(sequence, "key");
+        group.write_frame(Timestamp::from_scale(sequence, VIDEO_TIMESCALE).unwrap(), "delta").unwrap();
+        group.finish().unwrap();
+    }
+    new_camera.broadcast.announce(route).unwrap();
+
+    assert_eq!(read_frame(&mut received).await.unwrap().unwrap().payload, "delta");
+    assert!(read_frame(&mut received).await.unwrap().is_none());
+    let mut sequences = [0; 2];
+    for sequence in &mut sequences {
+        *sequence = await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap().sequence;
+    }
+    sequences.sort();
+    assert_eq!(sequences, [101, 102]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn skips_the_groups_that_a_reconnected_encoder_sends_again() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let viewer = gateway.connect_client();
+    for (name, hop) in [("identified", Hop::random()), ("anonymous", Hop::UNKNOWN)] {
+        let route = origin::Route::default().with_hops(vec![hop].try_into().unwrap());
+        let old_encoder = gateway.connect_client();
+        let old_camera = old_encoder.publish_camera_with(name, route.clone());
+        let mut track = viewer.subscribe_track(name, VIDEO_TRACK).await.unwrap();
+        for sequence in 0..3 {
+            old_camera.start_group(sequence, "old").finish().unwrap();
+            expect_group(&mut track, sequence, "old").await;
+        }
+        let broadcast = viewer.viewed.routed_broadcast(name).await.unwrap();
+        old_camera.video.clone().abort(moq_tokio::moq_net::Error::Timeout).unwrap();
+        assert!(await_with_timeout("the abort", track.recv_group()).await.is_err());
+        drop((old_camera, old_encoder));
+        await_with_timeout("the retraction", broadcast.closed()).await;
+
+        let new_encoder = gateway.connect_client();
+        let new_camera = new_encoder.create_camera(name);
+        for (sequence, payload) in (0..).zip(["old", "old", "old", "new"]) {
+            new_camera.start_group(sequence, payload).finish().unwrap();
+        }
+        new_camera.broadcast.announce(route).unwrap();
+
+        expect_group(&mut viewer.subscribe_track(name, VIDEO_TRACK).await.unwrap(), 3, "new").await;
+    }
 }
