@@ -14,8 +14,7 @@ installProgram("moq");
 
 for (const transport of ["WebTransport", "WebSocket"]) {
   test(`the web player flips cameras and plays through a transit kill on ${transport}`, async (test) => {
-    // Half of an ephemeral port is below the range that outgoing connections use.
-    const env = { ...process.env, TRACKMESH_BINARY: TRACKMESH, BASE_PORT: (await findFreePort()) >> 1 };
+    const env = { ...process.env, TRACKMESH_BINARY: TRACKMESH, BASE_PORT: await findFreePort(6) };
     const example = spawnProcess(test, join(EXAMPLE_DIRECTORY, "run.sh"), [], { env });
     const page = await openPlayer(test, await example.waitForOutput(/gateway=(\S+)\s/), transport);
     // With its real-time default, the player itself would skip frames on a loaded machine.

@@ -9,20 +9,33 @@ import { findFreePort } from "./mesh.js";
 
 const HOST = "127.0.0.1";
 
-/** Forwards each TCP connection and UDP flow to the server that is its `target` when the flow begins. */
+/** Returns the source connection id of a QUIC packet with a long header, which only handshake packets have. */
+function readSourceConnectionId(datagram) {
+  if (datagram[0] < 0x80) return undefined;
+  const offset = 7 + datagram[5];
+  return datagram.toString("hex", offset, offset + datagram[offset - 1]);
+}
+
+/** Forwards each TCP and QUIC connection to the server that is its `target` when the connection begins. */
 export async function startLoadBalancer(test, target) {
   const port = await findFreePort();
   const balancer = { target, url: `http://${HOST}:${port}/` };
   const getTargetPort = () => Number(new URL(balancer.target.url).port);
   const server = createServer((client) => pipeline(client, connect(getTargetPort(), HOST), client, () => client.destroy()));
-  const flows = new Map();
+  const [flows, handshakePorts] = [new Map(), new Map()];
   const openSocket = (localPort, handleDatagram) => createSocket("udp4", handleDatagram).bind(localPort, HOST).unref();
   const listener = openSocket(port, (datagram, client) => {
     if (!flows.has(client.port)) {
-      flows.set(client.port, [openSocket(0, (reply) => listener.send(reply, client.port, HOST)), getTargetPort()]);
+      flows.set(client.port, [openSocket(0, (reply) => listener.send(reply, client.port, HOST)), new Set()]);
     }
-    const [socket, targetPort] = flows.get(client.port);
-    socket.send(datagram, targetPort, HOST);
+    // A client's connections share its port, and their later ids are encrypted. Each server ignores the other's packets.
+    const [socket, targetPorts] = flows.get(client.port);
+    const id = readSourceConnectionId(datagram);
+    if (id !== undefined && !handshakePorts.has(id)) {
+      handshakePorts.set(id, getTargetPort());
+      targetPorts.add(getTargetPort());
+    }
+    for (const targetPort of id === undefined ? targetPorts : [handshakePorts.get(id)]) socket.send(datagram, targetPort, HOST);
   });
   await once(server.listen(port, HOST), "listening");
   test.after(() => server.close());

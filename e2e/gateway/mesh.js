@@ -1,11 +1,16 @@
 // Relays, gateways and stock MoQ programs that last for one test.
 
 import { execFileSync } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { createServer } from "node:net";
 import { join } from "node:path";
 
 import { REPOSITORY, TRACKMESH, spawnProcess, startRelay, waitUntil } from "../harness.js";
+
+// `moq` would fall back to WebSocket after a QUIC handshake of 200 ms, and on WebSocket it can exit without ending its tracks.
+process.env.MOQ_CONNECT_WEBSOCKET_ENABLED ??= "false";
 
 /** Admits the example's page, which is opened from a file. */
 export const FILE_ORIGIN_FLAG = "--allow-origin=null,file://";
@@ -16,12 +21,20 @@ export function installProgram(name) {
   return join(execFileSync(join(REPOSITORY, "peers/install.sh"), [name], options).trim(), name);
 }
 
-export async function findFreePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
+async function isPortFree(port) {
+  const sockets = [createServer().listen(port, "127.0.0.1"), createSocket("udp4").bind(port, "127.0.0.1")];
+  const results = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
+  await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
+  return results.every(({ status }) => status === "fulfilled");
+}
+
+/** Returns the first of `portCount` ports that are free for TCP and UDP. They are below those that the kernel assigns. */
+export async function findFreePort(portCount = 1) {
+  for (;;) {
+    const port = randomInt(11_000, 32_000);
+    const results = await Promise.all(Array.from({ length: portCount }, (_, offset) => isPortFree(port + offset)));
+    if (results.every(Boolean)) return port;
+  }
 }
 
 export async function startGateway(test, relay, flags = ["--listen=127.0.0.1:0", FILE_ORIGIN_FLAG]) {

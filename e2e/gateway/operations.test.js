@@ -8,11 +8,12 @@ import { test } from "node:test";
 
 import { REPOSITORY, TRACKMESH, startRelay, waitUntil } from "../harness.js";
 import { MAIN, startEncoder } from "./encoders.js";
-import { FILE_ORIGIN_FLAG, startGateway } from "./mesh.js";
+import { FILE_ORIGIN_FLAG, findFreePort, startGateway } from "./mesh.js";
 import { openPlayer } from "./player.js";
 
 test("the encoder and the player return after a restart", async (test) => {
-  const gateway = await startGateway(test, await startRelay(test, "relay"));
+  const flags = [`--listen=127.0.0.1:${await findFreePort()}`, FILE_ORIGIN_FLAG];
+  const gateway = await startGateway(test, await startRelay(test, "relay"), flags);
   startEncoder(test, gateway, MAIN);
   const page = await openPlayer(test, gateway.url, "WebTransport");
   await page.waitForFunction(() => decoded.VideoDecoder.length >= 90);
@@ -20,7 +21,7 @@ test("the encoder and the player return after a restart", async (test) => {
   const startTime = performance.now();
   gateway.child.kill("SIGTERM");
   assert.deepEqual(await gateway.exit, [0, null]);
-  const successor = await startGateway(test, gateway.relay, [`--listen=${gateway.address}`, FILE_ORIGIN_FLAG]);
+  const successor = await startGateway(test, gateway.relay, flags);
   await page.evaluate(() => decoded.VideoDecoder.splice(0));
 
   await waitUntil("both clients are back", () => successor.getOutput().match(/session established/g)?.length >= 2);

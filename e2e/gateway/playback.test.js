@@ -2,7 +2,7 @@
 // `MOQ_RELAY=1` runs the restarts and the drains on moq-relay.
 
 import assert from "node:assert/strict";
-import { existsSync, readFileSync } from "node:fs";
+import { copyFileSync, existsSync, readFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, test } from "node:test";
@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { createDirectory, startRelay, waitUntil } from "../harness.js";
 import { encodeSource, listChecksums, runFfmpeg } from "./ffmpeg.js";
 import { startLoadBalancer } from "./load-balancer.js";
-import { spawnMoq, spawnMoqRelay, startGateway } from "./mesh.js";
+import { findFreePort, spawnMoq, spawnMoqRelay, startGateway } from "./mesh.js";
 
 const SOURCE = await encodeSource(join(createDirectory(), "in.mp4"), Number(process.env.GROUP_FRAMES ?? 90));
 const FAULT_FRAME = Number(process.env.FAULT_FRAME ?? 100);
@@ -24,8 +24,6 @@ const listFrames = (path, stream) => listChecksums(path, stream, ["-c", "copy", 
 const SOURCE_FRAMES = { v: await listFrames(SOURCE, "v"), a: await listFrames(SOURCE, "a") };
 const BACKUP_SOURCE = await encodeSource(join(createDirectory(), "backup.mp4"), 30, "128x72");
 const BACKUP_FRAMES = await listFrames(BACKUP_SOURCE, "v");
-/** The new path starts at its newest group, so a move skips the earlier groups that are still in flight on the old path. */
-const MAX_SKIPPED_FRAMES = 20;
 
 function spawnEncoder(test, url, SOURCE, flags = []) {
   spawnMoq(test, url, "cam.hang", [...flags, "import", "ts"], `< <(${PLAYBACK_COMMAND})`, { SOURCE });
@@ -34,6 +32,12 @@ function spawnEncoder(test, url, SOURCE, flags = []) {
 /** Counts the start codes of video packets, which is much cheaper than running ffmpeg. */
 function countVideoFrames(path) {
   return existsSync(path) ? readFileSync(path, "latin1").split("\0\0\x01\xe0").length - 1 : 0;
+}
+
+/** Returns the path of a copy. ffmpeg damages the frame at which it reaches the end of a file that then grows. */
+function copyRecording(path) {
+  copyFileSync(path, `${path}.copy.ts`);
+  return `${path}.copy.ts`;
 }
 
 function waitForFrames(viewer, path, frameCount) {
@@ -62,10 +66,10 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
   await injectFault();
   await waitForFrames(viewer, OUTPUT, countVideoFrames(OUTPUT) + 60);
 
-  const discontinuities = [];
+  const [discontinuities, recording] = [[], copyRecording(OUTPUT)];
   for (const stream of ["v", "a"]) {
     // The last frame may be written in part.
-    const allIndexes = (await listFrames(OUTPUT, stream)).slice(0, -1).map((checksum) => SOURCE_FRAMES[stream].indexOf(checksum));
+    const allIndexes = (await listFrames(recording, stream)).slice(0, -1).map((checksum) => SOURCE_FRAMES[stream].indexOf(checksum));
     // The exporter truncates the frame that it is writing when the broadcast ends, which can also damage the next one.
     const indexes = allIndexes.filter((index) => index >= 0);
     assert(allIndexes.length - indexes.length <= 2, `stream ${stream} has damaged frames: ${allIndexes}`);
@@ -78,10 +82,11 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
 }
 
 describe("playback", { concurrency: availableParallelism() }, () => {
-  for (const version of (process.env.VERSIONS ?? "moq-lite-06,moq-transport-22").split(",")) {
+  // moq-transport-14 carries no hop ids.
+  for (const version of (process.env.VERSIONS ?? "moq-lite-06,moq-transport-22,moq-transport-14").split(",")) {
     test(`a restart of the encoder's gateway repeats no frame, on ${version}`, async (test) => {
       const startServer = await startMesh(test);
-      const [ingest, egress] = [await startServer("0s"), await startServer("0s")];
+      const [ingest, egress] = [await startServer("0s", `127.0.0.1:${await findFreePort()}`), await startServer("0s")];
       const flags = { encoderFlags: [`--connect-version=${version}`], viewerFlags: ["--linger=30s"] };
 
       const discontinuities = await listDiscontinuities(test, { encoderUrl: ingest.url, viewerUrl: egress.url, ...flags }, async () => {
@@ -109,10 +114,7 @@ describe("playback", { concurrency: availableParallelism() }, () => {
         await draining.exit;
       });
 
-      // The moq crates can repeat one audio frame when they change sessions, on moq-relay too.
-      const isRepeat = ({ stream, previous, next }) => next < previous || (next === previous && stream === "v");
-      assert.deepEqual(discontinuities.filter(isRepeat), []);
-      assert.deepEqual(discontinuities.filter(({ previous, next }) => next - previous - 1 > MAX_SKIPPED_FRAMES), []);
+      assert.deepEqual(discontinuities, []);
     });
   }
 
@@ -131,7 +133,7 @@ describe("playback", { concurrency: availableParallelism() }, () => {
       await viewer.waitForOutput(/(broadcast returned)/);
       await waitForFrames(viewer, OUTPUT, countVideoFrames(OUTPUT) + 90);
 
-      const checksums = await listFrames(OUTPUT, "v");
+      const checksums = await listFrames(copyRecording(OUTPUT), "v");
       assert(checksums.includes(SOURCE_FRAMES.v[100]), "the switch came before the main encoder's last group");
       assert(checksums.slice(-60, -1).every((checksum) => BACKUP_FRAMES.includes(checksum)), "the last frames are not the backup's");
     });
