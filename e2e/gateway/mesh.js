@@ -15,10 +15,12 @@ process.env.MOQ_CONNECT_WEBSOCKET_ENABLED ??= "false";
 /** Admits the example's page, which is opened from a file. */
 export const FILE_ORIGIN_FLAG = "--allow-origin=null,file://";
 
+const programPaths = {};
+
 /** Returns the path of `moq` or `moq-relay`, after installing it if necessary. */
 export function installProgram(name) {
   const options = { encoding: "utf8", stdio: ["ignore", "pipe", "inherit"] };
-  return join(execFileSync(join(REPOSITORY, "peers/install.sh"), [name], options).trim(), name);
+  return (programPaths[name] ??= join(execFileSync(join(REPOSITORY, "peers/install.sh"), [name], options).trim(), name));
 }
 
 async function isPortFree(port) {

@@ -111,7 +111,9 @@ pub(super) async fn copy_track(
                     output.write_message(&Message::Frame { timestamp: timestamp.value(), payload })?;
                 }
                 result => {
-                    open_group = None;
+                    if let (Some(group), Err(error)) = (open_group.take(), &result) {
+                        tracing::debug!(track = input.name(), group.sequence, index, ?error, "aborted a group");
+                    }
                     output.write_message(&result.map_or(Message::GroupAbort, |_| Message::GroupEnd))?;
                 }
             },
