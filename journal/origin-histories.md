@@ -56,11 +56,49 @@ later took that origin for one of another partition. Such an origin is now sent 
 e462f3f reports no gap. One of the 18 was the origin that claims again, which was fixed afterwards. In the fault lists of the
 others, the clip's relay is cut off, and it stops before a surviving relay can pass on its claim.
 
+## What counts as a crash
+
+One publisher's reset was too little evidence. A relay now sends `PUBLISHER_COUNT`, and a publisher sends `ORIGIN_RESET` only
+when its redial is refused. A lost origin causes no gap only if that many publishers have reported. The count includes standby
+sessions, and a departed publisher until a neighbour has acknowledged later output. The tests are in `origin_crashes.rs`, and
+the last is in `prefix_gaps.rs`. The counts are their failing cases before the fix.
+
+| Symptom | Cause | Failed |
+|---|---|---|
+| Silence after resets cut an origin from all relays and from one publisher | A reset counted as a crash. | 12 of 36 |
+| Silence if a publisher stops on a cut-off origin, which crashes within 5 s | The other publisher's report covered its claim. | 10 of 18 |
+| False gap after a crash | A tombstone's claim, which no publisher makes again, counted as a missing publisher. | 12 of 12 |
+| Silence at an edge that restarts during an origin's outage | Its router had no origin to forget. A relay that forgets one now floods `EXPIRY`. | 68 of 160 |
+| False gap after an origin restarts with its only neighbour | A successor that appeared in the grace period was not recognised. | 2 of 8 |
+| False gap: seed 636691 | A relay that resumed from a pause reported a contact of age zero, which overrode a known stop. | 18 of 20 |
+
+| Option | Result |
+|---|---|
+| Refused redials, with no count | Not built. A firewall's reject rule or a stopped proxy also refuses, and hides a second publisher. |
+| The count, with resets or timeouts | Not built. It hides a publisher that connects after the cut. |
+| The restarted edge forgets the origin on a timer of its own | Passed 174 of 176 cases. By reading, an e462f3f hub sends it losses without their stops, so a rolling upgrade would cause gaps. |
+
+The code grew again. The only rule that deletes code is to have no `ORIGIN_RESET`, and every crash then causes a gap.
+
+## What no survivor can decide
+
+A notice depends only on what the surviving nodes have received. Two histories in which that is equal get the same notice.
+
+| No loss | A loss, with the same input at every survivor | Notice |
+|---|---|---|
+| An origin loses power, or is paused until it is killed or for over 60 s. | It is cut off at that moment, takes a clip from a new publisher, and both stop. | `PrefixGap`, which P4 requires in the second. `power_loss_is_indistinguishable_from_a_partition_that_loses_a_clip` runs both. |
+| An origin crashes, and all its publishers survive. | A firewall cuts it from all relays and refuses all its publishers. A new publisher writes a clip, and both stop. | None. Otherwise no crash could be free of a gap. |
+| A relay with no claim in a subscriber's interest loses power, or never starts. | It is cut off, takes a clip within that interest, and stops with the publisher. | None. For a relay that never had a link, a notice would be due in a run with no fault. |
+
+A paused origin that resumes within 60 s has its tombstones, and causes no gap (`paused_origin_that_resumes_causes_no_gap`).
+
+In the last row, a gap for `/` would cover the relays that have had a link. Every subscriber of the mesh would then get one when any
+edge is down for 5 s, which the oracle refuses. A gap for `/` only for lost origins is within the oracle's rule. It was not built: it
+alarms the whole mesh whenever an encoder fails with its origin, and still misses a relay's first clip.
+
 ## What remains
 
-- An origin that loses power for over 5 s causes a gap. So does a claim of a crashed origin that no publisher makes again.
-- `ORIGIN_RESET` is wrong if resets cut a running origin from all relays and from one publisher at once. A second publisher
-  under the same claim then loses its clips silently, if it and the origin die before either reconnects. e462f3f reported a gap.
-- By reading, not tested: a relay that starts during an origin's outage reports no gap when the others forget that origin.
+- The histories of the last two rows.
+- An e462f3f origin sends no count and such a publisher no report, so a crash that involves either causes a gap.
 - The restart of a whole partition needs the new version at the subscriber and its relay. Three other breaks gave a notice in all 16 mixes
   of four real relays, to subscribers of both versions.

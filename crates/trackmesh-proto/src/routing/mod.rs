@@ -268,6 +268,12 @@ impl Router {
         }
     }
 
+    /// Returns whether the remote `origin` has no next hop, and is not yet unreachable (R7).
+    pub fn is_in_grace_period(&self, origin: OriginId) -> bool {
+        matches!(self.get_upstream(origin), Upstream::Session(_) | Upstream::Pending)
+            && !self.reachable_origins.contains(&origin)
+    }
+
     /// Returns 0 for an unknown origin.
     pub fn get_claims_version(&self, origin: OriginId) -> u64 {
         self.origins.find(origin).map_or(0, |origin| self.origins[origin].claims.get_version())

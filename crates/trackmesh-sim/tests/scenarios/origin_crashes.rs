@@ -15,6 +15,7 @@ use crate::recalls::{CLIP, is_prefix_gap, publish_clip};
 struct Mesh {
     origin: NodeId,
     fallback: NodeId,
+    edge: NodeId,
     camera: NodeId,
     subscriber: NodeId,
 }
@@ -25,7 +26,7 @@ impl Mesh {
         let camera = add_camera(world, &[origin, fallback], CAMERA);
         let subscriber = add_league_subscriber(world, edge);
         world.run_for(seconds(15));
-        Self { origin, fallback, camera, subscriber }
+        Self { origin, fallback, edge, camera, subscriber }
     }
 
     fn isolate_origin(&self, world: &mut World, kind: Break) {
@@ -162,4 +163,64 @@ fn reports_of_one_publisher_neither_fill_a_link_nor_displace_those_of_another() 
     ensure!((500..1_000).contains(&forwarded_bytes), "`forwarded_bytes` is {forwarded_bytes}");
     world.crash_node(mesh.origin);
     check_gaps(world, &[(mesh.subscriber, false)])
+}
+
+#[derive(Clone, Copy, Debug)]
+enum OriginFault {
+    /// The origin is cut off, takes a clip, and loses power with its publisher.
+    LostClip(Break),
+    Crash,
+    Drain,
+}
+
+/// The edge's new process never has a path to the origin, so its router does not forget it.
+#[test]
+fn edge_that_restarts_during_the_outage_of_an_origin_reports_the_same_gap_as_other_relays() {
+    use OriginFault::*;
+    let faults = [LostClip(Break::Silent), LostClip(Break::Reset), Crash, Drain];
+    let restart_delays = [1, 2, 4, 8, 20, 50, 58, 60, 61, 62, 66].map(seconds);
+    let cases = iproduct!(restart_delays, [0, 3].map(seconds), faults, [5, 400].map(seconds));
+    run_cases(cases, |simulation, &(restart_delay, downtime, fault, uptime)| {
+        let world = &mut simulation.world;
+        let mesh = Mesh::start(world);
+        world.run_for(uptime);
+        match fault {
+            LostClip(kind) => {
+                let publisher = mesh.add_local_publisher(world, seconds(1));
+                mesh.isolate_origin(world, kind);
+                publish_clip(world, publisher, CLIP);
+                world.run_for(millis(100));
+                [publisher, mesh.origin].into_iter().for_each(|node| world.power_off_node(node));
+            }
+            Crash => world.crash_node(mesh.origin),
+            Drain => world.drain_relay(mesh.origin, seconds(1)),
+        }
+        world.run_for(restart_delay);
+        world.crash_node(mesh.edge);
+        world.run_for(downtime);
+        world.restart_node(mesh.edge);
+        check_gaps(world, &[(mesh.subscriber, matches!(fault, LostClip(_)))])
+    });
+}
+
+/// Only the edge can tell that the origin's new process replaces the old one.
+#[test]
+fn quick_restart_of_an_origin_and_its_only_neighbour_causes_no_gap() {
+    let cases = iproduct!([5, 400].map(seconds), [0, 1_000].map(millis), [true, false]);
+    run_cases(cases, |simulation, &(uptime, interval, is_power_loss)| {
+        let world = &mut simulation.world;
+        let relays @ [origin, hub, _] = add_chain(world, LinkConfig::default());
+        let camera = add_camera(world, &[origin], CAMERA);
+        let subscribers = relays.map(|relay| add_league_subscriber(world, relay));
+        world.run_for(uptime);
+        for node in [camera, origin, hub] {
+            (if is_power_loss { World::power_off_node } else { World::crash_node })(world, node);
+        }
+        for relay in [hub, origin] {
+            world.run_for(interval);
+            world.restart_node(relay);
+        }
+        add_camera(world, &[origin], CAMERA);
+        check_gaps(world, &subscribers.map(|subscriber| (subscriber, false)))
+    });
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Gap;
 use crate::context::Context;
 use crate::limits::MAX_SEQ;
-use crate::routing::{FORGET_DELAY, Router, Upstream};
+use crate::routing::{FORGET_DELAY, Router};
 use crate::wire::{Expiry, SessionMessage};
 use crate::{OriginId, Prefix, PrefixGapReason, Timestamp};
 
@@ -33,7 +33,7 @@ pub(super) struct OriginHistory {
     pub lost_claims: Vec<Prefix>,
     /// When any relay is known to have reached it. The end is [`Timestamp::MAX`] while this one does.
     lifetime: Range<Timestamp>,
-    reachable_since: Timestamp,
+    pub reachable_since: Timestamp,
     /// Whether it still had claims at the end of `lifetime`.
     pub is_lost: bool,
     /// A time by which the process had stopped.
@@ -132,6 +132,27 @@ impl OriginHistory {
         is_new
     }
 
+    pub fn build_expiry(&self, context: &Context, origin: OriginId) -> Option<Expiry> {
+        let end = self.get_last_contact(context);
+        Some(Expiry {
+            origin,
+            prefix: self.ancestor.clone()?,
+            claims_version: self.claims_version,
+            age: get_time(context).duration_since(end),
+            is_missed: false,
+            lifetime: self.is_lost.then(|| end.duration_since(self.lifetime.start)),
+        })
+    }
+
+    /// Returns whether a relay that started at `started_at`, in the origin's outage, has yet to report its loss.
+    pub fn has_unreported_loss(&self, context: &Context, started_at: Timestamp) -> bool {
+        self.is_lost
+            && self.reachable_since == Timestamp::ZERO
+            && self.forgotten_at.max(self.missed.end) == Timestamp::ZERO
+            && !self.has_stopped(context)
+            && started_at < self.lifetime.end + FORGET_DELAY.max(context.timers.retention)
+    }
+
     /// Iterates over the messages for a new neighbour. It needs `EXPIRY` only if it `joins_partition`.
     pub fn iter_messages(
         &self,
@@ -140,29 +161,23 @@ impl OriginHistory {
         origin: OriginId,
         joins_partition: bool,
     ) -> impl Iterator<Item = SessionMessage<'static>> + use<> {
-        let (now, end, claims_version) =
-            (get_time(context), self.get_last_contact(context), self.claims_version);
-        let age = now.duration_since(end);
-        let build_expiry = |lifetime| {
-            let prefix = self.ancestor.clone()?;
-            Some(SessionMessage::Expiry(Expiry {
-                origin,
-                prefix,
-                claims_version,
-                age,
-                is_missed: false,
-                lifetime,
-            }))
-        };
+        let now = get_time(context);
+        let age = now.duration_since(self.get_last_contact(context));
         let stop = SessionMessage::OriginStop { origin, age: now.duration_since(self.stopped_at) };
-        let lifetime = self.is_lost.then(|| end.duration_since(self.lifetime.start));
         // The neighbour gets no path to such an origin, and would otherwise never hear of it.
-        let is_failing = router.get_upstream(origin) == Upstream::Pending
-            || self.is_reachable() && self.has_stopped(context);
+        let is_failing =
+            router.is_in_grace_period(origin) || self.is_reachable() && self.has_stopped(context);
         let has_gap = self.is_lost || self.find_expiry_time(context).is_some();
+        // The neighbour's previous process may have stopped before it could report the same gap.
+        let is_missed =
+            now < self.forgotten_at + context.timers.retention && self.forgotten_at <= self.missed.end;
+        let expiry = self.build_expiry(context, origin);
         let messages = [
-            is_failing.then(|| build_expiry(Some(Duration::ZERO))).flatten(),
-            (joins_partition && has_gap).then(|| build_expiry(lifetime)).flatten(),
+            (expiry.clone().filter(|_| is_failing))
+                .map(|expiry| SessionMessage::Expiry(Expiry { lifetime: Some(Duration::ZERO), ..expiry })),
+            (expiry.filter(|_| joins_partition && has_gap)).map(|expiry| {
+                SessionMessage::Expiry(Expiry { is_missed: is_missed && self.is_lost, ..expiry })
+            }),
             (age < FORGET_DELAY && self.has_stopped(context)).then_some(stop),
         ];
         messages.into_iter().flatten()

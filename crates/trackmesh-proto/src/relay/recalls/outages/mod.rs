@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use self::history::{OriginHistory, get_min_break, get_time};
+use self::reports::flood_message;
 use self::resets::Resets;
 use super::{Gap, Recalls, find_demand_ancestor, send_prefix_gap};
 use crate::budget::Work;
@@ -19,6 +20,7 @@ use crate::relay::forwarder::Forwarder;
 use crate::relay::supply::Supply;
 use crate::routing::{Router, Upstream};
 use crate::timer::Timer;
+use crate::wire::{Expiry, SessionMessage};
 use crate::{OriginId, Prefix, PrefixGapReason, SessionId, Timers, Timestamp};
 
 /// Bounds the histories of origins that the router does not have.
@@ -31,6 +33,8 @@ pub(super) struct Outages {
     started_at: Timestamp,
     first_link_at: Option<Timestamp>,
     histories: BTreeMap<OriginId, OriginHistory>,
+    /// The latest `OriginHistory::reachable_since`.
+    max_reachable_since: Timestamp,
     /// Each `OriginHistory::check_at`, and the times at which a brief history may be dropped.
     deadlines: BTreeSet<(Timestamp, OriginId)>,
     /// The unreachable origins that the router still has claims of, each with the start of its outage.
@@ -105,6 +109,27 @@ impl Outages {
         history.stopped_at = get_time(context).saturating_sub(age);
         self.check_stop(context, origin);
         self.histories[&origin].has_stopped(context)
+    }
+
+    /// Schedules the gap of `origin`, which has been unreachable since `start` with no known stop.
+    fn forget_origin(&mut self, context: &mut Context, origin: OriginId, start: Timestamp) {
+        let now = get_time(context);
+        self.histories.entry(origin).and_modify(|history| history.forgotten_at = now);
+        self.schedule_check(context, origin, now, Some(start));
+    }
+
+    /// Returns whether another origin with the relay id of `origin` has appeared during its grace period.
+    fn has_recent_successor(&self, context: &Context, router: &Router, origin: OriginId) -> bool {
+        let since = get_time(context)
+            .saturating_sub(get_min_break(context))
+            .max(self.histories[&origin].reachable_since);
+        let is_successor =
+            |other| router.get_relay_id(other).is_some_and(|id| Some(id) == router.get_relay_id(origin));
+        since < self.max_reachable_since
+            && self
+                .histories
+                .iter()
+                .any(|(other, history)| since < history.reachable_since && is_successor(*other))
     }
 
     fn push_forgotten_origin(&mut self, router: &Router, origin: OriginId, time: Timestamp) {
@@ -234,6 +259,13 @@ impl Outages {
                 history.get_last_contact(context).max(history.stopped_at).max(history.forgotten_at);
             history.check_at = None;
             context.budget.spend(Work::Visit, 1 + history.lost_claims.len());
+            // A neighbour that has started during the outage has no such origin to forget.
+            if history.forgotten_at == time
+                && history.missed.end == now
+                && let Some(expiry) = history.build_expiry(context, origin)
+            {
+                flood_message(node, None, &SessionMessage::Expiry(Expiry { is_missed: true, ..expiry }));
+            }
             gaps.iter().for_each(|(session, gap)| send_prefix_gap(node, forwarder, *session, gap));
         }
     }
@@ -255,8 +287,7 @@ impl Recalls {
                 history.mark_unreachable(context, now);
                 if let Some(start) = outages.absent_origins.remove(&origin) {
                     if !history.has_stopped(context) {
-                        history.forgotten_at = now;
-                        outages.schedule_check(context, origin, now, Some(start));
+                        outages.forget_origin(context, origin, start);
                     }
                     outages.deadlines.insert((now + context.timers.tombstone_duration, origin));
                     context.schedule_work(Timer::Recall);
@@ -270,12 +301,16 @@ impl Recalls {
                     (history.is_lost, history.lost_claims) = (true, claims.into());
                     outages.absent_origins.insert(origin, now);
                     outages.check_stop(context, origin);
+                    if outages.has_recent_successor(context, router, origin) {
+                        outages.record_stop(context, origin, Duration::ZERO);
+                    }
                 }
             }
             (Upstream::Local | Upstream::Session(_), Some(claims)) => {
                 let history = outages.histories.entry(origin).or_default();
                 let has_returned = history.was_reachable() && origin != supply.local_origin;
                 history.mark_reachable(context, claims, router.get_claims_version(origin));
+                outages.max_reachable_since = outages.max_reachable_since.max(history.reachable_since);
                 // Its return ends the wait, so that the check cannot mistake a later loss for this one.
                 let time = if history.missed.end == Timestamp::MAX { now } else { now + REPORT_DELAY };
                 if history.check_at > Some(time) {

@@ -15,7 +15,7 @@ use crate::{OriginId, SessionId, Timestamp};
 const MAX_INCARNATIONS: usize = 4096;
 
 /// Sends `message` to each neighbour but `sender`.
-fn flood_message(node: &mut Node, sender: Option<SessionId>, message: &SessionMessage<'static>) {
+pub(super) fn flood_message(node: &mut Node, sender: Option<SessionId>, message: &SessionMessage<'static>) {
     for session in
         node.sessions.iter().filter(|session| session.has_relay_peer() && Some(session.id) != sender)
     {
@@ -153,6 +153,12 @@ impl Recalls {
             let time = expiry.lifetime.map_or(time, |_| time.max(end + retention));
             let missed_since = is_missed.then_some(history.observed_until);
             outages.schedule_check(context, origin, time, missed_since);
+        } else if expiry.is_missed
+            && expiry.age >= FORGET_DELAY
+            && history.has_unreported_loss(context, outages.started_at)
+        {
+            // The sender's router has forgotten the origin, which this relay's has never had.
+            outages.forget_origin(context, origin, end);
         } else if is_new_miss {
             history.missed = Timestamp::ZERO..now;
         }
