@@ -57,6 +57,11 @@ pub(crate) struct Prober {
     is_unverified: bool,
     /// When a probe last showed a recovery, unless the session has lagged since.
     recovered_at: Option<Timestamp>,
+    /// Whether the latest probe since `overloaded_at` has had no answer, or was too large to be sent.
+    is_unanswered: bool,
+    overloaded_at: Timestamp,
+    /// That of the latest trial, or zero if it has succeeded.
+    trial_delay: Duration,
     /// The consecutive recoveries that were false, as behind a token bucket. Each quadruples the size of a probe.
     error_count: i32,
 }
@@ -98,6 +103,7 @@ impl Prober {
             return;
         }
         (self.next_probe_at, self.is_path_full) = (context.now + PROBE_INTERVAL, false);
+        self.is_unanswered = true;
         let padding_rate = capacity / PADDING_BYTES as f64;
         let padded_count =
             (padding_rate * PROBE_DURATION.as_secs_f64()).round().clamp(1.0, max_padded_count.into())
@@ -130,6 +136,7 @@ impl Prober {
             return false;
         };
         let duration = context.now.duration_since(probe.sent_at);
+        self.is_unanswered = false;
         probe.answer_count += 1;
         probe.round_trip = probe.round_trip.min(duration);
         if probe.answer_count == 1 {
@@ -161,8 +168,24 @@ impl Prober {
         has_recovered
     }
 
+    /// Returns whether records are to try a path that probes cannot measure, as one through a relay that ignores `PROBE`.
+    /// Each failed trial or false recovery quadruples the delay, which is rounded down to the start of a probe.
+    pub fn try_start_trial(&mut self, now: Timestamp) -> bool {
+        let delay = (4 * self.trial_delay).max(MIN_RECOVERY_DURATION.mul_f64(4_f64.powi(self.error_count)));
+        let is_due =
+            self.is_unanswered && self.is_probe_due(now) && now + PROBE_INTERVAL > self.overloaded_at + delay;
+        if is_due {
+            (self.trial_delay, self.is_unanswered) = (delay, false);
+        }
+        is_due
+    }
+
     /// Records that the session is overloaded or late.
     pub fn record_overload(&mut self, now: Timestamp) {
+        if now > self.overloaded_at + 2 * self.trial_delay + MIN_RECOVERY_DURATION {
+            self.trial_delay = Duration::ZERO;
+        }
+        (self.overloaded_at, self.is_unanswered) = (now, false);
         if let Some(recovered_at) = self.recovered_at.take() {
             self.error_count =
                 if now < recovered_at + MIN_RECOVERY_DURATION { self.error_count + 1 } else { 0 };

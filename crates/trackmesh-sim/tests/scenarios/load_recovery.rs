@@ -1,5 +1,7 @@
 //! Interest finds a path that has recovered, and looking for one costs little while none has (R9).
 
+use std::time::Duration;
+
 use trackmesh_proto::Timestamp;
 
 use crate::common::*;
@@ -29,24 +31,67 @@ fn start_diamond(
 /// The number of tracks, the factor of all rates, and the delay of each link in ms.
 const WORKLOADS: [(usize, usize, u64); 4] = [(1, 1, 10), (1, 1, 50), (1, 10, 10), (20, 1, 10)];
 
+/// Limits the links from `peer` to both hubs for `duration`, and then lifts the limit of the less used one.
+fn overload_both_paths(
+    simulation: &mut Simulation,
+    mesh: &ParallelPaths,
+    peer: NodeId,
+    kilobit_rate: usize,
+    duration: Duration,
+) -> Result<()> {
+    simulation.oracle.conditions.allows_loss = true;
+    mesh.hubs.iter().for_each(|hub| limit_link(simulation, [*hub, peer], Some(kilobit_rate)));
+    simulation.run_for(duration - seconds(1))?;
+    let old_counts = mesh.list_path_bytes(&simulation.world);
+    simulation.run_for(seconds(1))?;
+    let byte_counts = mesh.list_path_bytes(&simulation.world);
+    let index = usize::from(byte_counts[1] - old_counts[1] < byte_counts[0] - old_counts[0]);
+    limit_link(simulation, [mesh.hubs[index], peer], None);
+    Ok(())
+}
+
+/// Checks that every frame of the next 19 s arrives within 20 s.
+fn check_later_frames(simulation: &mut Simulation, track_count: usize) -> Result<usize> {
+    let start = simulation.world.now();
+    simulation.run_for(seconds(20))?;
+    let frame_count = count_delivered_frames(simulation, start..start + seconds(19));
+    check_at_most("lost or late frames", 19 * 25 * track_count - frame_count, 0)
+}
+
 #[test]
 fn nothing_is_lost_once_the_less_used_of_two_full_paths_recovers() {
     let cases = iproduct!(WORKLOADS, [15, 40], [false, true], [15, 26, 37, 60]);
     run_cases(cases, |simulation, &((track_count, factor, delay_ms), cost, is_first_link, duration)| {
         let mesh = start_diamond(simulation, cost, delay_ms, track_count, factor * TOTAL_RATE)?;
         let peer = if is_first_link { mesh.origin } else { mesh.edge };
-        simulation.oracle.conditions.allows_loss = true;
-        mesh.hubs.iter().for_each(|hub| limit_link(simulation, [*hub, peer], Some(factor * FULL_PATH_RATE)));
-        simulation.run_for(seconds(duration - 1))?;
-        let old_counts = mesh.list_path_bytes(&simulation.world);
-        simulation.run_for(seconds(1))?;
-        let byte_counts = mesh.list_path_bytes(&simulation.world);
-        let index = usize::from(byte_counts[1] - old_counts[1] < byte_counts[0] - old_counts[0]);
-        limit_link(simulation, [mesh.hubs[index], peer], None);
-        let start = simulation.world.now();
-        simulation.run_for(seconds(20))?;
-        let frame_count = count_delivered_frames(simulation, start..start + seconds(19));
-        check_at_most("lost or late frames", 19 * 25 * track_count - frame_count, 0)
+        overload_both_paths(simulation, &mesh, peer, factor * FULL_PATH_RATE, seconds(duration))?;
+        check_later_frames(simulation, track_count)
+    });
+}
+
+/// At 42 Mbit/s, a probe has its maximum size.
+#[test]
+fn nothing_is_lost_once_a_full_path_of_high_capacity_recovers() {
+    const FACTOR: usize = 70;
+    run_cases(iproduct!([false, true], [15, 26]), |simulation, &(is_first_link, duration)| {
+        let mesh = start_diamond(simulation, 15, 1, 1, FACTOR * TOTAL_RATE)?;
+        let peer = if is_first_link { mesh.origin } else { mesh.edge };
+        overload_both_paths(simulation, &mesh, peer, FACTOR * FULL_PATH_RATE, seconds(duration))?;
+        check_later_frames(simulation, 1)
+    });
+}
+
+/// An origin that is short of CPU answers no probe, like one of an earlier version. Trials are 4, 16 and 64 s apart.
+#[test]
+fn path_that_answers_no_probe_is_tried_again_with_backoff() {
+    let cases = iproduct!([15, 40], [false, true], [(4, 4), (15, 16), (37, 64)]);
+    run_cases(cases, |simulation, &(cost, is_first_link, (duration, max_delay))| {
+        let mesh = start_diamond(simulation, cost, 10, 1, TOTAL_RATE)?;
+        set_cpu_shortage(&mut simulation.world, mesh.origin, true);
+        let peer = if is_first_link { mesh.origin } else { mesh.edge };
+        overload_both_paths(simulation, &mesh, peer, FULL_PATH_RATE, seconds(duration))?;
+        simulation.run_for(seconds(max_delay))?;
+        check_later_frames(simulation, 1)
     });
 }
 

@@ -20,7 +20,11 @@ impl Relay {
         if !self.forwarder.get_samples().is_lagging(session.into())
             && let Some(measurement) = balancer.capacities.get_measurement(context.now, session)
         {
-            balancer.probers.entry(session).or_default().start_probe(
+            let prober = balancer.probers.entry(session).or_default();
+            if prober.try_start_trial(context.now) {
+                return balancer.capacities.forget_measurement(session);
+            }
+            prober.start_probe(
                 context,
                 session.into(),
                 ProbePath::FromOrigin(origin),
