@@ -8,7 +8,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A thread that is runnable for a greater share of a sample has no capacity for a backlog.
 const MAX_RUNNABLE_RATIO: f64 = 0.8;
 /// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
-const MIN_WAIT_RATIO: f64 = 0.05;
+const MIN_WAIT_RATIO: f64 = 0.1;
 
 /// The totals since a thread started.
 #[derive(Clone, Copy, Debug, Default)]
