@@ -138,7 +138,11 @@ impl Pauses {
                         .into_iter()
                         .flat_map(|inbound| inbound.routes.iter_active());
                     scopes.extend(routes.filter_map(|(scope, state)| {
-                        (scope.has_records() && state == RouteState::Live).then_some(scope)
+                        // The edit that stops a former upstream may wait behind this relay's own records.
+                        (scope.has_records()
+                            && state == RouteState::Live
+                            && supply.upstreams.get_slot(scope) == Some(slot))
+                        .then_some(scope)
                     }));
                 }
             }
