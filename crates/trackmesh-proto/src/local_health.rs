@@ -44,6 +44,11 @@ impl LocalHealth {
         self.pauses.iter().rev().take_while(move |pause| pause.end >= start)
     }
 
+    /// Returns for how long the node has been paused since `start`.
+    pub fn sum_pauses(&self, start: Timestamp) -> Duration {
+        self.iter_pauses(start).map(|pause| pause.end.duration_since(pause.start.max(start))).sum()
+    }
+
     /// Returns whether the node has had a shortage at any time from `start` until now. That can explain any lag.
     pub fn has_shortage_since(&self, start: Timestamp) -> bool {
         self.is_short_of_cpu || self.recovered_at.is_some_and(|recovered_at| recovered_at >= start)
@@ -52,9 +57,7 @@ impl LocalHealth {
     /// Returns whether the node's pauses account for over half of `lag`, and for all but [`MIN_OVERLOAD_LAG`] of it.
     /// The measurement may itself be that old at `now`.
     pub fn do_pauses_explain(&self, now: Timestamp, lag: Duration) -> bool {
-        let start = now.saturating_sub(lag + MIN_OVERLOAD_LAG);
-        let paused_time: Duration =
-            self.iter_pauses(start).map(|pause| pause.end.duration_since(pause.start.max(start))).sum();
+        let paused_time = self.sum_pauses(now.saturating_sub(lag + MIN_OVERLOAD_LAG));
         lag < paused_time + paused_time.min(MIN_OVERLOAD_LAG)
     }
 

@@ -197,7 +197,7 @@ fn match_night_loses_nothing_while_the_backup_hubs_have_room() {
             let start = simulation.world.now();
             simulation.run_for(seconds(40))?;
             check_at_most("duplicate ratio", get_duplicate_ratio(&simulation.world), 0.01)?;
-            check_recovery(simulation, start, seconds(15))
+            check_recovery(simulation, start, seconds(7))
         },
     );
     print_maximum("recovery time", results);

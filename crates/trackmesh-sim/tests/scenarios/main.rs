@@ -44,6 +44,7 @@ mod load_routing;
 mod load_shared_hubs;
 mod load_stability;
 mod load_star;
+mod load_throttled_hub;
 mod loss_order;
 mod memory;
 mod message_floods;

@@ -7,6 +7,7 @@ use crate::SessionId;
 use crate::context::Context;
 use crate::node::Node;
 use crate::relay::role::Relay;
+use crate::slot::Slot;
 use crate::wire::{Chunk, Health, SessionMessage};
 
 /// Returns whether the relay has been short of CPU or paused during the last sample.
@@ -14,12 +15,23 @@ pub(super) fn is_short_of_cpu(context: &Context) -> bool {
     !context.local_health.is_healthy_since(context.now.saturating_sub(SAMPLE_DURATION))
 }
 
+/// Returns whether the relay has been paused for over a quarter of the last two samples. A process that is throttled
+/// by signals, or whose virtual CPU is stolen, has many short pauses and little time in the run queue.
+fn is_throttled(context: &Context) -> bool {
+    context.local_health.sum_pauses(context.now.saturating_sub(2 * SAMPLE_DURATION)) > SAMPLE_DURATION / 2
+}
+
 impl Relay {
-    /// Sends `HEALTH` to each peer for which it has changed.
+    /// Sends `HEALTH` to each peer for which it has changed, and records that of each neighbour.
     pub fn report_health(&mut self, Node { context, sessions, .. }: &mut Node) {
         let (lagging_readers, shared_lag) = self.measure_output_lag(context);
         self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(sessions);
         let (now, balancer) = (context.now, &mut self.balancer);
+        let is_short_of_cpu = is_short_of_cpu(context) || is_throttled(context);
+        for &session in self.neighbours.values() {
+            let peer_health = sessions[Slot::from(session)].peer_health;
+            balancer.histories.entry(session).or_default().record_peer_health(peer_health);
+        }
         // Queues that skip or expire are empty for a moment, all at once.
         balancer.uplink_full_until = balancer.uplink_full_until.max(now + shared_lag);
         for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
@@ -29,11 +41,7 @@ impl Relay {
                     index.map_or(u8::MAX, |index| ((256 * index + 128) / lagging_readers.len()) as u8)
                 });
             let has_saturated_upstreams = balancer.has_saturated_upstreams;
-            let health = Health {
-                is_short_of_cpu: is_short_of_cpu(context),
-                has_saturated_upstreams,
-                full_uplink_rank,
-            };
+            let health = Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank };
             if std::mem::replace(&mut session.reported_health, health) != health {
                 context.send_message(session.id.into(), SessionMessage::Health(health));
             }

@@ -12,7 +12,7 @@ use crate::wire::Health;
 const MIN_OVERLOAD_LAG: Duration = Duration::from_millis(350);
 /// An overloaded session has been full for this many samples.
 const MIN_FULL_COUNT: u32 = 4;
-/// A sample with this lag is a peak, and so is one with half of it above the target utilisation.
+/// A sample with this lag is a peak, and so is one with half of it above the target utilisation or after an overload.
 const MIN_PEAK_LAG: Duration = Duration::from_millis(500);
 /// A session is late if its peaks are less than this apart, for longer than this. It exceeds a group of video.
 const PEAK_INTERVAL: Duration = Duration::from_millis(2500);
@@ -22,6 +22,9 @@ const PEAK_INTERVAL: Duration = Duration::from_millis(2500);
 pub(super) struct History {
     /// The samples in which the session was full since it began to lag, less those in which it was not.
     full_count: u32,
+    /// The consecutive heartbeats at which the peer was short of CPU, up to [`MIN_FULL_COUNT`].
+    peer_shortage_count: u32,
+    overloaded_at: Option<Timestamp>,
     /// From the first to the last of the latest peaks.
     peaks: Option<Range<Timestamp>>,
     /// Since when the session has been overloaded or late.
@@ -51,12 +54,16 @@ impl History {
         } else {
             self.full_count.saturating_sub(1)
         };
-        let mut is_overloaded = self.full_count == MIN_FULL_COUNT && load.lag >= MIN_OVERLOAD_LAG;
-        let min_peak_lag = MIN_PEAK_LAG / if load.exceeds_target() { 2 } else { 1 };
+        // A peer that is short of CPU sends in bursts, so its throughput overstates its capacity.
+        let full_count = self.full_count.max(self.peer_shortage_count);
+        let mut is_overloaded = full_count == MIN_FULL_COUNT && load.lag >= MIN_OVERLOAD_LAG;
+        self.overloaded_at = is_overloaded.then_some(now).or(self.overloaded_at);
+        let was_overloaded = self.overloaded_at.is_some_and(|time| now < time + RETURN_DELAY / 2);
+        let min_peak_lag = MIN_PEAK_LAG / if load.exceeds_target() || was_overloaded { 2 } else { 1 };
         let mut is_late = load.lag >= min_peak_lag && self.add_peak(now);
         // All the readers of a full uplink are late at once, and it can carry most of them.
         if is_late && peer_health.full_uplink_rank.is_some() && load.exceeds_target() {
-            (is_overloaded, is_late, self.peaks) = (true, false, None);
+            (is_overloaded, is_late) = (true, false);
         }
         // Such a peer also delays listings and starves some tracks, which no sample shows.
         if is_overloaded && peer_health.is_short_of_cpu {
@@ -83,9 +90,22 @@ impl History {
         let total_ratio = std::mem::take(&mut self.deferred_ratio) + excess_ratio;
         let is_deferred = rank >= excess_ratio && total_ratio < 1.0;
         if is_deferred {
-            (self.deferred_ratio, self.full_count) = (total_ratio, 0);
+            (self.deferred_ratio, self.full_count, self.peer_shortage_count, self.peaks) =
+                (total_ratio, 0, 0, None);
         }
         is_deferred
+    }
+
+    /// Must follow each heartbeat.
+    pub fn record_peer_health(&mut self, health: Health) {
+        self.peer_shortage_count =
+            if health.is_short_of_cpu { MIN_FULL_COUNT.min(self.peer_shortage_count + 1) } else { 0 };
+    }
+
+    /// Discards what the latest samples have shown, because this relay may have caused their lag.
+    pub fn discard_samples(&mut self) {
+        self.end_samples();
+        self.peaks = None;
     }
 
     /// Records that the session no longer lags.

@@ -124,7 +124,7 @@ impl Relay {
             return history.end_samples();
         };
         if is_short_of_cpu(context) {
-            *history = History::default();
+            history.discard_samples();
             self.forwarder.get_samples_mut().remove(slot);
             return self.report_lag(context, slot, &measurement);
         }

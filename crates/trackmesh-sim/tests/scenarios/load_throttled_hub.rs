@@ -1,0 +1,69 @@
+//! Every relay leaves a hub whose process runs for only a small part of the time (R9).
+
+use std::time::Duration;
+
+use crate::common::*;
+use crate::grid::*;
+use crate::load_fixtures::*;
+
+const EDGE_COUNT: usize = 8;
+const TRACK_COUNT: usize = 60;
+/// No single pause of this length counts as a shortage of CPU.
+const THROTTLE_PERIOD: Duration = millis(200);
+
+/// Runs the simulation for `duration`, and `hub` for only `run_time` of each [`THROTTLE_PERIOD`].
+fn throttle_hub(
+    simulation: &mut Simulation,
+    hub: NodeId,
+    run_time: Duration,
+    duration: Duration,
+) -> Result<()> {
+    for _ in 0..duration.as_millis() / THROTTLE_PERIOD.as_millis() {
+        simulation.world.pause_node(hub);
+        simulation.run_for(THROTTLE_PERIOD - run_time)?;
+        simulation.world.resume_node(hub);
+        simulation.run_for(run_time)?;
+    }
+    Ok(())
+}
+
+/// With a `peer_cost` of 5, the backup hub's own path to each origin crosses the throttled hub.
+#[test]
+fn relays_leave_a_throttled_hub_with_one_move_for_each_origin() {
+    let cases = iproduct!([5, 15], [3.0, 4.0, 6.0], [0, 130]);
+    let results = run_cases(cases, |simulation, &(peer_cost, cost_factor, phase_ms)| {
+        let (world, link) = (&mut simulation.world, build_link(1, BUFFER_SIZES[1]));
+        let hubs = ["hub-0", "hub-1"].map(|id| world.add_relay(id));
+        world.add_host(HostConfig { core_count: 1, cost_factor }, &hubs[..1]);
+        world.add_link(hubs[1], hubs[0], LinkConfig { cost: Some(peer_cost), ..link });
+        let edges = Vec::from_iter((0..EDGE_COUNT).map(|index| add_edge(world, index, 1_000)));
+        for edge in &edges {
+            world.add_link(*edge, hubs[0], LinkConfig { cost: Some(10), ..link });
+            world.add_link(*edge, hubs[1], LinkConfig { cost: Some(20), ..link });
+        }
+        let publishers =
+            [0, 1].map(|index| world.add_publisher(&format!("encoder-{index}"), &edges[2 * index..][..2]));
+        for (index, edge) in edges.iter().enumerate() {
+            crate::fixtures::add_viewer(
+                simulation,
+                *edge,
+                ["/league", "/league/match-0", "/league/match-1/cam-0"][index % 3],
+            );
+        }
+        simulation.run_for(seconds(5))?;
+        for ((match_index, publisher), index) in
+            iproduct!(publishers.into_iter().enumerate(), 0..TRACK_COUNT / 2)
+        {
+            let path = format!("/league/match-{match_index}/cam-{index}");
+            simulation.publish_track(publisher, &path, Encoding::Constant.build_pattern(40));
+        }
+        simulation.run_for(millis(3_000 + phase_ms))?;
+        simulation.begin_faults();
+        let start = simulation.world.now();
+        throttle_hub(simulation, hubs[0], millis(1), seconds(12))?;
+        let move_count = count_load_changes(&simulation.world);
+        check_at_most("moves and penalties", move_count, (publishers.len() * EDGE_COUNT) as u64)?;
+        check_recovery(simulation, start, SETTLING_TIME)
+    });
+    print_maximum("recovery time", results);
+}
