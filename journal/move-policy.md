@@ -1,7 +1,7 @@
 # When relays and clients move, as of 38f7f8a
 
-No peer depends on these thresholds, so `docs/routing.md` and `docs/protocol.md` state only the rules. `load-aware-routing.md`, `relay-moves.md` and
-`client-moves.md` have the reasons and any later change.
+No peer depends on these thresholds, so `docs/routing.md` and `docs/protocol.md` state only the rules. `load-aware-routing.md`, `relay-moves.md`,
+`client-moves.md` and `client-probes.md` have the reasons and any later change.
 
 ## After a change of next hop (R7)
 
