@@ -61,8 +61,26 @@ beside a paused camera does the same while the link is still slow: 640 kB in 20 
 | Pause a stream without lag after 1.5 s, or 3.5 s | A publisher's trial can last longer. A viewer then waited 415 to 470 ms at its end, against a bound of 100 ms. |
 | The same after 4 s | Chosen. It replaces the rule of seed 31370. |
 
-The wait was first 1.2 s, because a stalled route counted as the other supplier. Two costs remain. A publisher that leaves one
-of two origins after over 4 s can delay a viewer by those 470 ms. And a lease lasts 750 ms, so it cannot stop a track with longer intervals.
+The wait was first 1.2 s, because a stalled route counted as the other supplier. One cost remains. A publisher that leaves one
+of two origins after over 4 s can delay a viewer by those 470 ms.
+
+## Frame intervals longer than a lease
+
+A lease lasted 750 ms from the `PAUSE`, and a run of duplicates ended after as long. While the publisher kept two origins, every frame
+of a track with intervals of 0.8 to 32 s therefore arrived twice, at two relays. With 740 ms none did.
+
+No fix is free: the second origin either sends a frame at once, or waits to learn whether the first has supplied it.
+
+| Option | Result |
+|---|---|
+| A lease of the frame interval plus 750 ms | Not built. It needs an estimate, which irregular tracks defeat. |
+| Idle time ends neither a run nor a lease, and the first withheld record waits at least half a lease for its renewal | Chosen. No duplicates at intervals of 0.74 to 15 s, with frames of 200 B and 50 kB. |
+
+After idle time every chunk renews the lease for 250 ms, because the rest of a large frame would otherwise stay unconfirmed.
+
+If the other origin fails just before a frame, that frame now takes up to 406 ms instead of 31 ms, and none is lost. The paused camera
+beside it takes 421 to 761 ms. From reading, not measured: the wait recurs at each paused hop until the failed route is withdrawn, for
+any track, and a sparse track still arrives twice where its renewal takes over 375 ms.
 
 ## The replay with a slow hub
 

@@ -326,7 +326,7 @@ impl Responder {
         self.send_buffer.shrink();
         self.events.shrink_to_fit();
         self.resume_cursors.expire(context);
-        self.leases.retain(|_, lease| context.now < lease.expires_at + context.timers.retention);
+        self.leases.retain(|id, _| self.cursors.find(*id).is_some());
     }
 }
 

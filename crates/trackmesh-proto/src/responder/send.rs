@@ -55,7 +55,7 @@ impl Responder {
         }
         let track = &provider.get_store()[self.cursors[entry].track];
         if self.cursors[entry].state == CursorState::Paused
-            && !self.advance_paused_cursor(context.now, track, entry, batch)
+            && !self.advance_paused_cursor(context, track, entry, batch)
         {
             return false;
         }

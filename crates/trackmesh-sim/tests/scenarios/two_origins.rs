@@ -1,11 +1,15 @@
 //! A relay pauses the lagging stream of a track that has two origins (D15, P6).
 
+use std::time::Duration;
+
 use crate::common::*;
 use crate::grid::*;
 use crate::load_fixtures::*;
 
 const CAMERA_RATE: usize = 3_000;
 const MAX_DUPLICATE_RATIO: f64 = 0.01;
+/// The last one exceeds the retention.
+const SPARSE_FRAME_INTERVALS: [Duration; 5] = [millis(740), millis(800), seconds(2), seconds(5), seconds(15)];
 
 #[derive(Clone, Copy, Debug)]
 enum SupplierFault {
@@ -20,6 +24,17 @@ const SUPPLIER_FAULTS: [SupplierFault; 3] =
 fn check_duplicate_ratio(world: &World) -> Result<f64> {
     println!("duplicate ratio: {:.4}", get_duplicate_ratio(world));
     check_at_most("duplicate ratio", get_duplicate_ratio(world), MAX_DUPLICATE_RATIO)
+}
+
+/// Runs for `duration`, and checks that no relay receives a duplicate meanwhile.
+fn check_no_duplicates(simulation: &mut Simulation, duration: Duration) -> Result<u64> {
+    let old_count = simulation.world.sum_relay_counter("duplicate_bytes_received");
+    simulation.run_for(duration)?;
+    check_at_most(
+        "duplicate bytes",
+        simulation.world.sum_relay_counter("duplicate_bytes_received") - old_count,
+        0,
+    )
 }
 
 /// A publisher with two origins, and a subscriber's edge. Each of the three relays has one link, to the hub.
@@ -56,6 +71,33 @@ impl TwoOrigins {
         ensure!(simulation.world.get_metrics(mesh.hub).counters["streams_paused"] > 0);
         limit_link(simulation, [mesh.origins[0], mesh.hub], None);
         Ok(mesh)
+    }
+
+    /// Returns a mesh whose publisher feeds both origins, at the time of a frame of a track with `frame_interval`.
+    fn start_with_sparse_track(
+        simulation: &mut Simulation,
+        frame_interval: Duration,
+        frame_bytes: usize,
+    ) -> Result<Self> {
+        let mesh = Self::start(simulation, Encoding::Constant)?;
+        mesh.add_local_subscriber(simulation);
+        mesh.limit_first_origin(simulation, 33);
+        simulation.run_for(seconds(25))?;
+        let pattern =
+            TrackPattern { frame_interval, group_frames: 1, ..TrackPattern::with_frame_bytes(frame_bytes) };
+        simulation.publish_track(mesh.publisher, "/league/score", pattern);
+        simulation.run_for(frame_interval * (seconds(5).div_duration_f64(frame_interval) as u32 + 2))?;
+        Ok(mesh)
+    }
+
+    fn fail_second_origin(&self, simulation: &mut Simulation, fault: SupplierFault) {
+        match fault {
+            SupplierFault::PowerLoss => simulation.world.power_off_node(self.origins[1]),
+            SupplierFault::CutPublisherLink => simulation.world.cut_link(self.publisher, self.origins[1]),
+            SupplierFault::SlowLink => {
+                limit_link(simulation, [self.origins[1], self.hub], Some(CAMERA_RATE / 2))
+            }
+        }
     }
 
     fn limit_first_origin(&self, simulation: &mut Simulation, percentage: usize) {
@@ -104,13 +146,7 @@ fn paused_stream_replaces_a_supplier_that_fails() {
     run_cases(iproduct!(SUPPLIER_FAULTS, ENCODINGS), |simulation, &(fault, encoding)| {
         let mesh = TwoOrigins::start_with_pauses(simulation, encoding)?;
         let start = simulation.world.now();
-        match fault {
-            SupplierFault::PowerLoss => simulation.world.power_off_node(mesh.origins[1]),
-            SupplierFault::CutPublisherLink => simulation.world.cut_link(mesh.publisher, mesh.origins[1]),
-            SupplierFault::SlowLink => {
-                limit_link(simulation, [mesh.origins[1], mesh.hub], Some(CAMERA_RATE / 2))
-            }
-        }
+        mesh.fail_second_origin(simulation, fault);
         simulation.run_for(seconds(15))?;
         check_recovery(simulation, start, seconds(2))
     });
@@ -154,12 +190,35 @@ fn second_copy_stops_although_it_has_no_lag() {
         simulation.run_for(seconds(25))?;
         simulation.publish_track(mesh.publisher, "/league/audio", Encoding::Constant.build_pattern(128));
         simulation.run_for(seconds(5))?;
-        let old_count = simulation.world.sum_relay_counter("duplicate_bytes_received");
-        simulation.run_for(seconds(20))?;
-        check_at_most(
-            "duplicate bytes",
-            simulation.world.sum_relay_counter("duplicate_bytes_received") - old_count,
-            0,
-        )
+        check_no_duplicates(simulation, seconds(20))
     });
+}
+
+#[test]
+fn second_copy_stops_although_its_frame_interval_exceeds_a_lease() {
+    run_cases(
+        iproduct!(SPARSE_FRAME_INTERVALS, [200, 50_000]),
+        |simulation, &(frame_interval, frame_bytes)| {
+            TwoOrigins::start_with_sparse_track(simulation, frame_interval, frame_bytes)?;
+            check_no_duplicates(simulation, seconds(20).max(frame_interval))
+        },
+    );
+}
+
+/// The fault precedes a frame by `lead_ms`. That frame waits for half a lease at most.
+#[test]
+fn paused_sparse_stream_replaces_a_supplier_that_fails() {
+    let cases = iproduct!(SUPPLIER_FAULTS, [millis(800), seconds(3)], [1, 300, 700]);
+    let lags = run_cases(cases, |simulation, &(fault, frame_interval, lead_ms)| {
+        let mesh = TwoOrigins::start_with_sparse_track(simulation, frame_interval, 200)?;
+        limit_link(simulation, [mesh.origins[0], mesh.hub], None);
+        simulation.run_for(frame_interval - millis(lead_ms))?;
+        let start = simulation.world.now();
+        mesh.fail_second_origin(simulation, fault);
+        simulation.run_for(seconds(15))?;
+        check_recovery(simulation, start, seconds(2))?;
+        let lag = measure_lag(simulation, "/league/score", start..simulation.world.now());
+        check_at_most("lag", lag, MAX_SETTLED_LAG)
+    });
+    print_maximum("lag", lags);
 }

@@ -29,8 +29,8 @@ const MAX_DUPLICATE_PERIOD: Duration = Duration::from_secs(4);
 #[derive(Debug, Default)]
 pub(in crate::relay) struct Pauses {
     streams: BTreeMap<(TrackId, Slot), PausedStream>,
-    /// For each stream without lag: the period of its latest run of duplicates.
-    duplicate_periods: BTreeMap<(TrackId, Slot), Range<Timestamp>>,
+    /// For each stream without lag: the period of its latest run of duplicates, and the `seq` after that run.
+    duplicate_periods: BTreeMap<(TrackId, Slot), (Range<Timestamp>, Seq)>,
     /// The scopes and source ids that have been returned for a report since `reports_started_at`.
     reported_sources: BTreeSet<(Scope, u64)>,
     reports_started_at: Timestamp,
@@ -42,8 +42,17 @@ struct PausedStream {
     /// The time and the `seq` of the latest `PAUSE`.
     renewed_at: Timestamp,
     seq: Seq,
+    /// Until this time every chunk renews the lease, because the track was idle and each may be the last of its frame.
+    burst_end: Timestamp,
     /// Whether it lagged when it was paused. Only then is its path reported as overloaded.
     has_lag: bool,
+}
+
+impl PausedStream {
+    /// Returns whether the stream is still paused, given its `next_seq`. A lease does not expire while the track is idle.
+    fn is_active(&self, context: &Context, next_seq: Seq) -> bool {
+        context.now < self.renewed_at + context.timers.unusable_timeout || next_seq <= self.seq
+    }
 }
 
 impl Pauses {
@@ -64,30 +73,49 @@ impl Pauses {
     ) {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
         let has_lag = Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG;
-        if (has_lag || self.extend_duplicate_period(context, id, slot) >= MAX_DUPLICATE_PERIOD)
+        if (has_lag || self.extend_duplicate_period(context, supply, id, slot) >= MAX_DUPLICATE_PERIOD)
             && context.local_health.is_healthy_since(now.saturating_sub(lease))
-            && !self.is_paused(context, id, slot)
+            && !self.is_paused(context, supply, id, slot)
             && has_other_supplier(supply, id, slot)
             && let Some(seq) = find_first_missing(supply, id, slot)
         {
             send_pause(context, slot, &supply.store[id], seq, lease);
-            self.streams.insert((id, slot), PausedStream { started_at: now, renewed_at: now, seq, has_lag });
+            self.streams.insert(
+                (id, slot),
+                PausedStream {
+                    started_at: now,
+                    renewed_at: now,
+                    seq,
+                    burst_end: now + lease / RENEWALS_PER_LEASE,
+                    has_lag,
+                },
+            );
             context.statistics.increment(Counter::StreamsPaused);
         }
         self.skip_cached_records(context, supply, id);
     }
 
-    /// Returns for how long a stream has had duplicates, at intervals shorter than a lease.
-    fn extend_duplicate_period(&mut self, context: &Context, id: TrackId, slot: Slot) -> Duration {
+    /// Returns for how long a stream has had duplicates, at intervals shorter than a lease. Time in which the track is idle does
+    /// not count towards an interval.
+    fn extend_duplicate_period(
+        &mut self,
+        context: &Context,
+        supply: &Supply,
+        id: TrackId,
+        slot: Slot,
+    ) -> Duration {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
-        let period = self.duplicate_periods.entry((id, slot)).or_insert(now..now);
-        *period = if now < period.end + lease { period.start..now } else { now..now };
+        let next_seq = get_next_seq(supply, id, slot);
+        let (period, end_seq) = self.duplicate_periods.entry((id, slot)).or_insert((now..now, next_seq));
+        let next_record = supply.store[id].log.get(std::mem::replace(end_seq, next_seq));
+        let idle_end = next_record.map_or(period.end, |record| period.end.max(record.get_arrival()));
+        *period = if now < idle_end + lease { period.start..now } else { now..now };
         now.duration_since(period.start)
     }
 
-    fn is_paused(&self, context: &Context, id: TrackId, slot: Slot) -> bool {
+    fn is_paused(&self, context: &Context, supply: &Supply, id: TrackId, slot: Slot) -> bool {
         let stream = self.streams.get(&(id, slot));
-        stream.is_some_and(|stream| context.now < stream.renewed_at + context.timers.unusable_timeout)
+        stream.is_some_and(|stream| stream.is_active(context, get_next_seq(supply, id, slot)))
     }
 
     /// Moves each running stream of track `id` past the cached records, if its next one arrived [`MIN_OVERLOAD_LAG`] ago.
@@ -101,7 +129,7 @@ impl Pauses {
                 .get(inbound.next_seq)
                 .is_some_and(|record| context.now >= record.get_arrival() + MIN_OVERLOAD_LAG)
                 && !supply.fan_in.is_publisher(slot)
-                && !self.is_paused(context, id, slot)
+                && !self.is_paused(context, supply, id, slot)
                 && let Some(seq) = find_first_missing(supply, id, slot)
             {
                 send_pause(context, slot, track, seq, Duration::ZERO);
@@ -117,7 +145,8 @@ impl Pauses {
         let max_duration = if is_lagging { MAX_DURATION_WITH_LAG } else { MAX_DURATION };
         let mut scopes = Vec::new();
         let update_stream = |&(_, slot): &(TrackId, Slot), stream: &mut PausedStream| {
-            let Some(seq) = find_first_missing(supply, id, slot).filter(|_| now < stream.renewed_at + lease)
+            let Some(seq) = find_first_missing(supply, id, slot)
+                .filter(|_| stream.is_active(context, get_next_seq(supply, id, slot)))
             else {
                 return true;
             };
@@ -127,7 +156,12 @@ impl Pauses {
                 send_pause(context, slot, track, seq, Duration::ZERO);
                 return true;
             }
-            if seq > stream.seq && now >= stream.renewed_at + lease / RENEWALS_PER_LEASE {
+            if seq > stream.seq
+                && (now >= stream.renewed_at + lease / RENEWALS_PER_LEASE || now < stream.burst_end)
+            {
+                if now >= stream.renewed_at + lease / 2 {
+                    stream.burst_end = now + lease / RENEWALS_PER_LEASE;
+                }
                 (stream.renewed_at, stream.seq) = (now, seq);
                 send_pause(context, slot, track, seq, lease);
                 // A publisher that moves feeds both origins for a shorter time.
@@ -166,6 +200,11 @@ impl Pauses {
 fn send_pause(context: &mut Context, slot: Slot, track: &Track, seq: Seq, duration: Duration) {
     let pause = Pause { path: track.path.clone(), epoch: track.epoch, seq, duration };
     context.try_send_message(slot, SessionMessage::Pause(pause));
+}
+
+/// Returns the next `seq` in the live stream on the session in `slot`, or [`Seq::MAX`] if that has no route of track `id`.
+fn get_next_seq(supply: &Supply, id: TrackId, slot: Slot) -> Seq {
+    supply.fan_in.get_supplier(id, slot).map_or(Seq::MAX, |inbound| inbound.next_seq)
 }
 
 /// Returns the first record that is still to come in the live stream on the session in `slot`, and is not cached.
