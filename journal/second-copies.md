@@ -64,6 +64,10 @@ beside a paused camera does the same while the link is still slow: 640 kB in 20 
 The wait was first 1.2 s, because a stalled route counted as the other supplier. One cost remains. A publisher that leaves one
 of two origins after over 4 s can delay a viewer by those 470 ms.
 
+Seed 616163 has the same cause: a track that began after the link's recovery arrived twice for those 4 s. Once a source has had a pause
+for 4 s, its other tracks are now paused at their first duplicate. The cause itself remains. Reports keep a publisher on two origins for up
+to 120 s after a recovery, and meanwhile the first round trip of each new track arrives twice, against P6. Untried: probe the paused path.
+
 ## Frame intervals longer than a lease
 
 A lease lasted 750 ms from the `PAUSE`, and a run of duplicates ended after as long. While the publisher kept two origins, every frame

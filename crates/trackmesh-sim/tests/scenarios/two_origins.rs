@@ -205,6 +205,16 @@ fn second_copy_stops_although_its_frame_interval_exceeds_a_lease() {
     );
 }
 
+#[test]
+fn new_track_of_a_publisher_with_two_origins_is_paused_at_its_first_duplicate() {
+    run_cases(ENCODINGS, |simulation, &encoding| {
+        let mesh = TwoOrigins::start_with_pauses(simulation, encoding)?;
+        simulation.publish_track(mesh.publisher, "/league/audio", Encoding::Constant.build_pattern(128));
+        simulation.run_for(millis(200))?;
+        check_no_duplicates(simulation, seconds(5))
+    });
+}
+
 /// The fault precedes a frame by `lead_ms`. That frame waits for half a lease at most.
 #[test]
 fn paused_sparse_stream_replaces_a_supplier_that_fails() {

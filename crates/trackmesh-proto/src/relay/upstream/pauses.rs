@@ -31,6 +31,8 @@ pub(in crate::relay) struct Pauses {
     streams: BTreeMap<(TrackId, Slot), PausedStream>,
     /// For each stream without lag: the period of its latest run of duplicates, and the `seq` after that run.
     duplicate_periods: BTreeMap<(TrackId, Slot), (Range<Timestamp>, Seq)>,
+    /// For each source id that has had two origins for [`MAX_DUPLICATE_PERIOD`]: until when its new tracks are paused at once.
+    lasting_sources: BTreeMap<u64, Timestamp>,
     /// The scopes and source ids that have been returned for a report since `reports_started_at`.
     reported_sources: BTreeSet<(Scope, u64)>,
     reports_started_at: Timestamp,
@@ -73,7 +75,11 @@ impl Pauses {
     ) {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
         let has_lag = Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG;
-        if (has_lag || self.extend_duplicate_period(context, supply, id, slot) >= MAX_DUPLICATE_PERIOD)
+        let source_id = supply.store[id].metadata.source.id;
+        let is_lasting = self.lasting_sources.get(&source_id).is_some_and(|deadline| now < *deadline);
+        if (has_lag
+            || is_lasting
+            || self.extend_duplicate_period(context, supply, id, slot) >= MAX_DUPLICATE_PERIOD)
             && context.local_health.is_healthy_since(now.saturating_sub(lease))
             && !self.is_paused(context, supply, id, slot)
             && has_other_supplier(supply, id, slot)
@@ -164,6 +170,9 @@ impl Pauses {
                 }
                 (stream.renewed_at, stream.seq) = (now, seq);
                 send_pause(context, slot, track, seq, lease);
+                if now >= stream.started_at + MAX_DUPLICATE_PERIOD {
+                    self.lasting_sources.insert(track.metadata.source.id, now + MAX_DUPLICATE_PERIOD);
+                }
                 // A publisher that moves feeds both origins for a shorter time.
                 if stream.has_lag && now > stream.started_at + lease {
                     let routes = supply
@@ -185,6 +194,7 @@ impl Pauses {
         self.streams.extract_if((id, Slot(0))..=(id, Slot(u32::MAX)), update_stream).for_each(drop);
         if now >= self.reports_started_at + lease / RENEWALS_PER_LEASE {
             (self.reports_started_at, self.reported_sources) = (now, BTreeSet::new());
+            self.lasting_sources.retain(|_, deadline| now < *deadline);
         }
         scopes.retain(|scope| self.reported_sources.insert((*scope, track.metadata.source.id)));
         scopes
