@@ -68,6 +68,9 @@ Seed 616163 has the same cause: a track that began after the link's recovery arr
 for 4 s, its other tracks are now paused at their first duplicate. The cause itself remains. Reports keep a publisher on two origins for up
 to 120 s after a recovery, and meanwhile the first round trip of each new track arrives twice, against P6. Untried: probe the paused path.
 
+The unshrunk seed also had a publisher whose records reached one origin sooner through the other. Its own copy was then the duplicate, which
+started no pause. Such a duplicate now counts for the neighbour's stream, if the publisher has no lag.
+
 ## Frame intervals longer than a lease
 
 A lease lasted 750 ms from the `PAUSE`, and a run of duplicates ended after as long. While the publisher kept two origins, every frame

@@ -97,7 +97,7 @@ impl Forwarder {
         }
         if new_count > 0 {
             self.update_pauses(context, id);
-        } else if has_live_record && !is_publisher {
+        } else if has_live_record {
             let lag = self.supply.fan_in[slot].get_lag(chunk);
             self.pauses.handle_duplicate(context, &self.supply, id, slot, lag);
         }

@@ -73,6 +73,26 @@ impl Pauses {
         slot: Slot,
         lag: u8,
     ) {
+        if !supply.fan_in.is_publisher(slot) {
+            self.handle_redundant_stream(context, supply, id, slot, lag);
+        } else if lag == 0 && get_next_seq(supply, id, slot) == supply.store[id].head_seq {
+            // A publisher is never paused. While it keeps up, a neighbour's stream is redundant even if it arrives first.
+            for (slot, _) in
+                supply.fan_in.iter_suppliers(id).filter(|(slot, _)| !supply.fan_in.is_publisher(*slot))
+            {
+                self.handle_redundant_stream(context, supply, id, slot, 0);
+            }
+        }
+    }
+
+    fn handle_redundant_stream(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        id: TrackId,
+        slot: Slot,
+        lag: u8,
+    ) {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
         let has_lag = Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG;
         let source_id = supply.store[id].metadata.source.id;
