@@ -29,12 +29,18 @@ pub(crate) struct Cursor {
 pub(super) enum AnnouncedExtent {
     #[default]
     Unknown,
-    /// Some exist, and the live stream waits for a repair of the first.
-    Hole,
     /// The track has ended.
     End,
     /// The peer has had `NOT_CACHED` since, and does not ask for those records until the next one (D2).
     CacheMiss,
+}
+
+/// The state of a live stream whose next record is being fetched.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum RepairWait {
+    Short,
+    /// It has lasted for `unusable_timeout`, and an `ANNOUNCE` has told the peer that the record exists.
+    Announced,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -142,6 +148,7 @@ impl Responder {
         {
             cursor.changed_at = now;
             self.skip_starts.remove(&cursor.track);
+            self.repair_waits.remove(&cursor.track);
         }
         self.report_cursor(entry);
     }
@@ -196,7 +203,6 @@ impl Responder {
             && context.now < cursor.changed_at + context.timers.retention;
         let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_listing;
         if is_unused {
-            self.repair_waits.remove(&cursor.track);
             self.cursors.remove(entry);
         }
         is_unused

@@ -85,7 +85,7 @@ pub(crate) struct Responder {
     /// The first skipped record of each cursor that has sent only gaps since. Only the status reads it.
     skip_starts: BTreeMap<TrackId, Seq>,
     /// The live streams that have waited for a repair since their last chunk. A flag would add 8 bytes to a cursor.
-    repair_waits: BTreeSet<TrackId>,
+    repair_waits: BTreeMap<TrackId, cursor::RepairWait>,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
     fetches: FetchJobs,
@@ -212,7 +212,7 @@ impl Responder {
             scheduled_epochs: BTreeSet::new(),
             stopped_tracks: BTreeSet::new(),
             skip_starts: BTreeMap::new(),
-            repair_waits: BTreeSet::new(),
+            repair_waits: BTreeMap::new(),
             cursors,
             send_buffer,
             scheduler,

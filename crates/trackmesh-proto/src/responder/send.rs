@@ -1,6 +1,6 @@
 //! Copying the live stream of one track from the store to the batch, or skipping part of it (D1, D2, D11).
 
-use super::cursor::{AnnouncedExtent, CursorState};
+use super::cursor::{AnnouncedExtent, CursorState, RepairWait};
 use super::{Cursor, MissingRecords, Responder, ResponderEvent, TrackProvider};
 use crate::batch::Batch;
 use crate::cache::{CachedRecord, RecordRun};
@@ -67,7 +67,8 @@ impl Responder {
             let gap = if let Some(gap) = self.skip_oversized_group(track, cursor) {
                 gap
             } else if let Some(record) = track.log.get(cursor.next_seq) {
-                let Some(gap) = self.skip_late_groups(context, track, cursor, record) else {
+                self.end_repair_wait(context.now, entry);
+                let Some(gap) = self.skip_late_groups(context, track, &self.cursors[entry], record) else {
                     self.write_live_run::<P>(context, track, entry, record, batch);
                     continue;
                 };
@@ -85,15 +86,14 @@ impl Responder {
                     is_joining: cursor.state == CursorState::Joining,
                 };
                 let Some(gap) = self.resolve_missing(context, provider, missing) else {
-                    self.repair_waits.insert(self.cursors[entry].track);
-                    self.announce_hole(context, track, entry, batch);
+                    self.await_repair(context, track, entry, batch);
                     return false;
                 };
                 gap
             };
             // A full link has not been idle during the wait for this gap, so the reader keeps its lag (D11).
-            if self.link_delay > 0 && self.cursors[entry].announced_extent == AnnouncedExtent::Hole {
-                self.cursors[entry].announced_extent = AnnouncedExtent::Unknown;
+            if self.link_delay > 0 {
+                self.repair_waits.remove(&self.cursors[entry].track);
             }
             self.events.push_back(ResponderEvent::RecordsSkipped(gap.reason));
             self.skip_starts.entry(self.cursors[entry].track).or_insert(self.cursors[entry].next_seq);
@@ -102,24 +102,38 @@ impl Responder {
         }
     }
 
-    /// Repeats the announcement of a live stream that has long waited for a repair. Its `end_seq` lets a subscriber
-    /// tell that from an idle track (P4).
+    /// Records that a live stream waits for a repair, and repeats its announcement once the wait is long. The `end_seq`
+    /// lets a subscriber tell that from an idle track (P4).
     #[cold]
-    fn announce_hole(&mut self, context: &Context, track: &Track, entry: EntryId, batch: &mut Batch<'_>) {
+    fn await_repair(&mut self, context: &Context, track: &Track, entry: EntryId, batch: &mut Batch<'_>) {
         let cursor = &mut self.cursors[entry];
         let last_record = cursor.next_seq.0.checked_sub(1).and_then(|seq| track.log.get(Seq(seq)));
         let blocked_at = last_record.map_or(cursor.changed_at, |record| record.get_arrival());
-        if context.now >= blocked_at + context.timers.unusable_timeout
+        let wait = self.repair_waits.entry(cursor.track).or_insert(RepairWait::Short);
+        if *wait == RepairWait::Short
+            && context.now >= blocked_at + context.timers.unusable_timeout
             && let Some((scope, state)) = cursor.routes.iter_active().find(|route| route.0.has_records())
             && cursor.announced_extent == AnnouncedExtent::Unknown
         {
-            cursor.announced_extent = AnnouncedExtent::Hole;
+            *wait = RepairWait::Announced;
             batch.write_message(TrackMessage::Announce(track.to_announce(
                 context.now,
                 scope,
                 state,
                 cursor.next_seq,
             )));
+        }
+    }
+
+    /// Restarts the lag of a cursor whose missing record has arrived. The wait is neither the reader's lag (D11) nor
+    /// the link's (R9), unless it was short and the link has had a queue meanwhile.
+    #[inline]
+    fn end_repair_wait(&mut self, now: Timestamp, entry: EntryId) {
+        let cursor = &mut self.cursors[entry];
+        if let Some(wait) = self.repair_waits.remove(&cursor.track)
+            && (wait == RepairWait::Announced || self.link_delay == 0)
+        {
+            cursor.changed_at = now;
         }
     }
 
@@ -134,10 +148,6 @@ impl Responder {
     ) {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
-        // Relays downstream would read the wait for a repair as the lag of this link (R9).
-        if self.repair_waits.remove(&cursor.track) && self.link_delay == 0 {
-            cursor.changed_at = context.now;
-        }
         let queue_delay = cursor.get_queue_delay::<P>(context.now, track, first_record.get_arrival());
         if cursor.state != CursorState::Live && self.policy.names_origins && track.is_rate_reported() {
             batch.write_session_message(SessionMessage::Rate { alias: track.alias, rate: track.rate });
@@ -153,10 +163,6 @@ impl Responder {
             &mut context.statistics,
         );
         cursor.next_seq += run.record_count;
-        if cursor.announced_extent == AnnouncedExtent::Hole {
-            // The wait for the repair is not the reader's lag (D11).
-            (cursor.announced_extent, cursor.changed_at) = (AnnouncedExtent::Unknown, context.now);
-        }
         if cursor.state == CursorState::Joining && run.frame_count > 0 {
             cursor.state = CursorState::Live;
             if self.policy.measures_joins {
@@ -188,7 +194,7 @@ impl Responder {
         cursor: &Cursor,
         record: CachedRecord<'_>,
     ) -> Option<GapRange> {
-        if cursor.next_seq >= track.join.seq || cursor.announced_extent == AnnouncedExtent::Hole {
+        if cursor.next_seq >= track.join.seq {
             return None;
         }
         let get_wait = |arrival: Timestamp| context.now.duration_since(arrival.max(cursor.changed_at));
