@@ -33,6 +33,8 @@ pub(in crate::relay) struct Pauses {
     duplicate_periods: BTreeMap<(TrackId, Slot), (Range<Timestamp>, Seq)>,
     /// For each source id that has had two origins for [`MAX_DUPLICATE_PERIOD`]: until when its new tracks are paused at once.
     lasting_sources: BTreeMap<u64, Timestamp>,
+    /// For each running stream: the `seq` of the latest `PAUSE` that moved it, and from when that may be repeated.
+    skips: BTreeMap<(TrackId, Slot), (Seq, Timestamp)>,
     /// The scopes and source ids that have been returned for a report since `reports_started_at`.
     reported_sources: BTreeSet<(Scope, u64)>,
     reports_started_at: Timestamp,
@@ -147,7 +149,7 @@ impl Pauses {
     /// Moves each running stream of track `id` past the cached records, if its next one arrived [`MIN_OVERLOAD_LAG`] ago.
     /// An origin to which the publisher returns would otherwise send what the other origin has supplied meanwhile.
     #[cold]
-    pub fn skip_cached_records(&self, context: &mut Context, supply: &Supply, id: TrackId) {
+    pub fn skip_cached_records(&mut self, context: &mut Context, supply: &Supply, id: TrackId) {
         let track = &supply.store[id];
         for (slot, inbound) in supply.fan_in.iter_suppliers(id) {
             if track
@@ -157,8 +159,14 @@ impl Pauses {
                 && !supply.fan_in.is_publisher(slot)
                 && !self.is_paused(context, supply, id, slot)
                 && let Some(seq) = find_first_missing(supply, id, slot)
+                && self
+                    .skips
+                    .get(&(id, slot))
+                    .is_none_or(|&(sent_seq, retry_at)| sent_seq != seq || context.now >= retry_at)
             {
                 send_pause(context, slot, track, seq, Duration::ZERO);
+                let retry_at = context.now + context.timers.unusable_timeout / RENEWALS_PER_LEASE;
+                self.skips.insert((id, slot), (seq, retry_at));
             }
         }
     }
@@ -223,6 +231,7 @@ impl Pauses {
     /// Follows the removal of the last route of track `id` on the session in `slot`.
     pub fn remove_stream(&mut self, id: TrackId, slot: Slot) {
         self.streams.remove(&(id, slot));
+        self.skips.remove(&(id, slot));
         self.duplicate_periods.remove(&(id, slot));
     }
 }
