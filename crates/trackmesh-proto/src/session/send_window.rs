@@ -12,6 +12,7 @@ const TARGET_DELAY: Duration = Duration::from_millis(100);
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(150);
 const MIN_WINDOW_BYTES: u64 = 8 * 1024;
 const PINGS_PER_WINDOW: u64 = 4;
+const PACKET_BYTES: f32 = 1500.0;
 
 /// A full window is drained this often, so that the round trip is measured again.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
@@ -135,7 +136,9 @@ impl SendWindow {
         if let Some((_, sent_at)) = self.probe.take_if(|probe| probe.0 <= progress.acknowledged_bytes) {
             let round_trip = now.duration_since(sent_at + inbound_delay);
             let old_round_trip = self.round_trip.unwrap_or(round_trip);
-            if round_trip > old_round_trip + TARGET_DELAY {
+            // The `PING` is read only when the whole packet that it starts has arrived.
+            let increase = round_trip.saturating_sub(old_round_trip + TARGET_DELAY);
+            if increase.as_secs_f32() * self.throughput > PACKET_BYTES {
                 // The delay was no queue, so the window was too small.
                 (self.limit, self.had_queue) = (None, false);
             }
@@ -143,16 +146,17 @@ impl SendWindow {
         }
         let round_trip = self.round_trip.unwrap_or_default() + inbound_delay;
         let duration = now.duration_since(start.time);
-        if duration < round_trip + MIN_ROUND_DURATION {
+        let byte_count = progress.acknowledged_bytes - start.acknowledged_bytes;
+        // On a very slow link, one packet takes longer than `MIN_ROUND_DURATION`.
+        if duration < round_trip + MIN_ROUND_DURATION || byte_count == 0 {
             return;
         }
         self.round_start = progress;
-        let byte_count = progress.acknowledged_bytes - start.acknowledged_bytes;
         self.throughput = byte_count as f32 / duration.as_secs_f32();
         let window_duration = round_trip + round_trip / 4 + TARGET_DELAY;
         let window_bytes =
             MIN_WINDOW_BYTES.max((byte_count as f64 * window_duration.div_duration_f64(duration)) as u64);
-        let has_queue = byte_count > 0 && progress.acknowledged_bytes < start.sent_bytes;
+        let has_queue = progress.acknowledged_bytes < start.sent_bytes;
         let had_queue = std::mem::replace(&mut self.had_queue, has_queue);
         match &mut self.limit {
             Some(limit) if now >= limit.full_at + IDLE_TIMEOUT => self.limit = None,
