@@ -26,6 +26,8 @@ pub(super) struct Delivery {
     pub required_since: Timestamp,
     /// The time of the last start, frame or gap.
     pub progress_at: Timestamp,
+    /// The last time at which a frame arrived that was late by the subscriber's `max_lag`.
+    pub lagged_at: Option<Timestamp>,
     pub first_group: u64,
     /// Every frame before this position has been delivered, reported lost or skipped by the start.
     pub cursor: Position,
@@ -129,6 +131,7 @@ impl Track<'_> {
             first_started_at: previous.map_or(now, |previous| previous.first_started_at),
             required_since: if was_unselected { now } else { required_since },
             progress_at: now,
+            lagged_at: None,
             first_group: start.group,
             cursor: start,
             interrupted_at: None,
@@ -188,6 +191,11 @@ impl Track<'_> {
         );
         let is_intact = expected.is_some_and(|expected| expected.payload == frame.payload);
         ensure!(is_intact, "corrupt payload", "{self} {position:?} has {} bytes", frame.payload.len());
+        if let Some((expected, max_lag)) = expected.zip(self.get_max_lag())
+            && self.has_reached_lag(expected.written_at.max(delivery.required_since), max_lag)
+        {
+            delivery.lagged_at = Some(self.context.now);
+        }
         delivery.advance_cursor(self.context.now, Position { index: position.index + 1, ..position });
         Ok(())
     }
@@ -208,9 +216,14 @@ impl Track<'_> {
             "required group is too large",
             "{gap:?} in {delivery:?}"
         );
-        let Delivery { required_since, .. } = *delivery;
-        let loss =
-            Loss { start: cursor, last_group: gap.last_group, required_since, gap_reason: Some(gap.reason) };
+        let Delivery { required_since, lagged_at, .. } = *delivery;
+        let loss = Loss {
+            start: cursor,
+            last_group: gap.last_group,
+            required_since,
+            lagged_at,
+            gap_reason: Some(gap.reason),
+        };
         let position = self.find_avoidable_loss(&loss);
         ensure!(position.is_none(), "needless gap", "{gap:?} includes {position:?}");
         delivery.advance_cursor(self.context.now, Position { group: gap.last_group + 1, index: 0 });

@@ -30,13 +30,15 @@ pub(super) struct Loss {
     pub last_group: u64,
     /// Since when the subscriber has needed the epoch's records.
     pub required_since: Timestamp,
+    /// See [`super::delivery::Delivery::lagged_at`].
+    pub lagged_at: Option<Timestamp>,
     pub gap_reason: Option<GapReason>,
 }
 
 impl Loss {
     /// Returns the loss, without a gap event, of everything from `start`.
     pub fn from_tail(start: Position, required_since: Timestamp) -> Self {
-        Self { start, last_group: u64::MAX, required_since, gap_reason: None }
+        Self { start, last_group: u64::MAX, required_since, lagged_at: None, gap_reason: None }
     }
 }
 
@@ -85,7 +87,7 @@ impl Track<'_> {
         let (context, source) = (self.context, self.get_source());
         let allows_loss = context.conditions.allows_loss;
         match loss.gap_reason {
-            Some(GapReason::Overload) if allows_loss && self.exceeds_max_lag(loss) => {
+            Some(GapReason::Overload) if allows_loss && self.exceeds_max_lag(loss, frame) => {
                 return Some(Excuse::MaxLag);
             }
             Some(_) if allows_loss && self.is_oversized_join(loss, frame) => {
@@ -113,18 +115,29 @@ impl Track<'_> {
         excuses.into_iter().find(|(_, is_applicable)| *is_applicable).map(|(excuse, _)| excuse)
     }
 
-    /// Returns whether the subscriber or a relay asked to skip at the lag that `loss` has reached.
-    fn exceeds_max_lag(&self, loss: &Loss) -> bool {
-        let NodeConfig::Subscriber(config) = self.context.world.get_config(self.subscriber) else {
-            return false;
-        };
-        let max_lag = config.max_lag.into_iter().chain(self.get_paths().get_min_max_lag()).min();
+    /// Returns whether the subscriber or a relay asked to skip at the lag that `loss` has reached, or the subscriber
+    /// was that far behind after `frame` had been written.
+    fn exceeds_max_lag(&self, loss: &Loss, frame: &WrittenFrame) -> bool {
+        let max_lag = self.get_max_lag().into_iter().chain(self.get_paths().get_min_max_lag()).min();
         let first_frame = self.publication.find_frame(loss.start);
-        first_frame.zip(max_lag).is_some_and(|(frame, max_lag)| {
-            let (now, deadline) = (self.context.now, frame.written_at + max_lag);
-            deadline <= now
-                || deadline <= now + SKIP_MARGIN && self.get_paths().has_slow_link(frame.written_at..now)
-        })
+        first_frame
+            .zip(max_lag)
+            .is_some_and(|(first, max_lag)| self.has_reached_lag(first.written_at, max_lag))
+            || loss.lagged_at >= Some(frame.written_at)
+    }
+
+    /// Returns the subscriber's own `max_lag`.
+    pub fn get_max_lag(&self) -> Option<Duration> {
+        match self.context.world.get_config(self.subscriber) {
+            NodeConfig::Subscriber(config) => config.max_lag,
+            _ => None,
+        }
+    }
+
+    /// Returns whether a frame that has been due since `due_at` is now late by `max_lag`.
+    pub fn has_reached_lag(&self, due_at: Timestamp, max_lag: Duration) -> bool {
+        let (now, deadline) = (self.context.now, due_at + max_lag);
+        deadline <= now || deadline <= now + SKIP_MARGIN && self.get_paths().has_slow_link(due_at..now)
     }
 
     /// Returns whether `frame` starts the group that the subscriber joins, and that exceeds a `max_group_bytes`.

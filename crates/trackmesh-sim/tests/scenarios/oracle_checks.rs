@@ -6,7 +6,7 @@ use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
 
-fn check_violation(result: CheckResult, expected_kind: &str) -> Result<()> {
+pub fn check_violation(result: CheckResult, expected_kind: &str) -> Result<()> {
     let is_expected = result.as_ref().is_err_and(|violation| violation.kind == expected_kind);
     ensure!(is_expected, "`result` is {result:?}, expected {expected_kind:?}");
     Ok(())
