@@ -127,9 +127,10 @@ impl Load {
         self.capacity - self.demands.values().flatten().sum::<i64>()
     }
 
-    /// Returns whether the spare rate is too low to drain the queue.
+    /// Returns whether the spare rate is too low to drain the queue. Before the first record, `capacity` is 1 and the
+    /// demand is unknown, because `RATE` comes only with records.
     pub fn is_full(&self) -> bool {
-        self.get_spare_rate() < compute_drain_rate(self.capacity, self.lag)
+        self.capacity <= 1 || self.get_spare_rate() < compute_drain_rate(self.capacity, self.lag)
     }
 
     /// Returns whether the demand is above [`TARGET_UTILISATION`].
