@@ -174,7 +174,7 @@ relay in either client's list. The chain must last for the propagation bound (1 
 | `holder_stopped` | The publisher has stopped, and the frame may not have reached a relay, or such a relay has stopped or has no path. After a successful flush, the origin's crash alone excuses nothing for a subscriber that was waiting on another relay. |
 | `cache_budget` | The publisher has written half of its budget since the frame, or since 2.5 s before it in a break; or it has stopped, and a relay on a chain or the subscriber has evicted records. |
 | `capacity` | No chain without a slow link, relay or reader was usable throughout. A link is slow if it cannot carry the largest frame of every track in 30 ms. The oracle does not add up the capacities of slow chains; `load_routing::` tests those. |
-| `max_lag` | The gap is `overload`, and the lag had reached a `max_lag` that the subscriber or a relay set, or was within 150 ms of it on a slow link. |
+| `max_lag` | The gap is `overload`, and the lag had reached a `max_lag` that the subscriber or a relay set, or was within 150 ms of it on a slow link. Or a frame that late by the subscriber's own arrived after the group was written. |
 | `max_group_bytes` | The group is the one that the subscriber joins, and exceeds a relay's limit. |
 | Unselected source (not counted) | The group began while the epoch may have appeared to run beside one of higher rank, or to stall beside another source, or in a break or behind a slow link after that. Or the epoch ended within 500 ms beside a live one, or a later one of another source started before it could arrive. |
 

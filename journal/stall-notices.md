@@ -1,0 +1,42 @@
+# A wait at any hop reaches the subscriber as a notice
+
+## Problem
+
+A subscriber reported an interruption only if it had no route, or knew of a record that it lacked. A record in a link's buffers,
+or behind a starved cursor, is unknown downstream, so its track looked idle. In 501447 a transit relay had 6 s of repairs in its
+socket. In 625630 one read 3 kB/s, and a join had no record for 11 s. In both, `LAG` reached the edge relay and stopped there.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Pass `LAG` to subscribers | An e462f3f client closes the session on it. It samples 2,048 tracks, omits idle ones, and names origins, which clients do not know. |
+| The subscriber probes a silent track's publisher | Every idle track would cost a query across the mesh each second, without any fault. |
+| One figure for each session or origin | A score of high priority would be interrupted after each frame while another track starves. |
+| **`OVERDUE` for each silent track** | |
+
+The sweep starts it behind a link with 500 ms of delay, and a responder for a cursor that it has not served for 750 ms. Each relay
+adds its link's delay. The subscriber adds its own, and reports once if the sum and the silence have both reached 1.5 s. With the
+sweep's period that is 2.5 s of the 3 s that the checks allow. The notice changes no selection of an epoch, and moves no traffic.
+
+## Results
+
+`stall_notices` has a queue on each of four hops, starved tracks on each, and two links of 900 ms: 21 cases, none of which had a notice before.
+
+| The oracle's waiver for slow links | Failing, of seeds 0 to 2,999 |
+|---|--:|
+| None, when `oracle-excuses.md` was written | 64 |
+| None, with `OVERDUE` | 33 |
+| Only if the subscriber's own link is slow, or the next frame has fragments | 0 |
+
+Twelve of the 33 were read. In nine the subscriber itself read 3 kB/s or nothing, in two a 70 kB frame was arriving in fragments, and in one
+a pause of the subscriber suppressed a delay from upstream, which was fixed. The last row also passed 1,500 seeds from 600,000 and 1,500 dense ones.
+That is too few for the fixed ranges, so the oracle keeps its wider waiver.
+
+## Limits
+
+- Nobody behind a queue can tell an idle track from a late one. An idle track therefore gets the notice when its path lags by 1.5 s, and no event revokes it.
+- An e462f3f relay neither starts nor passes on `OVERDUE`.
+- Delays below 500 ms count only downstream of one that reaches it.
