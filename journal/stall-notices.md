@@ -17,7 +17,7 @@ Only the last was built.
 | One figure for each session or origin | A score of high priority would be interrupted after each frame while another track starves. |
 | **`OVERDUE` for each silent track** | |
 
-The sweep starts it behind a link with 500 ms of delay, and a responder for a cursor that it has not served for 750 ms. Each relay
+The sweep starts it behind a link with 500 ms of delay, and a responder for a cursor that it has not served for 1 s. Each relay
 adds its link's delay. The subscriber adds its own, and reports once if the sum and the silence have both reached 1.5 s. With the
 sweep's period that is 2.5 s of the 3 s that the checks allow. The notice changes no selection of an epoch, and moves no traffic.
 
@@ -34,6 +34,21 @@ sweep's period that is 2.5 s of the 3 s that the checks allow. The notice change
 Twelve of the 33 were read. In nine the subscriber itself read 3 kB/s or nothing, in two a 70 kB frame was arriving in fragments, and in one
 a pause of the subscriber suppressed a delay from upstream, which was fixed. The last row also passed 1,500 seeds from 600,000 and 1,500 dense ones.
 That is too few for the fixed ranges, so the oracle keeps its wider waiver.
+
+## The first form fed the overload
+
+It queued one message for each track and reader, and wrote it at once. `cpu_overload` passed, because its baseline lost as much; it now
+has a floor. One message now names up to 128 tracks, is built at output, and shares the write of the records. The simulator charges each
+track like a record. Frames delivered in 30 s:
+
+| | Saturated hubs | Saturated shared cores |
+|---|--:|--:|
+| Without `OVERDUE` | 190,528 | 150,065 |
+| One message for each track | 55,908 to 103,625 | 67,955 (baseline) |
+| Batched | 174,285 | 137,091 |
+| Batched, without the starved cursors | 190,701 | 150,397 |
+
+The remaining 9% is the cost of the notices for starved cursors, which nothing else reports.
 
 ## Limits
 

@@ -147,8 +147,8 @@ fn encodes_session_messages() {
         (SessionMessage::Clock { time_ms: 300, delay: 255 }, b"\x48\x03\xac\x02\xff"),
         (SessionMessage::Lag { scope: Scope(7), delay: 9 }, b"\x4a\x09\x07\0\0\0\0\0\0\0\x09"),
         (
-            SessionMessage::Overdue(Overdue { scope: Scope(7), alias: Alias(4), delay: 9 }),
-            b"\x5f\x0a\x07\0\0\0\0\0\0\0\x04\x09",
+            SessionMessage::Overdue(Overdue { scope: Scope(7), tracks: vec![(Alias(4), 9), (Alias(5), 30)] }),
+            b"\x5f\x0c\x07\0\0\0\0\0\0\0\x04\x09\x05\x1e",
         ),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
         (

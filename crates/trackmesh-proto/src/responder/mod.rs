@@ -10,13 +10,13 @@ mod denial;
 mod edit_validator;
 mod fetches;
 mod listings;
+mod overdue;
 mod pauses;
 mod resume_cursors;
 mod scheduler;
 mod send;
 mod send_buffer;
 mod snapshot;
-mod starvation;
 mod transmit;
 
 use crate::Path;
@@ -86,6 +86,7 @@ pub(crate) struct Responder {
     skip_starts: BTreeMap<TrackId, Seq>,
     /// The live streams that have waited for a repair since their last chunk. A flag would add 8 bytes to a cursor.
     repair_waits: BTreeMap<TrackId, cursor::RepairWait>,
+    overdue_routes: overdue::OverdueRoutes,
     send_buffer: SendBuffer,
     scheduler: Scheduler,
     fetches: FetchJobs,
@@ -203,6 +204,7 @@ impl Responder {
             grant_edits: Vec::new(),
             link_delay: 0,
             leases: BTreeMap::new(),
+            overdue_routes: BTreeMap::new(),
             input_yield_count: 0,
             uncovered_paths,
             last_marker_id,

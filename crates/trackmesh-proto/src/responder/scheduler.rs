@@ -19,6 +19,8 @@ const PACKET_BYTES: usize = 1400;
 
 /// A session that has had a backlog for this long ranks its cursors.
 const RANKING_DELAY: Duration = Duration::from_millis(50);
+/// A ranked cursor that is not served for this long is starved (D16).
+const STARVATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A ranked cursor yields after about this many bytes.
 const RANKED_QUANTUM_BYTES: usize = 2048;
 /// While cursors are ranked, the one that has waited longest gets 5% of the bytes, so that each skips with notice.
@@ -152,10 +154,10 @@ impl Scheduler {
         !self.by_ticket.is_empty()
     }
 
-    /// Returns the next ranked cursor that has waited for at least `interval`. Each is returned once in an `interval`.
-    pub fn poll_starved(&mut self, now: Timestamp, interval: Duration) -> Option<EntryId> {
+    /// Returns the next ranked cursor that has waited for [`STARVATION_INTERVAL`]. Each is returned once in that time.
+    pub fn poll_starved(&mut self, now: Timestamp) -> Option<EntryId> {
         let scan = &mut self.starvation_scan;
-        if scan.remaining_tickets.is_empty() && now >= scan.started_at + interval {
+        if scan.remaining_tickets.is_empty() && now >= scan.started_at + STARVATION_INTERVAL {
             let remaining_tickets = 0..scan.ticket_count + 1;
             *scan = StarvationScan { started_at: now, ticket_count: self.ticket_count, remaining_tickets };
         }

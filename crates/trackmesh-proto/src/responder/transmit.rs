@@ -13,7 +13,7 @@ use crate::store::{PREFETCH_LENGTH, TrackStore};
 
 /// A class, and a track within it, yields after about this many bytes.
 const QUANTUM_BYTES: usize = 16 * 1024;
-/// `OVERDUE` messages for starved cursors take at most a fifth of a batch.
+/// `OVERDUE` messages take at most a fifth of a batch.
 const OVERDUE_SHARE_DIVISOR: usize = 5;
 
 /// Whether a batch may have route changes (E9).
@@ -58,9 +58,9 @@ impl Responder {
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
-        if self.scheduler.has_ranked_cursors() {
-            batch.with_limit(batch.count_free_bytes() / OVERDUE_SHARE_DIVISOR, |batch| {
-                self.write_starved_cursors(context, provider.get_store(), batch)
+        if self.scheduler.has_ranked_cursors() || !self.overdue_routes.is_empty() {
+            batch.with_limit(batch.count_free_bytes().div_ceil(OVERDUE_SHARE_DIVISOR), |batch| {
+                self.write_overdue(context, provider.get_store(), batch)
             });
         }
         let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting();
@@ -86,7 +86,7 @@ impl Responder {
         } else if has_records {
             self.scheduler.mark_saturated(context.now);
         }
-        has_records || has_routes(self)
+        has_records || has_routes(self) || !self.overdue_routes.is_empty()
     }
 
     /// Serves the cursors of one class in round-robin order, or by rank.

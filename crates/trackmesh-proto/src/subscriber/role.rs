@@ -306,7 +306,7 @@ impl<C: Consumer> Role for Receiver<C> {
                 &self.interest.applied,
             ),
             SessionMessage::Overdue(overdue) => {
-                self.feed.handle_overdue(&node.context, session.into(), overdue)
+                self.feed.handle_overdue(&mut node.context, session.into(), overdue)
             }
             SessionMessage::Deny { path, epoch, is_denied } => {
                 self.feed.observe_denial(&path, epoch, is_denied)

@@ -95,11 +95,14 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
-        MessageType::Overdue => Message::Session(SessionMessage::Overdue(super::Overdue {
-            scope: reader.read_scope()?,
-            alias: Alias(reader.read_varint()?),
-            delay: reader.read_u8()?,
-        })),
+        MessageType::Overdue => {
+            let (scope, mut tracks) = (reader.read_scope()?, Vec::new());
+            // Further tracks remain unread, which makes the message malformed.
+            while !reader.is_empty() && tracks.len() < super::Overdue::MAX_TRACK_COUNT {
+                tracks.push((Alias(reader.read_varint()?), reader.read_u8()?));
+            }
+            Message::Session(SessionMessage::Overdue(super::Overdue { scope, tracks }))
+        }
         MessageType::Health => Message::Session(SessionMessage::Health(super::Health {
             is_short_of_cpu: reader.read_bool("is_short_of_cpu")?,
             has_saturated_upstreams: reader.read_bool("has_saturated_upstreams")?,

@@ -130,8 +130,10 @@ impl SessionMessage<'_> {
             }
             Self::Overdue(overdue) => {
                 body.write_u64(overdue.scope.0);
-                body.write_varint(overdue.alias.0);
-                body.push(overdue.delay);
+                for (alias, delay) in &overdue.tracks {
+                    body.write_varint(alias.0);
+                    body.push(*delay);
+                }
                 MessageType::Overdue
             }
             Self::Health(health) => {

@@ -366,13 +366,17 @@ pub struct GapRange {
     pub reason: GapReason,
 }
 
-/// The next record of a live route, if one has been published, may be waiting upstream (D16).
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+/// The next records of live routes in `scope`, if they have been published, may be waiting upstream (D16).
+#[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Overdue {
     pub scope: Scope,
-    pub alias: Alias,
-    /// The wait at relays and on links so far, in [`Chunk::DELAY_UNIT`].
-    pub delay: u8,
+    /// Each with its wait at relays and on links so far, in [`Chunk::DELAY_UNIT`].
+    pub tracks: Vec<(Alias, u8)>,
+}
+
+impl Overdue {
+    /// Bounds the work that one message causes.
+    pub const MAX_TRACK_COUNT: usize = 128;
 }
 
 /// Stops the live stream of a track for `duration`, after which it continues at `seq` or later (D15).

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::wire::{Message, TrackMessage};
+use trackmesh_proto::wire::{Message, SessionMessage, TrackMessage};
 
 use super::{SocketId, World, take_message};
 
@@ -11,6 +11,7 @@ pub(super) const ITERATION_COST: Duration = Duration::from_micros(12);
 /// One read or write: a system call and a TLS record.
 pub(super) const TRANSFER_COST: Duration = Duration::from_micros(8);
 const KILOBYTE_COST: Duration = Duration::from_nanos(700);
+/// Also that of each track in `OVERDUE`.
 const RECORD_COST: Duration = Duration::from_nanos(400);
 /// Any message but a chunk, and each route in `UNPARK`.
 const CONTROL_COST: Duration = Duration::from_micros(3);
@@ -51,6 +52,9 @@ fn compute_message_cost(message: &Message<'_>) -> Duration {
         }
         Message::Track(TrackMessage::Unpark { runs, .. }) => {
             CONTROL_COST * runs.iter().map(|run| run.count).sum::<u64>() as u32
+        }
+        Message::Session(SessionMessage::Overdue(overdue)) => {
+            CONTROL_COST + RECORD_COST * overdue.tracks.len() as u32
         }
         _ => CONTROL_COST,
     }

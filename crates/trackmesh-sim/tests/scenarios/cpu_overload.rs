@@ -154,13 +154,14 @@ fn mesh_on_two_shared_cores_recovers_from_five_seconds_of_busy_loops() {
     });
 }
 
-/// Adds hosts with `add_hosts`, and compares 30 s in which they have `cost_factor` with the baseline.
+/// Adds hosts with `add_hosts`, and compares 30 s in which they have `cost_factor` with the baseline. Messages that
+/// the overload itself causes slow the baseline too, so it also requires `min_frame_count` frames.
 fn check_saturated_hosts(
     simulation: &mut Simulation,
-    cost_factor: f64,
+    (cost_factor, min_frame_count): (f64, usize),
     add_hosts: fn(&mut World, &Mesh) -> Vec<HostId>,
-) -> Result<[Totals; 1]> {
-    compare_with_baseline(simulation, |simulation| {
+) -> Result<()> {
+    let [Totals { frame_count, .. }] = compare_with_baseline(simulation, |simulation| {
         let mesh = Mesh::new(&mut simulation.world);
         let hosts = add_hosts(&mut simulation.world, &mesh);
         mesh.start_traffic(simulation)?;
@@ -168,14 +169,19 @@ fn check_saturated_hosts(
         simulation.oracle.conditions.allows_loss = true;
         hosts.into_iter().for_each(|host| simulation.world.set_cost_factor(host, cost_factor));
         Ok([measure_period(simulation, seconds(30))?])
-    })
+    })?;
+    ensure!(
+        frame_count >= min_frame_count,
+        "`frame_count` is {frame_count}, expected at least {min_frame_count}"
+    );
+    Ok(())
 }
 
 /// The edges and the clients have CPU to spare, so their own health does not restrain them.
 #[test]
 fn saturated_hubs_on_separate_hosts_deliver_what_they_would_without_moves() {
-    run_cases([120.0, 150.0], |simulation, &cost_factor| {
-        check_saturated_hosts(simulation, cost_factor, |world, mesh| {
+    run_cases([(120.0, 250_000), (150.0, 150_000)], |simulation, &case| {
+        check_saturated_hosts(simulation, case, |world, mesh| {
             mesh.hubs
                 .iter()
                 .map(|hub| world.add_host(HostConfig { core_count: 1, cost_factor: 1.0 }, &[*hub]))
@@ -186,8 +192,8 @@ fn saturated_hubs_on_separate_hosts_deliver_what_they_would_without_moves() {
 
 #[test]
 fn relays_on_saturated_shared_cores_deliver_what_they_would_without_moves() {
-    run_cases([32.0], |simulation, &cost_factor| {
-        check_saturated_hosts(simulation, cost_factor, |world, _| {
+    run_cases([(32.0, 120_000)], |simulation, &case| {
+        check_saturated_hosts(simulation, case, |world, _| {
             let relays = Vec::from_iter(world.iter_relays());
             vec![world.add_host(HostConfig { core_count: 2, cost_factor: 1.0 }, &relays)]
         })

@@ -1,18 +1,22 @@
 //! Finding the tracks whose next record may be queued on its path (D16).
 
 use super::{Feed, FeedEvent};
+use crate::budget::Work;
 use crate::context::Context;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Chunk, Overdue};
 
 impl Feed {
-    /// Handles `OVERDUE`, which may follow the withdrawal of its route.
-    pub fn handle_overdue(&mut self, context: &Context, slot: Slot, overdue: Overdue) {
-        if let Some(requester) = self.get_requester(slot)
-            && let Ok((id, _)) = requester.resolve_alias(overdue.alias)
-        {
-            self.check_path_delay(context, id, overdue.delay, requester.get_link_delay());
+    /// Handles `OVERDUE`, which may follow the withdrawal of its routes.
+    pub fn handle_overdue(&mut self, context: &mut Context, slot: Slot, overdue: Overdue) {
+        context.budget.spend(Work::Visit, overdue.tracks.len());
+        for (alias, delay) in overdue.tracks {
+            if let Some(requester) = self.get_requester(slot)
+                && let Ok((id, _)) = requester.resolve_alias(alias)
+            {
+                self.check_path_delay(context, id, delay, requester.get_link_delay());
+            }
         }
     }
 

@@ -144,7 +144,7 @@ impl ScriptedSessionMessage {
                 SessionMessage::Clock { time_ms: time_ms >> (1 + shift % 63), delay }
             }
             Self::Overdue { alias, delay } => {
-                SessionMessage::Overdue(Overdue { scope, alias: Alias(alias.to_u64()), delay })
+                SessionMessage::Overdue(Overdue { scope, tracks: vec![(Alias(alias.to_u64()), delay)] })
             }
             Self::Lag { delay } => SessionMessage::Lag { scope, delay },
             Self::Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank } => {
