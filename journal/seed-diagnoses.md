@@ -26,9 +26,10 @@ The fixes used the failures of e462f3f, so da5e495's columns are no estimate for
 | 501447 | A transit relay read slowly, with 6 s of data in its socket, and nobody downstream knew that a record was due. | `OVERDUE` (`stall-notices.md`) |
 | 625630 | The same for a join. With the notice it passed, but without its `max_lag` it then lost 15 groups: `RATE` comes only with records, so the edge saw no demand and sent no `OVERLOAD`. | A lagging session that has delivered nothing is full. The first frame takes 2.4 s instead of 11. |
 | 538810 | A packet took 500 ms, so every second round of the send window had no acknowledged byte, and the window never started. A reader with `max_lag` 2 s was 10 s behind. | A round lasts until a byte is acknowledged, and one packet's time is no growth of the round trip. After 30 s of overload, lag is under 4 s: 23 s with neither, 10 s with the first alone. |
+| 605706, 615999 | A publisher moved to a slow relay, in whose socket the old origin's edit waited. The route stayed pending, and only a change of upstream has a timeout for that. | `OVERDUE` for a track with only pending routes in two consecutive sweeps |
 | `scripted_peers` | A relay kept a live route's `NOT_CACHED`, and its subscriber ignored it, so they exchanged fetches without end. | Both call `select_repair`. It was not the cause of any seed, as had been guessed. |
 
-520143 and 537799 pass since the change in `eviction-order.md`.
+520143 and 537799 pass since the change in `eviction-order.md`. `epoch-order.md` has 506658, and `second-copies.md` 612923.
 
 ## Errors of the oracle
 

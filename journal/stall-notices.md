@@ -17,7 +17,7 @@ Only the last was built.
 | One figure for each session or origin | A score of high priority would be interrupted after each frame while another track starves. |
 | **`OVERDUE` for each silent track** | |
 
-The sweep starts it behind a link with 500 ms of delay, and a responder for a cursor that it has not served for 1 s. Each relay
+The sweep starts it behind a link with 500 ms of delay or for a route that stays pending, and a responder for a cursor that it has not served for 1 s. Each relay
 adds its link's delay. The subscriber adds its own, and reports once if the sum and the silence have both reached 1.5 s. With the
 sweep's period that is 2.5 s of the 3 s that the checks allow. The notice changes no selection of an epoch, and moves no traffic.
 

@@ -204,7 +204,7 @@ impl Supply {
     }
 
     /// Returns whether the route in `scope` is in demand, and an upstream may yet supply it.
-    fn is_route_pending(&self, id: TrackId, scope: Scope) -> bool {
+    pub fn is_route_pending(&self, id: TrackId, scope: Scope) -> bool {
         let path = &self.store[id].path;
         let is_previous = |(slot, inbound): (Slot, &InboundTrack)| {
             inbound.routes.is_active(scope)

@@ -132,3 +132,31 @@ fn subscriber_that_reads_slowly_gets_no_notice_for_its_own_backlog() {
         check_no_notice(simulation, &chain, score)
     });
 }
+
+/// The old origin learns of the new one through its routes-only interest (S2). Its edit for records waits behind `bulk`.
+#[test]
+fn edit_that_waits_at_a_publishers_new_origin_gets_a_notice() {
+    run_cases(PHASES_MS, |simulation, &phase_ms| {
+        let world = &mut simulation.world;
+        let relays @ [old_origin, new_origin] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &relays);
+        let bulk_publisher = world.add_publisher("bulk", &[old_origin]);
+        let score_publisher = world.add_publisher("score", &[new_origin]);
+        add_viewer(simulation, new_origin, "/bulk");
+        simulation.run_for(seconds(3))?;
+        let camera = simulation.publish_track(publisher, CAMERA, TrackPattern::with_frame_bytes(20));
+        let bulk = simulation.publish_track(bulk_publisher, "/bulk", IDLE);
+        simulation.publish_track(score_publisher, SCORE, IDLE);
+        simulation.run_for(millis(2_000 + phase_ms))?;
+        simulation.begin_faults();
+        simulation.world.set_read_rate(new_origin, Some(3_000));
+        simulation.write_frame(bulk, true, 30_000);
+        simulation.run_for(millis(100))?;
+        add_viewer(simulation, old_origin, CAMERA);
+        simulation.run_for(millis(500))?;
+        let due_at = simulation.world.now();
+        Break::Reset.inject(&mut simulation.world, [publisher, old_origin]);
+        simulation.run_for(seconds(5))?;
+        check_notice(simulation, camera, due_at)
+    });
+}

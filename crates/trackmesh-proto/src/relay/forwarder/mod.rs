@@ -22,7 +22,7 @@ use crate::Prefix;
 use crate::relay::balancer::{Measurement, Samples};
 use crate::relay::forwarder::shares::Assignment;
 use crate::wire::Parameters;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::client_demand::ClientDemand;
@@ -55,6 +55,8 @@ pub(super) struct Forwarder {
     chunk_buffer: Vec<u8>,
     shared_claims: SharedClaims,
     pauses: Pauses,
+    /// The tracks that had readers and only pending routes at their last sweep (D16).
+    pending_tracks: BTreeSet<TrackId>,
     samples: Samples,
     assignments: BTreeMap<OriginId, Assignment>,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
@@ -107,6 +109,7 @@ impl Forwarder {
         Self {
             shared_claims: SharedClaims::default(),
             pauses: Pauses::default(),
+            pending_tracks: BTreeSet::new(),
             samples: Samples::default(),
             chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),

@@ -9,7 +9,7 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::slot::Slot;
 use crate::store::TrackId;
-use crate::wire::{Chunk, Overdue};
+use crate::wire::{Chunk, Overdue, RouteState};
 use crate::{OriginId, Scope};
 
 /// A link with this delay starts an `OVERDUE`. The links after it add theirs, however short.
@@ -44,6 +44,29 @@ impl Forwarder {
         }
         for (origin, delay) in origin_delays {
             self.report_overdue(context, id, origin, delay);
+        }
+    }
+
+    /// Starts an `OVERDUE` if track `id` has had only pending routes (E7) in two consecutive sweeps. The edit that
+    /// requests it may wait in a queue toward the origin, which no inbound delay shows.
+    pub(super) fn report_pending_track(&mut self, context: &mut Context, id: TrackId) {
+        let (supply, track) = (&self.supply, &self.supply.store[id]);
+        let iter_classes = || {
+            supply.upstreams.iter_classes().filter(|class| class.has_records() && class.includes(track.share))
+        };
+        let is_pending = self.fan_out.iter_readers(id).next().is_some()
+            && iter_classes().all(|class| {
+                supply.iter_selected_routes(id, class).all(|route| route.state == RouteState::Detached)
+            })
+            && iter_classes().any(|class| {
+                track.origins.iter().any(|origin| supply.is_route_pending(id, Scope::new(*origin, class)))
+            });
+        if !is_pending {
+            self.pending_tracks.remove(&id);
+        } else if !self.pending_tracks.insert(id) {
+            for origin in track.origins.clone().iter() {
+                self.report_overdue(context, id, *origin, u8::MAX);
+            }
         }
     }
 
