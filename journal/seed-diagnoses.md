@@ -43,3 +43,8 @@ to the newest group when the *subscriber* is that far behind, but the oracle too
 link recovers first, that frame is young, and no sender can foresee it. A group is now also excused if, after it was written, a frame arrived
 that was late by the subscriber's own `max_lag`. All 369 pass, and a skip after the subscriber has caught up is still refused. Skipping
 only the groups that the link's delay predicts to be late had left the gap unchanged.
+
+## Open
+
+With their notices, the shrunk scenarios of 605706 and 615999 run on to a needless gap (`failing-scenarios/publisher-move-*.ron`). A publisher
+leaves a healthy origin for a relay that reads slowly. Why it does not return before the groups are lost is undiagnosed.
