@@ -17,10 +17,13 @@ for (const transport of ["WebTransport", "WebSocket"]) {
     const env = { ...process.env, TRACKMESH_BINARY: TRACKMESH, BASE_PORT: await findFreePort(6) };
     const example = spawnProcess(test, join(EXAMPLE_DIRECTORY, "run.sh"), [], { env });
     const page = await openPlayer(test, await example.waitForOutput(/gateway=(\S+)\s/), transport);
+    const setLatency = (ms) => page.locator("moq-watch").evaluate((player, ms) => player.setAttribute("latency", ms), ms);
     // With its real-time default, the player itself would skip frames on a loaded machine.
-    await page.locator("moq-watch").evaluate((player) => player.setAttribute("latency", "1000"));
+    await setLatency(1000);
     await page.getByLabel("Sound").check();
     for (const index of [0, 1, 2, 3, 0]) await selectCamera(page, index);
+    // The player also discards its backlog when Chromium has had no core for that long.
+    await setLatency(5000);
 
     /** Waits for `frameCount` more video frames and audio frames, and returns the video timestamps. */
     const takeDecodedFrames = async (frameCount) => {

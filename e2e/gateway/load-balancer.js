@@ -5,8 +5,6 @@ import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import { pipeline } from "node:stream";
 
-import { findFreePort } from "./mesh.js";
-
 const HOST = "127.0.0.1";
 
 /** Returns the source connection id of a QUIC packet with a long header, which only handshake packets have. */
@@ -16,14 +14,21 @@ function readSourceConnectionId(datagram) {
   return datagram.toString("hex", offset, offset + datagram[offset - 1]);
 }
 
-/** Forwards each TCP and QUIC connection to the server that is its `target` when the connection begins. */
-export async function startLoadBalancer(test, target) {
-  const port = await findFreePort();
-  const balancer = { target, url: `http://${HOST}:${port}/` };
+/**
+ * Forwards each TCP and QUIC connection to the server that is its `target` when the connection begins.
+ * A TCP connection first waits for `beforeConnect()`, if that is set.
+ */
+export async function startLoadBalancer(port) {
+  const balancer = {};
   const getTargetPort = () => Number(new URL(balancer.target.url).port);
-  const server = createServer((client) => pipeline(client, connect(getTargetPort(), HOST), client, () => client.destroy()));
+  const server = createServer(async (client) => {
+    client.on("error", () => client.destroy());
+    await balancer.beforeConnect?.();
+    pipeline(client, connect(getTargetPort(), HOST), client, () => client.destroy());
+  });
   const [flows, handshakePorts] = [new Map(), new Map()];
-  const openSocket = (localPort, handleDatagram) => createSocket("udp4", handleDatagram).bind(localPort, HOST).unref();
+  const openSocket = (localPort, handleDatagram) =>
+    createSocket({ type: "udp4", recvBufferSize: 4 << 20 }, handleDatagram).bind(localPort, HOST);
   const listener = openSocket(port, (datagram, client) => {
     if (!flows.has(client.port)) {
       flows.set(client.port, [openSocket(0, (reply) => listener.send(reply, client.port, HOST)), new Set()]);
@@ -38,6 +43,5 @@ export async function startLoadBalancer(test, target) {
     for (const targetPort of id === undefined ? targetPorts : [handshakePorts.get(id)]) socket.send(datagram, targetPort, HOST);
   });
   await once(server.listen(port, HOST), "listening");
-  test.after(() => server.close());
   return balancer;
 }

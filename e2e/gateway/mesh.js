@@ -9,9 +9,6 @@ import { join } from "node:path";
 
 import { REPOSITORY, TRACKMESH, spawnProcess, startRelay, waitUntil } from "../harness.js";
 
-// `moq` would fall back to WebSocket after a QUIC handshake of 200 ms, and on WebSocket it can exit without ending its tracks.
-process.env.MOQ_CONNECT_WEBSOCKET_ENABLED ??= "false";
-
 /** Admits the example's page, which is opened from a file. */
 export const FILE_ORIGIN_FLAG = "--allow-origin=null,file://";
 

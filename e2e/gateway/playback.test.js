@@ -6,12 +6,14 @@ import { copyFileSync, existsSync, readFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import { createDirectory, startRelay, waitUntil } from "../harness.js";
+import { startDrainNetwork } from "./drain-network.js";
 import { encodeSource, listChecksums, runFfmpeg } from "./ffmpeg.js";
-import { startLoadBalancer } from "./load-balancer.js";
 import { findFreePort, spawnMoq, spawnMoqRelay, startGateway } from "./mesh.js";
+
+// `moq` would fall back to WebSocket after a QUIC handshake of 200 ms, so the host's load would select the transport.
+process.env.MOQ_CONNECT_WEBSOCKET_ENABLED ??= "false";
 
 const SOURCE = await encodeSource(join(createDirectory(), "in.mp4"), Number(process.env.GROUP_FRAMES ?? 90));
 const FAULT_FRAME = Number(process.env.FAULT_FRAME ?? 100);
@@ -24,9 +26,16 @@ const listFrames = (path, stream) => listChecksums(path, stream, ["-c", "copy", 
 const SOURCE_FRAMES = { v: await listFrames(SOURCE, "v"), a: await listFrames(SOURCE, "a") };
 const BACKUP_SOURCE = await encodeSource(join(createDirectory(), "backup.mp4"), 30, "128x72");
 const BACKUP_FRAMES = await listFrames(BACKUP_SOURCE, "v");
+/**
+ * A draining gateway sends its viewer nothing for this long before the move, so the next one must supply earlier groups.
+ * It also leaves no group in flight, which the moq crates can drop or repeat when they change sessions.
+ */
+const VIEWER_LAG_MS = process.env.MOQ_RELAY ? 0 : 300;
+/** Bounds the groups in flight that they drop without that lag. */
+const MAX_DROPPED_AUDIO_FRAMES = 20;
 
 function spawnEncoder(test, url, SOURCE, flags = []) {
-  spawnMoq(test, url, "cam.hang", [...flags, "import", "ts"], `< <(${PLAYBACK_COMMAND})`, { SOURCE });
+  return spawnMoq(test, url, "cam.hang", [...flags, "import", "ts"], `< <(${PLAYBACK_COMMAND})`, { SOURCE });
 }
 
 /** Counts the start codes of video packets, which is much cheaper than running ffmpeg. */
@@ -47,23 +56,26 @@ function waitForFrames(viewer, path, frameCount) {
   });
 }
 
-/** Returns a function that starts a server of one mesh. */
+/** Returns a hub, and a function that starts a server behind it. */
 async function startMesh(test) {
   const hub = await (process.env.MOQ_RELAY ? spawnMoqRelay(test, []) : startRelay(test, "hub"));
-  return (drainTimeout, address) =>
-    process.env.MOQ_RELAY
-      ? spawnMoqRelay(test, [`--cluster-connect=${hub.url}`, `--drain-timeout=${drainTimeout}`], address)
-      : startGateway(test, hub, [`--listen=${address ?? "127.0.0.1:0"}`, `--drain-timeout=${drainTimeout}`]);
+  const startServer = (drainTimeout, address, relay = hub) => {
+    const drainFlag = `--drain-timeout=${drainTimeout}`;
+    if (process.env.MOQ_RELAY) return spawnMoqRelay(test, [`--cluster-connect=${hub.url}`, drainFlag], address);
+    return startGateway(test, relay, [`--listen=${address ?? "127.0.0.1:0"}`, drainFlag]);
+  };
+  return { hub, startServer };
 }
 
 /** Plays `SOURCE`, and calls `injectFault` at `FAULT_FRAME`. Returns each pair of exported frames that are not consecutive. */
 async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags = [], viewerFlags = [] }, injectFault) {
   const OUTPUT = join(createDirectory(), "out.ts");
   const viewer = spawnMoq(test, viewerUrl, "cam.hang", ["export", "ts", "--max-age=5s", ...viewerFlags], '> "$OUTPUT"', { OUTPUT });
-  spawnEncoder(test, encoderUrl, SOURCE, encoderFlags);
+  await viewer.waitForOutput(/(connected)/);
+  const encoder = spawnEncoder(test, encoderUrl, SOURCE, encoderFlags);
 
   await waitForFrames(viewer, OUTPUT, FAULT_FRAME);
-  await injectFault();
+  await injectFault({ encoder, viewer });
   await waitForFrames(viewer, OUTPUT, countVideoFrames(OUTPUT) + 60);
 
   const [discontinuities, recording] = [[], copyRecording(OUTPUT)];
@@ -73,6 +85,7 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
     // The exporter truncates the frame that it is writing when the broadcast ends, which can also damage the next one.
     const indexes = allIndexes.filter((index) => index >= 0);
     assert(allIndexes.length - indexes.length <= 2, `stream ${stream} has damaged frames: ${allIndexes}`);
+    if (indexes.length < allIndexes.length) test.diagnostic(`stream ${stream} has a damaged frame at ${allIndexes.indexOf(-1)}`);
     assert(indexes.length > FAULT_FRAME, `stream ${stream} has ${indexes.length} frames`);
     const pairs = indexes.slice(1).map((next, position) => ({ stream, previous: indexes[position], next }));
     discontinuities.push(...pairs.filter(({ previous, next }) => next !== previous + 1));
@@ -81,11 +94,33 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
   return discontinuities;
 }
 
+/** Drains the gateway of `clients`, which has "encoder", "viewer" or both. Returns the discontinuities. */
+async function playThroughDrain(test, clients, viewerLagMs) {
+  const { hub, startServer } = await startMesh(test);
+  const balancers = {};
+  for (const client of clients) balancers[client] = await startDrainNetwork(test, await findFreePort(), hub.address);
+  const draining = await startServer("10s", undefined, viewerLagMs ? balancers.viewer.relayProxy : hub);
+  const [successor, other] = [await startServer("0s"), await startServer("0s")];
+  for (const client of clients) await balancers[client].setTarget(draining);
+  const [encoderUrl, viewerUrl] = ["encoder", "viewer"].map((client) => (balancers[client] ?? other).url);
+
+  return listDiscontinuities(test, { encoderUrl, viewerUrl }, async (programs) => {
+    draining.child.kill("SIGTERM");
+    const moveClient = async (client) => {
+      // A health check takes time, so the first new connection reaches the draining gateway. moq-relay would accept it.
+      if (!process.env.MOQ_RELAY) await programs[client].waitForOutput(/(reconnecting)/);
+      await balancers[client].setTarget(successor, client === "viewer" ? viewerLagMs : 0);
+    };
+    await Promise.all(clients.map(moveClient));
+    await draining.exit;
+  });
+}
+
 describe("playback", { concurrency: availableParallelism() }, () => {
   // moq-transport-14 carries no hop ids.
   for (const version of (process.env.VERSIONS ?? "moq-lite-06,moq-transport-22,moq-transport-14").split(",")) {
     test(`a restart of the encoder's gateway repeats no frame, on ${version}`, async (test) => {
-      const startServer = await startMesh(test);
+      const { startServer } = await startMesh(test);
       const [ingest, egress] = [await startServer("0s", `127.0.0.1:${await findFreePort()}`), await startServer("0s")];
       const flags = { encoderFlags: [`--connect-version=${version}`], viewerFlags: ["--linger=30s"] };
 
@@ -101,26 +136,20 @@ describe("playback", { concurrency: availableParallelism() }, () => {
 
   for (const clients of [["viewer"], ["encoder"], ["encoder", "viewer"]]) {
     test(`playback continues while the gateway of the ${clients.join(" and the ")} drains`, async (test) => {
-      const startServer = await startMesh(test);
-      const [draining, successor, other] = [await startServer("10s"), await startServer("0s"), await startServer("0s")];
-      const balancer = await startLoadBalancer(test, draining);
-      const [encoderUrl, viewerUrl] = ["encoder", "viewer"].map((client) => (clients.includes(client) ? balancer : other).url);
-
-      const discontinuities = await listDiscontinuities(test, { encoderUrl, viewerUrl }, async () => {
-        draining.child.kill("SIGTERM");
-        // A health check takes time, so the first new connection reaches the draining gateway. moq-relay would accept it.
-        if (!process.env.MOQ_RELAY) await sleep(300);
-        balancer.target = successor;
-        await draining.exit;
-      });
-
-      assert.deepEqual(discontinuities, []);
+      assert.deepEqual(await playThroughDrain(test, clients, clients.includes("viewer") ? VIEWER_LAG_MS : 0), []);
     });
   }
 
+  test("a viewer that moves with groups in flight gets every video frame", async (test) => {
+    const discontinuities = await playThroughDrain(test, ["viewer"], 0);
+
+    const isInFlight = ({ stream, previous, next }) => stream === "a" && next >= previous && next - previous - 1 <= MAX_DROPPED_AUDIO_FRAMES;
+    assert.deepEqual(discontinuities.filter((pair) => !isInFlight(pair)), []);
+  });
+
   for (const [lostStream, remainingStream] of ["va", "av"]) {
     test(`the backup replaces a main encoder that loses stream ${lostStream}`, { skip: process.env.MOQ_RELAY }, async (test) => {
-      const startServer = await startMesh(test);
+      const { startServer } = await startMesh(test);
       const [ingest, egress] = [await startServer("0s"), await startServer("0s")];
       const [main, OUTPUT] = ["main.mp4", "out.ts"].map((name) => join(createDirectory(), name));
       const maps = ["v", "a"].flatMap((stream) => ["-map", `${Number(stream === remainingStream)}:${stream}`]);

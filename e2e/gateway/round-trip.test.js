@@ -9,6 +9,9 @@ import { createDirectory, waitUntil } from "../harness.js";
 import { listChecksums, runFfmpeg } from "./ffmpeg.js";
 import { spawnMoq, startDiamond } from "./mesh.js";
 
+// `moq` would fall back to WebSocket after a QUIC handshake of 200 ms, and on WebSocket it can exit without ending its tracks.
+process.env.MOQ_CONNECT_WEBSOCKET_ENABLED = "false";
+
 const DURATION_S = 6;
 const directory = createDirectory();
 const SOURCE = join(directory, "source.mp4");

@@ -45,8 +45,8 @@ impl Backfill {
         self.target.get_or_insert((sequence, max_age.min(MAX_BACKFILL_DURATION)));
     }
 
-    /// Starts again with the same target, for an epoch that has the same MoQ groups.
-    pub(super) fn discard_epoch(&mut self) {
+    /// Starts again with the same target, when the next live frame will not follow `frames`.
+    pub(super) fn discard_frames(&mut self) {
         *self = Self { target: self.target, ..Self::new(self.timescale) };
     }
 

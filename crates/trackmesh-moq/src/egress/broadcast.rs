@@ -161,3 +161,31 @@ impl Broadcast {
         self.tracks.keys().cloned().collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trackmesh::SourceState::{Absent, Idle, Live};
+
+    use super::*;
+
+    #[test]
+    fn announcement_serves_no_track_of_a_second_encoder() {
+        let [backup, main] = [1, 2].map(|priority| Source { priority, id: priority.into(), start_time: 0 });
+        let [catalog, video] = ["/cam/catalog.json", "/cam/video"].map(|path| path.parse::<Path>().unwrap());
+        for (first, second) in [(main, backup), (backup, main)] {
+            for first_state in [Absent, Idle, Live] {
+                for second_state in [Absent, Idle, Live] {
+                    let mut broadcast = Broadcast::default();
+                    broadcast.sources.update_track(first, Absent, Live);
+                    assert!(broadcast.bind_track(&catalog, Epoch(1), Some(first)) == Binding::Serve);
+
+                    broadcast.sources.update_track(first, Live, first_state);
+                    broadcast.sources.update_track(second, Absent, second_state);
+                    broadcast.follow_migration(|_| true);
+
+                    assert!(broadcast.bind_track(&video, Epoch(2), Some(second)) != Binding::Serve);
+                }
+            }
+        }
+    }
+}

@@ -271,7 +271,7 @@ impl TrackWriter {
     /// Continues the MoQ track with the next epoch, which has the same groups from another session of the encoder.
     pub(super) fn await_next_epoch(&mut self) {
         if let Some(backfill) = &mut self.backfill {
-            return backfill.discard_epoch();
+            return backfill.discard_frames();
         }
         self.release_held_frames();
         (self.cursor, self.migration_sequence) = (None, self.producer.latest());
@@ -291,7 +291,7 @@ impl TrackWriter {
 
     /// Records that delivery has stopped. The open group survives if delivery resumes within it.
     pub(super) fn mark_interrupted(&mut self) {
-        self.finish_backfill();
+        self.backfill.iter_mut().for_each(Backfill::discard_frames);
         self.is_interrupted = true;
     }
 
