@@ -17,7 +17,13 @@ for (const transport of ["WebTransport", "WebSocket"]) {
     const env = { ...process.env, TRACKMESH_BINARY: TRACKMESH, BASE_PORT: await findFreePort(6) };
     const example = spawnProcess(test, join(EXAMPLE_DIRECTORY, "run.sh"), [], { env });
     const page = await openPlayer(test, await example.waitForOutput(/gateway=(\S+)\s/), transport);
-    const setLatency = (ms) => page.locator("moq-watch").evaluate((player, ms) => player.setAttribute("latency", ms), ms);
+    // The element can overwrite a new latency with the previous one, so it is set until it has taken effect.
+    const setLatency = (ms) =>
+      page.waitForFunction((ms) => {
+        const player = document.querySelector("moq-watch");
+        if (player.latency === ms && player.sync.out.jitter.peek() === ms) return true;
+        player.latency = ms;
+      }, ms);
     // With its real-time default, the player itself would skip frames on a loaded machine.
     await setLatency(1000);
     await page.getByLabel("Sound").check();

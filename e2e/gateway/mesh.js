@@ -20,6 +20,8 @@ export function installProgram(name) {
   return (programPaths[name] ??= join(execFileSync(join(REPOSITORY, "peers/install.sh"), [name], options).trim(), name));
 }
 
+let nextPort = randomInt(11_000, 31_000);
+
 async function isPortFree(port) {
   const sockets = [createServer().listen(port, "127.0.0.1"), createSocket("udp4").bind(port, "127.0.0.1")];
   const results = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
@@ -30,7 +32,8 @@ async function isPortFree(port) {
 /** Returns the first of `portCount` ports that are free for TCP and UDP. They are below those that the kernel assigns. */
 export async function findFreePort(portCount = 1) {
   for (;;) {
-    const port = randomInt(11_000, 32_000);
+    const port = nextPort;
+    nextPort += portCount;
     const results = await Promise.all(Array.from({ length: portCount }, (_, offset) => isPortFree(port + offset)));
     if (results.every(Boolean)) return port;
   }

@@ -116,7 +116,7 @@ async function playThroughDrain(test, clients, viewerLagMs) {
   });
 }
 
-describe("playback", { concurrency: availableParallelism() }, () => {
+describe("playback", { concurrency: Math.min(availableParallelism(), 3) }, () => {
   // moq-transport-14 carries no hop ids.
   for (const version of (process.env.VERSIONS ?? "moq-lite-06,moq-transport-22,moq-transport-14").split(",")) {
     test(`a restart of the encoder's gateway repeats no frame, on ${version}`, async (test) => {
