@@ -118,7 +118,7 @@ impl ConnectedClients {
         for Connection { id, client, runtime } in self.publishers {
             let (sender, commands) = unbounded_channel();
             dispatcher.publishers.insert(id, sender);
-            let task = PublisherTask::new(client, shard.trace.clone(), clock, shard.progress.clone());
+            let task = PublisherTask::new(id.0, client, shard.trace.clone(), clock, shard.progress.clone());
             tasks.spawn_on(task.run(commands).map_ok(|()| PartialReport::default()), &runtime);
         }
         for (Connection { id: (index, _), client, runtime }, checker) in self.subscribers {

@@ -27,6 +27,8 @@ pub(super) enum PublisherCommand {
 }
 
 pub(super) struct PublisherTask {
+    /// The index in the trace's publishers.
+    index: usize,
     publisher: Publisher,
     trace: Arc<Trace>,
     clock: TraceClock,
@@ -50,9 +52,16 @@ struct LiveTrack {
 }
 
 impl PublisherTask {
-    pub fn new(publisher: Publisher, trace: Arc<Trace>, clock: TraceClock, progress: Arc<Progress>) -> Self {
+    pub fn new(
+        index: usize,
+        publisher: Publisher,
+        trace: Arc<Trace>,
+        clock: TraceClock,
+        progress: Arc<Progress>,
+    ) -> Self {
         let (sources, tracks, schedule, payload, report) = Default::default();
         Self {
+            index,
             publisher,
             trace,
             clock,
@@ -99,7 +108,7 @@ impl PublisherTask {
         if let Some((sampled_at, old_count)) = self.activation_sample.replace((now, activation_count))
             && activation_count > old_count
         {
-            self.report.record_origin_change(sampled_at..now);
+            self.report.record_origin_change(self.index, sampled_at..now);
         }
     }
 

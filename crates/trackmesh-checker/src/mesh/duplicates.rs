@@ -1,11 +1,10 @@
 //! Bytes that a relay received and already had (P6).
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Fault, Micros, PublisherFault, to_milliseconds};
 
 use super::Counters;
+use super::origin_changes::{DuplicateAllowance, OriginChange};
 use crate::ViolationKind;
 use crate::checker::Oracle;
 use crate::tolerance::{ORDER_TOLERANCE, RECOVERY_TIMEOUT};
@@ -56,26 +55,32 @@ fn find_first_limit(oracle: &Oracle) -> Option<Micros> {
     outages.faults.iter().find(|(_, fault)| matches!(fault, Fault::Throttle { .. })).map(|(at, _)| *at)
 }
 
-/// Requires, for each of `duplicates`, a fault between the relay and a publisher, a publisher that resumed, or one of
-/// `origin_changes`. That is a change of path only after a limit, without which no publisher has a reason to move.
+/// Requires, for each of `duplicates`, a fault between the relay and a publisher, a publisher that resumed, or
+/// `origin_changes` that explain all its bytes. Those count only after a limit, without which no publisher has a reason to move.
 pub(crate) fn check_duplicates(
     oracle: &Oracle,
     duplicates: &[Duplicates],
-    origin_changes: &[Range<Micros>],
+    origin_changes: &[OriginChange],
     violations: &mut Violations,
 ) {
     let limited_at = find_first_limit(oracle).unwrap_or(Micros::MAX);
     let origins: Vec<usize> =
         oracle.trace.publishers.iter().flat_map(|client| &client.relays).copied().collect();
+    let changes =
+        origin_changes.iter().filter(|change| !duplicates.is_empty() && change.times.end >= limited_at);
+    let mut allowances = Vec::from_iter(changes.map(|change| DuplicateAllowance::new(oracle, change)));
     for &Duplicates { relay, since, until, byte_count } in duplicates {
         let times = since.saturating_sub(RECOVERY_TIMEOUT + oracle.delay_allowance)..until + ORDER_TOLERANCE;
         let has_resume = oracle.read_outages().faults.iter().any(|(at, fault)| {
             times.contains(at) && matches!(fault, Fault::Publisher { kind: PublisherFault::Resume, .. })
         });
-        let has_origin_change = origin_changes
-            .iter()
-            .any(|change| change.start <= times.end && change.end >= times.start.max(limited_at));
-        if !has_resume && !has_origin_change && oracle.find_path_fault(&[relay], &origins, times).is_none() {
+        if has_resume || oracle.find_path_fault(&[relay], &origins, times.clone()).is_some() {
+            continue;
+        }
+        let unexplained_count = allowances
+            .iter_mut()
+            .fold(byte_count, |count, allowance| count - allowance.take_bytes(relay, &times, count));
+        if unexplained_count > 0 {
             let (id, [since, until]) = (&oracle.trace.relays[relay].id, [since, until].map(to_milliseconds));
             let describe =
                 || format!("{id} received {byte_count} duplicate bytes from {since} to {until} ms");

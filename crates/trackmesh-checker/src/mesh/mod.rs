@@ -6,6 +6,7 @@ mod duplicates;
 mod interest;
 mod monitor;
 mod moves;
+mod origin_changes;
 mod sampling;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ use self::sampling::{RESTART_WINDOW, has_restart_during, list_sampled_restarts};
 use crate::checker::Oracle;
 use crate::violation::Violations;
 use crate::{Checker, PartialReport, RelayUsage, ViolationKind};
+pub(crate) use origin_changes::OriginChange;
 
 /// Bounds the states kept for one end of a link at rest.
 const MAX_STATES: usize = 6;

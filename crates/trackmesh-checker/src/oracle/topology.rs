@@ -86,6 +86,12 @@ impl FaultState {
         self.partitions.extract_if(.., |(until, _)| *until <= now).count() + due_faults.len() > 0
     }
 
+    /// Cuts the links that have a rate limit. Returns whether there are any.
+    pub fn cut_limited_links(&mut self, trace: &Trace) -> bool {
+        self.is_cut.iter_mut().zip(&trace.links).for_each(|(is_cut, link)| *is_cut |= link.mbit_s.is_some());
+        trace.links.iter().any(|link| link.mbit_s.is_some())
+    }
+
     pub fn is_running(&self, relay: usize) -> bool {
         !self.is_stopped[relay] && self.power_loss_times[relay].is_none()
     }

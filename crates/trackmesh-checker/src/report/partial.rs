@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_trace::{Micros, SECOND, to_milliseconds};
 
 use crate::histogram::Histogram;
-use crate::mesh::{Counters, Duplicates, LinkStates, MoveSeries};
+use crate::mesh::{Counters, Duplicates, LinkStates, MoveSeries, OriginChange};
 use crate::violation::Violations;
 use crate::{Distribution, MonitoredLink, OpenWaits, RelayUsage};
 
@@ -59,9 +59,8 @@ pub struct PartialReport {
     pub(crate) moves: MoveSeries,
     pub(crate) relay_usages: Vec<RelayUsage>,
     pub(crate) duplicates: Vec<Duplicates>,
-    /// The intervals within which a publisher began to send to another of its relays.
     #[serde(default)]
-    pub(crate) origin_changes: Vec<Range<Micros>>,
+    pub(crate) origin_changes: Vec<OriginChange>,
     /// Pairs of tied sources of which a subscriber preferred the first.
     pub(crate) source_preferences: BTreeSet<(usize, usize)>,
     pub(crate) link_states: LinkStates,
@@ -109,9 +108,9 @@ impl PartialReport {
         self.monitored_links.extend(other.monitored_links);
     }
 
-    /// Records that a publisher activated a standby session at some time within `times`.
-    pub fn record_origin_change(&mut self, times: Range<Micros>) {
-        self.origin_changes.push(times);
+    /// Records that `publisher` activated a standby session at some time within `times`.
+    pub fn record_origin_change(&mut self, publisher: usize, times: Range<Micros>) {
+        self.origin_changes.push(OriginChange { publisher, times });
     }
 
     /// Records how late the replayer issued one of its own events.

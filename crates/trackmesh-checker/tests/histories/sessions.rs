@@ -200,9 +200,28 @@ fn accepts_duplicate_bytes_only_near_fault_on_path_from_publisher() {
     }
 }
 
+/// Throttles `left`. `relay` then receives `byte_count` duplicates in `second`, and `change` is a publisher and the second of its move.
+fn check_origin_change(change: Option<(usize, u64)>, relay: usize, second: u64, byte_count: u64) -> Report {
+    let checker = create_interested_checker(&[
+        json!({"type": "relay", "id": "idle-edge"}),
+        json!({"type": "link", "from": "idle-edge", "to": "left"}),
+        create_publish(0, "backup", "/unread/cam"),
+        json!({"at_ms": 10_000, "type": "throttle", "relay": "left", "run_percent": 10}),
+    ]);
+    let mut mesh = MeshChecker::new(&checker);
+    for sample in checker.list_samples().into_iter().filter(|sample| sample.relay == relay) {
+        let duplicate_bytes = if sample.at >= second * SECOND { byte_count } else { 0 };
+        mesh.record_metrics(relay, sample.at, &create_metrics(duplicate_bytes, 0)).unwrap();
+    }
+    let mut partial = mesh.finish();
+    if let Some((publisher, second)) = change {
+        partial.record_origin_change(publisher, second * SECOND..(second + 1) * SECOND);
+    }
+    checker.build_report(partial)
+}
+
 #[test]
 fn accepts_duplicate_bytes_only_near_origin_change_that_follows_throttle() {
-    let throttle = json!({"at_ms": 10_000, "type": "throttle", "relay": "left", "run_percent": 10});
     for (change_second, second, expected) in [
         (Some(24), 25, &[][..]),
         (None, 25, &[DuplicateBytes]),
@@ -210,17 +229,21 @@ fn accepts_duplicate_bytes_only_near_origin_change_that_follows_throttle() {
         (Some(28), 25, &[DuplicateBytes]),
         (Some(4), 5, &[DuplicateBytes]),
     ] {
-        let (_, checker) = create_checker(std::slice::from_ref(&throttle));
-        let mut mesh = MeshChecker::new(&checker);
-        for sample in checker.list_samples().into_iter().filter(|sample| sample.relay == 3) {
-            let duplicate_bytes = if sample.at >= second * SECOND { 200 } else { 0 };
-            mesh.record_metrics(3, sample.at, &create_metrics(duplicate_bytes, 0)).unwrap();
-        }
-        let mut partial = mesh.finish();
-        if let Some(second) = change_second {
-            partial.record_origin_change(second * SECOND..(second + 1) * SECOND);
-        }
-        assert_kinds(&checker.build_report(partial), expected);
+        assert_kinds(&check_origin_change(change_second.map(|second| (0, second)), 3, second, 200), expected);
+    }
+}
+
+#[test]
+fn origin_change_explains_only_one_copy_of_its_tracks_on_their_paths() {
+    for (publisher, relay, byte_count, expected) in [
+        (0, 1, 200, &[][..]),
+        (0, 2, 200, &[]),
+        (0, 4, 200, &[DuplicateBytes]),
+        (1, 3, 200, &[DuplicateBytes]),
+        (0, 3, 80_000, &[]),
+        (0, 3, 100_000, &[DuplicateBytes]),
+    ] {
+        assert_kinds(&check_origin_change(Some((publisher, 24)), relay, 25, byte_count), expected);
     }
 }
 
