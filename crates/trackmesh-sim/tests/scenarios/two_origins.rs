@@ -232,3 +232,16 @@ fn paused_sparse_stream_replaces_a_supplier_that_fails() {
     });
     print_maximum("lag", lags);
 }
+
+#[test]
+fn full_links_of_both_origins_cause_few_duplicates() {
+    run_cases(iproduct!([33, 60, 80], ENCODINGS), |simulation, &(percentage, encoding)| {
+        let mesh = TwoOrigins::start(simulation, encoding)?;
+        simulation.oracle.conditions.allows_loss = true;
+        for origin in mesh.origins {
+            limit_link(simulation, [origin, mesh.hub], Some(CAMERA_RATE * percentage / 100));
+        }
+        simulation.run_for(seconds(70))?;
+        check_duplicate_ratio(&simulation.world)
+    });
+}

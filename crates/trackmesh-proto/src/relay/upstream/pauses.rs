@@ -253,9 +253,17 @@ fn find_first_missing(supply: &Supply, id: TrackId, slot: Slot) -> Option<Seq> {
 }
 
 /// Returns whether a publisher or an upstream other than the one in `slot` has a live route of track `id`.
+/// The backlog of a previous origin counts too, while it is ahead and has not reached the last known record.
 fn has_other_supplier(supply: &Supply, id: TrackId, slot: Slot) -> bool {
+    let track = &supply.store[id];
+    let sends_backlog = |slot| {
+        track.head_seq < track.known_end
+            && supply.fan_in.get_supplier(id, slot).is_some_and(|inbound| inbound.next_seq == track.head_seq)
+    };
     let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
-    classes
-        .flat_map(|class| supply.iter_selected_routes(id, class))
-        .any(|route| route.slot != slot && route.state == RouteState::Live)
+    classes.flat_map(|class| supply.iter_selected_routes(id, class)).any(|route| {
+        route.slot != slot
+            && (route.state == RouteState::Live
+                || route.state.has_live_records() && sends_backlog(route.slot))
+    })
 }
