@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::overloads::REPORT_LIFETIME;
+use super::shared_bottleneck::Deferral;
 use crate::Timestamp;
 
 /// A keyframe on a link that is not full waits for less than this.
@@ -34,11 +35,20 @@ pub(super) struct LagTrend {
     max_lag: Option<Duration>,
     /// When the link itself last had any delay. In a period without one, the queue is upstream of the relay.
     link_delayed_at: Timestamp,
+    /// Whether the period has had a `Path` sample, of which a `Link` sample is only a part.
+    has_path_sample: bool,
+    pub deferral: Deferral,
 }
 
 impl LagTrend {
     /// Returns the lag that `sample` shows, if that grows in a period that has lasted for [`BACKLOG_DURATION`].
-    pub fn add_sample(&mut self, now: Timestamp, sample: LagSample) -> Option<Duration> {
+    /// With a `full_uplink_rank` from the relay, a [`Deferral`] decides instead.
+    pub fn add_sample(
+        &mut self,
+        now: Timestamp,
+        sample: LagSample,
+        full_uplink_rank: Option<u8>,
+    ) -> Option<Duration> {
         if !matches!(sample, LagSample::Link(Duration::ZERO) | LagSample::Path(_) | LagSample::Skip) {
             self.link_delayed_at = now;
         }
@@ -55,14 +65,20 @@ impl LagTrend {
             LagSample::Stall(start) => start..now + now.duration_since(start),
         };
         if span.start > self.period.end {
-            (self.period, self.max_lag) = (span.clone(), None);
+            (self.period, self.max_lag, self.has_path_sample) = (span.clone(), None, false);
+            self.deferral.reset_baseline(now, now.duration_since(span.start));
         }
         self.period.end = self.period.end.max(span.end);
+        self.has_path_sample |= matches!(sample, LagSample::Path(_));
         let (max_lag, growing_lag) = match sample {
-            LagSample::Link(lag) | LagSample::Path(lag) => (
-                self.max_lag.max(Some(lag)),
-                self.max_lag.filter(|max_lag| lag > *max_lag && lag >= MIN_OVERLOAD_LAG).and(Some(lag)),
-            ),
+            LagSample::Link(_) if full_uplink_rank.is_some() && self.has_path_sample => return None,
+            LagSample::Link(lag) | LagSample::Path(lag) => {
+                let is_overloaded = match full_uplink_rank {
+                    Some(rank) => self.deferral.decide_move(now, lag, rank),
+                    None => lag >= MIN_OVERLOAD_LAG && self.max_lag.is_some_and(|max_lag| lag > max_lag),
+                };
+                (self.max_lag.max(Some(lag)), is_overloaded.then_some(lag))
+            }
             LagSample::Skip | LagSample::Stall(_) => (None, Some(now.duration_since(span.start))),
         };
         self.max_lag = max_lag;

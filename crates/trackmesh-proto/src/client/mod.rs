@@ -6,6 +6,7 @@ mod lag;
 mod overloads;
 mod probes;
 mod selection;
+mod shared_bottleneck;
 mod token;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use self::lag::{BACKLOG_DURATION, LagTrend};
 pub(crate) use self::lag::{LagSample, MIN_OVERLOAD_LAG};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
+pub(crate) use self::shared_bottleneck::compute_kept_ratio;
 use self::token::Renewal;
 pub use self::token::TokenSizeError;
 pub(crate) use self::token::check_token;
@@ -78,6 +80,8 @@ struct Link {
     change_at: Option<Timestamp>,
     /// The lag of the session itself.
     lag: LagTrend,
+    /// That of its relay's `HEALTH`, at the last sample.
+    full_uplink_rank: Option<u8>,
     /// The bytes that both ends had read at the last sample.
     byte_count: u64,
     /// In bytes per second, between the last two samples.
@@ -160,6 +164,7 @@ impl Client {
             partition_lost_at: None,
             change_at: None,
             lag: LagTrend::default(),
+            full_uplink_rank: None,
             byte_count: 0,
             throughput: 0.0,
         });
@@ -193,7 +198,7 @@ impl Client {
     pub fn sample_session_lag(&mut self, context: &Context, slot: Slot, sample: LagSample) {
         let link = self.get_link(slot);
         if link.is_active()
-            && let Some(lag) = link.lag.add_sample(context.now, sample)
+            && let Some(lag) = link.lag.add_sample(context.now, sample, link.full_uplink_rank)
         {
             self.record_overload(context, slot, Overload::Session, Evidence { lag, ..Evidence::default() });
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::overloads::REPORT_LIFETIME;
+use super::shared_bottleneck::Deferral;
 use super::token::Renewal;
 use super::{Client, Link, Overloads, RETURN_DELAY, close_unused_session};
 use crate::node::Node;
@@ -44,7 +45,7 @@ impl Client {
             let session = &node.sessions[link.slot];
             let byte_count = session.bytes_read + session.detector.count_acknowledged_bytes();
             link.throughput = (byte_count - link.byte_count) as f64 / duration.as_secs_f64();
-            link.byte_count = byte_count;
+            (link.byte_count, link.full_uplink_rank) = (byte_count, session.peer_health.full_uplink_rank);
             // The reports may expire, or a relay's `HEALTH` may have changed.
             self.has_changed |= link.is_active() && self.overloads.has_reports(link.relay_index);
             let lifetime = if link.is_active() { REPORT_LIFETIME } else { RETURN_DELAY };
@@ -150,6 +151,7 @@ impl Client {
         if !link.is_active() {
             node.context.statistics.add(Counter::LoadMoves, is_overloaded.into());
             link.activated_at = Some(node.now());
+            link.lag.deferral = Deferral::new(node.now());
             // The session needs `BACKLOG_DURATION` to repeat them.
             self.overloads.renew_reports(node.now(), link.relay_index);
             let session = &mut node.sessions[link.slot];

@@ -1,5 +1,7 @@
 //! A client finds a relay that has recovered, and clients that share a bottleneck do not all leave it (L8).
 
+use std::time::Duration;
+
 use trackmesh_proto::Timestamp;
 
 use crate::common::*;
@@ -68,7 +70,7 @@ fn nothing_is_lost_through_relays_that_are_slow_in_turn() {
 enum SharedBottleneck {
     /// All subscribers read one track.
     EdgeUplink,
-    /// Each subscriber reads the track of another publisher.
+    /// Here and in `OriginLink`, each subscriber reads the track of another publisher.
     EdgeLink,
     OriginLink,
 }
@@ -76,7 +78,7 @@ enum SharedBottleneck {
 const SHARED_BOTTLENECKS: [SharedBottleneck; 3] =
     [SharedBottleneck::EdgeUplink, SharedBottleneck::EdgeLink, SharedBottleneck::OriginLink];
 
-/// [`CLIENT_COUNT`] clients that list the same two relays. Their counterparts use the hub.
+/// [`CLIENT_COUNT`] clients that list the same two relays. Each of their counterparts has its own relay.
 struct Region {
     bottleneck: SharedBottleneck,
     hub: NodeId,
@@ -95,7 +97,9 @@ impl Region {
                 relays.iter().for_each(|relay| world.add_link(client, *relay, link));
                 clients.push(client);
             } else {
-                world.add_link(client, hub, link);
+                let relay = world.add_relay(&format!("relay-of-{}", world.get_name(client)));
+                world.add_link(relay, hub, link);
+                world.add_link(client, relay, link);
             }
         };
         for index in 0..CLIENT_COUNT {
@@ -121,6 +125,45 @@ impl Region {
             _ => limit_link(simulation, [relay, self.hub], Some(kilobit_rate)),
         }
     }
+
+    fn count_moves(&self, world: &World) -> u64 {
+        self.clients.iter().map(|client| world.get_metrics(*client).counters["load_moves"]).sum()
+    }
+}
+
+/// Limits both relays to `percentage`. Checks that nothing is lost, and that lag and moves end within `max_duration`.
+fn check_split(
+    simulation: &mut Simulation,
+    bottleneck: SharedBottleneck,
+    percentage: usize,
+    max_duration: Duration,
+) -> Result<Duration> {
+    let region = Region::start(simulation, bottleneck)?;
+    (0..2).for_each(|index| region.set_limit(simulation, index, percentage));
+    let start = simulation.world.now();
+    simulation.run_for(max_duration)?;
+    let move_count = region.count_moves(&simulation.world);
+    simulation.run_for(seconds(15))?;
+    check_at_most("later moves", region.count_moves(&simulation.world) - move_count, 0)?;
+    check_recovery(simulation, start, max_duration)
+}
+
+#[test]
+fn subscribers_settle_on_two_edges_whose_uplinks_each_carry_just_over_half() {
+    let results = run_cases(iproduct!([55, 60, 75], 0..4), |simulation, &(percentage, _)| {
+        check_split(simulation, SharedBottleneck::EdgeUplink, percentage, seconds(20))
+    });
+    print_maximum("recovery time", results);
+}
+
+/// A relay reports whole sources, and drops probes while it drains its queue, so this takes more rounds.
+#[test]
+fn sources_settle_on_two_links_that_each_carry_just_over_half() {
+    let cases = iproduct!(&SHARED_BOTTLENECKS[1..], [55, 60, 75], 0..2);
+    let results = run_cases(cases, |simulation, &(&bottleneck, percentage, _)| {
+        check_split(simulation, bottleneck, percentage, seconds(40))
+    });
+    print_maximum("recovery time", results);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use crate::SessionId;
 use crate::context::Context;
 use crate::node::Node;
 use crate::relay::role::Relay;
+use crate::session::SessionTable;
 use crate::slot::Slot;
 use crate::wire::{Chunk, Health, SessionMessage};
 
@@ -21,10 +22,17 @@ fn is_throttled(context: &Context) -> bool {
     context.local_health.sum_pauses(context.now.saturating_sub(2 * SAMPLE_DURATION)) > SAMPLE_DURATION / 2
 }
 
+/// Returns the position of `session` in the sorted `sessions`, scaled to the range of a byte.
+fn find_rank(sessions: &[SessionId], session: SessionId) -> Option<u8> {
+    sessions.binary_search(&session).ok().map(|index| ((256 * index + 128) / sessions.len()) as u8)
+}
+
 impl Relay {
     /// Sends `HEALTH` to each peer for which it has changed, and records that of each neighbour.
     pub fn report_health(&mut self, Node { context, sessions, .. }: &mut Node) {
-        let (lagging_readers, shared_lag) = self.measure_output_lag(context);
+        let (lagging_readers, shared_lag) =
+            self.measure_output_lag(context, self.neighbours.values().copied());
+        let lagging_subscribers = self.list_lagging_subscribers(context, sessions);
         self.balancer.has_saturated_upstreams = self.has_saturated_upstreams(sessions);
         let (now, balancer) = (context.now, &mut self.balancer);
         let is_short_of_cpu = is_short_of_cpu(context) || is_throttled(context);
@@ -35,11 +43,11 @@ impl Relay {
         // Queues that skip or expire are empty for a moment, all at once.
         balancer.uplink_full_until = balancer.uplink_full_until.max(now + shared_lag);
         for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {
-            let full_uplink_rank =
-                (now < balancer.uplink_full_until && session.has_relay_peer()).then(|| {
-                    let index = lagging_readers.binary_search(&session.id);
-                    index.map_or(u8::MAX, |index| ((256 * index + 128) / lagging_readers.len()) as u8)
-                });
+            let full_uplink_rank = match session.has_relay_peer() {
+                true => (now < balancer.uplink_full_until)
+                    .then(|| find_rank(&lagging_readers, session.id).unwrap_or(u8::MAX)),
+                false => find_rank(&lagging_subscribers, session.id),
+            };
             let has_saturated_upstreams = balancer.has_saturated_upstreams;
             let health = Health { is_short_of_cpu, has_saturated_upstreams, full_uplink_rank };
             if std::mem::replace(&mut session.reported_health, health) != health {
@@ -48,11 +56,29 @@ impl Relay {
         }
     }
 
-    /// Lists the neighbours whose records lag, in order. Also returns the lag that more than half of those with interest
+    /// Lists the subscribers whose records lag, in order, if they are the majority and the cause may be the uplink (L8).
+    fn list_lagging_subscribers(&self, context: &Context, sessions: &SessionTable) -> Vec<SessionId> {
+        let clients = sessions.iter().filter(|session| session.peer.is_some() && !session.has_relay_peer());
+        (!is_short_of_cpu(context) && !is_throttled(context))
+            .then(|| {
+                self.measure_output_lag(
+                    context,
+                    Vec::from_iter(clients.map(|session| session.id)).into_iter(),
+                )
+            })
+            .filter(|(_, shared_lag)| !shared_lag.is_zero())
+            .map_or_else(Vec::new, |(subscribers, _)| subscribers)
+    }
+
+    /// Lists the `peers` whose records lag, in order. Also returns the lag that more than half of those with interest
     /// in records have, and at least two.
-    fn measure_output_lag(&self, context: &Context) -> (Vec<SessionId>, Duration) {
+    fn measure_output_lag(
+        &self,
+        context: &Context,
+        peers: impl Iterator<Item = SessionId> + Clone,
+    ) -> (Vec<SessionId>, Duration) {
         let (fan_out, store) = (self.forwarder.get_fan_out(), &self.forwarder.get_supply().store);
-        let responders = self.neighbours.values().map(|session| (*session, &fan_out[(*session).into()]));
+        let responders = peers.map(|session| (session, &fan_out[session.into()]));
         let (mut sessions, mut lags): (Vec<_>, Vec<_>) = (responders.clone())
             .map(|(session, responder)| (session, responder.estimate_lag(context.now, store)))
             .filter(|(_, lag)| Chunk::encode_delay(*lag) >= MIN_SAMPLED_LAG)

@@ -3,6 +3,7 @@
 mod capacities;
 mod health;
 mod history;
+mod kept_sources;
 mod lag_reports;
 mod load;
 mod migration;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use self::capacities::Capacities;
 use self::health::is_short_of_cpu;
 use self::history::History;
+use self::kept_sources::KeptSources;
 use self::migration::{LoadMigration, PENALTY_DELAY};
 pub(super) use self::sample::{Measurement, Samples};
 use crate::node::Node;
@@ -43,6 +45,7 @@ pub(super) struct Balancer {
     /// Those that wait for more paths, until their session's next sample.
     migrations: BTreeMap<SessionId, LoadMigration>,
     probers: BTreeMap<SessionId, Prober>,
+    kept_sources: KeptSources,
     /// Until when this relay reports its uplink as full.
     uplink_full_until: Timestamp,
     capacities: Capacities,
@@ -57,6 +60,7 @@ impl Balancer {
             Default::default();
         Self {
             has_saturated_upstreams: false,
+            kept_sources: KeptSources::default(),
             return_times,
             histories,
             migrations,
@@ -146,6 +150,7 @@ impl Relay {
         }
         if let Some(condition) = condition {
             self.balancer.probers.entry(session).or_default().record_overload(now);
+            self.select_kept_sources(context, session, &load, condition);
             // By then a move to another neighbour would have ended it.
             if condition.is_overloaded && condition.duration >= PENALTY_DELAY / 2 {
                 self.report_overload(context, slot, &load);

@@ -59,6 +59,9 @@ impl Relay {
         for inbound in iter_sampled_tracks(requester).0 {
             context.budget.spend(Work::Visit, 1);
             let track = &supply.store[inbound.id];
+            if self.balancer.kept_sources.contains(context.now, slot, track.metadata.source.id) {
+                continue;
+            }
             // If another origin is ahead, `queue_delay` is that of its path, which is the one that subscribers get.
             let is_behind = inbound.next_seq < track.head_seq;
             // No chunk reports the lag of a track that has been silent for about as long as the session has lagged.
@@ -115,7 +118,10 @@ impl Relay {
     /// publisher thus gets the first relay behind the bottleneck, which stays the same when subscribers move.
     pub fn route_overload(&self, now: Timestamp, query: &mut Query) -> Option<Slot> {
         let slot = self.forwarder.get_supply().find_upstream_slot(query.scope)?;
-        if let QueryBody::Overload { relay, throughput, .. } = &mut query.body {
+        if let QueryBody::Overload { source_id, relay, throughput } = &mut query.body {
+            if self.balancer.kept_sources.contains(now, slot, *source_id) {
+                return None;
+            }
             if self.forwarder.get_samples().is_lagging(slot) {
                 *relay = self.origin;
             }
