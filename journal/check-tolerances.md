@@ -63,6 +63,8 @@ every edit.
 `duplicate_bytes` relies on the relays' own counters, which are read before the first fault, 5 s after the
 last, in each round of `interest_moves`, and at the end. An increase needs a move of that relay's interest
 since 5 s before the previous sample, a fault on its path from a publisher, or a publisher's `resume`.
+After a limit, a publisher's move also explains one copy of what it published from 10 s before to 5 s after, at the relays on the
+cheapest paths from its relays to its readers' relays: without faults, with those in force, and without the limited links.
 
 On several hosts, each writes a partial report with histograms and a 32-bit fingerprint for each
 session state. Merging compares the two ends of every link. A fault that is declared only at the

@@ -4,6 +4,8 @@ A client that was short of CPU read its own lag as a slow relay, and moved. Each
 more clients lag. Hubs that were saturated on hosts of their own had the same effect on healthy clients. Figures are from the
 simulator's `load_clients`, `client_moves` and `cpu_overload` tests.
 
+Probes have since replaced the trials and their budget, and pauses are discounted by their length (`client-probes.md`).
+
 ## Measuring a shortage of CPU
 
 The driver reads `/proc/thread-self/schedstat` and passes a boolean to the state machine.
@@ -85,8 +87,5 @@ in 8 of 8 runs. `overload-busy-cores` still passed, but with 162 reconnects wher
 
 ## Open
 
-- After about 30 s in which every relay lags, a recovered fallback is found only by the next trial: up to 150 s later, or 500 s for a
-  publisher. The latter is the price of the traffic bound. Clients have no cheap probe.
-- The bounds on trials are measured from 2 minutes after the overload begins. The first nine moves come within 30 s, and their cost is not bounded by a test.
 - A client or a fallback that is always short of CPU never takes part in a move for lag, even if it has the capacity.
 - A report to a relay's own publishers names only the origin. A publisher of that origin may therefore move there although none of its tracks lags.

@@ -33,10 +33,13 @@ An origin to which the publisher returns sends old records that show no lag. A `
 | Both links of the publisher have 33 to 80%; 70 s | Up to 2.0% | At most 0.37%; up to 2.4% without the skip |
 | Both origins' links have 33 to 80%; 70 s | 2.8 to 8.3% | Up to 2.2% |
 
-The last row misses T5. Each of the publisher's futile trials makes both links race for the same records, for about 0.4 s
+The last row missed T5. Each of the publisher's futile trials makes both links race for the same records, for about 0.4 s
 until the new one lags. A `FETCH` also cannot be withdrawn when the other stream overtakes it. Pausing the stream with
 the longer lag at the first duplicate would end the race, but it would stop the faster link when the new one is slower. That
 trades duplicates for loss, so it was not built. Pausing from a lag of 150 ms gave 1.2 to 2.7% against 1.1 to 2.4%, which is no gain.
+
+Probes then left two moves (`client-probes.md`), which still gave up to 1.8%. A pause ended when the previous origin lost its
+publisher, and its backlog then raced the new stream for seconds. That backlog now counts as a supplier while it is ahead: at most 0.68%.
 
 ## The failing seeds had other causes
 

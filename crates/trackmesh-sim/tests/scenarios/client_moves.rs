@@ -1,7 +1,7 @@
 //! Which evidence moves a client to a fallback relay, and what `OVERLOAD` tells a publisher (L8).
 
-use trackmesh_proto::wire::{Message, QueryBody, SessionMessage, TrackMessage};
-use trackmesh_proto::{EditId, Endpoint, Event, PeerKind};
+use trackmesh_proto::wire::{Message, Query, QueryBody, SessionMessage, TrackMessage};
+use trackmesh_proto::{EditId, Endpoint, Event, PeerKind, Scope, SessionId};
 use trackmesh_sim::world::take_message;
 
 use crate::common::*;
@@ -227,5 +227,29 @@ fn publisher_whose_tracks_have_ended_tries_a_third_relay() {
         simulation.run_for(seconds(20))?;
         let frame_count = list_delays(simulation, subscriber, clip).len();
         check_at_most("missing frames", (duration_ms as usize / 40).saturating_sub(frame_count), 0)
+    });
+}
+
+#[test]
+fn relay_answers_a_bounded_number_of_a_clients_probes() {
+    run_cases([PeerKind::Subscriber, PeerKind::Publisher], |simulation, &kind| {
+        let relay = simulation.world.add_relay("edge");
+        let body = match kind {
+            PeerKind::Publisher => {
+                QueryBody::UplinkProbe { route: vec![SessionId(u64::MAX)], is_padded: true }
+            }
+            _ => QueryBody::Probe { is_padded: true },
+        };
+        let probe = encode_message(Message::Session(Query::new(1, Scope::ANY, body).into()));
+        let client =
+            add_raw_peer(&mut simulation.world, relay, [encode_hello(kind), probe.repeat(200)].concat());
+        simulation.run_for(millis(500))?;
+        let input = simulation.world.update_raw_peer(client, |peer, _| peer.input.clone());
+        let mut input = input.as_slice();
+        let answer_count = std::iter::from_fn(|| take_message(&mut input))
+            .filter(|message| matches!(message, Message::Session(SessionMessage::Query(_))))
+            .count();
+        ensure!(answer_count == 64, "the relay has answered {answer_count} probes, expected 64");
+        Ok(())
     });
 }
