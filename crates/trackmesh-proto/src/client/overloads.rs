@@ -102,10 +102,12 @@ impl Overloads {
         if !entry.prober.is_probe_due(now) {
             return;
         }
-        let paths = Vec::from_iter(entry.reports.iter().filter_map(|(overload, report)| match overload {
-            // The source may have moved to another origin.
-            Overload::Source(_) => active.reports.get(overload).unwrap_or(report).path.as_ref(),
-            _ => report.path.as_ref(),
+        // A report that `active_relay` lacks may be that of a path which no longer has a subscriber or a publisher.
+        let paths = Vec::from_iter(entry.reports.iter().filter_map(|(overload, report)| {
+            let active_report = active.reports.get(overload)?;
+            // A source may have moved to another origin.
+            let report = if matches!(overload, Overload::Source(_)) { active_report } else { report };
+            report.path.as_ref()
         }));
         let path = fastrand::Rng::with_seed(now.as_micros()).choice(paths).cloned().unwrap_or(link_path);
         let capacity = active.throughput;
