@@ -36,6 +36,9 @@ A timer that was 350 ms late counted as a shortage of CPU, which discards 2.25 s
 which a timer was over 10 ms late. A client ignores a lag only if pauses account for over half of it, and for all but 350 ms. A shortage
 in the run queue still discards everything, because it can explain any lag.
 
+`overload-busy-cores` passed twice with 135 reconnects, against 145 at 38f7f8a on the same 8 cores. One later run, in which relays
+also reported their short pauses in `HEALTH`, had 13.
+
 ## A bottleneck that many clients share
 
 All clients left together, and overloaded the fallback. Probes alone made that worse: up to 141 moves in 20 s. Now only a part leaves.
