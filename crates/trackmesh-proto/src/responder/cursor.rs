@@ -8,8 +8,8 @@ use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId};
 use crate::wire::{Chunk, RouteState};
 use crate::{Scope, Seq, Timestamp};
 
-/// It outlives its routes by `park_duration`, so that an edit that crosses a withdrawal causes no
-/// duplicate. It is read-only outside its responder.
+/// It outlives its routes by `park_duration`, or by `retention` for a relay, so that an edit that crosses a
+/// withdrawal causes no duplicate. It is read-only outside its responder.
 #[derive(Debug, Default)]
 pub(crate) struct Cursor {
     pub(super) track: TrackId,
@@ -197,11 +197,11 @@ impl Responder {
             self.listings.insert_changed_track(cursor.track);
             context.deferred.push(self.slot);
         }
-        // An edit that crossed the withdrawal had no resume cursor, and its listing may wait for an upstream.
-        let awaits_listing = self.policy.names_origins
-            && self.count_listings() > 0
-            && context.now < cursor.changed_at + context.timers.retention;
-        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_listing;
+        // An edit that crossed the withdrawal had no resume cursor. A relay's edit may wait behind its own records,
+        // and its listing for an upstream.
+        let awaits_edit =
+            self.policy.names_origins && context.now < cursor.changed_at + context.timers.retention;
+        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_edit;
         if is_unused {
             self.cursors.remove(entry);
         }

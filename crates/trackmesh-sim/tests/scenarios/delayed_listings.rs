@@ -6,35 +6,44 @@ use crate::common::*;
 use crate::grid::*;
 
 #[test]
-fn listing_that_waits_for_an_upstream_repeats_no_record() {
-    run_cases((0..1_000).step_by(125), |simulation, &phase_ms| {
-        let world = &mut simulation.world;
-        let mut config = RelayConfig::new("hub".parse()?);
-        config.timers.park_duration = millis(50);
-        let hub = world.add_node(NodeConfig::Relay(config));
-        let [origin, edge] = ["origin", "edge"].map(|id| world.add_relay(id));
-        world.add_link(origin, hub, LinkConfig::default());
-        world.add_link(edge, hub, LinkConfig::default());
-        let (publisher, subscriber) =
-            (world.add_publisher("encoder", &[origin]), world.add_subscriber("viewer", &[edge]));
-        simulation.set_interest(subscriber, &["/"]);
-        let pattern = TrackPattern { max_frame_count: 5, ..TrackPattern::with_frame_bytes(1_000) };
-        simulation.publish_track(publisher, "/score", pattern);
-        simulation.run_for(millis(3_000 + phase_ms))?;
+fn listing_that_waits_for_an_upstream_or_for_its_edit_repeats_no_record() {
+    run_cases(
+        iproduct!([false, true], (0..1_000).step_by(125)),
+        |simulation, &(is_edit_delayed, phase_ms)| {
+            let world = &mut simulation.world;
+            let mut config = RelayConfig::new("hub".parse()?);
+            config.timers.park_duration = millis(50);
+            let hub = world.add_node(NodeConfig::Relay(config));
+            let [origin, edge] = ["origin", "edge"].map(|id| world.add_relay(id));
+            world.add_link(origin, hub, LinkConfig::default());
+            world.add_link(edge, hub, LinkConfig::default());
+            let (publisher, subscriber) =
+                (world.add_publisher("encoder", &[origin]), world.add_subscriber("viewer", &[edge]));
+            simulation.set_interest(subscriber, &["/"]);
+            let pattern = TrackPattern { max_frame_count: 5, ..TrackPattern::with_frame_bytes(1_000) };
+            simulation.publish_track(publisher, "/score", pattern);
+            simulation.run_for(millis(3_000 + phase_ms))?;
 
-        simulation.set_interest(subscriber, &[]);
-        simulation.run_for(millis(40))?;
-        simulation.begin_faults();
-        simulation.world.pause_node(origin);
-        simulation.set_interest(subscriber, &["/"]);
-        simulation.run_for(millis(1_500))?;
-        simulation.world.resume_node(origin);
-        simulation.run_for(seconds(2))?;
-        ensure!(count_frames(simulation, subscriber) == 10);
-        check_at_most(
-            "duplicate bytes",
-            simulation.world.get_metrics(edge).counters["duplicate_bytes_received"],
-            0,
-        )
-    });
+            simulation.set_interest(subscriber, &[]);
+            simulation.run_for(millis(40))?;
+            simulation.begin_faults();
+            match is_edit_delayed {
+                true => simulation.world.cut_direction(edge, hub),
+                false => simulation.world.pause_node(origin),
+            }
+            simulation.set_interest(subscriber, &["/"]);
+            simulation.run_for(millis(1_500))?;
+            match is_edit_delayed {
+                true => simulation.world.heal_direction(edge, hub),
+                false => simulation.world.resume_node(origin),
+            }
+            simulation.run_for(seconds(2))?;
+            ensure!(count_frames(simulation, subscriber) == 10);
+            check_at_most(
+                "duplicate bytes",
+                simulation.world.get_metrics(edge).counters["duplicate_bytes_received"],
+                0,
+            )
+        },
+    );
 }
