@@ -90,8 +90,7 @@ impl History {
         let total_ratio = std::mem::take(&mut self.deferred_ratio) + excess_ratio;
         let is_deferred = rank >= excess_ratio && total_ratio < 1.0;
         if is_deferred {
-            (self.deferred_ratio, self.full_count, self.peer_shortage_count, self.peaks) =
-                (total_ratio, 0, 0, None);
+            (self.deferred_ratio, self.full_count, self.peaks) = (total_ratio, 0, None);
         }
         is_deferred
     }

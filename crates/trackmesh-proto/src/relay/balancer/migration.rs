@@ -84,8 +84,7 @@ impl Relay {
     ) -> MoveStatus {
         let (source, balancer, supply) = (migration.source, &mut self.balancer, self.forwarder.get_supply());
         let get_health = |session: SessionId| sessions[Slot::from(session)].peer_health;
-        let rank = (get_health(source).full_uplink_rank.map(|rank| f64::from(rank) / 256.0))
-            .or_else(|| get_health(source).is_short_of_cpu.then(|| balancer.rng.f64()));
+        let rank = get_health(source).full_uplink_rank.map(|rank| f64::from(rank) / 256.0);
         let (mut targets_by_origin, mut full_targets) = (BTreeMap::new(), BTreeMap::new());
         let mut status = MoveStatus::Complete;
         let utilisation = if policy == Policy::Idle { 0.0 } else { TARGET_UTILISATION };
