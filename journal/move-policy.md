@@ -43,10 +43,11 @@ recent queue has shown otherwise. All the demand of a late session moves, but on
 
 **Health.** A node is *short of CPU* if its thread is nearly always runnable, waits for a core for longer than it runs, or was paused.
 It may cause its own lag, so it then makes no move, penalty or return. A relay sends `HEALTH` with its heartbeat when that changes.
+A relay also reports a shortage if short pauses take over a quarter of its time, but those do not block its own moves.
 
 | A neighbour reports | The relay |
 |---|---|
-| `is_short_of_cpu` | Moves nothing to it. If its session is overloaded, all origins leave it. |
+| `is_short_of_cpu` | Moves nothing to it. If its session is overloaded, or lags after a second of that report, all origins leave it. |
 | `has_full_uplink`: its output lags to most of its readers | Moves only its part of the excess, which all those readers see. Those with the lowest `rank` leave first. |
 
 **Probes.** While a neighbour's measured capacity prevents a move, the relay sends bursts of `PROBE` through it. The origin answers
@@ -77,16 +78,16 @@ and only while the upstream neither lags nor is short of CPU. The penalty ends l
 - A path that lags only in bursts is left at the third burst, and kept if they are 2.5 s apart.
 - A split multiplies the origin's prefixes by 15 on every link toward it.
 - Tracks stay on a slow hub for as long as the relay, or each of its other neighbours, is short of CPU too.
-- An unused path above 35 Mbit/s (less after a misleading probe), or one that crosses a relay which does not know `PROBE`, is tried again only after 120 s.
+- An unused path that answers no probe, as through a relay which does not know `PROBE`, is tried again after 4, 16, 64 and then every 120 s.
 
 | Simulated overload | From its start until the lag stays below 0.5 s, at worst | Lost groups |
 |---|---|--:|
 | One track; its path falls to 10 to 80% of its rate, and another is idle | 3.4 s | 0 |
 | 20 tracks; their path falls to 30 to 90%, and another is idle | 3.9 s | 0 |
-| 20 tracks; two or three paths carry 120% together | 19.0 s | 0 |
+| 20 tracks; two or three paths carry 120% together | 17.6 s | 0 |
 | 400 edges; the links of one of their two hubs fall to a tenth during a surge | 2.8 s | 0 |
 | One track on 32 edges; the uplinks of two hubs carry 55% each | 6.8 s | 0 |
-| Match night on 30 relays; links of the preferred hubs fall to 30 to 80% | 11.0 s | 0 |
+| Match night on 30 relays; links of the preferred hubs fall to 30 to 80% | 6.4 s | 0 |
 
 `cargo test --profile sim -p trackmesh-sim load_ -- --nocapture` prints the worst figures.
 

@@ -19,8 +19,7 @@ conditions for being overloaded or late, and 2 exceptions. It has 3, and 2 that 
 
 Deleted: three tiers of lag growth, both exceptions, the series of stalls, the limits of 250 ms after a move and of 2.5 s,
 the capacity that was kept after a move, growing lifetimes of measurements, and two thresholds for penalties.
-The price is a slower worst recovery: 3.4 s instead of 2.9 s for one track, 3.9 s instead of 2.3 s for 20, and 11.0 s
-instead of 6.3 s on a match night.
+The price is a slower worst recovery: 3.4 s instead of 2.9 s for one track, and 3.9 s instead of 2.3 s for 20.
 
 ## Finding a path that has recovered
 
@@ -62,24 +61,91 @@ increments, and delivery at 40% and 90% of one track's rate rose from 47% to 100
   protect a saturated hub would also delay the move of a large origin beyond 5 s. That is an argument, not a measurement.
 - **Classes that shrink.** A split still multiplies each later upstream change by 16. Its cost was not measured.
 
-## Open: a throttled hub
+## A throttled hub
 
 ```sh
 trackmesh bench generate match-night --relays 20 --regions 1 --tracks 1500 --backup-hub-cost 20 --slow-hub 2 --seed 1
-trackmesh bench generate match-night --relays 42 --regions 1 --tracks 1200 --subscribers 200 --backup-hub-cost 20 --slow-hub 10 --seed 1
 ```
 
-Moving only the excess left 293 violations of P1 in the second replay, so all origins now leave an overloaded hub that is short
-of CPU. Requiring a target without any lag for 120 s made the first replay's longest delivery 7.5 s.
+At 38f7f8a this had violations in 6 of 7 runs. Earlier, moving only the excess had left 293 violations of P1 in a larger replay, so all
+origins leave an overloaded hub that is short of CPU. Requiring a target without any lag for 120 s had made the longest delivery 7.5 s.
 
-Five runs each, side by side on a shared machine with a load average of 24 to 39 on 32 cores. The new binary had debug assertions, and e462f3f did not.
+The guess was that an edge's own shortage restarts its detection. A log of every sample showed no such shortage on idle machines. It found
+four causes.
 
-| | Runs that violate P1 or P4 | Longest delivery, s | Seconds above 0.5 s |
-|---|--:|---|---|
-| 2%, e462f3f | 0 | 2.2 to 2.5 | 5 to 7 |
-| 2%, now | 1 | 2.5 to 4.8 | 3 to 8 |
-| 10%, e462f3f (four runs) | 0 | 2.1 to 2.9 | 5 to 8 |
-| 10%, now | 2 | 2.0 to 7.0 | 4 to 11 |
+1. **The hub never reported a shortage.** A stopped process neither runs nor waits in `schedstat`, and no pause reached 350 ms. Edges moved
+   a few shares at a time, and their reports moved the publishers, whose new origins crossed the same hub. Pauses summed to 127 to 435 ms of
+   500 under load, and to 35 to 80 ms once the hub was idle. A limit of a half flapped, so it is a quarter.
+2. **The backup hub took an origin through the slow one,** at equal cost, and needed its own second to detect that. The edges behind it
+   reported an overload meanwhile. A second of the neighbour's `HEALTH` now replaces the four full samples. It also covers a hub whose bursts
+   overstate its capacity: one edge measured 176 kB/s for a demand of 51, at 5 s of lag.
+3. **Wake-up latency counted as a shortage** on a virtual machine with stolen time.
+4. **An origin's removal waited behind its own records.** The stream that it had left was paused as a duplicate, and that pause's report moved
+   the publisher. In the simulator, this alone raised the worst recovery from 2.4 to 5.0 s.
 
-Three more runs of the new binary, beside a compilation, all had violations. The cause is not isolated. The likely one is that edges and
-the backup hub also count as short of CPU on such a machine, and one such sample restarts detection.
+Each row includes those above it. The machines had 8 cores, and ran two replays at once in all rows but the first and the last.
+
+| Change | Runs | With a violation | Seconds with a lag above 0.5 s |
+|---|--:|--:|---|
+| 38f7f8a | 4 | 2 | 6 to 12 |
+| Pauses above a half are a shortage, and every lagging sample of such a neighbour is full | 8 | 0 | 2 to 5 |
+| Above a quarter | 8 | 0 | 2 to 5 |
+| A second of `HEALTH` instead, while the relay itself is healthy | 8, and 8 with stolen time | 0, and 3 | 2 to 5, and 3 to 16 |
+| The relay's own shortage does not restart that second | 6 with stolen time | 1 | 1 to 7 |
+| Waits count from 10% of a sample instead of 5% | 6 with stolen time | 0 | 2 |
+| No report for a former upstream | 8 | 0 | 2 |
+
+Two variants gained nothing in 8 runs each: short pauses also block the hub's own moves; a shortage lowers the count of full samples by one.
+
+| Least share of a sample in the run queue | Heartbeats with a shortage, in this replay | In the crash loop of `overload-check.md` | Moves there |
+|---|--:|--:|--:|
+| 5% | 21 to 36% | 89% | 0 |
+| 10% | 0.4 to 1.8% | 85% | 0 to 190 |
+| 25% | at most 0.1% | 50% | 5,726 and 8,210, with 1 to 3% fewer frames |
+
+Relays on a host whose cores are all busy still stay on a throttled hub.
+
+## The simulated match night
+
+The worst cases kept 75 to 85% of a slow link in use. Keyframes then waited for 0.4 to 0.45 s, which was no peak. A hub with several slow
+links also reported a full uplink, and that reset the peaks.
+
+| Change | Worst recovery | Other tests |
+|---|---|---|
+| None | 11.0 s | |
+| All the demand of an overloaded session goes to an idle one | 6.3 s | 71 of 320 splits fail |
+| Demand above 50% goes to an idle one | 9.0 s | With 65%, 10 splits fail, and tracks move more than once a minute |
+| Only a deferred move resets the peaks | 37 s | |
+| Half the lag is a peak after an overload | 7.0 s, in 16 cases with every link slow | |
+| Both of those | 6.4 s, and 5.3 s in those 16 | All pass |
+| Both, and a session on trial counts as idle | 11.6 s in those 16 | |
+
+The two cases near 6 s that were traced have links that still carry their demand, and lag only at keyframes. Those are left at the third keyframe.
+
+## Paths that probes cannot measure
+
+A probe that is capped at 128 answers finds a recovery at 42 Mbit/s. A path without any answer gets the trials of e462f3f, after 4, 16 and 64 s.
+Trying every path that a probe had not shown to be full, and counting each failure as a false recovery, failed 6 of 64 recoveries.
+The simulator has no congestion window. On a real link with a long round trip, slow start may hide a recovery from a large probe; that was not measured.
+
+## 400 edges
+
+`--relays 402 --tracks 6000 --subscribers 1000 --slow-hub 10` saturates 8 cores from the fourth second, before the fault, so relays
+hardly move. e462f3f delivers 2.0 to 4.3 million frames there, and this design 12 to 16 million unless much of the machine's time is stolen.
+
+The five relays that the examples of `duplicate_bytes` named were all origins. An origin's edit waits behind its own records. If it had crossed a
+withdrawal and waited for over 3 s, the hub had dropped the cursor. A relay's cursor now stays for one retention.
+
+That lowered the examples from up to 58.8 kB to at most 5.6 kB, but 3 of 8 runs still have the violation, mostly at relays that are no origin.
+All three had deliveries later than the retention. Their cause is undiagnosed. So is `duplicate_upstream` at the end of several runs with 15 to 27 s of lag.
+
+## Rules that were tested for deletion
+
+| Without | Result |
+|---|---|
+| A random rank behind a hub that is short of CPU | No test changes; deleted |
+| The longer wait for a penalty while readers split | 14 of 320 splits fail |
+| The median throughput under a standing queue | 6 of 64 recoveries and 1 split fail |
+| Measurements of sessions that only have a queue | 14 splits fail |
+| The source's tracks in a target's demand | All pass, but the slowest split takes 19.7 s of 20; kept |
+| The surcharge on rates that are not reported | All pass, but it applies only to small tracks, of which the tests have few; kept |
