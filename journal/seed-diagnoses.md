@@ -44,7 +44,7 @@ link recovers first, that frame is young, and no sender can foresee it. A group 
 that was late by the subscriber's own `max_lag`. All 369 pass, and a skip after the subscriber has caught up is still refused. Skipping
 only the groups that the link's delay predicts to be late had left the gap unchanged.
 
-## Open
+## A publisher that stayed on a slow relay
 
-With their notices, the shrunk scenarios of 605706 and 615999 run on to a needless gap (`failing-scenarios/publisher-move-*.ron`). A publisher
-leaves a healthy origin for a relay that reads slowly. Why it does not return before the groups are lost is undiagnosed.
+With their notices, the shrunk scenarios of 605706 and 615999 ran on to a needless gap. Both pass with the fix of 602984, in which a publisher
+kept probing a path that no longer had a subscriber (`client-probes.md`).
