@@ -54,7 +54,7 @@ describe("recipes", { concurrency: true }, () => {
       script = script.replace(/127\.0\.0\.1:\d+/g, (address) => addresses[address]);
       const cwd = createDirectory();
       symlinkSync(SOURCE, join(cwd, "in.mp4"));
-      const env = { ...process.env, PATH, MOQ_CONNECT_BIND: "127.0.0.1:0", MOQ_CONNECT_WEBSOCKET_ENABLED: undefined };
+      const env = { ...process.env, PATH, MOQ_CONNECT_BIND: "127.0.0.1:0" };
       test.after(() => process.kill(-shell.child.pid, "SIGKILL"));
       const shell = spawnProcess(test, "bash", ["-ec", script], { cwd, env, detached: true });
       let player;
