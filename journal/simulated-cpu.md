@@ -50,3 +50,8 @@ None of those tests was wrong. With the bounds restored, the logic of e462f3f pa
 | Two sessions carry at most 2% more than one could | 5.2% |
 | A reader that pauses for 5 s causes no move | 6 moves |
 | A publisher uses the faster of two origins with full links | 48% of its frames |
+
+## When the oracle counts a host as slow
+
+At first every link of a host with limited cores counted as slow, which excused late frames and missing notices even while it was idle.
+Now a link is slow only while the thread at either end has been runnable for 100 ms without sleeping. `cpu_overload` passes unchanged.

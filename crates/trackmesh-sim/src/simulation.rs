@@ -255,6 +255,9 @@ impl Simulation {
 
     fn run_world_until(&mut self, deadline: Timestamp) -> CheckResult {
         while self.world.run_step(deadline) {
+            if self.world.take_cpu_backlog_change() {
+                self.oracle.record_network(&self.world);
+            }
             self.drain_observations()?;
         }
         Ok(())

@@ -14,6 +14,8 @@ use super::{Node, NodeId, Task, World};
 
 /// The default base slice of the Linux scheduler on eight or more cores.
 const TIME_SLICE: Duration = Duration::from_millis(3);
+/// A thread that sleeps at least this often keeps up with its input.
+const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(100);
 /// The smallest batch limit of the relay's driver, in bytes.
 const MIN_TRANSFER_LIMIT: usize = 4 << 10;
 
@@ -40,6 +42,7 @@ pub(super) struct Host {
     busy_loop_count: usize,
     /// Busy loops beyond this number exit at the end of their slices.
     max_busy_loop_count: usize,
+    has_backlog_change: bool,
 }
 
 /// The thread of a node on a host. It outlives the node's processes.
@@ -50,6 +53,9 @@ pub(super) struct Thread {
     has_wakeup: bool,
     /// When it last entered the run queue; `None` while it sleeps.
     queued_at: Option<Timestamp>,
+    /// When it last stopped sleeping.
+    woken_at: Timestamp,
+    has_backlog: bool,
     times: ThreadTimes,
     monitor: CpuMonitor,
 }
@@ -58,13 +64,30 @@ impl World {
     /// Moves `nodes`, none of which has started, to a new host. A node without a host computes in no time.
     pub fn add_host(&mut self, config: HostConfig, nodes: &[NodeId]) -> HostId {
         let host = HostId(self.hosts.len());
-        let (used_core_count, run_queue, busy_loop_count, max_busy_loop_count) = Default::default();
-        self.hosts.push(Host { config, used_core_count, run_queue, busy_loop_count, max_busy_loop_count });
+        let (used_core_count, run_queue, busy_loop_count, max_busy_loop_count, has_backlog_change) =
+            Default::default();
+        self.hosts.push(Host {
+            config,
+            used_core_count,
+            run_queue,
+            busy_loop_count,
+            max_busy_loop_count,
+            has_backlog_change,
+        });
         for node in nodes {
             assert!(self.unstarted.contains(node), "node {} has already started", self.get_name(*node));
-            let (remaining_work, has_wakeup, queued_at, times, monitor) = Default::default();
-            self.nodes[node.0].thread =
-                Some(Thread { host, remaining_work, has_wakeup, queued_at, times, monitor });
+            let (remaining_work, has_wakeup, queued_at, woken_at, has_backlog, times, monitor) =
+                Default::default();
+            self.nodes[node.0].thread = Some(Thread {
+                host,
+                remaining_work,
+                has_wakeup,
+                queued_at,
+                woken_at,
+                has_backlog,
+                times,
+                monitor,
+            });
         }
         host
     }
@@ -98,6 +121,18 @@ impl World {
         self.nodes[node.0].thread.is_some()
     }
 
+    /// Returns whether the thread of `node` has been runnable for [`MIN_BACKLOG_DURATION`] without sleeping.
+    pub(super) fn has_cpu_backlog(&self, node: NodeId) -> bool {
+        self.nodes[node.0].thread.as_ref().is_some_and(|thread| thread.has_backlog)
+    }
+
+    /// Returns whether [`Self::has_cpu_backlog`] has changed for any node since the last call.
+    pub(crate) fn take_cpu_backlog_change(&mut self) -> bool {
+        self.hosts
+            .iter_mut()
+            .fold(false, |has_changed, host| mem::take(&mut host.has_backlog_change) | has_changed)
+    }
+
     /// Returns the bytes that one iteration of `node` may read from or write to one socket. It shrinks as the cost
     /// factor grows, so that one transfer delays the other sessions about as long as in a real driver.
     pub(super) fn get_transfer_limit(&self, node: NodeId) -> usize {
@@ -119,7 +154,7 @@ impl World {
         let Some(thread) = &mut self.nodes[node.0].thread else { return self.run_iteration(node) };
         thread.has_wakeup = true;
         if thread.queued_at.is_none() {
-            thread.queued_at = Some(self.now);
+            (thread.queued_at, thread.woken_at) = (Some(self.now), self.now);
             let host = thread.host;
             self.hosts[host.0].run_queue.push_back(ThreadId::Node(node));
             self.start_slices(host);
@@ -134,6 +169,7 @@ impl World {
                 let thread = self.nodes[node.0].thread.as_mut().expect("a node with a slice has a thread");
                 thread.queued_at =
                     (thread.has_wakeup || !thread.remaining_work.is_zero()).then_some(self.now);
+                host.has_backlog_change |= thread.queued_at.is_none() && mem::take(&mut thread.has_backlog);
                 thread.queued_at.is_some()
             }
             ThreadId::BusyLoop if host.busy_loop_count > host.max_busy_loop_count => {
@@ -173,6 +209,10 @@ impl World {
         let duration = thread.remaining_work.min(TIME_SLICE);
         thread.remaining_work -= duration;
         thread.times.run_time += duration;
+        if now >= thread.woken_at + MIN_BACKLOG_DURATION && !mem::replace(&mut thread.has_backlog, true) {
+            let host = thread.host;
+            self.hosts[host.0].has_backlog_change = true;
+        }
         duration
     }
 

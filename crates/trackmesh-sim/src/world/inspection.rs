@@ -14,7 +14,7 @@ pub(crate) struct LinkState {
     pub is_working: bool,
     /// The same, but a draining relay counts.
     pub carries_bytes: bool,
-    /// Whether a process at either end limits its read rate, or has limited CPU.
+    /// Whether a process at either end limits its read rate, or is short of CPU.
     pub has_slow_reader: bool,
 }
 
@@ -35,7 +35,8 @@ impl World {
                 carries_bytes: link.cut_counts == [0; 2]
                     && link.nodes.iter().all(|node| self.is_running(*node)),
                 has_slow_reader: link.nodes.into_iter().any(|node| {
-                    self.has_host(node) || get_driver(node).is_some_and(|driver| driver.read_rate.is_some())
+                    self.has_cpu_backlog(node)
+                        || get_driver(node).is_some_and(|driver| driver.read_rate.is_some())
                 }),
             }
         })
