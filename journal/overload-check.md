@@ -32,7 +32,7 @@ The plain shortage of CPU remains. In the 24 runs of 70df86a, with the baseline 
 | Runs with `missing_tail`, and with `missing_track` | 9 (7), and 4 (2) |
 | Runs with `inexact_gap` (P4) | 7 (7). In the examples that were read, the gap also named the last group that had arrived whole. |
 
-## Tracks can still be lost without any move
+## Tracks could still be lost without any move
 
 A relay withdraws the routes that its new upstream has not listed within 1.5 s (E7). An edge that is short of CPU has not read the
 listing by then. It withdraws thousands of routes, and announces and repairs each again, at about 300 a second in the simulator. Each
@@ -49,7 +49,7 @@ crashes four times, 2.5 s apart.
 | No withdrawal while the relay itself is short of CPU | 0 | 1,560 |
 
 On 6 real cores, the last variant lost no track in 8 runs, and delivered as many frames. But the withdrawal is also the subscriber's
-notice: its worst run had 4,534 `unreported_track` violations, against 227. It was not adopted. A fix needs a notice that keeps the route.
+notice: its worst run had 4,534 `unreported_track` violations, against 227. It was not adopted. The fix is a notice that keeps the route (`slow-failover.md`).
 
 ## Busy loops, and a common pause
 

@@ -41,7 +41,7 @@ pub(super) struct Supply {
     pub stall_detector: StallDetector,
     /// Whether a greater source than that of a local track is or may be live (S2).
     pub is_held: TrackColumn<bool>,
-    /// Since when each scope's failover has taken too long for its routes to stay pending (E7).
+    /// Since when each scope's failover has lasted for longer than the pending timeout (E7).
     pub overdue_scopes: BTreeMap<Scope, Timestamp>,
 }
 
@@ -212,7 +212,8 @@ impl Supply {
                 && self.fan_in.is_usable(slot)
         };
         self.demand.get(scope).find_outermost(path).is_some()
-            && !self.overdue_scopes.contains_key(&scope)
+            // Routes-only interest gets no `OVERDUE`, so its notice is the withdrawal.
+            && (scope.has_records() || !self.overdue_scopes.contains_key(&scope))
             && (!self.has_upstream_listing(scope, path) || self.fan_in.iter_suppliers(id).any(is_previous))
             && self.iter_accepted_routes(id, &[scope]).next().is_none()
     }

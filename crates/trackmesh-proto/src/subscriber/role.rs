@@ -68,6 +68,11 @@ pub(super) trait Consumer: Default {
         false
     }
 
+    /// Returns when track `id` was first announced in its current coverage, if its records are delivered.
+    fn get_announcement_time(&self, _id: TrackId) -> Option<crate::Timestamp> {
+        None
+    }
+
     /// Returns whether it holds `id`, which keeps the track from being freed.
     fn refers_to(&self, _id: TrackId) -> bool {
         false

@@ -11,6 +11,7 @@ mod client_recovery;
 mod common;
 mod continuous_tracks;
 mod control_bytes;
+mod cpu_failover;
 mod cpu_overload;
 mod delayed_listings;
 mod denials;

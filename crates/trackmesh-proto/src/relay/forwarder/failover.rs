@@ -1,4 +1,4 @@
-//! Following each origin's upstream, and giving up on one that does not list its routes (D4, E7).
+//! Following each origin's upstream, and reporting one that does not list its routes (D4, E7).
 
 use crate::InterestClass;
 use crate::OriginId;

@@ -61,9 +61,18 @@ impl Forwarder {
             && iter_classes().any(|class| {
                 track.origins.iter().any(|origin| supply.is_route_pending(id, Scope::new(*origin, class)))
             });
+        // In a series of failovers, a route may be listed at every other sweep without any record.
+        let has_overdue_scope = || {
+            iter_classes().any(|class| {
+                track
+                    .origins
+                    .iter()
+                    .any(|origin| supply.overdue_scopes.contains_key(&Scope::new(*origin, class)))
+            })
+        };
         if !is_pending {
             self.pending_tracks.remove(&id);
-        } else if !self.pending_tracks.insert(id) {
+        } else if !self.pending_tracks.insert(id) || has_overdue_scope() {
             for origin in track.origins.clone().iter() {
                 self.report_overdue(context, id, *origin, u8::MAX);
             }

@@ -56,6 +56,9 @@ impl Forwarder {
                 {
                     self.refresh_track(context, id);
                     self.prioritise_track(context, scope, id);
+                    if self.supply.overdue_scopes.contains_key(&scope) {
+                        self.report_pending_track(context, id);
+                    }
                 }
             }
             if scan == Scan::Refresh && !self.supply.scans.is_pending(scan, scope, &Prefix::root()) {

@@ -109,17 +109,16 @@ impl Feed {
     pub fn get_availability(&self, id: TrackId) -> Availability {
         let best =
             self.iter_routes(id).map(|(_, (state, _))| state.into()).max().unwrap_or(Availability::Gone);
-        let is_listed = || {
-            self.links
-                .iter()
-                .filter(|link| link.is_working)
-                .all(|link| self.is_link_synced(link, &self.store[id].path))
-        };
-        if best > Availability::Gone || (!self.is_reconnecting && is_listed()) {
+        if best > Availability::Gone || (!self.is_reconnecting && !self.awaits_listing(id)) {
             best
         } else {
             Availability::Pending
         }
+    }
+
+    /// Returns whether a working session has yet to finish the listing that covers track `id` (E5).
+    pub fn awaits_listing(&self, id: TrackId) -> bool {
+        self.links.iter().any(|link| link.is_working && !self.is_link_synced(link, &self.store[id].path))
     }
 
     /// Returns whether the track has a publisher, or is pending.
@@ -268,6 +267,7 @@ impl Feed {
         while let Some(id) = step.pop_track(&self.store) {
             if consumer.needs_records(id) {
                 self.check_link_delays(context, id);
+                self.check_last_chunk(context, consumer, id);
             } else {
                 self.store.expire_records(context, &(), id);
             }

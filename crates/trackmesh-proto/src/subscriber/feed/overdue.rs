@@ -5,6 +5,7 @@ use crate::budget::Work;
 use crate::context::Context;
 use crate::slot::Slot;
 use crate::store::TrackId;
+use crate::subscriber::role::Consumer;
 use crate::wire::{Chunk, Overdue};
 
 impl Feed {
@@ -25,6 +26,21 @@ impl Feed {
         if let Some(link_delay) = self.iter_routes(id).map(|(link, _)| link.requester.get_link_delay()).min()
         {
             self.check_path_delay(context, id, 0, link_delay);
+        }
+    }
+
+    /// Checks the lag of a recent last chunk of track `id`. The relay that delayed it may lack the CPU for `OVERDUE`.
+    pub(super) fn check_last_chunk(&mut self, context: &Context, consumer: &impl Consumer, id: TrackId) {
+        let (track, timeout) = (&self.store[id], context.timers.get_pending_timeout());
+        // An application that does not read its events causes the lag itself.
+        let min_arrival =
+            (context.input_resumed_at + timeout).max(context.now.saturating_sub(timeout.saturating_mul(2)));
+        if Chunk::decode_delay(track.queue_delay) >= context.timers.unusable_timeout
+            && track.log.get_last_write() >= Some(min_arrival)
+            // The cached records that follow an announcement have the lag with which they once reached the relay.
+            && track.log.get_last_write() >= consumer.get_announcement_time(id).map(|time| time + timeout)
+        {
+            self.events.push_back(FeedEvent::TrackOverdue(id));
         }
     }
 

@@ -172,6 +172,10 @@ impl Consumer for Subscriber {
         )
     }
 
+    fn get_announcement_time(&self, id: TrackId) -> Option<crate::Timestamp> {
+        self.subscriptions.get(&id).map(|subscription| subscription.announced_at)
+    }
+
     fn refers_to(&self, id: TrackId) -> bool {
         self.subscriptions.contains_key(&id) || self.changed_epochs.contains(&id)
     }

@@ -136,6 +136,13 @@ impl Subscriber {
         else {
             return;
         };
+        // A relay that is still listing may have the track, and `SYNCED` or the loss of its session follows.
+        if availability == Availability::Pending
+            && subscription.expires_at.is_none()
+            && feed.awaits_listing(id)
+        {
+            return;
+        }
         // Until the records of a detached track expire, its publisher may return with those that no cache has.
         let deadline = subscription
             .expires_at

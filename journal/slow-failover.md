@@ -1,0 +1,71 @@
+# A slow failover interrupts tracks, and keeps their routes
+
+A relay withdrew the routes that its new upstream had not listed within 1.5 s, and that was the subscriber's only notice. Without
+spare CPU, announcing and repairing them again took over 10 s, and live tracks ended as `lost` (`overload-check.md`).
+Now a route with records stays pending until the listing ends or the origin is unreachable, and its readers get `OVERDUE`.
+
+## Options
+
+The mesh is that of `cpu_failover`: 3,000 tracks at one subscriber, and four crashes of a hub. Each cell has the frames and the lost
+tracks of the 22.5 s from the first crash.
+
+| Variant | Cost factor 70 at the edge | 40 at the hubs |
+|---|---|---|
+| Withdraw after 1.5 s | 24,175; 900 | 3,507; 1,076 |
+| Keep the routes while the upstream is a session | 11,811; 0 | 3,899; 437 |
+| Withdraw, and send a subscriber one `OVERDUE` for each stall | 33,044; 1,295 | 3,507; 1,076 |
+| Keep them until the origin is unreachable, and send one `OVERDUE` | 52,355; 0 | 27,216; 0 |
+
+- **The notice fed the overload.** In the second row, the edge sent 32,104 `OVERDUE` for 4,479 chunks. The last two rows send a subscriber
+  one for each stall. That did not help hubs, so it was replaced by one message for many tracks. The table was not measured again.
+- **Each crash leaves an origin without an upstream for a moment,** and the second row withdrew then. The router already bounds that
+  state by `grace_period`, so no timer is needed.
+- **A subscriber's own listing can be as slow.** After its edge restarted with a cost factor of 250, it ended 1,426 tracks. It now waits for `SYNCED`.
+- **A hub that is short of CPU repeats `OVERDUE` late.** The edge dropped one because the track had been silent for only 1 s, and the next
+  came 2.9 s later. The subscriber now also acts on the lag of the last chunk, which costs no message. The longest silence was 3.98 s before.
+- **Evidence must expire.** A remembered `OVERDUE` interrupted idle tracks long after a fault (seeds 600854 and 601025), and so did the
+  old lag of cached records at a join (600689).
+
+A subscriber of e462f3f ignores `OVERDUE`, so it has no notice while a newer relay's failover is slow. It has one when the origin is unreachable.
+
+## On real machines
+
+These are the crash loop of `overload-check.md` on three virtual machines, with one `OVERDUE` for each stall. They are not alternating pairs.
+
+| Cores | Lost tracks at 38f7f8a | With the routes kept |
+|---|---|---|
+| 8 | Not run | 0 in 6 runs |
+| 6 | 0, 95 and 450 | 0 in 9 runs |
+| 5 | 0, 9 and 2,458 | 0, 19 and 2,019. In the last two, the replayer itself was up to 12 and 14 s late. |
+
+`silent_stall` remains: 3,740 to 9,681 on 8 cores. The stalls that were read took 3.0 to 4.1 s. On 6 cores, up to 11,353 tracks had
+not started when the replay ended, and had no notice (`unreported_track`; up to 39 in the three runs of 38f7f8a).
+
+## Open: late notices and a gap behind saturated hubs
+
+With a cost factor of 40 at both hubs, the test crashes the expensive hub after the loop. Without that crash, the oracle reports a needless
+`overload` gap at 30.2 s, because it sees a chain with spare capacity. It also did with withdrawals. Whether that hub could have carried the
+backlog is undiagnosed.
+
+The test bounds silence only during the crash loop. After it, 16 listed tracks behind the saturated hub have their notice after 3.6 to 3.8 s,
+against a limit of 3.5 s. Their last chunks were on time, and the hub's first `OVERDUE` was late.
+
+## A gap may name a group that arrived whole
+
+Replays near saturation have up to 85 `inexact_gap` violations, such as "lost groups 1..=2 (expired), but the next group is 2". In all three
+that were looked up in the trace, the track had ended over one retention before the gap. Its publisher had forgotten it, so the subscriber
+described the hole itself. Only the next record shows that a group is complete, and that record was gone. Omitting the group would hide
+a lost tail whenever it was not complete, so the subscriber names it.
+
+An exact gap needs the publisher's group index in the announcement of the end. That is not built. The simulator's oracle accepts such a gap,
+and the replay's checker still reports it.
+
+## The crash loop on 200 relays
+
+The trace of `promise-defects.md` ran once at 38f7f8a, on three virtual machines with 8 cores each, and once at half of every count and rate.
+Their network uses the same cores.
+
+| Relays | CPU use of the machines | Gaps | Lost tracks | Delivery p99 | Violations |
+|---|---|---|---|---|---|
+| 200 | 82, 89 and 96% | 2,946 | 0 | 10.2 s | Those gaps, 30,260 `silent_stall`, 2 `missing_tail` and 1 `duplicate_bytes` |
+| 100 | 66, 72 and 82% | 0 | 0 | 0.5 s | None |
