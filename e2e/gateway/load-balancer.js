@@ -26,7 +26,7 @@ export async function startLoadBalancer(port) {
     await balancer.beforeConnect?.();
     pipeline(client, connect(getTargetPort(), HOST), client, () => client.destroy());
   });
-  const [flows, handshakePorts] = [new Map(), new Map()];
+  const [flows, handshakePorts, destinationPorts] = [new Map(), new Map(), new Map()];
   const openSocket = (localPort, handleDatagram) =>
     createSocket({ type: "udp4", recvBufferSize: 4 << 20 }, handleDatagram).bind(localPort, HOST);
   const listener = openSocket(port, (datagram, client) => {
@@ -40,7 +40,11 @@ export async function startLoadBalancer(port) {
       handshakePorts.set(id, getTargetPort());
       targetPorts.add(getTargetPort());
     }
-    for (const targetPort of id === undefined ? targetPorts : [handshakePorts.get(id)]) socket.send(datagram, targetPort, HOST);
+    // An id of 8 bytes can belong only to a server that the flow had when the id first appeared.
+    const destinationId = datagram.toString("hex", 1, 9);
+    if (!destinationPorts.has(destinationId)) destinationPorts.set(destinationId, [...targetPorts]);
+    const ports = id === undefined ? destinationPorts.get(destinationId) : [handshakePorts.get(id)];
+    for (const targetPort of ports) socket.send(datagram, targetPort, HOST);
   });
   await once(server.listen(port, HOST), "listening");
   return balancer;

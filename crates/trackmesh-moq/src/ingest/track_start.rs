@@ -39,6 +39,11 @@ pub(super) async fn find_track_start(
 ) -> TrackStart {
     let mut fetched_groups = Vec::new();
     let newest_sequence = match version.is_lite() {
+        // An earlier start only adds overlap, but a probe that exceeds its timeout can lose a live group.
+        true if is_migration => {
+            sleep(REORDER_DURATION).await;
+            input.latest().unwrap_or(first_sequence)
+        }
         true => find_newest_sequence(input, first_sequence, &mut fetched_groups).await,
         false => first_sequence,
     };
