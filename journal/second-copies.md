@@ -68,11 +68,39 @@ The wait was first 1.2 s, because a stalled route counted as the other supplier.
 of two origins after over 4 s can delay a viewer by those 470 ms.
 
 Seed 616163 has the same cause: a track that began after the link's recovery arrived twice for those 4 s. Once a source has had a pause
-for 4 s, its other tracks are now paused at their first duplicate. The cause itself remains. Reports keep a publisher on two origins for up
-to 120 s after a recovery, and meanwhile the first round trip of each new track arrives twice, against P6. Untried: probe the paused path.
+for 4 s, its other tracks are now paused at their first duplicate. The next section removes the cause.
 
 The unshrunk seed also had a publisher whose records reached one origin sooner through the other. Its own copy was then the duplicate, which
 started no pause. Such a duplicate now counts for the neighbour's stream, if the publisher has no lag.
+
+## Probing a paused path
+
+Reports kept a publisher on two origins for up to 120 s after a recovery. Meanwhile the first round trip of each new track arrived
+twice, against P6. In 36 of 36 cases both origins were still in use 10 s after the recovery.
+
+| Option | Result |
+|---|---|
+| Delete the repeated reports, and let the publisher probe | Not built. A client probes only standbys, against a throughput that it has measured itself. Only the relay knows the demand of all the paused streams. A publisher of e462f3f, which has no probes, would lose its evidence. |
+| A probe that passes ends the pause | Not built. The second copy would run until the publisher's reports expire, 4 s later. |
+| The relay probes the path, and a probe that passes ends only the reports | Chosen. One origin within 10 s in 36 of 36 cases, and no duplicate from the recovery on. |
+
+Those seconds are the probe interval (2.5 s), the lifetime of a report (4 s), and the close. A false recovery moves a publisher, so the
+probe must show 1.25 times the session's demand. It starts at 2 kB, and doubles while it passes, up to 500 ms of demand or 229 kB. Token buckets of
+16 to 200 kB caused no move. One of 1 MB caused a failed return: two moves, 1.3 s of lag and no loss. Its path is then not probed until its reports have stopped for 30 s.
+
+The tests found two more defects.
+
+| Defect | Change | Before | After |
+|---|---|---|---|
+| A hub has no subscribers, so it reported none of its pauses, and they hid the lag from the edges. If the other origin's link became slow just after the recovery, the publisher closed the healthy origin. | Every relay reports its paused streams. | Lag for 4.7 to 5.9 s | Under 2 s |
+| After 120 s a stream ran again, but the rule of seed 616163 paused it before it could lag. The reports ended, and the publisher left an origin that it needed. | That rule does not apply to such a trial. | 4 to 6 moves in 300 s, lag up to 2.6 s, duplicates up to 1.3% | No move, 31 ms, 0.88% |
+
+Both changes were measured together. What remains:
+
+- The close of the second origin delays a viewer once, by up to 529 ms with a keyframe on a link of twice its rate.
+- From reading, not measured: the 120 s still apply where no probe passes. That is behind a relay of e462f3f, after a false recovery, and on
+  a path with less than 1.25 times the demand of the whole session.
+- Also not measured: a bottleneck that several sessions share can pass each relay's probe, and cause a failed return.
 
 ## Frame intervals longer than a lease
 

@@ -22,6 +22,9 @@ pub(crate) const MIN_RECOVERY_RATIO: f64 = 1.25;
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(4);
 /// The padded queries that fit in the congestion window of an idle TCP connection.
 const INITIAL_WINDOW_COUNT: u32 = 7;
+/// A growing probe doubles until its transfer time at the demand is this long, or it has [`MAX_GROWN_COUNT`] padded queries.
+const GROWN_PROBE_DURATION: Duration = Duration::from_millis(500);
+const MAX_GROWN_COUNT: u32 = 16 * INITIAL_WINDOW_COUNT;
 
 /// The path that a probe measures.
 #[derive(Clone, Debug)]
@@ -64,6 +67,8 @@ pub(crate) struct Prober {
     trial_delay: Duration,
     /// The consecutive recoveries that were false, as behind a token bucket. Each quadruples the size of a probe.
     error_count: i32,
+    /// A probe that passes with fewer padded queries is followed by one of twice the size.
+    min_padded_count: u32,
 }
 
 #[derive(Debug)]
@@ -80,6 +85,11 @@ struct Probe {
 }
 
 impl Prober {
+    /// Returns a prober whose queries have the ids after `query_id`.
+    pub fn with_query_id(query_id: u64) -> Self {
+        Self { query_id, ..Self::default() }
+    }
+
     pub fn is_probe_due(&self, now: Timestamp) -> bool {
         now >= self.next_probe_at
     }
@@ -113,6 +123,14 @@ impl Prober {
         }
         let padding_time = Duration::from_secs_f64(1.0 / padding_rate / MIN_RECOVERY_RATIO);
         self.send_probe(context, slot, path, padded_count as u32, padding_time);
+    }
+
+    /// Like [`Self::start_probe`], but tests whether `path` sustains `demand`, in bytes per second. The probe starts with one
+    /// padded query and grows while it passes, so it adds little to a slow path's queue, and empties a token bucket.
+    pub fn start_growing_probe(&mut self, context: &mut Context, slot: Slot, path: ProbePath, demand: f64) {
+        let padded_count = demand * GROWN_PROBE_DURATION.as_secs_f64() / PADDING_BYTES as f64;
+        self.min_padded_count = MAX_GROWN_COUNT.min(padded_count as u32);
+        self.start_probe(context, slot, path, demand, 1);
     }
 
     fn send_probe(
@@ -161,6 +179,11 @@ impl Prober {
                 self.send_probe(context, slot, probe.path, INITIAL_WINDOW_COUNT, probe.padding_time);
             }
             (self.is_unverified, self.is_path_full) = (true, true);
+            return false;
+        }
+        if has_recovered && probe.padded_count < self.min_padded_count {
+            self.next_probe_at = context.now + PROBE_INTERVAL;
+            self.send_probe(context, slot, probe.path, 2 * probe.padded_count, probe.padding_time);
             return false;
         }
         self.is_unverified &= !has_recovered && probe.padded_count >= INITIAL_WINDOW_COUNT;

@@ -8,6 +8,8 @@ use crate::load_fixtures::*;
 
 const CAMERA_RATE: usize = 3_000;
 const MAX_DUPLICATE_RATIO: f64 = 0.01;
+/// At twice [`CAMERA_RATE`].
+const KEYFRAME_TRANSFER_TIME: Duration = millis(170);
 /// The last one exceeds the retention.
 const SPARSE_FRAME_INTERVALS: [Duration; 5] = [millis(740), millis(800), seconds(2), seconds(5), seconds(15)];
 
@@ -100,6 +102,17 @@ impl TwoOrigins {
         }
     }
 
+    /// Counts the origins to which the publisher announces tracks.
+    fn count_active_origins(&self, world: &World) -> usize {
+        let has_routes =
+            |origin: &&NodeId| get_session(world, **origin, self.publisher).inbound.route_count > 0;
+        self.origins.iter().filter(has_routes).count()
+    }
+
+    fn count_activations(&self, world: &World) -> u64 {
+        world.get_metrics(self.publisher).counters["standby_sessions_activated"]
+    }
+
     fn limit_first_origin(&self, simulation: &mut Simulation, percentage: usize) {
         limit_link(simulation, [self.origins[0], self.hub], Some(CAMERA_RATE * percentage / 100));
     }
@@ -159,11 +172,82 @@ fn publisher_returns_to_one_origin_after_the_paused_link_recovers() {
         let start = simulation.world.now();
         simulation.run_for(RETURN_TIME)?;
         check_settled(simulation, start)?;
-        let count_routes =
-            |origin| get_session(&simulation.world, origin, mesh.publisher).inbound.route_count;
-        ensure!(count_routes(mesh.origins[0]) + count_routes(mesh.origins[1]) == 1);
+        ensure!(mesh.count_active_origins(&simulation.world) == 1);
         Ok(())
     });
+}
+
+/// The link recovers at several phases of the probe interval, to twice the camera's rate or to no limit.
+#[test]
+fn second_origin_is_closed_within_seconds_of_a_recovery() {
+    let cases = iproduct!([10, 33, 60], ENCODINGS, [0, 900, 1_700], [Some(2 * CAMERA_RATE), None]);
+    let lags = run_cases(cases, |simulation, &(percentage, encoding, offset_ms, kilobit_rate)| {
+        let mesh = TwoOrigins::start(simulation, encoding)?;
+        mesh.add_local_subscriber(simulation);
+        mesh.limit_first_origin(simulation, percentage);
+        simulation.run_for(seconds(30) + millis(offset_ms))?;
+        ensure!(mesh.count_active_origins(&simulation.world) == 2);
+        limit_link(simulation, [mesh.origins[0], mesh.hub], kilobit_rate);
+        let start = simulation.world.now();
+        check_no_duplicates(simulation, seconds(10))?;
+        ensure!(mesh.count_active_origins(&simulation.world) == 1);
+        simulation.publish_track(mesh.publisher, "/league/audio", Encoding::Constant.build_pattern(128));
+        check_no_duplicates(simulation, seconds(10))?;
+        check_recovery(simulation, start, seconds(10))?;
+        // The remaining origin's stream resumes within `MAX_SETTLED_LAG`, and a keyframe may then be due.
+        let lag = measure_lag(simulation, "/", start..simulation.world.now());
+        check_at_most("lag", lag, MAX_SETTLED_LAG + KEYFRAME_TRANSFER_TIME)
+    });
+    print_maximum("lag", lags);
+}
+
+/// Each pause expires twice, and its stream then tests the link.
+#[test]
+fn link_that_stays_slow_causes_no_further_move() {
+    run_cases(iproduct!([10, 33, 60, 90], ENCODINGS), |simulation, &(percentage, encoding)| {
+        let mesh = TwoOrigins::start(simulation, encoding)?;
+        mesh.add_local_subscriber(simulation);
+        mesh.limit_first_origin(simulation, percentage);
+        simulation.run_for(seconds(30))?;
+        let (start, old_count) = (simulation.world.now(), mesh.count_activations(&simulation.world));
+        simulation.run_for(seconds(300))?;
+        check_at_most("moves", mesh.count_activations(&simulation.world) - old_count, 0)?;
+        check_settled(simulation, start)?;
+        check_duplicate_ratio(&simulation.world)
+    });
+}
+
+/// The slow link has a token bucket in each direction. Only the last size passes the largest probe, and causes one failed return.
+#[test]
+fn token_bucket_on_a_paused_link_causes_no_flapping() {
+    run_cases(
+        [(16_000, 0), (64_000, 0), (200_000, 0), (1_000_000, 2)],
+        |simulation, &(burst_bytes, max_moves)| {
+            let mesh = TwoOrigins::start_with_pauses(simulation, Encoding::Constant)?;
+            let (start, old_count) = (simulation.world.now(), mesh.count_activations(&simulation.world));
+            let link @ [origin, hub] = [mesh.origins[0], mesh.hub];
+            let count_bytes = |world: &World| {
+                [(origin, hub), (hub, origin)].map(|(from, to)| world.get_written_bytes(from, to) as i64)
+            };
+            let (kilobit_rate, mut token_counts) = (CAMERA_RATE / 3, [0; 2]);
+            for _ in 0..80 * 125 {
+                limit_link(
+                    simulation,
+                    link,
+                    token_counts.iter().any(|count| *count <= 0).then_some(kilobit_rate),
+                );
+                let old_bytes = count_bytes(&simulation.world);
+                simulation.run_for(millis(8))?;
+                for (index, byte_count) in count_bytes(&simulation.world).into_iter().enumerate() {
+                    let balance = kilobit_rate as i64 - (byte_count - old_bytes[index]);
+                    token_counts[index] = (token_counts[index] + balance).min(burst_bytes);
+                }
+            }
+            check_recovery(simulation, start, seconds(80))?;
+            check_duplicate_ratio(&simulation.world)?;
+            check_at_most("moves", mesh.count_activations(&simulation.world) - old_count, max_moves)
+        },
+    );
 }
 
 /// Both links of the publisher are full, so it tries each origin more than once.

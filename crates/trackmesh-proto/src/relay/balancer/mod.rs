@@ -7,6 +7,7 @@ mod kept_sources;
 mod lag_reports;
 mod load;
 mod migration;
+mod paused_paths;
 mod probes;
 mod reports;
 mod sample;
@@ -19,6 +20,7 @@ use self::health::is_short_of_cpu;
 use self::history::History;
 use self::kept_sources::KeptSources;
 use self::migration::{LoadMigration, PENALTY_DELAY};
+use self::paused_paths::PausedPaths;
 pub(super) use self::sample::{Measurement, Samples};
 use crate::node::Node;
 use crate::prober::Prober;
@@ -49,6 +51,7 @@ pub(super) struct Balancer {
     /// Until when this relay reports its uplink as full.
     uplink_full_until: Timestamp,
     capacities: Capacities,
+    paused_paths: PausedPaths,
     /// As of the last heartbeat.
     has_saturated_upstreams: bool,
     rng: fastrand::Rng,
@@ -67,6 +70,7 @@ impl Balancer {
             probers,
             uplink_full_until,
             capacities,
+            paused_paths: PausedPaths::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -93,6 +97,7 @@ impl Relay {
         self.balancer.migrations.remove(&session);
         self.balancer.probers.remove(&session);
         self.balancer.capacities.remove(session);
+        self.balancer.paused_paths.remove_session(session.into());
     }
 
     /// Handles [`Timer::Balance`].

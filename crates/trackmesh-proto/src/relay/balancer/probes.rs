@@ -78,5 +78,8 @@ impl Relay {
         {
             self.balancer.capacities.forget_measurement(session);
         }
+        if let Some(origin) = self.balancer.paused_paths.handle_answer(context, session.into(), answer) {
+            self.forwarder.stop_pause_reports(session.into(), origin);
+        }
     }
 }

@@ -29,6 +29,8 @@ struct Reports {
     sources: BTreeSet<(Option<OriginId>, u64)>,
     origins: BTreeSet<Option<OriginId>>,
     local_publisher_count: usize,
+    /// Whether a track without a subscriber at this relay is reported too.
+    includes_transit_tracks: bool,
 }
 
 impl Relay {
@@ -110,8 +112,15 @@ impl Relay {
     }
 
     /// Reports track `id`, whose live stream in `scope` is paused because it lagged behind another supplier (D15).
-    pub fn report_paused_stream(&self, context: &mut Context, id: TrackId, scope: Scope) {
-        self.report_track(context, &mut Reports::default(), id, scope, true);
+    /// The pause hides that lag from the relays downstream, so the subscribers may be theirs. It also hides a recovery, so
+    /// the path is probed.
+    pub fn report_paused_stream(&mut self, context: &mut Context, id: TrackId, scope: Scope) {
+        let mut reports = Reports { includes_transit_tracks: true, ..Reports::default() };
+        self.report_track(context, &mut reports, id, scope, true);
+        let supply = self.forwarder.get_supply();
+        if let Some((slot, origin)) = supply.upstreams.get_slot(scope).zip(scope.get_origin()) {
+            self.balancer.paused_paths.probe_path(context, supply, slot, origin);
+        }
     }
 
     /// Returns the next hop of an `OVERLOAD` toward its origin. If that lags too, this relay becomes the reporter. The
@@ -167,7 +176,8 @@ impl Relay {
                 );
             }
         }
-        if self.iter_subscribers(id).next().is_none() || reports.sources.len() == MAX_PUBLISHER_REPORTS {
+        let has_readers = reports.includes_transit_tracks || self.iter_subscribers(id).next().is_some();
+        if !has_readers || reports.sources.len() == MAX_PUBLISHER_REPORTS {
             return;
         }
         // No other origin avoids upstreams that are all short of CPU, and forwarding the report would add to their load.

@@ -19,7 +19,7 @@ use crate::responder::{MissingRecords, NewRecords};
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Pause, RecordKind, TrackMessage};
-use crate::{Alias, CloseReason, Path, Prefix, Rate, Scope, Seq};
+use crate::{Alias, CloseReason, OriginId, Path, Prefix, Rate, Scope, Seq};
 
 impl Forwarder {
     #[inline]
@@ -113,6 +113,11 @@ impl Forwarder {
             let scopes = self.pauses.update_track(context, &self.supply, id);
             self.events.extend(scopes.into_iter().map(|scope| ForwarderEvent::StreamPaused(id, scope)));
         }
+    }
+
+    /// Follows the recovery of the path from `origin` through the session in `slot`.
+    pub fn stop_pause_reports(&mut self, slot: Slot, origin: OriginId) {
+        self.pauses.stop_reports(&self.supply, slot, origin);
     }
 
     pub fn handle_pause(&mut self, context: &mut Context, slot: Slot, pause: &Pause) {

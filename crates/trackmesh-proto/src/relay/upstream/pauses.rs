@@ -14,11 +14,11 @@ use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::{Track, TrackId};
 use crate::wire::{Chunk, Pause, RouteState, SessionMessage};
-use crate::{Scope, Seq, Timestamp};
+use crate::{OriginId, Scope, Seq, Timestamp};
 
 /// A lease is renewed this often within its duration, which is `unusable_timeout`.
 const RENEWALS_PER_LEASE: u32 = 3;
-/// After this long, a stream runs again, which shows whether its path has recovered.
+/// After this long, a stream runs again, in case its path has recovered and no probe has shown it.
 const MAX_DURATION: Duration = Duration::from_secs(120);
 /// The same while the other supplier lags too. It is below half of the default `max_lag`.
 const MAX_DURATION_WITH_LAG: Duration = Duration::from_secs(4);
@@ -33,6 +33,8 @@ pub(in crate::relay) struct Pauses {
     duplicate_periods: BTreeMap<(TrackId, Slot), (Range<Timestamp>, Seq)>,
     /// For each source id that has had two origins for [`MAX_DUPLICATE_PERIOD`]: until when its new tracks are paused at once.
     lasting_sources: BTreeMap<u64, Timestamp>,
+    /// The streams that run again to test their path. Their lag needs time to grow, so `lasting_sources` does not apply.
+    trials: BTreeSet<(TrackId, Slot)>,
     /// For each running stream: the `seq` of the latest `PAUSE` that moved it, and from when that may be repeated.
     skips: BTreeMap<(TrackId, Slot), (Seq, Timestamp)>,
     /// The scopes and source ids that have been returned for a report since `reports_started_at`.
@@ -48,7 +50,7 @@ struct PausedStream {
     seq: Seq,
     /// Until this time every chunk renews the lease, because the track was idle and each may be the last of its frame.
     burst_end: Timestamp,
-    /// Whether it lagged when it was paused. Only then is its path reported as overloaded.
+    /// Whether it lagged when it was paused, and no probe has passed since. Only then is its path reported as overloaded.
     has_lag: bool,
 }
 
@@ -98,7 +100,8 @@ impl Pauses {
         let (now, lease) = (context.now, context.timers.unusable_timeout);
         let has_lag = Chunk::decode_delay(lag) >= MIN_OVERLOAD_LAG;
         let source_id = supply.store[id].metadata.source.id;
-        let is_lasting = self.lasting_sources.get(&source_id).is_some_and(|deadline| now < *deadline);
+        let is_lasting = self.lasting_sources.get(&source_id).is_some_and(|deadline| now < *deadline)
+            && !self.trials.contains(&(id, slot));
         if (has_lag
             || is_lasting
             || self.extend_duplicate_period(context, supply, id, slot) >= MAX_DUPLICATE_PERIOD)
@@ -118,6 +121,7 @@ impl Pauses {
                     has_lag,
                 },
             );
+            self.trials.remove(&(id, slot));
             context.statistics.increment(Counter::StreamsPaused);
         }
         self.skip_cached_records(context, supply, id);
@@ -187,6 +191,9 @@ impl Pauses {
             let has_expired =
                 if stream.has_lag { now >= stream.started_at + max_duration } else { is_lagging };
             if has_expired || !has_other_supplier(supply, id, slot) {
+                if has_expired && stream.has_lag {
+                    self.trials.insert((id, slot));
+                }
                 send_pause(context, slot, track, seq, Duration::ZERO);
                 return true;
             }
@@ -228,10 +235,21 @@ impl Pauses {
         scopes
     }
 
+    /// Ends the reports of the streams from `origin` on the session in `slot`. They stay paused while they are redundant.
+    pub fn stop_reports(&mut self, supply: &Supply, slot: Slot, origin: OriginId) {
+        for ((id, _), stream) in self.streams.iter_mut().filter(|((_, stream_slot), _)| *stream_slot == slot)
+        {
+            stream.has_lag &= !supply.fan_in.get_supplier(*id, slot).is_some_and(|inbound| {
+                inbound.routes.iter_active().any(|(scope, _)| scope.get_origin() == Some(origin))
+            });
+        }
+    }
+
     /// Follows the removal of the last route of track `id` on the session in `slot`.
     pub fn remove_stream(&mut self, id: TrackId, slot: Slot) {
         self.streams.remove(&(id, slot));
         self.skips.remove(&(id, slot));
+        self.trials.remove(&(id, slot));
         self.duplicate_periods.remove(&(id, slot));
     }
 }
