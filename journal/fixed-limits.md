@@ -76,14 +76,14 @@ its next group, so that no frame arrives twice. A catalog, or a track that begin
 A client continues a track only between announcements with the same first hop, so every gateway derives that from the
 broadcast's name and source. In these cases a drain retracts the broadcast and announces it again instead, as a switch does:
 
-- The client's MoQ version or stack carries no hop ids, such as moq-lite 02 and moq-transport 14. After such an encoder has moved or reconnected, viewers can get the start of its open group twice.
-- The encoder's old session had stalled before its new one was live.
+- The client's MoQ version or stack carries no hop ids, such as moq-lite 02 and moq-transport 14.
+- The encoder's old session was lost before its new one was live.
 - The broadcast has no catalog and several publishers.
 - The encoder started the broadcast within 20 s of retracting one on the same session.
 - The source changed, or restarted a track, while only one of the two gateways had viewers or waiting requests. An ordinary switch between a main and a backup is not affected.
 
 A mesh track is sequential, so overlapping MoQ groups are forwarded one after another. An open group
-that delays a newer one by 1 s is aborted. A group that arrives late is forwarded before the next new one.
+that delays a newer one by 5 s is aborted. A group waits 100 ms for a missing predecessor. One that arrives later is forwarded before the next new one.
 
 When a source returns, viewers get its open group from the start, an unchanged catalog included. For that the
 gateway keeps the open groups of the last four lost or superseded epochs of each viewed track.

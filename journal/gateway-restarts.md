@@ -52,6 +52,57 @@ exporter exited in 4 of 4 runs. The gateway refuses that connection, and the cli
 I took an intermittent failure of the round trip, 5 of 60 runs, for the importer's race at its exit. The old code had 0 of 60
 in the same session: my change kept a viewed broadcast announced after its encoder had left.
 
+## Closing the gap of a drain
+
+I had written that a client does not say where it stopped. It does: its new subscription starts after its highest group, and it
+cancels the old one at once. These runs had load averages of 40 to 190.
+
+| Change, each on top of the last | Drains with a skip or a repeat |
+|---|---|
+| None | 4 of 18 |
+| A cold track is fetched from its first subscription's start. A migrated encoder repeats 2 s. | 13 of 48 |
+| Ingest waits up to 100 ms for a missing group, and keeps the groups that its probes fetched | 2 of 74, both repeats |
+| A group is created with its first frame, and the test's clients move over QUIC | 3 of 126; moq-relay 0 of 54 |
+
+The backfill alone gained nothing in that test, against my diagnosis. The encoder sends the newest group of a burst first, and
+ingest held the late one for the next burst, so viewers often had a hole below their highest group. The backfill matters when the
+old gateway is behind: with 300 ms of lag, the old code failed 6 of 6 drains. A probe that overtook the subscription also hid its
+group from it.
+
+| Rejected | Reason |
+|---|---|
+| A backfill at every cold join | It delays ordinary joins. The price: if a viewer without a start comes just before one that moves, the library's aggregate hides the start. |
+| Live groups first, and earlier ones when they arrive | The client gives up its open group as soon as the subscription starts above it. |
+
+Ingest aborted a group that delayed a newer one by 1 s. That cut groups in 16 of 30 drains of an encoder at a load average near 190,
+with debug logs. With 5 s, the subscription's max age, and without those logs, 2 of 40 failed. In one, the new session stalled and the
+source switched back and forth. In the other, I suspect a probe that exceeded its timeout, so a migration now sends none. After that,
+40 of 40 drains passed, and 36 of 36 with six at once on two cores, where moq-relay passed 35 of 36.
+
+The moq crates still drop a group that is in flight below their highest when they change sessions, or deliver one twice: about 1 in
+100 moves. They filter what a new session sends below that boundary. The strict tests therefore pause the old gateway's input
+before the move, and one more case moves without a pause and requires only every video frame.
+
+## Repeats after a restart
+
+Ingest cannot always find the newest group in time, so the viewer's gateway now remembers the number and a hash of the first frame of
+each group of the last 10 s. The hash also recognizes an encoder without hop ids. The library gives such a route a random first hop,
+which I first took for an identity: 15 of 16 restarts on moq-transport 14 repeated. Now 0 of 27 restarts repeat on two contended cores.
+
+With a restart at 14 s and 340 exporters, no viewer had a frame twice in three runs; on moq-relay, 2 did in one of three. The host
+could not keep 340 exporters in real time for either server, so they skipped frames throughout. In one run the gateway refused or
+closed 30 viewers, and its log shows refusals for lack of CPU.
+
+## Flaky tests
+
+| Symptom | Cause |
+|---|---|
+| The round trip's exporter exited with an error, 5 of 80 | The importer fell back to WebSocket, where it exits without ending its tracks: 8 of 30 runs, and 20 of 30 on moq-relay. Over QUIC, 0 of 30 on both. |
+| The web player left frames undecoded, 4 of 16 | It restarts its decoder at each catalog update and skips what exceeds its latency. A higher latency had no effect until it was set in a loop: then 0 of 30. A latency range stalled its audio. |
+| Groups expired around the load balancer | It shared the test's thread, which blocks in each `spawn`. |
+| `EADDRINUSE` | The port was ephemeral, and checked for TCP only. |
+| A track of the next encoder under the old catalog | By my reading, a request crosses the retraction. The test now requires that retraction, and a unit test covers the binding. |
+
 ## Recipes
 
 `export ts --linger` resumes only tracks with the same names, and `export hls` numbers segments as the encoder does. Renaming
