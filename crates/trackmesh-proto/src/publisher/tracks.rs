@@ -127,8 +127,9 @@ impl PublishedTracks {
         while let Some(id) = step.pop_track(&self.store) {
             let mut has_cursor = false;
             for PublisherSession { responder, .. } in sessions.values_mut() {
-                has_cursor |=
-                    responder.find_cursor(id).is_some_and(|entry| !responder.expire_cursor(context, entry));
+                has_cursor |= responder
+                    .find_cursor(id)
+                    .is_some_and(|entry| !responder.expire_cursor(context, &self.store[id], entry));
             }
             self.store.expire_records(context, sessions, id);
             // A released track never returns, so it need not wait for another retention.

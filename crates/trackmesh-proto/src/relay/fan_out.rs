@@ -174,7 +174,7 @@ impl FanOut {
         }
     }
 
-    pub fn expire_cursors(&mut self, context: &mut Context, id: TrackId) {
+    pub fn expire_cursors(&mut self, context: &mut Context, id: TrackId, track: &Track) {
         if !self.has_expiring_cursors[id] {
             return;
         }
@@ -184,7 +184,7 @@ impl FanOut {
             let responder = &mut self.responders[reader.slot];
             let entry = reader.entry.or_else(|| responder.find_cursor(id)).expect("a reader has a cursor");
             *has_expiring_cursors |= responder[entry].is_expiring();
-            !responder.expire_cursor(context, entry)
+            !responder.expire_cursor(context, track, entry)
         });
         if readers.capacity() > 2 * readers.len() {
             readers.shrink_to_fit();

@@ -8,8 +8,8 @@ use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId};
 use crate::wire::{Chunk, RouteState};
 use crate::{Scope, Seq, Timestamp};
 
-/// It outlives its routes by `park_duration`, or by `retention` for a relay, so that an edit that crosses a
-/// withdrawal causes no duplicate. It is read-only outside its responder.
+/// It outlives its routes by `park_duration`, or for a relay by `retention` and until its track is listed, so that
+/// an edit that crosses a withdrawal causes no duplicate. It is read-only outside its responder.
 #[derive(Debug, Default)]
 pub(crate) struct Cursor {
     pub(super) track: TrackId,
@@ -188,7 +188,7 @@ impl Responder {
     }
 
     /// Schedules the withdrawal of parked routes, and later removes the cursor. Returns whether it is removed.
-    pub fn expire_cursor(&mut self, context: &mut Context, entry: EntryId) -> bool {
+    pub fn expire_cursor(&mut self, context: &mut Context, track: &Track, entry: EntryId) -> bool {
         let cursor = &self.cursors[entry];
         if context.now < cursor.changed_at + context.timers.park_duration {
             return false;
@@ -199,13 +199,24 @@ impl Responder {
         }
         // An edit that crossed the withdrawal had no resume cursor. A relay's edit may wait behind its own records,
         // and its listing for an upstream.
-        let awaits_edit =
-            self.policy.names_origins && context.now < cursor.changed_at + context.timers.retention;
-        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_edit;
+        let awaits_edit = || {
+            self.policy.names_origins
+                && (context.now < cursor.changed_at + context.timers.retention || self.awaits_listing(track))
+        };
+        let is_unused = cursor.routes.is_empty() && cursor.queue_state == QueueState::Idle && !awaits_edit();
         if is_unused {
             self.cursors.remove(entry);
         }
         is_unused
+    }
+
+    /// Returns whether the peer requests `track` from one of its origins, within a prefix that is not yet synced.
+    fn awaits_listing(&self, track: &Track) -> bool {
+        let list_scopes = |class| track.origins.iter().map(move |origin| Scope::new(*origin, class));
+        self.classes.iter().flat_map(list_scopes).any(|scope| {
+            self.state.get_interest().get(scope).covers(&track.path)
+                && !self.state.get_synced().get(scope).covers(&track.path)
+        })
     }
 
     /// See [`Readers::list_read_seqs`].

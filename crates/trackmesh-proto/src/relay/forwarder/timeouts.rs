@@ -93,7 +93,7 @@ impl Forwarder {
     fn sweep_track(&mut self, context: &mut Context, id: TrackId) {
         self.report_pending_track(context, id);
         self.report_lagging_suppliers(context, id);
-        self.fan_out.expire_cursors(context, id);
+        self.fan_out.expire_cursors(context, id, &self.supply.store[id]);
         self.supply.store.expire_records(context, &self.fan_out, id);
         self.supply
             .fan_in
