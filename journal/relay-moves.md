@@ -137,7 +137,33 @@ The five relays that the examples of `duplicate_bytes` named were all origins. A
 withdrawal and waited for over 3 s, the hub had dropped the cursor. A relay's cursor now stays for one retention.
 
 That lowered the examples from up to 58.8 kB to at most 5.6 kB, but 3 of 8 runs still have the violation, mostly at relays that are no origin.
-All three had deliveries later than the retention. Their cause is undiagnosed. So is `duplicate_upstream` at the end of several runs with 15 to 27 s of lag.
+All three had deliveries later than the retention.
+
+### Where those duplicates come from
+
+The guesses were an expired resume cursor, and a fetch that is repeated after a withdrawal. In 6 runs, each relay logged a track's routes, resume
+cursors and fetches at a sample of its duplicates. The longest deliveries were 16 to 47 s.
+
+- **A path change that lasts longer than the checker's 5 s.** All 20 reported examples that were traced are this. The relay had changed hubs 5.1 to 10.5 s
+  before. The old hub went on sending after the handover's 300 ms, and the new one needed up to 10 s to get the records from the resume cursor on. P6 does not
+  cover a path change, and bytes that are already queued cannot be recalled. The checker is unchanged, so it still reports these, as it does the late frames.
+- **A listing that waits for longer than the retention.** This was at one edge, in one run. Its edit had crossed a withdrawal, and so had no resume cursor. The
+  announcement came 10.7 s later, when the hub had dropped its cursor and the edge still had the track. That violates P6, so a cursor now also stays while
+  its track is requested and not yet synced. `listing_that_waits_for_longer_than_the_retention_repeats_no_record` got 5,000 duplicate bytes without that.
+
+Eight runs with the fix logged records that arrived twice in one session slot. Five had none. The sampled ones of the other three followed a change of origin,
+a change of upstream or a reconnect. `duplicate_bytes` remains in 3 of the 8, two of which had no such record.
+
+### Agreement at the end
+
+The replayer waits about 2 s for agreement, and keeps a finding that two consecutive samples have. That assumes that an edit is answered between samples.
+A relay's inbound interest changes at the marker, so an edge whose old hub lags shows a prefix on both hubs, which is `duplicate_upstream`.
+
+With 25 s more, and the traffic and the throttle still on, 11 of 14 runs reached a round with no finding and no disagreement, after 0.9 to 13.2 s. Their findings were
+thus moves and edits in flight. The other 3 had deliveries of 47 to 51 s and never came to rest; in the two whose logs were read, links closed thousands of times with
+`receive_timeout` or `handshake_timeout`. They say nothing about P3, but the mesh did not recover while the load lasted.
+
+Undiagnosed: `false_end` in the 5 runs with deliveries above 30 s, and 1 to 20 `inexact_gap` in 4 runs.
 
 ## Rules that were tested for deletion
 
