@@ -141,11 +141,12 @@ All three had deliveries later than the retention.
 
 ### Where those duplicates come from
 
-The guesses were an expired resume cursor, and a fetch that is repeated after a withdrawal. In 6 runs, each relay logged a track's routes, resume
-cursors and fetches at a sample of its duplicates. The longest deliveries were 16 to 47 s.
+The guesses were an expired resume cursor, and a fetch that is repeated after a withdrawal. In 5 runs, each relay logged a track's routes, resume
+cursors and fetches at a sample of its duplicates. The longest deliveries were 16 to 31 s.
 
-- **A path change that lasts longer than the checker's 5 s.** All 20 reported examples that were traced are this. The relay had changed hubs 5.1 to 10.5 s
-  before. The old hub went on sending after the handover's 300 ms, and the new one needed up to 10 s to get the records from the resume cursor on. P6 does not
+- **A path change that lasts longer than the checker's 5 s.** In 98% of 11,218 samples, the track had come from two sessions or more; most other histories were truncated.
+  The relays of all 20 reported examples had such duplicates 5.1 to 10.5 s after their last upstream change.
+  The old hub went on sending after the handover's 300 ms, and the new one needed up to 10 s to get the records from the resume cursor on. P6 does not
   cover a path change, and bytes that are already queued cannot be recalled. The checker is unchanged, so it still reports these, as it does the late frames.
 - **A listing that waits for longer than the retention.** This was at one edge, in one run. Its edit had crossed a withdrawal, and so had no resume cursor. The
   announcement came 10.7 s later, when the hub had dropped its cursor and the edge still had the track. That violates P6, so a cursor now also stays while
@@ -163,7 +164,11 @@ With 25 s more, and the traffic and the throttle still on, 11 of 14 runs reached
 thus moves and edits in flight. The other 3 had deliveries of 47 to 51 s and never came to rest; in the two whose logs were read, links closed thousands of times with
 `receive_timeout` or `handshake_timeout`. They say nothing about P3, but the mesh did not recover while the load lasted.
 
-Undiagnosed: `false_end` in the 5 runs with deliveries above 30 s, and 1 to 20 `inexact_gap` in 4 runs.
+In one of those runs, three edges closed a link for an `UNPARK` of an active route. A slice can visit a track twice. If a detached route had answered a fetch with
+`NOT_CACHED` before it was parked, the first visit queued `UNPARK`, and the second wrote `ANNOUNCE` ahead of it. Such a route is now only announced.
+The cause was found by reading, and `detached_unpark` reproduces it; the replay's logs do not confirm it.
+
+Undiagnosed: `false_end` in the 5 runs with deliveries above 30 s, and 1 to 20 `inexact_gap` in 4 runs. Those gaps start one group early in every example.
 
 ## Rules that were tested for deletion
 

@@ -215,7 +215,9 @@ impl Responder {
                 self.cursors[entry].routes.get(*other).is_none()
                     && !self.state.get_interest().get(*other).covers(&track.path)
             };
+            // A slice may visit a track twice, and would then announce it to revoke a cache miss.
             let may_unpark = old_state == Some(RouteState::Parked)
+                && self.cursors[entry].announced_extent != AnnouncedExtent::CacheMiss
                 && scopes.iter().all(|other| *other == scope || is_unused(other));
             let unpark_run =
                 self.position_cursor(context, provider, track, entry, scope).filter(|_| may_unpark);

@@ -15,6 +15,7 @@ mod cpu_failover;
 mod cpu_overload;
 mod delayed_listings;
 mod denials;
+mod detached_unpark;
 mod diagnostics;
 mod dialling;
 mod edits;
