@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::Seq;
-use crate::wire::JoinPoint;
+use crate::wire::{GroupRun, JoinPoint};
 
 /// Bounds an index at 32 KiB. It then spans at least 2,048 groups, whatever their lengths.
 const MAX_RUN_COUNT: usize = 1024;
@@ -11,15 +11,7 @@ const MAX_RUN_COUNT: usize = 1024;
 /// Group starts, run-length encoded, so that a `GAP` names the exact groups of expired records.
 #[derive(Debug, Default)]
 pub(crate) struct GroupIndex {
-    runs: VecDeque<Run>,
-}
-
-/// `count` group starts, `stride` records apart.
-#[derive(Debug)]
-struct Run {
-    first: JoinPoint,
-    stride: u64,
-    count: u64,
+    runs: VecDeque<GroupRun>,
 }
 
 impl GroupIndex {
@@ -37,10 +29,21 @@ impl GroupIndex {
                 return;
             }
         }
+        self.push_run(GroupRun { first: start, stride: 1, count: 1 });
+    }
+
+    /// Appends `run`, in place of the runs that do not begin before it.
+    pub fn push_run(&mut self, run: GroupRun) {
+        while self.runs.pop_back_if(|last| last.first.seq >= run.first.seq).is_some() {}
         if self.runs.len() == MAX_RUN_COUNT {
             self.runs.pop_front();
         }
-        self.runs.push_back(Run { first: start, stride: 1, count: 1 });
+        self.runs.push_back(run);
+    }
+
+    /// Returns the value of `Announce::group_runs`.
+    pub fn list_newest_runs(&self) -> Box<[GroupRun]> {
+        self.runs.iter().rev().take(GroupRun::MAX_ANNOUNCED_COUNT).copied().collect()
     }
 
     /// Returns the oldest group start that the index still has.

@@ -62,8 +62,7 @@ impl TrackStore {
                 next.group.saturating_sub(track.is_ended.into()),
             ),
         };
-        let first_group =
-            self.get_group_index(id).and_then(|index| index.find_group(start)).unwrap_or(0).min(last_group);
+        let first_group = self.get_min_group(id, start).min(last_group);
         GapRange { seqs: start..end, first_group, last_group, reason }
     }
 }

@@ -63,7 +63,7 @@ pub(crate) struct TrackStore {
     carried_track_count: usize,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
     withdrawn_gaps: BTreeMap<TrackId, Gaps>,
-    /// For each track that has begun a group at this publisher or origin.
+    /// For each track that has begun a group at this publisher or origin, or whose end was announced with its groups.
     group_indexes: ShardedMap<TrackId, GroupIndex>,
     evictor: Evictor,
     /// The next track that the sweep visits.
@@ -101,6 +101,11 @@ impl TrackStore {
 
     pub fn get_group_index(&self, id: TrackId) -> Option<&GroupIndex> {
         self.group_indexes.get(&id)
+    }
+
+    /// Returns a lower bound of the group of the record `seq`, which is exact if the track's index has its start.
+    pub fn get_min_group(&self, id: TrackId, seq: Seq) -> u64 {
+        self.get_group_index(id).and_then(|index| index.find_group(seq)).unwrap_or(0)
     }
 
     pub fn len(&self) -> usize {
@@ -185,6 +190,9 @@ impl TrackStore {
             track.known_end = track.known_end.max(announce.end_seq);
         }
         self.observe_join_point(id, announce.join, now.saturating_sub(announce.join_age));
+        for run in announce.group_runs.iter().rev() {
+            self.group_indexes.get_or_insert_default(id).push_run(*run);
+        }
     }
 
     /// Records that track `id` has ended at `end`.

@@ -171,6 +171,7 @@ impl Track {
             next_seq,
             end_seq,
             metadata,
+            group_runs: Box::default(),
         }
     }
 

@@ -205,7 +205,8 @@ impl Delivery {
                 self.cursor += 1;
                 self.deliver_record(track, record, queue);
             } else if let Some(gap) = self.resolve_hole(context, feed, id) {
-                self.skip_records(&gap, feed[id].join);
+                let first_group = gap.first_group.max(feed.get_store().get_min_group(id, self.cursor));
+                self.skip_records(&GapRange { first_group, ..gap }, feed[id].join);
             } else {
                 break;
             }

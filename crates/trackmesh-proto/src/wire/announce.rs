@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::group_runs::{GroupRun, decode_group_runs, encode_group_runs};
 use super::parameters::write_parameter;
 use super::{JoinPoint, Parameters, Reader, WireError, Writer};
 use crate::limits::{MAX_PARAMETER_BYTES, MAX_SEQ};
@@ -12,6 +13,7 @@ const HAS_TIMING: u8 = 2;
 
 const PREDECESSOR: u8 = 0;
 const CONTINUOUS: u8 = 1;
+const GROUP_RUNS: u8 = 2;
 
 /// Activates a route (D3), changes the state of an active one, or says that its track has ended (S3).
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -35,6 +37,8 @@ pub struct Announce {
     /// Every record below this exists.
     pub end_seq: Seq,
     pub metadata: TrackMetadata,
+    /// The group starts of an ended track, newest first. Those beyond [`MAX_PARAMETER_BYTES`] are not sent.
+    pub group_runs: Box<[GroupRun]>,
 }
 
 /// When and how accurately `age` and `join_age` were measured (L6).
@@ -116,6 +120,7 @@ impl Announce {
             next_seq,
             end_seq,
             metadata,
+            group_runs: Box::default(),
         }
     }
 
@@ -151,6 +156,8 @@ impl Announce {
             body.write_join_point(predecessor.end);
         });
         write_parameter(body, CONTINUOUS, is_continuous.then_some(()), |_, ()| {});
+        let group_runs = encode_group_runs(&self.group_runs, parameters.count_free_bytes());
+        write_parameter(body, GROUP_RUNS, group_runs.as_deref(), Vec::extend_from_slice);
         parameters.encode(body);
     }
 
@@ -159,6 +166,7 @@ impl Announce {
         let (path, epoch, state) =
             (reader.read_path()?, Epoch(reader.read_u64()?), RouteState::decode(reader)?);
         let flags = reader.read_enum("flags", |flags| (flags <= (IS_ENDED | HAS_TIMING)).then_some(flags))?;
+        let mut group_runs = Box::default();
         Ok(Self {
             scope,
             alias,
@@ -173,7 +181,8 @@ impl Announce {
             join_age: reader.read_duration("join_age")?,
             next_seq: reader.read_seq("next_seq")?,
             end_seq: reader.read_seq("end_seq")?,
-            metadata: read_metadata(reader)?,
+            metadata: read_metadata(reader, &mut group_runs)?,
+            group_runs,
         })
     }
 }
@@ -185,7 +194,11 @@ fn read_timing(reader: &mut Reader<'_>) -> Result<AgeTiming, WireError> {
     })
 }
 
-fn read_metadata(reader: &mut Reader<'_>) -> Result<TrackMetadata, WireError> {
+/// Also sets `group_runs`, which is among the same parameters.
+fn read_metadata(
+    reader: &mut Reader<'_>,
+    group_runs: &mut Box<[GroupRun]>,
+) -> Result<TrackMetadata, WireError> {
     let (priority, mut predecessor, mut is_continuous) = (reader.read_u8()?, None, false);
     let source = Source {
         priority: reader.read_u8()?,
@@ -197,8 +210,11 @@ fn read_metadata(reader: &mut Reader<'_>) -> Result<TrackMetadata, WireError> {
             predecessor =
                 Some(Predecessor { epoch: Epoch(value.read_u64()?), end: value.read_join_point()? });
         }
+        if parameter_type == GROUP_RUNS {
+            *group_runs = decode_group_runs(value)?;
+        }
         is_continuous |= parameter_type == CONTINUOUS;
-        Ok(matches!(parameter_type, PREDECESSOR | CONTINUOUS))
+        Ok(matches!(parameter_type, PREDECESSOR | CONTINUOUS | GROUP_RUNS))
     })?;
     Ok(TrackMetadata { source, priority, predecessor, is_continuous, parameters })
 }

@@ -5,6 +5,7 @@ mod chunk;
 mod codec;
 mod decode;
 mod encode;
+mod group_runs;
 mod hello;
 mod message;
 mod parameters;
@@ -14,6 +15,7 @@ mod record;
 pub use announce::{AgeTiming, Announce, Predecessor, RouteState, TrackMetadata};
 pub use chunk::Chunk;
 pub use codec::{Reader, WireError, Writer};
+pub use group_runs::GroupRun;
 pub use hello::Hello;
 pub use message::{
     Edit, Expiry, FIRST_OPTIONAL_TYPE, Fetch, FetchRange, GapRange, Health, JoinPoint, Message, OriginReset,

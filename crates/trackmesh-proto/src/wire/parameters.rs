@@ -5,6 +5,9 @@ use bytes::Bytes;
 use super::{Reader, WireError, Writer};
 use crate::limits::MAX_PARAMETER_BYTES;
 
+/// The type and the length of a parameter.
+const MAX_HEADER_BYTES: usize = 3;
+
 /// The encoded parameters of a message whose types this version does not know.
 #[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
 pub struct Parameters(Bytes);
@@ -19,6 +22,11 @@ impl Parameters {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns the longest value of one more parameter that a receiver accepts without knowing its type.
+    pub(super) fn count_free_bytes(&self) -> usize {
+        MAX_PARAMETER_BYTES.saturating_sub(self.0.len() + MAX_HEADER_BYTES)
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) {

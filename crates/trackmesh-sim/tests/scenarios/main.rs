@@ -23,6 +23,7 @@ mod epoch_counts;
 mod epoch_expiry;
 mod epoch_order;
 mod eviction;
+mod exact_gaps;
 mod exploration;
 mod extensions;
 mod failover;
