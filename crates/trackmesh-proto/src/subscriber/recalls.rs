@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::feed::Feed;
+use super::interest::Request;
 use crate::client::Client;
 use crate::context::Context;
 use crate::session::{Session, SessionTable};
@@ -12,13 +13,16 @@ use crate::wire::{Query, QueryBody, SessionMessage};
 use crate::{OriginId, PrefixSet, Scope, Timestamp};
 
 /// The previous relay may have been in a break that its subscribers could not see, so every session that follows
-/// or joins another sends one `RECALL`, as does the first if its listing is late.
+/// or joins another sends one `RECALL`, as does the first if its listing is late. It sends another after edits whose
+/// listing took one retention, because tracks may have expired before those reached the origin.
 #[derive(Debug, Default)]
 pub(super) struct Recalls {
     /// Since when no relay has been known to serve the interest, unless a session has recalled since.
     absent_since: Option<Timestamp>,
     /// Since when the interest set has not been empty.
     interested_since: Option<Timestamp>,
+    /// When the oldest added prefix was requested, until every edit is listed.
+    unlisted_since: Option<Timestamp>,
     /// The active sessions that need no further `RECALL`, each with the absence that its own has covered.
     sessions: BTreeMap<Slot, Option<Range<Timestamp>>>,
     /// The last partition that the primary session has had (L5), and when.
@@ -28,9 +32,31 @@ pub(super) struct Recalls {
 }
 
 impl Recalls {
-    /// `interest` is the set after the request.
-    pub fn handle_applied(&mut self, requested_at: Timestamp, interest: &PrefixSet) {
+    /// `interest` is the set after `request`.
+    pub fn handle_applied(&mut self, request: &Request, interest: &PrefixSet) {
+        let requested_at = request.requested_at;
+        self.unlisted_since = self.unlisted_since.or((!request.edit.add.is_empty()).then_some(requested_at));
         self.interested_since = (!interest.is_empty()).then(|| self.interested_since.unwrap_or(requested_at));
+    }
+
+    #[inline]
+    pub fn has_unlisted_edits(&self) -> bool {
+        self.unlisted_since.is_some()
+    }
+
+    /// Records that every requested edit is applied and listed. Returns whether the sessions must recall again.
+    pub fn handle_edits_listed(&mut self, context: &Context) -> bool {
+        let is_late = |time: &Timestamp| context.now >= *time + context.timers.retention;
+        let Some(unlisted_since) = self.unlisted_since.take().filter(is_late) else { return false };
+        // A new session's `RECALL` may have followed the same listing.
+        let is_covered =
+            |absence: &Range<Timestamp>| absence.start <= unlisted_since && absence.end == context.now;
+        if self.sessions.values().flatten().any(is_covered) {
+            return false;
+        }
+        self.absent_since = self.absent_since.into_iter().chain([unlisted_since]).min();
+        self.sessions.clear();
+        true
     }
 
     pub fn handle_closed(&mut self, context: &Context, session: &Session) {

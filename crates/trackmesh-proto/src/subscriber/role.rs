@@ -167,9 +167,15 @@ impl<C: Consumer> Receiver<C> {
         }
     }
 
+    fn are_edits_listed(&self) -> bool {
+        self.unsynced.is_empty()
+            && self.unfinished_cut.is_none()
+            && !self.client.iter_active_slots().any(|slot| self.interest.has_edits_in_flight(slot))
+    }
+
     fn start_cut(&mut self, context: &mut Context, request: Request) {
         self.consumer.handle_applied(context, &mut self.feed, &request, &self.interest.applied);
-        self.recalls.handle_applied(request.requested_at, &self.interest.applied);
+        self.recalls.handle_applied(&request, &self.interest.applied);
         self.unfinished_cut = Some(request);
         context.schedule_work(Timer::Cut);
     }
@@ -387,6 +393,12 @@ impl<C: Consumer> Role for Receiver<C> {
                     self.recalls.send_recalls(context, &node.sessions, &self.client, &self.feed);
                 }
             }
+        }
+        if self.recalls.has_unlisted_edits()
+            && self.are_edits_listed()
+            && self.recalls.handle_edits_listed(context)
+        {
+            self.recalls.send_recalls(context, &node.sessions, &self.client, &self.feed);
         }
     }
 

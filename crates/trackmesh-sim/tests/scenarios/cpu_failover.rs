@@ -1,6 +1,6 @@
 //! A failover that is slow for lack of CPU interrupts tracks, but ends none whose origin is reachable (E7, D16).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trackmesh_proto::{EndReason, Event};
@@ -21,10 +21,13 @@ struct Mesh {
     /// The cheap hub, the expensive hub and the edge.
     relays: [NodeId; 3],
     subscriber: NodeId,
+    /// Those of `relays`.
+    hosts: [HostId; 3],
+    publishers: [NodeId; ORIGIN_COUNT],
 }
 
-/// Starts the traffic, and then gives the host of each of [`Mesh::relays`] its factor from `cost_factors`.
-fn start_mesh(simulation: &mut Simulation, cost_factors: [f64; 3]) -> Result<Mesh> {
+/// Starts the traffic of `prefixes`, and then gives the host of each of [`Mesh::relays`] its factor from `cost_factors`.
+fn start_mesh(simulation: &mut Simulation, prefixes: &[&str], cost_factors: [f64; 3]) -> Result<Mesh> {
     let world = &mut simulation.world;
     let relays @ [cheap_hub, expensive_hub, edge] =
         ["hub-0", "hub-1", "edge"].map(|name| world.add_relay(name));
@@ -47,7 +50,7 @@ fn start_mesh(simulation: &mut Simulation, cost_factors: [f64; 3]) -> Result<Mes
         simulation.run_for(millis(10))?;
     }
     simulation.run_for(seconds(1))?;
-    simulation.set_interest(subscriber, &["/league"]);
+    simulation.set_interest(subscriber, prefixes);
     simulation.run_for(seconds(2))?;
     simulation.begin_faults();
     simulation.oracle.conditions.allows_loss = true;
@@ -55,7 +58,7 @@ fn start_mesh(simulation: &mut Simulation, cost_factors: [f64; 3]) -> Result<Mes
         simulation.world.set_cost_factor(host, cost_factor);
     }
     simulation.run_for(millis(2500))?;
-    Ok(Mesh { relays, subscriber })
+    Ok(Mesh { relays, subscriber, hosts, publishers })
 }
 
 /// Crashes `relay` `crash_count` times, 2.5 s apart.
@@ -94,7 +97,8 @@ fn measure_longest_silence(simulation: &Simulation) -> Duration {
 #[test]
 fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
     run_cases([70.0], |simulation, &cost_factor| {
-        let Mesh { relays: [hub, ..], subscriber } = start_mesh(simulation, [1.0, 1.0, cost_factor])?;
+        let Mesh { relays: [hub, ..], subscriber, .. } =
+            start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor])?;
         simulation.observations.clear();
         run_crash_loop(simulation, hub, 4)?;
         simulation.run_for(OBSERVATION_DURATION)?;
@@ -107,8 +111,8 @@ fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
 #[test]
 fn crash_loop_of_hubs_that_are_short_of_cpu_interrupts_tracks_in_time_and_loses_none() {
     run_cases([40.0], |simulation, &cost_factor| {
-        let Mesh { relays: [hub, other_hub, _], subscriber } =
-            start_mesh(simulation, [cost_factor, cost_factor, 1.0])?;
+        let Mesh { relays: [hub, other_hub, _], subscriber, .. } =
+            start_mesh(simulation, &["/league"], [cost_factor, cost_factor, 1.0])?;
         run_crash_loop(simulation, hub, 4)?;
         check_at_most("silence", measure_longest_silence(simulation), PATTERN.frame_interval + seconds(3))?;
         // Only a saturated path remains.
@@ -121,9 +125,36 @@ fn crash_loop_of_hubs_that_are_short_of_cpu_interrupts_tracks_in_time_and_loses_
 #[test]
 fn subscriber_loses_no_track_while_its_restarted_edge_lists_for_longer_than_retention() {
     run_cases([250.0], |simulation, &cost_factor| {
-        let Mesh { relays: [.., edge], subscriber } = start_mesh(simulation, [1.0, 1.0, cost_factor])?;
+        let Mesh { relays: [.., edge], subscriber, .. } =
+            start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor])?;
         run_crash_loop(simulation, edge, 1)?;
         simulation.run_for(OBSERVATION_DURATION)?;
         check_no_track_is_lost(simulation, subscriber)
+    });
+}
+
+#[test]
+fn listing_that_outlasts_retention_names_every_track() {
+    let cost_factors = [[1.0, 1.0, 500.0], [150.0, 150.0, 1.0], [400.0, 400.0, 1.0]];
+    let old_prefixes: [&[&str]; 3] = [&[], &["/league/match-0"], &["/league"]];
+    run_cases(iproduct!(cost_factors, old_prefixes), |simulation, &(cost_factors, old_prefixes)| {
+        let Mesh { relays: [hub, ..], subscriber, hosts, publishers } =
+            start_mesh(simulation, old_prefixes, cost_factors)?;
+        simulation.set_interest(subscriber, &["/league"]);
+        for match_index in 0..MATCH_COUNT {
+            let path = format!("/league/match-{match_index}/clip");
+            let clip = simulation.publish_track(publishers[match_index % ORIGIN_COUNT], &path, PATTERN);
+            simulation.run_for(millis(500))?;
+            simulation.end_track(clip);
+        }
+        run_crash_loop(simulation, hub, 4)?;
+        hosts.into_iter().for_each(|host| simulation.world.set_cost_factor(host, 1.0));
+        simulation.run_for(OBSERVATION_DURATION)?;
+        let named_tracks =
+            BTreeSet::from_iter(iter_events(simulation, subscriber).filter_map(|event| match event {
+                Event::TrackStarted { track, .. } | Event::TrackSkipped { track, .. } => Some(track),
+                _ => None,
+            }));
+        check_at_most("unnamed tracks", MATCH_COUNT * (TRACKS_PER_MATCH + 1) - named_tracks.len(), 0)
     });
 }

@@ -35,6 +35,7 @@ mod held_epochs;
 mod interest_monitor;
 mod isolation;
 mod large_unpark;
+mod late_edits;
 mod late_starts;
 mod lifecycle;
 mod load_clients;

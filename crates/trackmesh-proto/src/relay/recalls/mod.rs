@@ -40,8 +40,8 @@ pub(super) struct Recalls {
     listed_cursors: BTreeMap<OriginId, (Prefix, u64)>,
     /// The origins that have imported tombstones, which the downstream relays have yet to be told.
     changed_origins: BTreeSet<OriginId>,
-    /// The subscribers that have sent their one `RECALL`.
-    served_sessions: BTreeSet<SessionId>,
+    /// How many `RECALL`s of each subscriber have been served.
+    served_counts: BTreeMap<SessionId, u32>,
     last_query_id: u64,
 }
 
@@ -164,7 +164,7 @@ fn send_prefix_gap(node: &mut Node, forwarder: &Forwarder, session: Option<Sessi
 
 impl Recalls {
     pub fn new(context: &Context) -> Self {
-        let (recalls, changed_origins, served_sessions, last_query_id) = Default::default();
+        let (recalls, changed_origins, served_counts, last_query_id) = Default::default();
         let (paused_requests, listed_cursors) = Default::default();
         Self {
             outages: Outages::new(context),
@@ -172,7 +172,7 @@ impl Recalls {
             paused_requests,
             listed_cursors,
             changed_origins,
-            served_sessions,
+            served_counts,
             last_query_id,
         }
     }
@@ -216,7 +216,7 @@ impl Recalls {
     }
 
     /// Lists the tombstones of `origin`, whose routes have been missing for `duration`.
-    pub fn recall_origin(
+    fn recall_origin(
         &mut self,
         context: &mut Context,
         supply: &Supply,
@@ -228,13 +228,27 @@ impl Recalls {
         }
     }
 
+    /// Lists every tombstone of `origin`, whose failover has taken `duration`. The overload that delayed it may have
+    /// delayed the previous upstream's announcements by any time.
+    pub fn recall_after_failover(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        origin: OriginId,
+        duration: Duration,
+    ) {
+        if let Some(request) = Request::from_outage(context, supply, origin, duration) {
+            self.add_request(context, (origin, None), Request { since: None, ..request });
+        }
+    }
+
     /// Follows the import of a publisher's tombstones by `origin`.
     pub fn handle_new_tombstones(&mut self, context: &mut Context, origin: OriginId) {
         self.changed_origins.insert(origin);
         context.timer_table.set_if_earlier(Timer::Recall, context.now + CHECK_INTERVAL);
     }
 
-    /// Serves a subscriber that has had no session for `absence`. Its previous relay may have been in a break before
+    /// Serves a subscriber that has had no session or listing for `absence`. Its previous relay may have been in a break before
     /// that, so it gets every tombstone.
     pub fn handle_client_recall(
         &mut self,
@@ -245,9 +259,13 @@ impl Recalls {
         prefix: &Prefix,
         absence: Duration,
     ) {
-        if !self.served_sessions.insert(session) {
+        // One follows the session's first listing. Those that follow late edits are sent a retention apart.
+        let served_count = self.served_counts.entry(session).or_default();
+        let min_age = node.timers().retention.saturating_mul(served_count.saturating_sub(1));
+        if node.now() < node.sessions[session.into()].opened_at + min_age {
             return;
         }
+        *served_count = served_count.saturating_add(1);
         let context = &mut node.context;
         let absent_since = context.now.saturating_sub(absence);
         for origin in router.find_origins(prefix) {
@@ -259,7 +277,7 @@ impl Recalls {
 
     pub fn remove_session(&mut self, session: SessionId) {
         self.outages.remove_session(session);
-        self.served_sessions.remove(&session);
+        self.served_counts.remove(&session);
         let keys = (session, OriginId(0))..=(session, OriginId::MAX);
         self.paused_requests.extract_if(keys, |_, _| true).for_each(drop);
         self.recalls.values_mut().flatten().for_each(|recall| _ = recall.requests.remove(&Some(session)));
