@@ -63,6 +63,7 @@ fn unknown_parameters_are_limited_in_the_largest_edit_and_announce() {
             next_seq: join.seq,
             end_seq: join.seq,
             metadata: TrackMetadata {
+                predecessor_runs: Box::default(),
                 source: Source { priority: u8::MAX, start_time: MAX_SEQ, id: u64::MAX },
                 priority: u8::MAX,
                 predecessor: Some(Predecessor { epoch, end: join }),

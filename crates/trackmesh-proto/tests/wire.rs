@@ -240,6 +240,29 @@ fn encodes_the_throughput_of_overload_in_place_of_the_query_id() {
 }
 
 #[test]
+fn announce_keeps_the_newest_group_runs_within_the_parameter_limit() {
+    let build_run = |index: u64| GroupRun {
+        first: JoinPoint { seq: Seq(2 * index), group: 2 * index },
+        stride: 1,
+        count: 2,
+    };
+    let build_message = |run_count| {
+        let mut announce = Announce::new(SCOPE, Alias(4), parse_path("/a"), Epoch(5));
+        announce.group_runs = (0..60).rev().take(run_count).map(build_run).collect();
+        announce.metadata.predecessor_runs = announce.group_runs.clone();
+        Message::Track(TrackMessage::Announce(announce))
+    };
+    let encode_message = |run_count| {
+        let mut bytes = Vec::new();
+        build_message(run_count).encode(&mut bytes);
+        bytes
+    };
+    assert!(encode_message(1).ends_with(b"\x02\x04\x76\x76\0\x01\x03\x04\x76\x76\0\x01"));
+    // Two parameters of 31 runs take 252 of the 256 bytes.
+    assert_encoding(build_message(31), &encode_message(60));
+}
+
+#[test]
 fn encodes_announce_in_each_state() {
     let announce = Announce {
         is_ended: true,
@@ -254,6 +277,7 @@ fn encodes_announce_in_each_state() {
             source: Source { priority: 200, start_time: 300, id: 6 },
             priority: 128,
             predecessor: Some(Predecessor { epoch: Epoch(3), end: JOIN }),
+            predecessor_runs: Box::default(),
             is_continuous: true,
             parameters: Parameters::new(200, b"xy"),
         },

@@ -82,18 +82,18 @@ impl PublishedTracks {
             let source = self.create_source(context.now, self.source_priority);
             *self.default_source.insert(source)
         });
-        let epochs = self.store.get_index().iter_epochs(&path).map(|id| &self.store[id]);
-        let previous =
-            epochs.filter(|track| track.metadata.source == source).max_by_key(|track| track.start_offset);
-        let predecessor = previous
-            .filter(|track| track.is_ended)
-            .map(|track| Predecessor { epoch: track.epoch, end: track.join });
+        let store = &self.store;
+        let epochs = store.get_index().iter_epochs(&path).filter(|id| store[*id].metadata.source == source);
+        let previous = epochs.max_by_key(|id| store[*id].start_offset).filter(|id| store[*id].is_ended);
+        let predecessor = previous.map(|id| Predecessor { epoch: store[id].epoch, end: store[id].join });
+        let predecessor_runs = previous.map(|id| store.list_group_runs(id)).unwrap_or_default();
         let announce = Announce {
             start_offset: self.take_start_time(context.now).saturating_sub(source.start_time),
             metadata: TrackMetadata {
                 source,
                 priority: options.priority,
                 predecessor,
+                predecessor_runs,
                 is_continuous: options.continuous,
                 parameters: Parameters::default(),
             },

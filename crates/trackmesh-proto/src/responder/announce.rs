@@ -229,13 +229,8 @@ impl Responder {
                 self.cursors[entry].announced_extent =
                     if track.is_ended { AnnouncedExtent::End } else { AnnouncedExtent::Unknown };
                 let mut announce = track.to_announce(context.now, scope, state, next_seq);
-                // The peer may have to describe a hole after the publisher has released the track (D2).
-                if track.is_ended
-                    && track.join.group > 1
-                    && scope.has_records()
-                    && let Some(index) = provider.get_store().get_group_index(id)
-                {
-                    announce.group_runs = index.list_newest_runs();
+                if scope.has_records() {
+                    announce.group_runs = provider.get_store().list_group_runs(id);
                 }
                 if std::mem::replace(&mut output.last_timing, announce.timing) == announce.timing {
                     announce.timing = None;

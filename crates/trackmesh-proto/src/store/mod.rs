@@ -38,7 +38,7 @@ pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
 pub(crate) use self::track::{Eviction, Rank, Track, TrackId};
 use crate::collections::compute_growth;
 use crate::context::Context;
-use crate::wire::{Announce, JoinPoint, Record, RecordKind};
+use crate::wire::{Announce, GroupRun, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
 /// Chunks of one track that arrive at most this far apart form a burst.
@@ -63,7 +63,7 @@ pub(crate) struct TrackStore {
     carried_track_count: usize,
     /// The gaps of withdrawn routes, for the readers that have not reached them yet (D2).
     withdrawn_gaps: BTreeMap<TrackId, Gaps>,
-    /// For each track that has begun a group at this publisher or origin, or whose end was announced with its groups.
+    /// For each track that has begun a group at this publisher or origin, or has ended.
     group_indexes: ShardedMap<TrackId, GroupIndex>,
     evictor: Evictor,
     /// The next track that the sweep visits.
@@ -101,6 +101,23 @@ impl TrackStore {
 
     pub fn get_group_index(&self, id: TrackId) -> Option<&GroupIndex> {
         self.group_indexes.get(&id)
+    }
+
+    /// Indexes the cached groups of track `id`, whose end record has come from another relay.
+    #[cold]
+    pub fn index_cached_groups(&mut self, context: &mut Context, id: TrackId) {
+        let track = &self.tracks[id.index()];
+        context.budget.spend(crate::budget::Work::Read, track.log.count_records());
+        for (start, _) in track.log.iter_boundaries(Seq::ZERO) {
+            self.group_indexes.get_or_insert_default(id).push(start);
+        }
+    }
+
+    /// Returns the group starts of track `id` if it has ended. With them, a peer can describe a hole exactly after the
+    /// publisher has released the track (D2).
+    pub fn list_group_runs(&self, id: TrackId) -> Box<[GroupRun]> {
+        let index = (self[id].is_ended && self[id].join.group > 1).then(|| self.get_group_index(id));
+        index.flatten().map(GroupIndex::list_newest_runs).unwrap_or_default()
     }
 
     /// Returns a lower bound of the group of the record `seq`, which is exact if the track's index has its start.
@@ -190,7 +207,12 @@ impl TrackStore {
             track.known_end = track.known_end.max(announce.end_seq);
         }
         self.observe_join_point(id, announce.join, now.saturating_sub(announce.join_age));
-        for run in announce.group_runs.iter().rev() {
+        self.observe_group_runs(id, &announce.group_runs);
+    }
+
+    /// Records the announced group starts of track `id`. `runs` has the newest first.
+    pub fn observe_group_runs(&mut self, id: TrackId, runs: &[GroupRun]) {
+        for run in runs.iter().rev() {
             self.group_indexes.get_or_insert_default(id).push_run(*run);
         }
     }

@@ -14,6 +14,7 @@ const HAS_TIMING: u8 = 2;
 const PREDECESSOR: u8 = 0;
 const CONTINUOUS: u8 = 1;
 const GROUP_RUNS: u8 = 2;
+const PREDECESSOR_RUNS: u8 = 3;
 
 /// Activates a route (D3), changes the state of an active one, or says that its track has ended (S3).
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -37,7 +38,7 @@ pub struct Announce {
     /// Every record below this exists.
     pub end_seq: Seq,
     pub metadata: TrackMetadata,
-    /// The group starts of an ended track, newest first. Those beyond [`MAX_PARAMETER_BYTES`] are not sent.
+    /// The group starts of an ended track, newest first. Those beyond half of [`MAX_PARAMETER_BYTES`] are not sent.
     pub group_runs: Box<[GroupRun]>,
 }
 
@@ -57,6 +58,8 @@ pub struct TrackMetadata {
     /// The priority among the tracks of a link.
     pub priority: u8,
     pub predecessor: Option<Predecessor>,
+    /// The [`Announce::group_runs`] of `predecessor`.
+    pub predecessor_runs: Box<[GroupRun]>,
     /// Whether a pause of this track alone is a failure of its source (S2).
     pub is_continuous: bool,
     /// Relays pass them on.
@@ -129,7 +132,14 @@ impl Announce {
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) {
-        let TrackMetadata { source, priority, predecessor, is_continuous, ref parameters } = self.metadata;
+        let TrackMetadata {
+            source,
+            priority,
+            predecessor,
+            ref predecessor_runs,
+            is_continuous,
+            ref parameters,
+        } = self.metadata;
         body.write_u64(self.scope.0);
         body.write_varint(self.alias.0);
         body.write_text(self.path.as_str());
@@ -156,8 +166,10 @@ impl Announce {
             body.write_join_point(predecessor.end);
         });
         write_parameter(body, CONTINUOUS, is_continuous.then_some(()), |_, ()| {});
-        let group_runs = encode_group_runs(&self.group_runs, parameters.count_free_bytes());
-        write_parameter(body, GROUP_RUNS, group_runs.as_deref(), Vec::extend_from_slice);
+        for (parameter_type, runs) in [(GROUP_RUNS, &self.group_runs), (PREDECESSOR_RUNS, predecessor_runs)] {
+            let value = encode_group_runs(runs, parameters.count_free_bytes(2));
+            write_parameter(body, parameter_type, value.as_deref(), Vec::extend_from_slice);
+        }
         parameters.encode(body);
     }
 
@@ -205,16 +217,19 @@ fn read_metadata(
         start_time: reader.read_bounded("start_time", MAX_SEQ)?,
         id: reader.read_u64()?,
     };
+    let mut predecessor_runs = Box::default();
     let parameters = Parameters::decode(reader, MAX_PARAMETER_BYTES, |parameter_type, value| {
-        if parameter_type == PREDECESSOR {
-            predecessor =
-                Some(Predecessor { epoch: Epoch(value.read_u64()?), end: value.read_join_point()? });
+        match parameter_type {
+            PREDECESSOR => {
+                predecessor =
+                    Some(Predecessor { epoch: Epoch(value.read_u64()?), end: value.read_join_point()? })
+            }
+            CONTINUOUS => is_continuous = true,
+            GROUP_RUNS => *group_runs = decode_group_runs(value)?,
+            PREDECESSOR_RUNS => predecessor_runs = decode_group_runs(value)?,
+            _ => return Ok(false),
         }
-        if parameter_type == GROUP_RUNS {
-            *group_runs = decode_group_runs(value)?;
-        }
-        is_continuous |= parameter_type == CONTINUOUS;
-        Ok(matches!(parameter_type, PREDECESSOR | CONTINUOUS | GROUP_RUNS))
+        Ok(true)
     })?;
-    Ok(TrackMetadata { source, priority, predecessor, is_continuous, parameters })
+    Ok(TrackMetadata { source, priority, predecessor, predecessor_runs, is_continuous, parameters })
 }

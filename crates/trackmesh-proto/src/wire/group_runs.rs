@@ -1,10 +1,10 @@
-//! The group starts that the `ANNOUNCE` of an ended track lists (D2).
+//! The group starts of an ended track, which its `ANNOUNCE` and that of its successor list (D2).
 
 use super::{JoinPoint, Reader, WireError, Writer};
 use crate::limits::{MAX_PARAMETER_BYTES, MAX_SEQ};
 
 /// `count` starts of consecutive groups, `stride` records apart. Neither is 0.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub struct GroupRun {
     pub first: JoinPoint,
     pub stride: u64,
@@ -12,7 +12,7 @@ pub struct GroupRun {
 }
 
 impl GroupRun {
-    /// An upper bound of the runs in one `ANNOUNCE`. Each takes at least 4 bytes.
+    /// An upper bound of the runs in one parameter. Each takes at least 4 bytes.
     pub(crate) const MAX_ANNOUNCED_COUNT: usize = MAX_PARAMETER_BYTES / 4;
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, WireError> {

@@ -24,9 +24,9 @@ impl Parameters {
         self.0.is_empty()
     }
 
-    /// Returns the longest value of one more parameter that a receiver accepts without knowing its type.
-    pub(super) fn count_free_bytes(&self) -> usize {
-        MAX_PARAMETER_BYTES.saturating_sub(self.0.len() + MAX_HEADER_BYTES)
+    /// Returns the longest value for each of `parameter_count` more parameters, whose types a receiver may not know.
+    pub(super) fn count_free_bytes(&self, parameter_count: usize) -> usize {
+        (MAX_PARAMETER_BYTES.saturating_sub(self.0.len()) / parameter_count).saturating_sub(MAX_HEADER_BYTES)
     }
 
     pub(super) fn encode(&self, body: &mut Vec<u8>) {

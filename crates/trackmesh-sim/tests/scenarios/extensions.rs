@@ -131,6 +131,7 @@ fn edit_parameters_outlast_another_client_of_the_prefix_and_a_reconnection() {
 #[test]
 fn relays_pass_on_the_metadata_of_a_track_with_its_unknown_parameters() {
     let metadata = TrackMetadata {
+        predecessor_runs: Box::default(),
         source: Source { priority: 7, start_time: 8, id: 9 },
         priority: 3,
         predecessor: Some(Predecessor { epoch: Epoch(2), end: JoinPoint { seq: Seq(50), group: 2 } }),

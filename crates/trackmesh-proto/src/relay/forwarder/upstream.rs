@@ -81,6 +81,8 @@ impl Forwarder {
         }
         if is_publisher {
             self.supply.store.measure_published_rate(context.now, id);
+        } else if has_ended {
+            self.supply.store.index_cached_groups(context, id);
         }
         if new_count > 0 && self.fan_out.has_cursors(id) {
             records.encode_chunk(

@@ -129,12 +129,12 @@ impl Feed {
     fn observe_predecessor(&mut self, now: Timestamp, id: TrackId) {
         let Track { path, metadata, .. } = &self.store[id];
         let Some(Predecessor { epoch, end }) = metadata.predecessor else { return };
-        let is_running = |other: &TrackId| {
-            *other != id
-                && !self.store[*other].is_ended
-                && self.store[*other].metadata.source == metadata.source
-        };
-        if let Some(predecessor) = self.store.find(path, epoch).filter(is_running) {
+        let has_same_source =
+            |other: &TrackId| *other != id && self.store[*other].metadata.source == metadata.source;
+        let Some(predecessor) = self.store.find(path, epoch).filter(has_same_source) else { return };
+        let metadata = metadata.clone();
+        self.store.observe_group_runs(predecessor, &metadata.predecessor_runs);
+        if !self.store[predecessor].is_ended {
             self.store.observe_end(now, predecessor, end);
             self.events.push_back(FeedEvent::TrackChanged(predecessor));
         }

@@ -57,6 +57,7 @@ impl ScriptedAnnounce {
             metadata: TrackMetadata {
                 source: Source { priority, start_time: start_time.to_u64(), id: id.to_u64() },
                 priority,
+                predecessor_runs: Box::default(),
                 predecessor: self.predecessor.map(|(epoch, end)| Predecessor {
                     epoch: Epoch(epoch.to_u64()),
                     end: build_join_point(end),
