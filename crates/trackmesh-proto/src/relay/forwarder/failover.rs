@@ -76,6 +76,11 @@ impl Forwarder {
                     }
                     if has_demand {
                         self.await_listing(context, scope);
+                        // A track may have expired while a lagging upstream had its announcement queued (D12).
+                        if let Some((since, origin)) = self.find_lag_start(context).zip(scope.get_origin()) {
+                            let duration = context.now.duration_since(since);
+                            self.events.push_back(ForwarderEvent::ListingDelayed(origin, duration));
+                        }
                     }
                 }
                 UpstreamEvent::Released(scope) => {

@@ -23,6 +23,7 @@ use crate::relay::balancer::{Measurement, Samples};
 use crate::relay::forwarder::shares::Assignment;
 use crate::wire::Parameters;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::client_demand::ClientDemand;
@@ -57,6 +58,8 @@ pub(super) struct Forwarder {
     pauses: Pauses,
     /// The tracks that had readers and only pending routes at their last sweep (D16).
     pending_tracks: BTreeSet<TrackId>,
+    /// The last period in which some track was overdue by half a retention (D12).
+    lag_period: Option<Range<Timestamp>>,
     samples: Samples,
     assignments: BTreeMap<OriginId, Assignment>,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
@@ -82,7 +85,7 @@ pub(super) enum ForwarderEvent {
     StreamPaused(TrackId, Scope),
     /// Clients' prefixes within this one newly overlap the origin's claims.
     ClaimsExpanded(OriginId, Prefix),
-    /// The origin's upstream has listed its routes, after they had been withdrawn for this long.
+    /// The origin's upstream has changed, and its announcements may have been delayed for this long.
     ListingDelayed(OriginId, Duration),
 }
 
@@ -110,6 +113,7 @@ impl Forwarder {
             shared_claims: SharedClaims::default(),
             pauses: Pauses::default(),
             pending_tracks: BTreeSet::new(),
+            lag_period: None,
             samples: Samples::default(),
             chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),

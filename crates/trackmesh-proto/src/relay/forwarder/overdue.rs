@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::wire::{Chunk, Overdue, RouteState};
-use crate::{OriginId, Scope};
+use crate::{OriginId, Scope, Timestamp};
 
 /// A link with this delay starts an `OVERDUE`. The links after it add theirs, however short.
 const MIN_LINK_DELAY: Duration = Duration::from_millis(500);
@@ -79,6 +79,12 @@ impl Forwarder {
         }
     }
 
+    /// Returns the start of `lag_period`, unless that ended over one retention ago.
+    pub(super) fn find_lag_start(&self, context: &Context) -> Option<Timestamp> {
+        let period = self.lag_period.as_ref()?;
+        (context.now < period.end + context.timers.retention).then_some(period.start)
+    }
+
     fn is_silent(&self, context: &Context, id: TrackId) -> bool {
         let last_write = self.supply.store[id].log.get_last_write();
         last_write.is_none_or(|time| context.now >= time + context.timers.get_pending_timeout())
@@ -95,6 +101,9 @@ impl Forwarder {
 
     /// Sends `OVERDUE` with `delay` to the readers of track `id` from `origin`, unless their next records are arriving.
     pub(super) fn report_overdue(&mut self, context: &mut Context, id: TrackId, origin: OriginId, delay: u8) {
+        if Chunk::decode_delay(delay) >= (context.timers.retention / 2).min(Chunk::decode_delay(u8::MAX)) {
+            self.lag_period = Some(self.find_lag_start(context).unwrap_or(context.now)..context.now);
+        }
         let track = &self.supply.store[id];
         let is_silent = !track.has_end_record() && self.is_silent(context, id);
         let mut routes = SmallVec::<[_; 8]>::new();

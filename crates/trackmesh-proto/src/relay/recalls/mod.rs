@@ -216,7 +216,7 @@ impl Recalls {
     }
 
     /// Lists the tombstones of `origin`, whose routes have been missing for `duration`.
-    fn recall_origin(
+    pub fn recall_origin(
         &mut self,
         context: &mut Context,
         supply: &Supply,
@@ -225,20 +225,6 @@ impl Recalls {
     ) {
         if let Some(request) = Request::from_outage(context, supply, origin, duration) {
             self.add_request(context, (origin, None), request);
-        }
-    }
-
-    /// Lists every tombstone of `origin`, whose failover has taken `duration`. The overload that delayed it may have
-    /// delayed the previous upstream's announcements by any time.
-    pub fn recall_after_failover(
-        &mut self,
-        context: &mut Context,
-        supply: &Supply,
-        origin: OriginId,
-        duration: Duration,
-    ) {
-        if let Some(request) = Request::from_outage(context, supply, origin, duration) {
-            self.add_request(context, (origin, None), Request { since: None, ..request });
         }
     }
 
