@@ -333,3 +333,39 @@ fn greater_epoch_waits_once_for_two_lesser_ones() {
     let events = std::iter::from_fn(|| script.subscriber.poll_event());
     assert!(matches!(events.last(), Some(Event::TrackStarted { epoch: Epoch(2), .. })));
 }
+
+#[test]
+fn gap_before_a_successor_names_the_last_delivered_group_only_if_it_is_incomplete() {
+    for (group_length, expected) in [(2_u64, 1..=2), (3, 0..=2)] {
+        let mut script = ScriptedSession::start();
+        let mut records = Vec::new();
+        for kind in [RecordKind::GroupStart { group: 0 }, RecordKind::Continuation] {
+            Record { kind, has_more_fragments: false, payload: b"x" }.encode(&mut records);
+        }
+        script.send_messages([TrackMessage::Announce(Announce::new(
+            Scope::ANY,
+            Alias(0),
+            parse_path(CAMERA),
+            Epoch(1),
+        ))]);
+        script.send_bytes(&encode_message(Message::Chunk(Chunk::new(Alias(0), 2, &records))));
+
+        let mut successor = Announce::new(Scope::ANY, Alias(1), parse_path(CAMERA), Epoch(2));
+        let end = JoinPoint { seq: Seq(3 * group_length), group: 3 };
+        successor.start_offset = 1;
+        successor.metadata.predecessor = Some(Predecessor { epoch: Epoch(1), end });
+        successor.metadata.predecessor_runs =
+            [GroupRun { first: JoinPoint::default(), stride: group_length, count: 3 }].into();
+        script.send_messages([
+            TrackMessage::Announce(successor),
+            TrackMessage::Withdraw { scope: Scope::ANY, alias: Alias(0) },
+        ]);
+        script.run_for(seconds(25));
+
+        let gaps = std::iter::from_fn(|| script.subscriber.poll_event()).filter_map(|event| match event {
+            Event::Gap(gap) => Some(gap.first_group..=gap.last_group),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(gaps), [expected]);
+    }
+}
