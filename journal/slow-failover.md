@@ -50,15 +50,44 @@ backlog is undiagnosed.
 The test bounds silence only during the crash loop. After it, 16 listed tracks behind the saturated hub have their notice after 3.6 to 3.8 s,
 against a limit of 3.5 s. Their last chunks were on time, and the hub's first `OVERDUE` was late.
 
-## A gap may name a group that arrived whole
+## A gap that names a group that arrived whole
 
-Replays near saturation have up to 85 `inexact_gap` violations, such as "lost groups 1..=2 (expired), but the next group is 2". In all three
+Replays near saturation had up to 85 `inexact_gap` violations, such as "lost groups 1..=2 (expired), but the next group is 2". In all three
 that were looked up in the trace, the track had ended over one retention before the gap. Its publisher had forgotten it, so the subscriber
 described the hole itself. Only the next record shows that a group is complete, and that record was gone. Omitting the group would hide
-a lost tail whenever it was not complete, so the subscriber names it.
+a lost tail whenever it was not complete, so the subscriber named it.
 
-An exact gap needs the publisher's group index in the announcement of the end. That is not built. The simulator's oracle accepts such a gap,
-and the replay's checker still reports it.
+`ANNOUNCE` now has the group starts of an ended track, run-length encoded. The counts are of `inexact_gap` in each run.
+
+| Variant | 6 cores | 5 cores, and 35 s of observation after the end |
+|---|---|---|
+| No group starts | 31, 13, 153, 85, 5, 28, 9, 60, 44 | 5, 189 |
+| In the announcement of the end, from the origin's index | 13, 17, 71 | 52, 3 |
+| Also from each relay's cache at the end record, and in the successor's announcement | 0, 0, 0, 5, 0, 0 | 4, 36, 0, 2, 7, 0, 10 |
+
+The second row passed the simulator's test, and did not help: an end is announced only to a reader that lags, so hubs had no index.
+The two additions of the last row were not measured separately. The remaining gaps were not traced. A relay's cache lacks the groups
+that are older than one retention, and a parameter has at most 31 runs. An index at every relay would cost memory for every running track.
+The simulator's oracle still accepts such a gap, and the replay's checker reports it.
+
+## Tracks without a notice
+
+The thousands of `unreported_track` were late. The examples in those reports are all a recorder's, due since its first request, and the replay
+ended 8 s after the trace with the CPU still saturated. 38f7f8a also had 1,455 on 5 cores. With every track ended at 30 s and 45 s more of observation,
+two runs on 4 cores never delivered 10,200 and 11,390 tracks, and only 2 and 22 of those had neither `TrackSkipped` nor a `PrefixGap`.
+
+That remainder (0 to 53 in six runs) led to two silent losses, which the simulator reproduces:
+
+- **A late edit.** Only a session's first listing was followed by `RECALL`. A track that expired while a later edit was queued had no
+  notice. The subscriber now recalls again if its edits took one retention to be listed. A relay of e462f3f ignores that.
+- **A fast failover from a lagging upstream.** An edge read a dead hub's backlog for 10 s, and then failed over at once, so it did not
+  recall the 28 clips whose announcements the hub had queued. Listing every tombstone after a slow failover was a wrong guess, and changed nothing.
+  A relay now recalls at each change of upstream that follows a lag of half a retention.
+
+With the first fix, seven runs on 5 cores with 35 s of observation had no `unreported_track`. Three of them also had the second.
+Each run had 2 to 6 `PrefixGap`s, before and after, and the reports do not say how many tracks those covered.
+
+Open, and not tested: such a recall at a transit relay serves only that relay's own subscribers.
 
 ## The crash loop on 200 relays
 
