@@ -28,7 +28,7 @@ pub(super) struct Backfill {
     /// The first MoQ group that viewers need and their max age, once these are known.
     target: Option<(u64, Duration)>,
     /// That of the fetch in flight.
-    fetch_id: Option<u64>,
+    pub fetch_id: Option<u64>,
     /// The mesh cannot supply the groups before this one.
     oldest_group: u64,
     deadline: Instant,
@@ -75,10 +75,8 @@ impl Backfill {
         false
     }
 
-    pub(super) fn handle_fetch_result(&mut self, fetch_id: u64, result: Result<Vec<Frame>, FetchError>) {
-        if self.fetch_id.take_if(|id| *id == fetch_id).is_none() {
-            return;
-        }
+    pub(super) fn handle_fetch_result(&mut self, result: Result<Vec<Frame>, FetchError>) {
+        self.fetch_id = None;
         match result {
             Ok(frames) if !frames.is_empty() => drop(self.frames.splice(..0, frames)),
             Err(FetchError::Expired { oldest_group }) if oldest_group > self.oldest_group => {
@@ -127,7 +125,7 @@ mod tests {
             groups.start
         }) {
             let frames = (groups.start >= oldest_group).then(|| groups.clone().map(build_frame).collect());
-            backfill.handle_fetch_result(groups.start, frames.ok_or(FetchError::Expired { oldest_group }));
+            backfill.handle_fetch_result(frames.ok_or(FetchError::Expired { oldest_group }));
         }
         backfill.frames[0].group
     }

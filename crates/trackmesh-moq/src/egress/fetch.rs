@@ -19,6 +19,9 @@ const MAX_PROBES: usize = 16;
 /// Small groups, such as single audio frames, are fetched about this many bytes at a time.
 const READ_AHEAD_BYTES: usize = 32 << 10;
 
+/// The frames of MoQ groups, by sequence.
+type Groups = BTreeMap<u64, Vec<(Timestamp, Bytes)>>;
+
 /// What a [`Fetcher`] asks of the task of the mesh subscriber.
 pub(super) enum FetcherRequest {
     /// The track has its first subscription or fetch.
@@ -49,7 +52,7 @@ pub(super) struct Fetcher {
     timescale: Option<Timescale>,
     fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     /// The complete groups in the last answer of the mesh.
-    groups: BTreeMap<u64, Vec<(Timestamp, Bytes)>>,
+    groups: Groups,
     read_ahead_count: u64,
 }
 
@@ -118,7 +121,9 @@ impl Fetcher {
             match result.await.or(Err(Error::Cancel))? {
                 Ok(frames) => {
                     self.read_ahead_count = get_read_ahead_count(&frames);
-                    match self.decode_groups(frames)? {
+                    let first_sequence;
+                    (first_sequence, self.groups) = decode_groups(frames, self.timescale)?;
+                    match first_sequence {
                         Some(first_sequence) if first_sequence > sequence => candidates.end = groups.start,
                         _ => candidates.start = groups.end,
                     }
@@ -134,30 +139,33 @@ impl Fetcher {
         }
         Ok(())
     }
+}
 
-    /// Replaces `self.groups`, and returns the first MoQ group in `frames`, complete or not.
-    fn decode_groups(&mut self, frames: Vec<Frame>) -> moq_net::Result<Option<u64>> {
-        self.groups.clear();
-        let (mut first_sequence, mut open_group) = (None, None);
-        for frame in frames {
-            let Some(timescale) = self.timescale else {
-                self.groups.entry(frame.group).or_default().push((Timestamp::now(), frame.payload));
-                continue;
-            };
-            match (Message::decode(frame.payload).ok_or(Error::MalformedTrack)?, &mut open_group) {
-                (Message::GroupStart { sequence }, _) => {
-                    first_sequence.get_or_insert(sequence);
-                    open_group = Some((sequence, Vec::new()));
-                }
-                (Message::Frame { timestamp, payload }, Some((_, frames))) => {
-                    frames.push((parse_timestamp(timestamp, timescale)?, payload));
-                }
-                (Message::GroupEnd, _) => self.groups.extend(open_group.take()),
-                _ => {}
+/// Returns the first MoQ group in `frames`, complete or not, and the complete groups. `timescale` is `None` for a native track.
+pub(super) fn decode_groups(
+    frames: Vec<Frame>,
+    timescale: Option<Timescale>,
+) -> moq_net::Result<(Option<u64>, Groups)> {
+    let mut groups = Groups::new();
+    let (mut first_sequence, mut open_group) = (None, None);
+    for frame in frames {
+        let Some(timescale) = timescale else {
+            groups.entry(frame.group).or_default().push((Timestamp::now(), frame.payload));
+            continue;
+        };
+        match (Message::decode(frame.payload).ok_or(Error::MalformedTrack)?, &mut open_group) {
+            (Message::GroupStart { sequence }, _) => {
+                first_sequence.get_or_insert(sequence);
+                open_group = Some((sequence, Vec::new()));
             }
+            (Message::Frame { timestamp, payload }, Some((_, frames))) => {
+                frames.push((parse_timestamp(timestamp, timescale)?, payload));
+            }
+            (Message::GroupEnd, _) => groups.extend(open_group.take()),
+            _ => {}
         }
-        Ok(first_sequence)
     }
+    Ok((first_sequence, groups))
 }
 
 /// Returns how many mesh groups like the complete ones in `frames` to fetch at once.
@@ -168,8 +176,15 @@ pub(super) fn get_read_ahead_count(frames: &[Frame]) -> u64 {
 }
 
 fn write_group(request: group::Request, frames: Vec<(Timestamp, Bytes)>) -> moq_net::Result<()> {
-    let mut frames = frames.into_iter().skip(request.frame_start() as usize);
-    let mut group = request.accept(None)?;
-    frames.try_for_each(|(timestamp, payload)| group.write_frame(timestamp, payload))?;
+    let frames = frames.into_iter().skip(request.frame_start() as usize);
+    write_frames(request.accept(None)?, frames)
+}
+
+/// Writes `frames`, and finishes `group`.
+pub(super) fn write_frames(
+    mut group: group::Producer,
+    frames: impl IntoIterator<Item = (Timestamp, Bytes)>,
+) -> moq_net::Result<()> {
+    frames.into_iter().try_for_each(|(timestamp, payload)| group.write_frame(timestamp, payload))?;
     group.finish()
 }

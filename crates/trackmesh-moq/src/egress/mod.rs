@@ -9,6 +9,7 @@ mod group_log;
 mod handle;
 mod open_group;
 mod overlap;
+mod prefetch;
 mod sources;
 mod switches;
 mod track;

@@ -11,7 +11,9 @@ use trackmesh::{Epoch, FetchError, Frame};
 use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
 use super::fetch::{Fetcher, FetcherRequest, GroupNumbers};
 use super::group_log::GroupLog;
+use super::is_catalog;
 use super::overlap::{GroupAction, Overlap};
+use super::prefetch::Prefetch;
 use crate::message::{Message, parse_timestamp};
 
 /// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
@@ -55,6 +57,9 @@ pub(super) struct TrackWriter {
     overlap: Overlap,
     /// `Some` until the first viewer's start is known and fetched, and again when the encoder migrates.
     backfill: Option<Backfill>,
+    /// `Some` until the first group. A catalog or a native track has none: its earlier groups would look current.
+    prefetch_info: Option<track::Info>,
+    prefetch: Option<Prefetch>,
     hold_deadline: Option<Instant>,
     held_frames: Vec<Frame>,
     /// Until when the track is kept without a viewer.
@@ -78,7 +83,8 @@ impl TrackWriter {
         let timescale = info.as_ref().map(|info| info.timescale);
         let (newest_group, receiver) =
             watch::channel(GroupNumbers { sequence: 0, mesh_group: 0, epoch: first_frame.epoch });
-        let (requests, producer, mut overlap) = (request.dynamic(), request.accept(info), Overlap::default());
+        let (requests, producer, mut overlap) =
+            (request.dynamic(), request.accept(info.clone()), Overlap::default());
         overlap.log = served_groups;
         tokio::spawn(Fetcher::new(first_frame.track.clone(), timescale, fetch_sender).serve_fetches(
             producer.clone(),
@@ -87,6 +93,8 @@ impl TrackWriter {
         ));
         Self {
             newest_group,
+            prefetch_info: info.filter(|_| !is_catalog(&first_frame.track)),
+            prefetch: None,
             producer,
             timescale,
             open_group: None,
@@ -115,17 +123,21 @@ impl TrackWriter {
         }
     }
 
-    /// Writes the frames of a complete backfill, or calls `request_groups` if it needs more. That returns a `fetch_id`.
-    pub(super) fn advance_backfill(&mut self, request_groups: impl FnOnce(Epoch, Range<u64>) -> u64) {
-        if self.backfill.as_mut().is_some_and(|backfill| backfill.poll_completion(request_groups)) {
+    /// Writes the frames of a complete backfill or prefetch, or calls `request_groups` if it needs more. That returns a `fetch_id`.
+    pub(super) fn advance_backfill(&mut self, mut request_groups: impl FnMut(Epoch, Range<u64>) -> u64) {
+        if self.backfill.as_mut().is_some_and(|backfill| backfill.poll_completion(&mut request_groups)) {
             self.hold_deadline = self.producer.latest().is_none().then(|| Instant::now() + HOLD_DURATION);
             self.finish_backfill();
         }
+        let end_sequence = self.overlap.log.get_first_sequence().unwrap_or(0);
+        self.prefetch.take_if(|prefetch| prefetch.poll_completion(end_sequence, request_groups));
     }
 
     pub(super) fn handle_backfill_result(&mut self, fetch_id: u64, result: Result<Vec<Frame>, FetchError>) {
-        if let Some(backfill) = &mut self.backfill {
-            backfill.handle_fetch_result(fetch_id, result);
+        let mut backfills =
+            self.backfill.iter_mut().chain(self.prefetch.as_mut().map(|prefetch| &mut prefetch.backfill));
+        if let Some(backfill) = backfills.find(|backfill| backfill.fetch_id == Some(fetch_id)) {
+            backfill.handle_fetch_result(result);
         }
     }
 
@@ -228,7 +240,14 @@ impl TrackWriter {
             mesh_group: frame.group,
             epoch: frame.epoch,
         });
-        self.open_group = Some(self.producer.create_group(group::Info { sequence })?);
+        if let Some(info) = self.prefetch_info.take() {
+            self.prefetch = Prefetch::new(self.producer.clone(), &info, sequence, frame);
+        }
+        self.open_group = match self.producer.create_group(group::Info { sequence }) {
+            // Another session of the encoder may repeat a fetched group, which `overlap` does not record.
+            Err(Error::Duplicate) => None,
+            result => Some(result?),
+        };
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use moq_tokio::moq_net::{Hop, Timestamp, origin, track};
+use moq_tokio::moq_net::{Hop, Timestamp, group, origin, track};
 
 use super::clients::{
     Camera, Gateway, MoqClient, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, expect_group, read_frame,
@@ -108,6 +108,66 @@ async fn first_viewer_starts_at_the_group_that_it_names_and_otherwise_at_the_new
         }
         sequences.sort();
         assert_eq!(sequences, expected);
+    }
+}
+
+async fn subscribe_video(viewer: &MoqClient, start: Option<u64>, max_age_s: u64) -> track::Subscriber {
+    let broadcast = await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("cam")).await.unwrap();
+    let subscription = track::Subscription::default()
+        .with_max_age(Duration::from_secs(max_age_s))
+        .with_start(start.map(track::Position::group));
+    let track = broadcast.track(VIDEO_TRACK).unwrap();
+    await_with_timeout("the subscription", track.subscribe(subscription)).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn second_viewer_starts_at_the_group_that_it_names() {
+    let relay = Relay::start("r0", &[]);
+    let ingest = Gateway::start(&relay, &[]);
+    let [encoder, local_viewer] = [(); 2].map(|()| ingest.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let mut local_track = subscribe_video(&local_viewer, None, 5).await;
+    // Each group lasts 500 ms.
+    let mut publish_group = async |sequence: u64| {
+        let mut group = camera.video.create_group(group::Info { sequence }).unwrap();
+        let timestamp = Timestamp::from_scale(sequence * VIDEO_TIMESCALE / 2, VIDEO_TIMESCALE).unwrap();
+        group.write_frame(timestamp, "key").unwrap();
+        // The gateway would fetch several smaller groups at once.
+        group.write_frame(timestamp, vec![0; 40_000]).unwrap();
+        group.finish().unwrap();
+        let mut received = expect_group(&mut local_track, sequence, "key").await;
+        while read_frame(&mut received).await.unwrap().is_some() {}
+    };
+    publish_group(0).await;
+    // The groups of the first 2 s share mesh group 0.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    for sequence in 1..=10 {
+        publish_group(sequence).await;
+    }
+
+    for (newest, first_start, first_max_age_s) in [(10, None, 0), (11, Some(11), 0), (12, Some(12), 5)] {
+        let gateway = Gateway::start(&relay, &[]);
+        let [first_viewer, second_viewer] = [(); 2].map(|()| gateway.connect_client());
+        let mut first_track = subscribe_video(&first_viewer, first_start, first_max_age_s).await;
+        expect_group(&mut first_track, newest, "key").await;
+
+        let mut second_track = subscribe_video(&second_viewer, Some(newest - 6), 5).await;
+        let mut sequences = Vec::new();
+        for _ in newest - 6..=newest {
+            let mut group = await_with_timeout("a group", second_track.recv_group()).await.unwrap().unwrap();
+            for expected_length in [Some(3), Some(40_000), None] {
+                let frame = read_frame(&mut group).await.unwrap();
+                assert_eq!(frame.map(|frame| frame.payload.len()), expected_length);
+            }
+            sequences.push(group.sequence);
+        }
+        sequences.sort();
+        assert_eq!(sequences, Vec::from_iter(newest - 6..=newest));
+
+        publish_group(newest + 1).await;
+        for track in [&mut first_track, &mut second_track] {
+            expect_group(track, newest + 1, "key").await;
+        }
     }
 }
 

@@ -1,0 +1,76 @@
+//! Adds the recent groups to a MoQ track that has started without them.
+//!
+//! A viewer that comes from another gateway may have stopped before the group at which the first viewer started the
+//! track. The MoQ library shows only the aggregate subscription, which has no start if one viewer names none, so
+//! these groups are fetched whether or not a viewer has named them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use moq_net::{Timescale, group, track};
+use tokio::time::Instant;
+use trackmesh::{Epoch, Frame};
+
+use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
+use super::fetch::{decode_groups, write_frames};
+
+/// A player begins with the lowest group that it has, so earlier groups follow the first one by at least this long.
+const WRITE_DELAY: Duration = Duration::from_millis(100);
+/// The number of earlier groups that viewers are told to expect: [`MAX_BACKFILL_DURATION`] of video in groups of 1 s.
+const DECLARED_GROUP_COUNT: u64 = 5;
+
+pub(super) struct Prefetch {
+    pub backfill: Backfill,
+    producer: track::Producer,
+    timescale: Timescale,
+    write_time: Instant,
+}
+
+impl Prefetch {
+    /// Must precede the creation of the track's first group `sequence`, whose first frame is `frame`.
+    /// Returns `None` if there are no earlier groups, or if a viewer that has not asked for them could get them.
+    pub(super) fn new(
+        mut producer: track::Producer,
+        info: &track::Info,
+        sequence: u64,
+        frame: &Frame,
+    ) -> Option<Self> {
+        let subscription = producer.subscription()?;
+        // A moq-transport or moq-lite 02 viewer that has joined the empty track has neither a start nor a max age.
+        if frame.group == 0 || subscription.start.is_none() && subscription.max_age >= info.max_age {
+            return None;
+        }
+        // A client abandons its open group if the track starts above it. That is right if the backfill has missed the group.
+        if subscription.start.is_none_or(|start| start.group >= sequence) {
+            producer.start_at(sequence.saturating_sub(DECLARED_GROUP_COUNT)).ok()?;
+        }
+        let mut backfill = Backfill::new(Some(info.timescale));
+        backfill.set_target(0, MAX_BACKFILL_DURATION);
+        backfill.frames.push(frame.clone());
+        Some(Self { backfill, producer, timescale: info.timescale, write_time: Instant::now() + WRITE_DELAY })
+    }
+
+    /// Writes the fetched groups below `end_sequence` when they are due, and returns whether it has done so.
+    /// Otherwise it may call `request_groups`, which returns a `fetch_id`.
+    pub(super) fn poll_completion(
+        &mut self,
+        end_sequence: u64,
+        request_groups: impl FnOnce(Epoch, Range<u64>) -> u64,
+    ) -> bool {
+        if !self.backfill.poll_completion(request_groups) || Instant::now() < self.write_time {
+            return false;
+        }
+        // The live groups do not depend on an earlier one that is malformed.
+        let (_, groups) = decode_groups(std::mem::take(&mut self.backfill.frames), Some(self.timescale))
+            .unwrap_or_default();
+        // These calls fail only if the track has closed, or a viewer's fetch has created the group.
+        for (sequence, frames) in groups.into_iter().filter(|(sequence, _)| *sequence < end_sequence) {
+            let _ = self
+                .producer
+                .create_group(group::Info { sequence })
+                .and_then(|group| write_frames(group, frames));
+        }
+        let _ = self.producer.start_at(None);
+        true
+    }
+}
