@@ -30,6 +30,11 @@ pub struct Source {
 
 impl Source {
     pub(crate) const MAX: Self = Self { priority: u8::MAX, start_time: u64::MAX, id: u64::MAX };
+
+    /// An encoder that moves to another gateway changes only its `start_time`.
+    fn is_same_encoder(self, other: Self) -> bool {
+        (self.priority, self.id) == (other.priority, other.id)
+    }
 }
 
 /// The sources that have been on air for one path or broadcast, for logs and metrics.
@@ -47,11 +52,11 @@ impl SourceHistory {
     /// Records that `source` is on air. Returns the previous source if that is a switch.
     pub fn record_source(&mut self, source: Source) -> Option<Source> {
         self.greatest = self.greatest.max(Some(source));
-        self.current.replace(source).filter(|previous| *previous != source)
+        self.current.replace(source).filter(|previous| !previous.is_same_encoder(source))
     }
 
     /// Returns whether a greater source than the current one has been on air.
     pub fn is_backup_on_air(&self) -> bool {
-        self.current < self.greatest
+        self.current.zip(self.greatest).is_some_and(|(current, greatest)| !current.is_same_encoder(greatest))
     }
 }

@@ -200,6 +200,10 @@ async fn new_session_of_an_encoder_supplies_what_the_old_one_has_not_sent() {
     }
     sequences.sort();
     assert_eq!(sequences, [101, 102]);
+    gateway.wait_for_metric("gateway_source_switches_total", 0);
+    for log in [&relay.process, &gateway.process].map(|process| process.get_stderr()) {
+        assert!(!log.contains("source switched"), "{log}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
