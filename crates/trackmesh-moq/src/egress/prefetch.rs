@@ -74,3 +74,60 @@ impl Prefetch {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use moq_net::{broadcast, kio};
+
+    use super::*;
+    use crate::message::Message;
+
+    const LIVE_GROUP: u64 = 1000;
+
+    /// Returns the frames of a mesh group that holds MoQ group `sequence`, which lasts 1 s.
+    fn build_frames(sequence: u64) -> Vec<Frame> {
+        let frame = Message::Frame { timestamp: sequence * 1000, payload: vec![0; 40_000].into() };
+        let messages = (0..).zip([Message::GroupStart { sequence }, frame, Message::GroupEnd]);
+        let path: trackmesh::Path = "/cam/hd".parse().unwrap();
+        messages
+            .map(|(index, message)| {
+                Frame::new(path.clone(), Epoch(1), sequence, index, message.encode().into())
+            })
+            .collect()
+    }
+
+    fn start_prefetch(start: Option<u64>, max_age: Duration) -> (Option<Prefetch>, track::Subscriber) {
+        let info = track::Info::default().with_timescale(Timescale::new(1000).unwrap());
+        let producer = broadcast::Info::new().produce().create_track("hd", info.clone()).unwrap();
+        let subscription = track::Subscription::default().with_max_age(max_age);
+        let viewer = producer.subscribe(subscription.with_start(start.map(track::Position::group)));
+        (Prefetch::new(producer, &info, LIVE_GROUP, &build_frames(LIVE_GROUP)[1]), viewer)
+    }
+
+    #[tokio::test]
+    async fn does_not_start_for_a_viewer_without_a_start_and_a_max_age() {
+        assert!(start_prefetch(None, Duration::MAX).0.is_none());
+        assert!(start_prefetch(None, Duration::from_secs(1)).0.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_at_most_the_backfill_duration_after_the_write_delay() {
+        let (prefetch, mut viewer) = start_prefetch(Some(1), Duration::MAX);
+        let (mut prefetch, mut request) = (prefetch.unwrap(), None);
+        loop {
+            assert!(!prefetch.poll_completion(LIVE_GROUP, |_, groups| request.insert(groups).start));
+            let Some(groups) = request.take() else { break };
+            prefetch.backfill.handle_fetch_result(Ok(groups.flat_map(build_frames).collect()));
+        }
+        tokio::time::sleep(WRITE_DELAY).await;
+        assert!(
+            prefetch.poll_completion(LIVE_GROUP - 1, |_, groups| panic!("unexpected fetch of {groups:?}"))
+        );
+
+        let mut sequences = Vec::new();
+        while let std::task::Poll::Ready(group) = viewer.poll_recv_group(&kio::Waiter::noop()) {
+            sequences.push(group.unwrap().unwrap().sequence);
+        }
+        assert_eq!(sequences, [995, 996, 997, 998]);
+    }
+}
