@@ -83,6 +83,38 @@ The moq crates still drop a group that is in flight below their highest when the
 100 moves. They filter what a new session sends below that boundary. The strict tests therefore pause the old gateway's input
 before the move, and one more case moves without a pause and requires only every video frame.
 
+## A viewer that moves to a track which another has just started
+
+Only the first subscription's start was fetched. The library shows only the aggregate of the subscriptions, which has no start if
+one viewer names none, so the gateway cannot see that a later viewer needs earlier groups. It now prefetches the 5 s before the first
+group of a cold track, and adds them at least 100 ms after that group. Each subscription then selects from them as on a warm track.
+
+The runs below are the viewer's drain of `playback.test.js`, changed to 2 s of lag and groups of 1 s. A second exporter joins the
+next gateway during the lag. The last two rows make the moving viewer arrive while the prefetch is pending.
+
+| Variant | Drains with a skip |
+|---|---|
+| No prefetch | 3 of 3: 8 to 44 video frames, and 57 to 80 audio frames |
+| Prefetch | 0 of 3 |
+| Prefetch delayed by 2.5 s, and the track's start declared at its first group | 3 of 3: the rest of the open video group |
+| The same, but declared 5 groups earlier | 0 of 3 |
+
+So my reason for rejecting "live groups first" was wrong: `Producer::start_at` makes the client keep its open group. In 4 ordinary
+joins each, with max ages of 0.5 to 5 s, the exporter began at the same video frame with and without the prefetch, and had no extra frames.
+
+| Not built | Reason |
+|---|---|
+| Fetch when the aggregate's start falls | One ordinary viewer hides every start. |
+| Declare the start at group 0 | By my reading of the library, a returning client would take its stale cache for current. |
+
+Each cold media track now costs one fetch of about 5 s from the mesh, and its ordinary viewers get the earlier groups within their
+max age. These cases can still skip frames:
+
+- The first viewer names no start, and its max age is at least the track's (30 s for hang media), as on moq-transport and moq-lite 02.
+  The library gives such a viewer no lower bound on an empty track, so it would get 5 s of old groups. There is no prefetch then.
+- A native track has no timestamps, so its earlier groups would look current. It has no prefetch either.
+- A viewer arrives while the prefetch is pending, with an open group below the declared start. It loses the rest of that group.
+
 ## Repeats after a restart
 
 Ingest cannot always find the newest group in time, so the viewer's gateway now remembers the number and a hash of the first frame of
