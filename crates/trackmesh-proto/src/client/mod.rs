@@ -7,6 +7,7 @@ mod overloads;
 mod probes;
 mod selection;
 mod shared_bottleneck;
+mod split;
 mod token;
 
 use std::time::Duration;
@@ -16,6 +17,8 @@ pub(crate) use self::lag::{LagSample, MIN_OVERLOAD_LAG};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 pub(crate) use self::shared_bottleneck::compute_kept_ratio;
+#[allow(unused_imports)]
+pub(crate) use self::split::ShareSlots;
 use self::token::Renewal;
 pub use self::token::TokenSizeError;
 pub(crate) use self::token::check_token;
