@@ -64,6 +64,8 @@ pub(crate) enum Timer {
     Isolation,
     /// A client activates a standby session, or closes a redundant one (L5).
     Standby,
+    /// A publisher withdraws the tracks that have moved to its other session (L8).
+    ShareOverlap,
     /// The state of the closed session is being removed.
     Close(Slot),
 

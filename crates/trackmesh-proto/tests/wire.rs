@@ -151,6 +151,7 @@ fn encodes_session_messages() {
             b"\x5f\x0c\x07\0\0\0\0\0\0\0\x04\x09\x05\x1e",
         ),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
+        (SessionMessage::Split(true), b"\x5b\x01\x01"),
         (
             SessionMessage::Health(Health {
                 is_short_of_cpu: true,

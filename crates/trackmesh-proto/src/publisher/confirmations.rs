@@ -1,6 +1,8 @@
 //! Which of the application's writes a relay has read (D9).
 
+use super::shares::ShareSet;
 use crate::Timestamp;
+use crate::scope::Share;
 use std::collections::VecDeque;
 
 /// A point in the application's sequence of writes.
@@ -8,15 +10,15 @@ use std::collections::VecDeque;
 pub(super) struct Checkpoint {
     /// Frames and track ends.
     pub write_count: u64,
-    pub payload_bytes: u64,
     pub time: Timestamp,
 }
 
 /// The progress of one session.
 #[derive(Debug, Default)]
 pub(super) struct Confirmations {
-    /// Offsets in the session's output that are not yet acknowledged, each with the writes that precede it.
-    checkpoints: VecDeque<(u64, Checkpoint)>,
+    /// Offsets in the session's output that are not yet acknowledged, each with the writes that precede it, and
+    /// the shares that the session announced.
+    checkpoints: VecDeque<(u64, Checkpoint, ShareSet)>,
     /// The offset at which the session last had nothing to send.
     pub idle_offset: u64,
     /// The `flush_id` of the latest `FLUSH`.
@@ -26,10 +28,10 @@ pub(super) struct Confirmations {
 }
 
 impl Confirmations {
-    /// Records that the first `offset` bytes of the session contain the writes up to `checkpoint`.
-    pub fn handle_idle(&mut self, offset: u64, checkpoint: Checkpoint) {
+    /// Records that the first `offset` bytes of the session contain the writes to `shares` up to `checkpoint`.
+    pub fn handle_idle(&mut self, offset: u64, checkpoint: Checkpoint, shares: ShareSet) {
         self.checkpoints.pop_back_if(|last| last.0 == offset);
-        self.checkpoints.push_back((offset, checkpoint));
+        self.checkpoints.push_back((offset, checkpoint, shares));
         self.idle_offset = offset;
     }
 
@@ -38,10 +40,13 @@ impl Confirmations {
         self.checkpoints.front().map(|entry| entry.1.time)
     }
 
-    /// Returns the newest checkpoint within `bytes_read` that no earlier call has returned.
-    pub fn handle_ack(&mut self, bytes_read: u64) -> Option<Checkpoint> {
-        std::iter::from_fn(|| self.checkpoints.pop_front_if(|first| first.0 <= bytes_read))
-            .last()
-            .map(|entry| entry.1)
+    /// Advances each share's entry in `acknowledged` to its newest checkpoint within `bytes_read`.
+    pub fn handle_ack(&mut self, bytes_read: u64, acknowledged: &mut [Checkpoint; Share::COUNT]) {
+        while let Some((_, checkpoint, shares)) = self.checkpoints.pop_front_if(|first| first.0 <= bytes_read)
+        {
+            for index in (0..Share::COUNT).filter(|index| shares[*index]) {
+                acknowledged[index] = acknowledged[index].max(checkpoint);
+            }
+        }
     }
 }

@@ -12,6 +12,7 @@ use crate::limits::MAX_TOMBSTONES;
 use crate::node::Node;
 use crate::publisher::confirmations::Checkpoint;
 use crate::publisher::role::PublisherSession;
+use crate::scope::Share;
 use crate::slot::Slot;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, Tombstone};
@@ -22,8 +23,16 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Publisher {
     pub fn request_flush(&mut self, context: &mut Context) {
-        self.flush_id = self.written.write_count + 1;
+        self.flush_id = self.written.write_count + self.flush_restart_count + 1;
         self.client.wake_sessions(context);
+    }
+
+    /// Gives a pending flush a new `flush_id`, because a `CONFIRM` excludes the shares that its session gained later.
+    pub(super) fn restart_flush(&mut self, context: &mut Context) {
+        if self.flush_id > self.confirmed_flush_id {
+            self.flush_restart_count += 1;
+            self.request_flush(context);
+        }
     }
 
     pub fn is_flushed(&self, context: &Context) -> bool {
@@ -34,13 +43,17 @@ impl Publisher {
         has_expired || (self.flush_id > 0 && self.confirmed_flush_id == self.flush_id)
     }
 
-    /// A flush is complete once every active session has confirmed it, and one completely or two in part.
+    /// A flush is complete once every active session has confirmed it, and for each share one completely or two in part.
     pub(super) fn check_flush(&mut self, node: &Node) {
         let slots = self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working());
-        let answers = Vec::from_iter(slots.map(|slot| self.sessions[&slot].confirmations.confirmed));
-        let flush_id = answers.iter().map(|answer| answer.0).min().unwrap_or(0);
+        let sessions = Vec::from_iter(slots.map(|slot| &self.sessions[&slot]));
+        let flush_id = sessions.iter().map(|session| session.confirmations.confirmed.0).min().unwrap_or(0);
+        let is_confirmed = |share: Share| {
+            let mut carriers = sessions.iter().filter(|session| session.shares[share.index()]);
+            carriers.next().is_some_and(|first| first.confirmations.confirmed.1) || carriers.next().is_some()
+        };
         if flush_id > self.confirmed_flush_id
-            && (answers.len() > 1 || answers[0].1)
+            && Share::iter_all().all(is_confirmed)
             && !self.client.has_pending_activation()
         {
             self.confirmed_flush_id = flush_id;

@@ -5,6 +5,7 @@ mod health;
 mod lifecycle;
 mod resets;
 mod role;
+mod shares;
 mod tracks;
 
 pub use self::health::PublisherHealth;

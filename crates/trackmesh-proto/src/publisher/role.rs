@@ -2,6 +2,7 @@
 
 use super::confirmations::{Checkpoint, Confirmations};
 use super::resets::Resets;
+use super::shares::{NO_SHARES, ShareSet};
 use super::tracks::{PublishedTracks, SessionTracks};
 use crate::CloseCode;
 use crate::CloseReason;
@@ -27,6 +28,7 @@ use crate::responder::Responder;
 use crate::responder::ResponderEvent;
 use crate::responder::ResponderPolicy;
 use crate::responder::RouteChanges;
+use crate::scope::Share;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::stall_detector::StallDetector;
@@ -51,16 +53,19 @@ pub(super) struct Publisher {
     pub client: Client,
     pub tracks: PublishedTracks,
     pub sessions: BTreeMap<Slot, PublisherSession>,
-    stall_detector: StallDetector,
+    pub stall_detector: StallDetector,
     chunk_buffer: Vec<u8>,
     /// The point after the latest write.
     pub written: Checkpoint,
-    /// The latest point at which some session had nothing to send.
-    sent: Checkpoint,
-    /// The latest point that some relay has read.
+    /// For each share, the bytes written since a session that carries it last had nothing to send.
+    queued_bytes: [u64; Share::COUNT],
+    /// For each share, the latest point that some relay has read.
+    acknowledged_by_share: [Checkpoint; Share::COUNT],
+    /// The earliest of `acknowledged_by_share`.
     pub acknowledged: Checkpoint,
-    /// That of the latest requested flush: one more than its `write_count`.
+    /// That of the latest requested flush: one more than the sum of its `write_count` and `flush_restart_count`.
     pub flush_id: u64,
+    pub flush_restart_count: u64,
     pub confirmed_flush_id: u64,
     pub has_lost_records: bool,
     pub last_denied_path: Option<Path>,
@@ -69,20 +74,25 @@ pub(super) struct Publisher {
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
     /// The tracks that have been released (D12).
     pub tombstones: TombstoneLog,
-    resets: Resets,
+    pub resets: Resets,
 }
 
 pub(super) struct PublisherSession {
     pub responder: Responder,
     pub confirmations: Confirmations,
-    /// A standby session announces no track (L5).
+    /// When it last gained shares. A standby session has none (L5).
     pub activated_at: Option<Timestamp>,
-    /// The cursors of the slow session that it replaces, until its own routes are announced (L8).
-    start_seqs: HashMap<Epoch, Seq>,
+    pub shares: ShareSet,
+    /// Includes `shares`, and until [`Timer::ShareOverlap`] those that have moved to another session.
+    pub announced_shares: ShareSet,
+    /// The value of the last `SPLIT`.
+    pub is_split: bool,
+    /// The cursors of the session that it replaces, until its own routes are announced (L8).
+    pub start_seqs: HashMap<Epoch, Seq>,
 }
 
 impl PublisherSession {
-    fn announce_track(
+    pub fn announce_track(
         &mut self,
         context: &mut Context,
         store: &TrackStore,
@@ -90,7 +100,9 @@ impl PublisherSession {
         id: TrackId,
     ) {
         let interest = self.responder.get_state().get_interest().get(Scope::ANY);
-        if let Some(prefix) = self.activated_at.and(interest.find_covering(&store[id].path)).cloned() {
+        if self.announced_shares[store[id].share.index()]
+            && let Some(prefix) = interest.find_covering(&store[id].path).cloned()
+        {
             self.responder.schedule_announcement(
                 context,
                 (id, &store[id]),
@@ -120,7 +132,8 @@ impl Readers for BTreeMap<Slot, PublisherSession> {
 impl Publisher {
     pub fn new(context: &Context, client: Client, seed: u64) -> Self {
         let tracks = PublishedTracks::new(context, client.get_config(), seed);
-        let (sessions, written, sent, acknowledged, flush_id, confirmed_flush_id) = Default::default();
+        let (sessions, written, acknowledged, flush_id, confirmed_flush_id) = Default::default();
+        let (queued_bytes, acknowledged_by_share, flush_restart_count) = Default::default();
         let (has_lost_records, running_track_count, ended_tracks) = Default::default();
         Self {
             client,
@@ -129,9 +142,11 @@ impl Publisher {
             sessions,
             stall_detector: StallDetector::default(),
             written,
-            sent,
+            queued_bytes,
+            acknowledged_by_share,
             acknowledged,
             flush_id,
+            flush_restart_count,
             confirmed_flush_id,
             has_lost_records,
             last_denied_path: None,
@@ -182,12 +197,15 @@ impl Publisher {
         let paths = self.stall_detector.handle_records(context, self.tracks.get_store(), Slot::LOCAL, id);
         self.announce_states(context, paths);
         self.tracks.enforce_cache_limit(context, &self.sessions);
-        self.count_write(context.now, payload.len().max(1));
+        self.count_write(context.now);
+        let share = self.get_tracks()[id].share;
+        self.queued_bytes[share.index()] += payload.len().max(1) as u64;
+        self.client.count_share_bytes(share, payload.len());
     }
 
     pub fn end_track(&mut self, context: &mut Context, id: TrackId, group_count: u64) {
         self.write_record(context, id, RecordKind::End { group_count }, false, &[]);
-        self.count_write(context.now, 0);
+        self.count_write(context.now);
         self.running_track_count -= 1;
         let paths = self.stall_detector.handle_records(context, self.tracks.get_store(), Slot::LOCAL, id);
         self.announce_states(context, paths);
@@ -198,9 +216,8 @@ impl Publisher {
     }
 
     #[inline]
-    fn count_write(&mut self, now: Timestamp, byte_count: usize) {
+    fn count_write(&mut self, now: Timestamp) {
         self.written.write_count += 1;
-        self.written.payload_bytes += byte_count as u64;
         self.written.time = now;
     }
 
@@ -229,30 +246,6 @@ impl Publisher {
         }
     }
 
-    fn activate_session(&mut self, node: &mut Node, slot: Slot) {
-        let store = self.tracks.get_store();
-        let iter_tracks = || store.get_index().iter_range(Scope::ANY, Path::root().to_range());
-        // `acknowledged` does not advance while a session has a backlog, and a replay from there would add to it.
-        let slow_slot = self.client.iter_active_slots().find(|other| {
-            *other != slot && self.client.is_slow(*other) && node.sessions[*other].is_working()
-        });
-        let mut start_seqs = HashMap::default();
-        if let Some(PublisherSession { responder, .. }) = slow_slot.map(|slot| &self.sessions[&slot]) {
-            start_seqs
-                .extend(iter_tracks().filter_map(|id| {
-                    Some((store[id].epoch, responder[responder.find_cursor(id)?].next_seq))
-                }));
-        }
-        // Its live streams pass over the records that have been evicted.
-        self.has_lost_records |= start_seqs.is_empty()
-            && self.acknowledged.write_count < self.written.write_count
-            && store.has_evicted_since(self.acknowledged.time);
-        let session = get_session(&mut self.sessions, slot);
-        (session.activated_at, session.start_seqs) = (Some(node.now()), start_seqs);
-        iter_tracks()
-            .for_each(|id| session.announce_track(&mut node.context, store, &self.stall_detector, id));
-    }
-
     /// Returns whether a track of the source with `source_id` is running, or has ended and is still announced.
     fn has_tracks_of(&self, source_id: u64) -> bool {
         let mut ended_source_ids =
@@ -270,12 +263,18 @@ impl Publisher {
         let count_since_idle = |slot| {
             node.sessions[slot].detector.count_sent_bytes() - self.sessions[&slot].confirmations.idle_offset
         };
-        (self.written.payload_bytes - self.sent.payload_bytes)
-            .saturating_sub(self.client.get_primary().map_or(0, count_since_idle)) as usize
+        let sent_bytes = match self.client.get_split() {
+            Some(_) => self.client.iter_active_slots().map(count_since_idle).sum(),
+            None => self.client.get_primary().map_or(0, count_since_idle),
+        };
+        self.queued_bytes.iter().sum::<u64>().saturating_sub(sent_bytes) as usize
     }
 }
 
-fn get_session(sessions: &mut BTreeMap<Slot, PublisherSession>, slot: Slot) -> &mut PublisherSession {
+pub(super) fn get_session(
+    sessions: &mut BTreeMap<Slot, PublisherSession>,
+    slot: Slot,
+) -> &mut PublisherSession {
     sessions.get_mut(&slot).expect("the session is open")
 }
 
@@ -289,6 +288,9 @@ impl Role for Publisher {
                 responder: Responder::new(slot),
                 confirmations,
                 activated_at: None,
+                shares: NO_SHARES,
+                announced_shares: NO_SHARES,
+                is_split: false,
                 start_seqs: HashMap::default(),
             },
         );
@@ -394,9 +396,9 @@ impl Role for Publisher {
     }
 
     fn handle_ack(&mut self, _context: &mut Context, slot: Slot, bytes_read: u64) {
-        if let Some(checkpoint) = get_session(&mut self.sessions, slot).confirmations.handle_ack(bytes_read) {
-            self.acknowledged = self.acknowledged.max(checkpoint);
-        }
+        let confirmations = &mut get_session(&mut self.sessions, slot).confirmations;
+        confirmations.handle_ack(bytes_read, &mut self.acknowledged_by_share);
+        self.acknowledged = self.acknowledged_by_share.into_iter().min().unwrap_or_default();
     }
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
@@ -431,11 +433,7 @@ impl Role for Publisher {
     fn process_events(&mut self, node: &mut Node) {
         while self.client.select_sessions(node) {
             for slot in Vec::from_iter(self.client.iter_active_slots()) {
-                if self.sessions[&slot].activated_at.is_none() {
-                    self.activate_session(node, slot);
-                    self.send_tombstones(&mut node.context, slot, 0);
-                    self.resets.send_reports(&mut node.context, slot);
-                }
+                self.reconcile_shares(node, slot);
             }
             self.check_flush(node);
         }
@@ -460,7 +458,7 @@ impl Role for Publisher {
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
         let (slot, context) = (Slot::from(session), &mut node.context);
         self.client.write_token(slot, batch);
-        let PublisherSession { responder, confirmations, activated_at, start_seqs } =
+        let PublisherSession { responder, confirmations, activated_at, announced_shares, start_seqs, .. } =
             get_session(&mut self.sessions, slot);
         responder.write_cancellations(context, batch);
         if !self.client.may_send_records(context.now, slot) {
@@ -469,7 +467,7 @@ impl Role for Publisher {
         let tracks = SessionTracks {
             stall_detector: &self.stall_detector,
             tracks: &self.tracks,
-            is_active: activated_at.is_some(),
+            shares: *announced_shares,
             acknowledged_at: self.acknowledged.time,
             start_seqs,
         };
@@ -480,11 +478,17 @@ impl Role for Publisher {
         let has_listed = !was_synced && responder.count_cursors() > old_cursor_count;
         self.has_lost_records |=
             has_listed && self.tracks.get_store().has_evicted_since(self.acknowledged.time);
-        if !has_more && tracks.is_active && !responder.get_state().get_synced().is_empty() {
+        if !has_more && activated_at.is_some() && !responder.get_state().get_synced().is_empty() {
             *start_seqs = HashMap::default();
-            self.sent = Checkpoint { time: context.now, ..self.written };
-            confirmations
-                .handle_idle(node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64, self.sent);
+            for (byte_count, is_sent) in self.queued_bytes.iter_mut().zip(*announced_shares) {
+                *byte_count = if is_sent { 0 } else { *byte_count };
+            }
+            let sent = Checkpoint { time: context.now, ..self.written };
+            confirmations.handle_idle(
+                node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64,
+                sent,
+                *announced_shares,
+            );
             if self.flush_id > self.confirmed_flush_id.max(confirmations.flush_id) {
                 confirmations.flush_id = self.flush_id;
                 batch.write_session_message(SessionMessage::Flush { flush_id: self.flush_id });
@@ -502,6 +506,7 @@ impl Role for Publisher {
                 self.announce_states(&mut node.context, paths);
             }
             Timer::Tombstones => self.tombstones.expire(&mut node.context, drop),
+            Timer::ShareOverlap => self.withdraw_moved_tracks(&mut node.context),
             Timer::Standby => self.client.mark_changed(),
             _ => unreachable!("a publisher does not set {timer:?}"),
         }

@@ -5,6 +5,7 @@ use crate::ClientConfig;
 use crate::Source;
 use crate::TrackOptions;
 use crate::publisher::role::PublisherSession;
+use crate::publisher::shares::ShareSet;
 use crate::slot::Slot;
 use crate::store::Readers;
 use crate::wire::Announce;
@@ -42,7 +43,7 @@ pub(super) struct PublishedTracks {
 pub(super) struct SessionTracks<'a> {
     pub tracks: &'a PublishedTracks,
     pub stall_detector: &'a StallDetector,
-    pub is_active: bool,
+    pub shares: ShareSet,
     /// Some relay has read the records that were written before this time.
     pub acknowledged_at: Timestamp,
     /// Where these tracks start instead.
@@ -152,10 +153,14 @@ impl TrackProvider for SessionTracks<'_> {
     }
 
     fn get_availability(&self, id: TrackId, _origin: Scope) -> Availability {
-        match self.is_active && self.tracks.is_offered[id] {
+        match self.shares[self.tracks.store[id].share.index()] && self.tracks.is_offered[id] {
             true => get_route_state(self.stall_detector, &self.tracks.store[id]).into(),
             false => Availability::Gone,
         }
+    }
+
+    fn has_other_origin(&self, id: TrackId, _scope: Scope) -> bool {
+        self.tracks.is_offered[id]
     }
 
     /// Nobody else has a record that the publisher has evicted.

@@ -278,6 +278,9 @@ impl Role for Relay {
             (SessionMessage::LinkLag(lag), true) => {
                 node.sessions[Slot::from(id)].reported_lag = (lag, node.now())
             }
+            (SessionMessage::Split(is_split), _) if session.get_peer().kind == PeerKind::Publisher => {
+                self.forwarder.set_publisher_split(id.into(), is_split)
+            }
             (SessionMessage::Pause(pause), true) => {
                 self.forwarder.handle_pause(&mut node.context, id.into(), &pause)
             }

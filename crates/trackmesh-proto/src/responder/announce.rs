@@ -396,8 +396,7 @@ impl Responder {
                 Counter::RoutesForgotten
             }
             Some(state) if state.is_active() && availability == Availability::Gone => {
-                if provider.get_availability(id, Scope::ANY.with_class(scope.get_class()))
-                    != Availability::Live
+                if !provider.has_other_origin(id, scope)
                     && !self.is_denied(scope, &provider.get_store()[id].path)
                     && self.defer_withdrawal(context, entry, scope)
                 {

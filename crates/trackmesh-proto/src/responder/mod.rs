@@ -145,6 +145,11 @@ pub(crate) trait TrackProvider {
     /// Returns the best availability of a track among the origins that `origin` selects.
     fn get_availability(&self, id: TrackId, scope: Scope) -> Availability;
 
+    /// Returns whether track `id`, which is gone in `scope`, is live at another origin.
+    fn has_other_origin(&self, id: TrackId, scope: Scope) -> bool {
+        self.get_availability(id, Scope::ANY.with_class(scope.get_class())) == Availability::Live
+    }
+
     /// Returns the gap that starts at the first missing record, if that record cannot be obtained (D2).
     fn find_gap(&self, missing: &MissingRecords, statistics: &mut Statistics) -> Option<GapRange>;
 

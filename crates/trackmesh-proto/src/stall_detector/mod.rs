@@ -21,7 +21,7 @@ use crate::store::Track;
 use crate::store::TrackId;
 use crate::store::TrackStore;
 use crate::timer::Timer;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub(crate) struct StallDetector {
     sources: HashMap<(Slot, u64), Activity>,
     /// The last sources that lost their tracks while stalled, by id. One that returns must still recover.
     absent_sources: VecDeque<(u64, Activity)>,
+    /// The sessions that have only some of a publisher's tracks. Their silence does not show that a source has stalled.
+    split_slots: BTreeSet<Slot>,
 }
 
 #[derive(Debug)]
@@ -132,6 +134,13 @@ impl Activity {
 impl StallDetector {
     pub fn is_stalled(&self, slot: Slot, track: &Track) -> bool {
         self.sources.get(&(slot, track.metadata.source.id)).is_some_and(|source| !source.state.is_sending())
+    }
+
+    pub fn set_split(&mut self, slot: Slot, is_split: bool) {
+        match is_split {
+            true => self.split_slots.insert(slot),
+            false => self.split_slots.remove(&slot),
+        };
     }
 
     /// Returns whether the source has a running track on the session in `slot`.
@@ -338,7 +347,7 @@ impl StallDetector {
         } else if end_seq > position.end_seq {
             *position = BackupPosition { advance_count: position.advance_count + 1, ..initial };
         }
-        if position.advance_count < STALL_INTERVAL_COUNT {
+        if position.advance_count < STALL_INTERVAL_COUNT || self.split_slots.contains(&slot) {
             return None;
         }
         source.probe = None;
@@ -361,6 +370,6 @@ impl StallDetector {
             deadlines.map(|time| time.is_some_and(|time| context.now >= time));
         source.track_failure = has_overdue_track.then_some(TrackFailure::WithoutBackup);
         let has_slowed = matches!(source.state, State::Recovering { arrival_count: 1, .. });
-        is_silent.then(|| source.mark_stalled(context, has_slowed))?
+        (is_silent && !self.split_slots.contains(&slot)).then(|| source.mark_stalled(context, has_slowed))?
     }
 }

@@ -95,6 +95,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
+        MessageType::Split => Message::Session(SessionMessage::Split(reader.read_bool("is_split")?)),
         MessageType::Overdue => {
             let (scope, mut tracks) = (reader.read_scope()?, Vec::new());
             // Further tracks remain unread, which makes the message malformed.

@@ -128,6 +128,10 @@ impl SessionMessage<'_> {
                 body.write_duration(*lag);
                 MessageType::LinkLag
             }
+            Self::Split(is_split) => {
+                body.push((*is_split).into());
+                MessageType::Split
+            }
             Self::Overdue(overdue) => {
                 body.write_u64(overdue.scope.0);
                 for (alias, delay) in &overdue.tracks {

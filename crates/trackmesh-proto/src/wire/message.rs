@@ -63,6 +63,7 @@ pub(super) enum MessageType {
     Pause = 0x58,
     Paused = 0x59,
     LinkLag = 0x5a,
+    Split = 0x5b,
     Overdue = 0x5f,
     Probe = 0x51,
     Padding = 0x52,
@@ -153,6 +154,8 @@ pub enum SessionMessage<'a> {
     },
     /// How long the sender's records wait for this link. Only between relays, and only for their status.
     LinkLag(Duration),
+    /// Whether the publisher sends some of its tracks only to another origin (L8).
+    Split(bool),
     Overdue(Overdue),
     /// Only from a relay. It holds until the next one.
     Health(Health),

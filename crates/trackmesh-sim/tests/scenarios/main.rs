@@ -60,6 +60,7 @@ mod outages;
 mod partitions;
 mod prefix_gaps;
 mod publisher_exit;
+mod publisher_splits;
 mod rare_cases;
 mod raw_publisher;
 mod recalls;

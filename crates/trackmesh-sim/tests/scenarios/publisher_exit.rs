@@ -45,7 +45,7 @@ fn wait_for_exit(simulation: &mut Simulation, publisher: NodeId, timeout: Durati
 }
 
 /// Flushes `publisher`, and returns the time until it has exited with success.
-fn flush_and_exit(simulation: &mut Simulation, publisher: NodeId) -> Result<Duration> {
+pub fn flush_and_exit(simulation: &mut Simulation, publisher: NodeId) -> Result<Duration> {
     simulation.world.flush_publisher(publisher, FLUSH_TIMEOUT);
     let duration = wait_for_exit(simulation, publisher, FLUSH_TIMEOUT)?;
     check_flushed(simulation).map(|()| duration)

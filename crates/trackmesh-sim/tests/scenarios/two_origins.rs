@@ -23,7 +23,7 @@ enum SupplierFault {
 const SUPPLIER_FAULTS: [SupplierFault; 3] =
     [SupplierFault::PowerLoss, SupplierFault::CutPublisherLink, SupplierFault::SlowLink];
 
-fn check_duplicate_ratio(world: &World) -> Result<f64> {
+pub fn check_duplicate_ratio(world: &World) -> Result<f64> {
     println!("duplicate ratio: {:.4}", get_duplicate_ratio(world));
     check_at_most("duplicate ratio", get_duplicate_ratio(world), MAX_DUPLICATE_RATIO)
 }

@@ -52,6 +52,11 @@ impl Forwarder {
         }
     }
 
+    /// Handles `SPLIT`.
+    pub fn set_publisher_split(&mut self, slot: Slot, is_split: bool) {
+        self.supply.stall_detector.set_split(slot, is_split);
+    }
+
     /// Handles [`Timer::Stall`].
     pub fn check_source(&mut self, context: &mut Context, slot: Slot, source_id: u64) {
         let paths = self.supply.stall_detector.handle_timeout(context, slot, source_id);
