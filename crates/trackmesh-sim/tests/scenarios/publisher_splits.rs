@@ -5,7 +5,7 @@ use std::time::Duration;
 use trackmesh_proto::TrackOptions;
 
 use crate::common::*;
-use crate::fixtures::add_viewer;
+use crate::fixtures::{Encoder, add_viewer};
 use crate::grid::*;
 use crate::load_fixtures::*;
 use crate::publisher_exit::flush_and_exit;
@@ -84,6 +84,10 @@ impl Mesh {
                 percentage.map(|percentage| TOTAL_RATE * percentage / 100),
             );
         }
+    }
+
+    fn add_backup(&self, world: &mut World) -> NodeId {
+        Encoder { priority: 0, ..Encoder::DEFAULT }.add_publisher(world, "backup", self.hub)
     }
 
     fn count_routes(&self, world: &World) -> [usize; 2] {
@@ -193,20 +197,17 @@ fn publisher_returns_to_one_origin_only_after_the_paths_recover() {
     });
 }
 
-/// Scores have bursts and pauses. The origin that has only scores must not take a pause for a stall of the source.
+/// The scores pause while one camera continues, so one origin receives nothing.
 #[test]
-fn origin_that_has_only_sparse_tracks_does_not_start_the_backup() {
+fn backup_starts_only_once_the_source_is_silent_at_both_origins() {
     run_cases(BOTTLENECKS, |simulation, &bottleneck| {
         let mut mesh = Mesh::start_split(simulation, Encoding::Constant, bottleneck)?;
-        let backup = simulation.world.add_publisher("backup", &[mesh.hub]);
-        let source = simulation.world.update_publisher(backup, |core, now| core.create_source(now, 0));
-        let (mut scores, options) = (Vec::new(), TrackOptions::default().with_source(Some(source)));
-        simulation.publish_track_with(backup, "/league/camera-0", TrackPattern::VIDEO, options);
+        let (backup, mut scores) = (mesh.add_backup(&mut simulation.world), Vec::new());
+        simulation.publish_track(backup, "/league/camera-0", TrackPattern::VIDEO);
         for path in (0..16).map(|index| format!("/league/score-{index}")) {
-            let pattern = TrackPattern::with_frame_bytes(50);
-            let score = simulation.publish_track(mesh.publisher, &path, pattern);
+            let score = simulation.publish_track(mesh.publisher, &path, TrackPattern::with_frame_bytes(50));
             simulation.run_for(millis(200))?;
-            scores.push([score, simulation.publish_track_with(backup, &path, pattern, options)]);
+            scores.push([score, simulation.publish_track(backup, &path, TrackPattern::VIDEO)]);
             mesh.tracks.push(score);
         }
         mesh.tracks[1..CAMERA_COUNT].iter().for_each(|camera| simulation.end_track(*camera));
@@ -222,28 +223,28 @@ fn origin_that_has_only_sparse_tracks_does_not_start_the_backup() {
     });
 }
 
+/// The second origin is `delay_ms` from the hub, so its routes arrive later than an immediate withdrawal would.
 #[test]
 fn moving_tracks_do_not_start_the_backup() {
-    run_cases(iproduct!(BOTTLENECKS, ENCODINGS), |simulation, &(bottleneck, encoding)| {
-        let mesh = Mesh::start(simulation, encoding, CAMERA_COUNT)?;
-        let backup = simulation.world.add_publisher("backup", &[mesh.hub]);
-        let source = simulation.world.update_publisher(backup, |core, now| core.create_source(now, 0));
-        let options = TrackOptions::default().with_source(Some(source));
-        let backups = Vec::from_iter((0..CAMERA_COUNT).map(|index| {
-            simulation.publish_track_with(
-                backup,
-                &format!("/league/camera-{index}"),
-                TrackPattern::VIDEO,
-                options,
-            )
-        }));
-        mesh.limit_paths(simulation, bottleneck, [Some(70); 2]);
-        simulation.run_for(SPLIT_TIME)?;
-        for (main, backup) in mesh.tracks.iter().zip(backups) {
-            check_starts(simulation, mesh.viewer, &[*main, backup], &[0])?;
-        }
-        mesh.check_split(&simulation.world)
-    });
+    run_cases(
+        iproduct!(BOTTLENECKS, ENCODINGS, [10, 200]),
+        |simulation, &(bottleneck, encoding, delay_ms)| {
+            let mesh = Mesh::start(simulation, encoding, CAMERA_COUNT)?;
+            let backup = mesh.add_backup(&mut simulation.world);
+            let backups = Vec::from_iter((0..CAMERA_COUNT).map(|index| {
+                simulation.publish_track(backup, &format!("/league/camera-{index}"), TrackPattern::VIDEO)
+            }));
+            simulation
+                .world
+                .update_link(mesh.origins[1], mesh.hub, |link| *link = build_link(delay_ms, BUFFER_SIZES[0]));
+            mesh.limit_paths(simulation, bottleneck, [Some(70); 2]);
+            simulation.run_for(SPLIT_TIME)?;
+            for (main, backup) in mesh.tracks.iter().zip(backups) {
+                check_starts(simulation, mesh.viewer, &[*main, backup], &[0])?;
+            }
+            mesh.check_split(&simulation.world)
+        },
+    );
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
