@@ -17,8 +17,8 @@ pub(crate) use self::lag::{LagSample, MIN_OVERLOAD_LAG};
 pub(crate) use self::overloads::Overload;
 use self::overloads::Overloads;
 pub(crate) use self::shared_bottleneck::compute_kept_ratio;
-#[allow(unused_imports)]
 pub(crate) use self::split::ShareSlots;
+use self::split::Splitter;
 use self::token::Renewal;
 pub use self::token::TokenSizeError;
 pub(crate) use self::token::check_token;
@@ -64,6 +64,7 @@ pub(crate) struct Client {
     /// When the client returns to its first relay, unless there is another overload.
     return_at: Option<Timestamp>,
     sampled_at: Timestamp,
+    splitter: Splitter,
 }
 
 #[derive(Debug)]
@@ -89,6 +90,8 @@ struct Link {
     byte_count: u64,
     /// In bytes per second, between the last two samples.
     throughput: f64,
+    /// That of its relay's `HELLO`.
+    max_share_prefixes: Option<u64>,
 }
 
 impl Link {
@@ -118,6 +121,7 @@ impl Client {
             overloads: Overloads::default(),
             return_at: None,
             sampled_at: Timestamp::ZERO,
+            splitter: Splitter::default(),
         }
     }
 
@@ -170,12 +174,16 @@ impl Client {
             full_uplink_rank: None,
             byte_count: 0,
             throughput: 0.0,
+            max_share_prefixes: None,
         });
         self.has_changed = true;
     }
 
     pub fn handle_closed(&mut self, context: &mut Context, slot: Slot) {
         self.links.retain(|link| link.slot != slot);
+        if self.is_in_split(slot) {
+            self.splitter.split = None;
+        }
         self.primary.take_if(|primary| *primary == slot);
         if matches!(self.renewal, Renewal::Sent { slot: other, .. } if other == slot) {
             self.schedule_renewal(context);
@@ -185,6 +193,12 @@ impl Client {
 
     /// Follows a session's establishment, a change of its usability, and [`crate::timer::Timer::Standby`].
     pub fn mark_changed(&mut self) {
+        self.has_changed = true;
+    }
+
+    /// Follows the establishment of a subscriber's session.
+    pub fn handle_established(&mut self, node: &Node, slot: Slot) {
+        self.get_link(slot).max_share_prefixes = node.sessions[slot].get_peer().max_share_prefixes;
         self.has_changed = true;
     }
 

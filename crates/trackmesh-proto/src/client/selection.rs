@@ -24,6 +24,7 @@ impl Client {
         }
         let has_changed = self.has_changed;
         while std::mem::take(&mut self.has_changed) {
+            self.update_split(node);
             (0..self.links.len()).for_each(|index| self.reconcile_link(node, index));
             let deadline = self.links.iter().filter_map(|link| link.change_at).min();
             node.context.timer_table.set(Timer::Standby, deadline.unwrap_or(Timestamp::MAX));
@@ -41,6 +42,7 @@ impl Client {
     fn sample_sessions(&mut self, node: &mut Node) {
         let now = node.now();
         let duration = now.duration_since(std::mem::replace(&mut self.sampled_at, now));
+        self.has_changed |= self.splitter.split.is_some();
         for link in &mut self.links {
             let session = &node.sessions[link.slot];
             let byte_count = session.bytes_read + session.detector.count_acknowledged_bytes();
@@ -63,7 +65,7 @@ impl Client {
             && node.sessions[link.slot].peer_health == Health::default()
         {
             self.return_at = None;
-            self.overloads = Overloads::default();
+            (self.overloads, self.splitter.split) = (Overloads::default(), None);
             // As the oldest active session, it makes the others redundant.
             self.links[..=index].rotate_right(1);
             self.activate_link(node, 0);
@@ -80,6 +82,7 @@ impl Client {
             && !link.is_degraded
             && match link.is_draining == other.is_draining {
                 true if !other.is_active() && !self.may_move_to(node, other) => true,
+                true if self.is_in_split(link.slot) && self.overloads.has_reports(other.relay_index) => true,
                 true => self
                     .overloads
                     .is_better(link.relay_index, other.relay_index, other.is_active())
@@ -106,6 +109,7 @@ impl Client {
         // Partitions differ briefly while routing converges, and a new session needs as long for its listings.
         let settled_at = link.change_at.unwrap_or(now + node.timers().unusable_timeout);
         let change_at = match link.is_active() {
+            true if self.is_in_split(link.slot) => None,
             // Only a close stops the records that would compete with those of the new session.
             true if self.kind == PeerKind::Subscriber && self.is_slow(link.slot) => {
                 is_redundant.then_some(now)
@@ -141,7 +145,7 @@ impl Client {
         }
     }
 
-    fn activate_link(&mut self, node: &mut Node, index: usize) {
+    pub(super) fn activate_link(&mut self, node: &mut Node, index: usize) {
         let is_overloaded = self.links.iter().any(|link| {
             link.is_active()
                 && self.overloads.has_reports(link.relay_index)
@@ -166,7 +170,7 @@ impl Client {
 }
 
 /// Returns whether both sessions work, and their relays can reach each other.
-fn is_in_same_partition(node: &Node, link: &Link, other: &Link) -> bool {
+pub(super) fn is_in_same_partition(node: &Node, link: &Link, other: &Link) -> bool {
     let [session, other] = [link, other].map(|link| &node.sessions[link.slot]);
     session.is_working() && other.is_working() && session.get_peer().partition == other.get_peer().partition
 }

@@ -1,20 +1,198 @@
-//! Dividing a client's tracks between two sessions, if neither relay can carry them alone (L8).
+//! Dividing a client's tracks between two sessions, if no relay can carry them alone (L8, `journal/client-splits.md`).
 
-use super::Client;
+use super::lag::BACKLOG_DURATION;
+use super::overloads::REPORT_LIFETIME;
+use super::selection::{SAMPLE_INTERVAL, is_in_same_partition};
+use super::{Client, Link, RETURN_DELAY};
+use crate::node::Node;
+use crate::prober::MIN_RECOVERY_RATIO;
 use crate::scope::Share;
 use crate::slot::Slot;
+use crate::statistics::Counter;
+use crate::store::Track;
+use crate::{PeerKind, Timestamp};
+
+/// A split ends after this many consecutive reviews with an overload. Its bottleneck is then one that both paths share.
+const MAX_OVERLOADED_REVIEWS: u32 = 8;
+/// The utilisation that a reassignment of all the demand must save, because the records in flight arrive twice.
+const MOVE_COST: f64 = 0.2;
 
 /// The session that carries each share.
 pub(crate) type ShareSlots = [Slot; Share::COUNT];
 
-#[allow(dead_code)]
+#[derive(Debug, Default)]
+pub(super) struct Splitter {
+    pub split: Option<Split>,
+    /// The demand of each share, in bytes per second.
+    rates: [f64; Share::COUNT],
+    /// The size of a subscriber's interest set, which each share repeats.
+    prefix_count: usize,
+    /// No split starts before this time, because the last one did not help.
+    retry_at: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Split {
+    /// The older session comes first.
+    slots: [Slot; 2],
+    /// In bytes per second.
+    capacities: [f64; 2],
+    /// That of the faster relay before the split.
+    single_capacity: f64,
+    /// Has a bit for each share of the second session.
+    mask: usize,
+    reviewed_at: Timestamp,
+    overloaded_review_count: u32,
+}
+
+impl Splitter {
+    /// Returns the `mask` that minimises the higher of the two utilisations, and that utilisation.
+    fn assign_shares(&self, capacities: [f64; 2], old_mask: Option<usize>) -> (usize, f64) {
+        // The demand of each mask. An idle share counts a little, so that it goes where capacity is spare.
+        let mut demands = vec![0.0];
+        for rate in self.rates {
+            (0..demands.len()).for_each(|mask| demands.push(demands[mask] + rate.max(1.0)));
+        }
+        let full_mask = demands.len() - 1;
+        let compute_utilisation =
+            |mask: usize| (demands[full_mask ^ mask] / capacities[0]).max(demands[mask] / capacities[1]);
+        let compute_cost = |mask: usize| {
+            compute_utilisation(mask)
+                + MOVE_COST * demands[mask ^ old_mask.unwrap_or(mask)] / demands[full_mask]
+        };
+        let mask = (1..full_mask).min_by(|left, right| compute_cost(*left).total_cmp(&compute_cost(*right)));
+        mask.map(|mask| (mask, compute_utilisation(mask))).expect("there are several shares")
+    }
+}
+
 impl Client {
     /// Returns `None` unless the client is split. Both sessions of a split are active, work, and are in one partition.
     /// The result changes only in `handle_closed`, and in a `select_sessions` that returns true.
     pub fn get_split(&self) -> Option<ShareSlots> {
-        None
+        self.splitter.split.map(|split| std::array::from_fn(|index| split.slots[split.mask >> index & 1]))
     }
 
-    /// Counts `byte_count` bytes of `share` that the application has published or received.
-    pub fn count_share_bytes(&mut self, _share: Share, _byte_count: usize) {}
+    pub(super) fn is_in_split(&self, slot: Slot) -> bool {
+        self.splitter.split.is_some_and(|split| split.slots.contains(&slot))
+    }
+
+    /// Returns whether the client has left an overloaded relay, so that the next overload may split it.
+    pub fn needs_rates(&self) -> bool {
+        self.splitter.split.is_some()
+            || self.links.iter().any(|link| !link.is_active() && self.overloads.has_reports(link.relay_index))
+    }
+
+    /// Precedes `select_sessions`. `iter_tracks` returns the tracks whose records the client sends or receives.
+    #[inline]
+    pub fn update_share_rates<'a, I: Iterator<Item = &'a Track>>(
+        &mut self,
+        now: Timestamp,
+        iter_tracks: impl FnOnce() -> I,
+    ) {
+        if (self.has_changed || now >= self.sampled_at + SAMPLE_INTERVAL) && self.needs_rates() {
+            self.splitter.rates.fill(0.0);
+            for track in iter_tracks().filter(|track| !track.is_ended) {
+                self.splitter.rates[track.share.index()] += track.rate.to_bytes_per_second() as f64;
+            }
+        }
+    }
+
+    /// Sets the highest number of prefixes that a subscriber's queued edits can need.
+    pub fn set_prefix_count(&mut self, prefix_count: usize) {
+        self.has_changed |= self.splitter.split.is_some() && prefix_count > self.splitter.prefix_count;
+        self.splitter.prefix_count = prefix_count;
+    }
+
+    /// Returns whether the relay in `slot` accepts the interest set in each share, and beside them in full.
+    pub fn accepts_shares(&self, slot: Slot) -> bool {
+        let prefix_count = Some((self.splitter.prefix_count * (Share::COUNT + 1)) as u64);
+        self.kind == PeerKind::Publisher
+            || self.links.iter().any(|link| link.slot == slot && link.max_share_prefixes >= prefix_count)
+    }
+
+    /// Starts, changes or ends the split.
+    pub(super) fn update_split(&mut self, node: &mut Node) {
+        match self.splitter.split {
+            Some(split) => self.splitter.split = self.review_split(node, split),
+            None => {
+                if let Some((split, index)) = self.plan_split(node) {
+                    self.splitter.split = Some(split);
+                    self.activate_link(node, index);
+                }
+            }
+        }
+    }
+
+    fn may_split(&self, node: &Node, links: [&Link; 2]) -> bool {
+        !self.is_renewing()
+            && is_in_same_partition(node, links[0], links[1])
+            && links
+                .iter()
+                .all(|link| !link.is_degraded && !link.is_draining && self.accepts_shares(link.slot))
+    }
+
+    /// Returns a split in which the demand fits, and the index of its standby link, if every relay is too slow alone.
+    fn plan_split(&self, node: &Node) -> Option<(Split, usize)> {
+        let (now, active) = (node.now(), self.links.first()?);
+        let start = now.saturating_sub(BACKLOG_DURATION);
+        let standbys = (self.links.iter().enumerate().skip(1))
+            .filter(|(_, link)| node.sessions[link.slot].is_working() && self.may_move_to(node, link));
+        if now < self.splitter.retry_at
+            || self.iter_active_slots().count() != 1
+            || !self.overloads.has_reports_since(active.relay_index, start)
+            || node.context.local_health.has_shortage_since(start)
+            || standbys.clone().any(|(_, link)| !self.overloads.has_reports(link.relay_index))
+        {
+            return None;
+        }
+        let get_capacity = |link: &Link| self.overloads.get_last_throughput(link.relay_index);
+        let (index, standby) = standbys
+            .filter(|(_, link)| self.may_split(node, [active, link]))
+            .max_by(|left, right| get_capacity(left.1).total_cmp(&get_capacity(right.1)))?;
+        let (capacities, demand) = ([active, standby].map(get_capacity), self.splitter.rates.iter().sum());
+        let single_capacity = capacities[0].max(capacities[1]);
+        if !(single_capacity..capacities[0] + capacities[1]).contains(&demand)
+            || self.splitter.rates.iter().any(|rate| *rate > single_capacity)
+        {
+            return None;
+        }
+        let (mask, utilisation) = self.splitter.assign_shares(capacities, None);
+        let slots = [active.slot, standby.slot];
+        let split =
+            Split { slots, capacities, single_capacity, mask, reviewed_at: now, overloaded_review_count: 0 };
+        (utilisation <= 1.0).then_some((split, index))
+    }
+
+    /// Returns what replaces `split`, or `None` if it ends.
+    fn review_split(&mut self, node: &mut Node, mut split: Split) -> Option<Split> {
+        let [first, second] = split.slots.map(|slot| self.links.iter().find(|link| link.slot == slot));
+        let (now, links) = (node.now(), [first?, second?]);
+        if !self.may_split(node, links) || self.iter_active_slots().count() != 2 {
+            return None;
+        }
+        if now < split.reviewed_at + REPORT_LIFETIME {
+            return Some(split);
+        }
+        split.reviewed_at = now;
+        let (demand, mut is_overloaded) = (self.splitter.rates.iter().sum::<f64>(), false);
+        for (link, capacity) in links.iter().zip(&mut split.capacities) {
+            if self.overloads.has_reports_since(link.relay_index, now.saturating_sub(BACKLOG_DURATION)) {
+                (*capacity, is_overloaded) = (self.overloads.get_last_throughput(link.relay_index), true);
+            }
+        }
+        if !is_overloaded {
+            split.overloaded_review_count = 0;
+            return (demand * MIN_RECOVERY_RATIO > split.capacities[0]).then_some(split);
+        }
+        split.overloaded_review_count += 1;
+        if split.capacities[0] + split.capacities[1] < demand.min(split.single_capacity * MIN_RECOVERY_RATIO)
+            || split.overloaded_review_count == MAX_OVERLOADED_REVIEWS
+        {
+            self.splitter.retry_at = now + RETURN_DELAY;
+            return None;
+        }
+        let (mask, _) = self.splitter.assign_shares(split.capacities, Some(split.mask));
+        node.context.statistics.add(Counter::LoadMoves, (mask != split.mask).into());
+        Some(Split { mask, ..split })
+    }
 }

@@ -49,6 +49,7 @@ impl Client {
 
     pub(super) fn schedule_renewal(&mut self, context: &mut Context) {
         self.renewal = Renewal::Due;
+        self.has_changed |= self.splitter.split.is_some();
         self.wake_sessions(context);
     }
 

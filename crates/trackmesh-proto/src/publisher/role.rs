@@ -200,7 +200,6 @@ impl Publisher {
         self.count_write(context.now);
         let share = self.get_tracks()[id].share;
         self.queued_bytes[share.index()] += payload.len().max(1) as u64;
-        self.client.count_share_bytes(share, payload.len());
     }
 
     pub fn end_track(&mut self, context: &mut Context, id: TrackId, group_count: u64) {
@@ -431,6 +430,14 @@ impl Role for Publisher {
 
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
+        self.client.update_share_rates(node.now(), || {
+            let store = self.tracks.get_store();
+            let ids = store.get_index().iter_range(crate::Scope::ANY, Path::root().to_range());
+            ids.filter(|id| {
+                self.sessions.values().any(|session| session.responder.find_cursor(*id).is_some())
+            })
+            .map(|id| &store[id])
+        });
         while self.client.select_sessions(node) {
             for slot in Vec::from_iter(self.client.iter_active_slots()) {
                 self.reconcile_shares(node, slot);

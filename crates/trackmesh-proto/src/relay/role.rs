@@ -225,6 +225,7 @@ impl Role for Relay {
             link_cost: session.options.link_cost,
             max_lag: session.options.max_lag,
             max_entries: Some(self.config.limits.max_relay_entries as u64),
+            max_share_prefixes: Some(self.config.limits.max_client_prefixes as u64),
             partition: self.partition,
             admin_address: if is_for_client { String::new() } else { self.config.admin_address.clone() },
             ..Hello::new(PeerKind::Relay, self.config.id.as_str())

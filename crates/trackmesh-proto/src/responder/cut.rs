@@ -9,6 +9,7 @@ use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::interest::{Cut, CutStep};
+use crate::scope::Share;
 use crate::statistics::Counter;
 use crate::store::{TrackId, TrackStore};
 use crate::timer::Timer;
@@ -22,7 +23,7 @@ const YIELDS_PER_CUT_SLICE: usize = 4;
 impl Responder {
     /// Counts one edit or token renewal against the session's rate limit.
     pub fn check_edit_rate(&mut self, now: Timestamp) -> Result<(), CloseReason> {
-        self.edit_validator.check_rate(now, &self.policy)
+        self.edit_validator.check_rate(now, &self.policy, 1)
     }
 
     /// Counts an edit that arrived while one of the opposite direction awaited its marker.
@@ -42,7 +43,18 @@ impl Responder {
         if let Some(edit) =
             self.edit_validator.push_part(&self.policy, &self.state, edit_id, is_last, part)?
         {
-            self.check_edit_rate(context.now)?;
+            // A split client repeats each edit in its shares (L8).
+            let is_share = edit.scope.get_class().get_share().is_some();
+            let part_count = if is_share { Share::COUNT as u32 } else { 1 };
+            self.edit_validator.check_rate(context.now, &self.policy, part_count)?;
+            if is_share && !self.policy.names_origins && !std::mem::replace(&mut self.has_used_shares, true) {
+                context.budget.spend(Work::Read, self.cursors.len());
+                for entry in
+                    Vec::from_iter(self.cursors.iter().filter_map(|cursor| self.cursors.find(cursor.track)))
+                {
+                    self.cursors[entry].schedule_rate();
+                }
+            }
             self.classes.insert(edit.scope.get_class());
             self.edit_parameters = edit.parameters.clone();
             (self.cut, self.last_edit_at) = (Some((Cut::new(edit), edit_id).into()), context.now);

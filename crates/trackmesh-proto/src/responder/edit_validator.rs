@@ -19,9 +19,16 @@ pub(super) struct EditValidator {
 }
 
 impl EditValidator {
-    pub fn check_rate(&mut self, now: Timestamp, policy: &ResponderPolicy) -> Result<(), CloseReason> {
+    /// Counts one of `part_count` messages that together cost as much as one edit.
+    pub fn check_rate(
+        &mut self,
+        now: Timestamp,
+        policy: &ResponderPolicy,
+        part_count: u32,
+    ) -> Result<(), CloseReason> {
         let Some(rate) = policy.max_edit_rate else { return Ok(()) };
-        self.allowance_spent = now.max(self.allowance_spent) + Duration::from_secs(1) / rate.max(1);
+        self.allowance_spent =
+            now.max(self.allowance_spent) + Duration::from_secs(1) / rate.max(1) / part_count;
         if self.allowance_spent > now + EDIT_BURST_DURATION {
             let detail = format!("edits exceed `max_client_edit_rate` of {rate} per second");
             return Err(CloseReason::new(CloseCode::EditRateExceeded, detail));
@@ -46,18 +53,17 @@ impl EditValidator {
             ));
         }
         let edit = self.partial_edit.get_or_insert(Edit::new(part.scope));
-        if part.scope.get_origin().is_none() == policy.names_origins
-            || edit.scope != part.scope
-            || (part.scope.get_class().get_share().is_some() && !policy.names_origins)
-        {
+        if part.scope.get_origin().is_none() == policy.names_origins || edit.scope != part.scope {
             return Err(CloseReason::violation(format!(
                 "EDIT has `scope` {}, which is invalid here",
                 part.scope
             )));
         }
-        // Each class has its own routes on every link to an origin (E8).
-        let is_second_class =
-            |scope: crate::Scope| scope != part.scope && scope.has_records() && part.scope.has_records();
+        // Each class has its own routes on every link to an origin (E8). The shares of one class divide its routes.
+        let class = part.scope.get_class().without_share();
+        let is_second_class = |scope: crate::Scope| {
+            scope.get_class().without_share() != class && scope.has_records() && part.scope.has_records()
+        };
         if !policy.names_origins && state.get_interest().iter().any(|(scope, _)| is_second_class(scope)) {
             let detail = "a client's interest may have only one class with records";
             return Err(CloseReason::new(CloseCode::TooManyPrefixes, detail));

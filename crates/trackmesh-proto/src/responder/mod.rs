@@ -60,6 +60,8 @@ pub(crate) struct Responder {
     state: DirectionState,
     edit_validator: EditValidator,
     classes: ClassSet,
+    /// Whether a client has sent an edit in the class of a share. It then gets `RATE`, as a relay does (L8).
+    has_used_shares: bool,
     /// Those of the latest edit.
     edit_parameters: Parameters,
     /// Tracks that had a parked route when the peer's route limit was last reached.
@@ -204,6 +206,7 @@ impl Responder {
             edit_validator,
             cut,
             classes: ClassSet::default(),
+            has_used_shares: false,
             edit_parameters: Parameters::default(),
             parked_tracks: Vec::new(),
             grant_edits: Vec::new(),

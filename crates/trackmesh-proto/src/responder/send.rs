@@ -149,7 +149,10 @@ impl Responder {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
         let queue_delay = cursor.get_queue_delay::<P>(context.now, track, first_record.get_arrival());
-        if cursor.state != CursorState::Live && self.policy.names_origins && track.is_rate_reported() {
+        if cursor.state != CursorState::Live
+            && (self.policy.names_origins || self.has_used_shares)
+            && track.is_rate_reported()
+        {
             batch.write_session_message(SessionMessage::Rate { alias: track.alias, rate: track.rate });
         }
         if cursor.state == CursorState::RateDue {

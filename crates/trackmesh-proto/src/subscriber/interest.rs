@@ -65,6 +65,16 @@ impl Interest {
         session.sent_count = self.requests.len();
     }
 
+    /// Returns the set after the edits that the session in `slot` has been given.
+    pub fn build_sent_set(&self, slot: Slot) -> PrefixSet {
+        let Some(session) = self.sessions.get(&slot) else { return PrefixSet::new() };
+        let mut prefixes = self.applied.clone();
+        for Request { edit, .. } in self.requests.range(..session.sent_count) {
+            prefixes.apply_edit(&edit.remove, &edit.add).ok();
+        }
+        prefixes
+    }
+
     /// Returns the request that a marker of the session in `slot` is the first to answer, if any.
     pub fn handle_marker(&mut self, slot: Slot) -> Option<Request> {
         if let count @ 1.. = &mut self.sessions.get_mut(&slot)?.ignored_marker_count {

@@ -84,13 +84,13 @@ impl Recalls {
         self.update_partition(context, primary.map(|slot| &sessions[slot]));
         let scope = feed.get_scope();
         for slot in client.iter_active_slots().filter(|_| scope.has_records()) {
-            let Some(requester) = feed.get_requester(slot).filter(|_| !self.sessions.contains_key(&slot))
+            if self.sessions.contains_key(&slot) {
+                continue;
+            }
+            let Some(prefix) = feed.get_listed_interest(slot).and_then(PrefixSet::find_common_ancestor)
             else {
                 continue;
             };
-            let interest = requester.get_state().get_interest().get(scope);
-            let is_listed = interest == requester.get_state().get_synced().get(scope);
-            let Some(prefix) = is_listed.then(|| interest.find_common_ancestor()).flatten() else { continue };
             let round_trips =
                 self.sessions.keys().map(|other| sessions[*other].detector.get_last_round_trip());
             let absent_since = self.absent_since.take().or(round_trips.max());

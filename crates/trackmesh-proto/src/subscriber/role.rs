@@ -142,8 +142,22 @@ impl<C: Consumer> Receiver<C> {
         self.client.renew_token(context, token);
     }
 
+    /// Gives each active session its shares of a split, or else all tracks.
+    fn assign_shares(&mut self, context: &mut Context) {
+        self.client.set_prefix_count(self.interest.requested.len().max(self.interest.applied.len()));
+        for slot in self.client.iter_active_slots() {
+            let accepts_shares = self.client.accepts_shares(slot) && !self.client.is_renewing();
+            if accepts_shares && self.client.needs_rates() {
+                self.feed.request_rates(context, slot);
+            }
+            let split = self.client.get_split().filter(|_| accepts_shares);
+            self.feed.assign_shares(context, slot, split, || self.interest.build_sent_set(slot));
+        }
+    }
+
     /// Sends the queued requests or, without a session, applies them locally.
     fn advance_requests(&mut self, context: &mut Context) {
+        self.assign_shares(context);
         if self.client.get_primary().is_none() {
             while let Some(request) = self.interest.apply_oldest_request() {
                 self.start_cut(context, request);
@@ -216,8 +230,8 @@ impl<C: Consumer> Role for Receiver<C> {
         self.client.build_hello()
     }
 
-    fn handle_established(&mut self, _node: &mut Node, _session: SessionId) -> Result<(), CloseReason> {
-        self.client.mark_changed();
+    fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
+        self.client.handle_established(node, session.into());
         Ok(())
     }
 
@@ -316,6 +330,7 @@ impl<C: Consumer> Role for Receiver<C> {
                 message,
                 &self.interest.applied,
             ),
+            SessionMessage::Rate { alias, rate } => self.feed.handle_rate(session.into(), alias, rate)?,
             SessionMessage::Overdue(overdue) => {
                 self.feed.handle_overdue(&mut node.context, session.into(), overdue)
             }
@@ -357,12 +372,15 @@ impl<C: Consumer> Role for Receiver<C> {
 
     #[inline]
     fn process_events(&mut self, node: &mut Node) {
+        self.client.update_share_rates(node.now(), || self.feed.iter_live_tracks(&self.interest.applied));
         if self.client.select_sessions(node) {
             self.finish_cut(&mut node.context);
             for slot in self.client.iter_active_slots() {
                 self.feed.update_link(&mut node.context, slot, node.sessions[slot].is_working());
             }
-            if !std::mem::take(&mut self.is_refused) {
+            if std::mem::take(&mut self.is_refused) {
+                self.assign_shares(&mut node.context);
+            } else {
                 self.advance_requests(&mut node.context);
             }
             self.recalls.send_recalls(&mut node.context, &node.sessions, &self.client, &self.feed);
@@ -387,6 +405,7 @@ impl<C: Consumer> Role for Receiver<C> {
                     }
                     self.advance_requests(context);
                 }
+                FeedEvent::SharesChanged => self.feed.park_routes(context),
                 FeedEvent::Synced(prefix) => {
                     // A session that lags behind another may list an ancestor of the applied prefixes.
                     self.report_synced(context, &prefix);
@@ -403,7 +422,7 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
-        if !self.interest.has_edits_in_flight(session.into()) {
+        if !self.interest.has_edits_in_flight(session.into()) && !self.feed.has_shares(session.into()) {
             self.client.write_token(session.into(), batch);
         }
         self.feed.write_requests(&mut node.context, session.into(), batch);

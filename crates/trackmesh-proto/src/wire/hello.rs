@@ -18,6 +18,7 @@ const TOKEN: u8 = 5;
 const HEARTBEAT_INTERVAL: u8 = 6;
 const MAX_ENTRIES: u8 = 7;
 const PARTITION: u8 = 8;
+const MAX_SHARE_PREFIXES: u8 = 9;
 
 /// The first message in each direction.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -41,6 +42,8 @@ pub struct Hello {
     pub max_entries: Option<u64>,
     /// The initial value of `PARTITION` (L5).
     pub partition: Option<OriginId>,
+    /// The prefixes that a relay accepts from a client, if it accepts them in the classes of shares too (L8).
+    pub max_share_prefixes: Option<u64>,
     pub parameters: Parameters,
 }
 
@@ -62,6 +65,7 @@ impl Hello {
             heartbeat_interval,
             max_entries,
             partition,
+            max_share_prefixes: None,
             parameters,
         }
     }
@@ -89,6 +93,7 @@ impl Hello {
         write_parameter(body, HEARTBEAT_INTERVAL, self.heartbeat_interval, Vec::write_duration);
         write_parameter(body, MAX_ENTRIES, self.max_entries, Vec::write_u64);
         write_parameter(body, PARTITION, self.partition.map(|origin| origin.0), Vec::write_u64);
+        write_parameter(body, MAX_SHARE_PREFIXES, self.max_share_prefixes, Vec::write_u64);
         self.parameters.encode(body);
     }
 
@@ -115,6 +120,7 @@ impl Hello {
                 }
                 MAX_ENTRIES => hello.max_entries = Some(value.read_u64()?),
                 PARTITION => hello.partition = value.read_origin()?,
+                MAX_SHARE_PREFIXES => hello.max_share_prefixes = Some(value.read_u64()?),
                 _ => return Ok(false),
             }
             Ok(true)

@@ -8,6 +8,7 @@ mod breaks;
 mod client_limits;
 mod client_moves;
 mod client_recovery;
+mod client_splits;
 mod common;
 mod continuous_tracks;
 mod control_bytes;

@@ -121,8 +121,7 @@ struct Gap {
 
 /// Iterates over the scopes in which subscribers can want the records of `origin`.
 fn iter_record_scopes(supply: &Supply, origin: OriginId) -> impl Iterator<Item = Scope> {
-    let classes =
-        supply.upstreams.iter_classes().filter(|class| class.has_records() && class.get_share().is_none());
+    let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
     classes.map(move |class| Scope::new(origin, class))
 }
 

@@ -37,6 +37,16 @@ impl Feed {
         result
     }
 
+    /// Handles `RATE`.
+    pub fn handle_rate(
+        &mut self,
+        slot: Slot,
+        alias: crate::Alias,
+        rate: crate::Rate,
+    ) -> Result<(), CloseReason> {
+        find_requester(&mut self.links, slot)?.handle_rate(&mut self.store, alias, rate)
+    }
+
     /// Handles `DENY`.
     pub fn observe_denial(&mut self, path: &crate::Path, epoch: crate::Epoch, is_denied: bool) {
         self.store.observe_denial(path, epoch, is_denied);
@@ -101,7 +111,13 @@ impl Feed {
     fn handle_requester_events(&mut self, now: Timestamp, slot: Slot) {
         while let Some(event) = find_requester(&mut self.links, slot).ok().and_then(Requester::poll_event) {
             match event {
-                RequesterEvent::EditApplied { .. } => self.events.push_back(FeedEvent::EditApplied(slot)),
+                RequesterEvent::EditApplied { .. } => {
+                    let link = self.links.iter_mut().find(|link| link.slot == slot);
+                    self.events.push_back(match link.and_then(|link| link.markers.pop_front()) {
+                        Some(false) => FeedEvent::SharesChanged,
+                        _ => FeedEvent::EditApplied(slot),
+                    });
+                }
                 RequesterEvent::Synced { prefix, listed_paths, .. } => {
                     let ids = listed_paths
                         .into_iter()

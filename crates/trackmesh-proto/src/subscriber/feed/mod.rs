@@ -2,9 +2,11 @@
 
 mod input;
 mod overdue;
+mod shares;
 
 use crate::CloseReason;
 use crate::Prefix;
+use crate::PrefixSet;
 use crate::Scope;
 use crate::Seq;
 use crate::batch::Batch;
@@ -19,9 +21,9 @@ use crate::store::TrackStore;
 use crate::store::Usage;
 use crate::subscriber::role::Consumer;
 use crate::timer::Timer;
-use crate::wire::Edit;
 use crate::wire::GapRange;
 use crate::wire::RouteState;
+use smallvec::{SmallVec, smallvec};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -44,12 +46,19 @@ struct Link {
     requester: Requester,
     /// The routes of a silent session do not count.
     is_working: bool,
+    /// Where its interest is requested: in the feed's scope, or in at least one share of that.
+    scopes: SmallVec<[Scope; 1]>,
+    /// Whether each outstanding marker answers a request.
+    markers: VecDeque<bool>,
+    has_requested_rates: bool,
 }
 
 #[derive(Debug)]
 pub(super) enum FeedEvent {
     /// The marker of a session's oldest outstanding edit arrived. [`Feed::park_routes`] must precede further input.
     EditApplied(Slot),
+    /// The same for a marker that answers no request.
+    SharesChanged,
     Synced(Prefix),
     /// The track's availability may have changed, or it has ended.
     TrackChanged(TrackId),
@@ -89,15 +98,13 @@ impl Feed {
         self.events.pop_front()
     }
 
-    /// Iterates over the working sessions that have an active route of the track, with its state and `next_seq`.
+    /// Iterates over the working sessions that have an active route of the track, with its state, `next_seq` and scope.
     #[inline]
-    fn iter_routes(&self, id: TrackId) -> impl Iterator<Item = (&Link, (RouteState, Seq))> {
+    fn iter_routes(&self, id: TrackId) -> impl Iterator<Item = (&Link, (RouteState, Seq, Scope))> {
         self.links.iter().filter(|link| link.is_working).filter_map(move |link| {
             let inbound = link.requester.get_track(id)?;
-            Some((
-                link,
-                (inbound.routes.get(self.scope).filter(|state| state.is_active())?, inbound.next_seq),
-            ))
+            let (scope, state) = inbound.routes.iter_active().max_by_key(|route| route.1)?;
+            Some((link, (state, inbound.next_seq, scope)))
         })
     }
 
@@ -108,7 +115,7 @@ impl Feed {
 
     pub fn get_availability(&self, id: TrackId) -> Availability {
         let best =
-            self.iter_routes(id).map(|(_, (state, _))| state.into()).max().unwrap_or(Availability::Gone);
+            self.iter_routes(id).map(|(_, (state, ..))| state.into()).max().unwrap_or(Availability::Gone);
         if best > Availability::Gone || (!self.is_reconnecting && !self.awaits_listing(id)) {
             best
         } else {
@@ -139,14 +146,22 @@ impl Feed {
 
     /// Iterates over the prefixes in force on the session in `slot` whose listing there is incomplete.
     pub fn iter_unlisted_prefixes(&self, slot: Slot) -> impl Iterator<Item = &Prefix> {
-        self.get_requester(slot).map(Requester::get_state).into_iter().flat_map(|state| {
-            let synced = state.get_synced().get(self.scope);
-            state.get_interest().get(self.scope).iter().filter(|prefix| !synced.covers(prefix))
+        self.links.iter().filter(move |link| link.slot == slot).flat_map(|link| {
+            let interest = link.requester.get_state().get_interest().get(link.scopes[0]);
+            interest.iter().filter(|prefix| !self.is_link_synced(link, prefix))
         })
     }
 
+    /// Returns the interest set in force on the session in `slot`, if its listing there is complete.
+    pub fn get_listed_interest(&self, slot: Slot) -> Option<&PrefixSet> {
+        let link = self.links.iter().find(|link| link.slot == slot)?;
+        let state = link.requester.get_state();
+        let interest = state.get_interest().get(link.scopes[0]);
+        link.scopes.iter().all(|scope| interest == state.get_synced().get(*scope)).then_some(interest)
+    }
+
     fn is_link_synced(&self, link: &Link, prefix: &Prefix) -> bool {
-        link.requester.get_state().get_synced().get(self.scope).covers(prefix)
+        link.scopes.iter().all(|scope| link.requester.get_state().get_synced().get(*scope).covers(prefix))
     }
 
     /// Adds the active session in `slot`, or changes whether it works.
@@ -154,7 +169,14 @@ impl Feed {
         if self.get_requester(slot).is_none() {
             let mut requester = Requester::new(slot);
             requester.set_policy(RequesterPolicy::for_relay(&context.limits));
-            self.links.push(Link { slot, requester, is_working: false });
+            self.links.push(Link {
+                slot,
+                requester,
+                is_working: false,
+                scopes: smallvec![self.scope],
+                markers: VecDeque::new(),
+                has_requested_rates: false,
+            });
         }
         if let Some(link) =
             self.links.iter_mut().find(|link| link.slot == slot && link.is_working != is_working)
@@ -207,12 +229,6 @@ impl Feed {
         );
     }
 
-    pub fn request_edit(&mut self, context: &mut Context, slot: Slot, edit: Edit) {
-        if let Ok(requester) = find_requester(&mut self.links, slot) {
-            requester.request_edit(context, Edit { scope: self.scope, ..edit });
-        }
-    }
-
     pub fn write_requests(&mut self, context: &mut Context, slot: Slot, batch: &mut Batch<'_>) {
         if let Ok(requester) = find_requester(&mut self.links, slot) {
             requester.write_edits(context, &self.store, batch, |_| false, |_| &[], |_, _| None);
@@ -238,18 +254,12 @@ impl Feed {
             context.statistics.increment(Counter::GapsForwarded);
             return Some(gap);
         }
-        let routes = self.iter_routes(id).map(|(link, (state, _))| (&link.requester, self.scope, state));
-        let slot = match select_repair(id, seqs.start, routes)? {
-            Repair::Fetch(slot, _) => slot,
+        let routes = self.iter_routes(id).map(|(link, (state, _, scope))| (&link.requester, scope, state));
+        let (slot, scope) = match select_repair(id, seqs.start, routes)? {
+            Repair::Fetch(slot, scope) => (slot, scope),
             Repair::CacheMiss(gap) => return Some(gap.clone()),
         };
-        find_requester(&mut self.links, slot).ok()?.request_records(
-            context,
-            &self.store,
-            id,
-            self.scope,
-            seqs,
-        );
+        find_requester(&mut self.links, slot).ok()?.request_records(context, &self.store, id, scope, seqs);
         None
     }
 

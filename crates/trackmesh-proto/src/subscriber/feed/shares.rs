@@ -1,0 +1,88 @@
+//! Repeating the interest set in each share that a session carries during a split (L8).
+
+use super::{Feed, Link};
+use crate::client::ShareSlots;
+use crate::context::Context;
+use crate::interest::Availability;
+use crate::slot::Slot;
+use crate::store::Track;
+use crate::wire::Edit;
+use crate::{Prefix, PrefixSet, Scope};
+
+impl Link {
+    fn send_edit(&mut self, context: &mut Context, edit: Edit, is_request: bool) {
+        self.markers.push_back(is_request);
+        self.requester.request_edit(context, edit);
+    }
+}
+
+impl Feed {
+    /// Sends `edit` in each scope of the session in `slot`. The first marker answers the request.
+    pub fn request_edit(&mut self, context: &mut Context, slot: Slot, edit: Edit) {
+        let Some(link) = self.links.iter_mut().find(|link| link.slot == slot) else { return };
+        for (index, edit) in std::iter::repeat_n(edit, link.scopes.len()).enumerate() {
+            link.send_edit(context, Edit { scope: link.scopes[index], ..edit }, index == 0);
+        }
+    }
+
+    /// Moves the interest of the session in `slot` to its shares of `split`, or to the class for all tracks.
+    /// `build_interest` returns the set after the edits that the session has been given.
+    pub fn assign_shares(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        split: Option<ShareSlots>,
+        build_interest: impl FnOnce() -> PrefixSet,
+    ) {
+        let Some(link) = self.links.iter_mut().find(|link| link.slot == slot) else { return };
+        let scopes: smallvec::SmallVec<[Scope; 1]> = match split {
+            Some(slots) => self
+                .scope
+                .iter_shares()
+                .zip(slots)
+                .filter(|entry| entry.1 == slot)
+                .map(|entry| entry.0)
+                .collect(),
+            None => smallvec::smallvec![self.scope],
+        };
+        if link.scopes == scopes {
+            return;
+        }
+        let (interest, empty) = (build_interest(), PrefixSet::new());
+        let old_scopes = std::mem::take(&mut link.scopes);
+        // Additions come first, so that a track which stays on the session keeps its cursor.
+        for scope in scopes.iter().filter(|scope| !old_scopes.contains(scope) && !interest.is_empty()) {
+            link.send_edit(context, Edit::between(*scope, &empty, &interest), false);
+        }
+        for scope in old_scopes.iter().filter(|scope| !scopes.contains(scope) && !interest.is_empty()) {
+            link.send_edit(context, Edit::between(*scope, &interest, &empty), false);
+        }
+        link.scopes = scopes;
+    }
+
+    /// Makes the relay in `slot` send `RATE`, with an empty edit in the class of a share.
+    pub fn request_rates(&mut self, context: &mut Context, slot: Slot) {
+        if let Some(link) = self.links.iter_mut().find(|link| link.slot == slot && !link.has_requested_rates)
+            && let Some(scope) = self.scope.iter_shares().next().filter(|scope| scope.has_records())
+        {
+            link.has_requested_rates = true;
+            link.send_edit(context, Edit::new(scope), false);
+        }
+    }
+
+    /// Returns whether the session in `slot` may have interest in the class of a share.
+    pub fn has_shares(&self, slot: Slot) -> bool {
+        self.links.iter().any(|link| {
+            link.slot == slot
+                && (link.scopes[0] != self.scope || (link.has_requested_rates && !link.markers.is_empty()))
+        })
+    }
+
+    /// Iterates over the tracks within `interest` whose live records are due.
+    pub fn iter_live_tracks(&self, interest: &PrefixSet) -> impl Iterator<Item = &Track> {
+        (self.store.get_index().iter_range(Scope::ANY, Prefix::root().to_range()))
+            .filter(|id| matches!(self.get_availability(*id), Availability::Live | Availability::Pending))
+            .map(|id| &self.store[id])
+            .filter(|track| interest.covers(&track.path))
+    }
+}

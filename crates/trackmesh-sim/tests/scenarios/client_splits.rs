@@ -1,0 +1,210 @@
+//! A client whose tracks fit only on two of its relays together divides them between both (L8).
+
+use trackmesh_proto::{Endpoint, Timestamp};
+
+use crate::common::*;
+use crate::grid::*;
+use crate::load_fixtures::*;
+use crate::load_star::*;
+
+const TRACK_COUNT: usize = 8;
+/// That of all tracks, in kbit/s.
+const TOTAL_RATE: usize = 4_000;
+const CLIENT_LINKS: [Bottleneck; 2] = [Bottleneck::PublisherLink, Bottleneck::SubscriberLink];
+
+fn start_star(simulation: &mut Simulation, buffer_bytes: usize, encoding: Encoding) -> Result<Star> {
+    let pattern = encoding.build_pattern(TOTAL_RATE / TRACK_COUNT);
+    let star = Star::start(simulation, build_link(10, buffer_bytes), pattern, None)?;
+    for index in 1..TRACK_COUNT {
+        simulation.publish_track(star.publisher, &format!("/league/camera-{index}"), pattern);
+    }
+    simulation.run_for(seconds(10))?;
+    Ok(star)
+}
+
+fn set_limits(simulation: &mut Simulation, star: &Star, bottleneck: Bottleneck, percentages: [usize; 2]) {
+    for (index, percentage) in percentages.into_iter().enumerate() {
+        star.set_limit(simulation, bottleneck, index, Some(TOTAL_RATE * percentage / 100));
+    }
+}
+
+/// Returns the client that can avoid `bottleneck`, and its relays.
+fn get_client(star: &Star, bottleneck: Bottleneck) -> (NodeId, [NodeId; 2]) {
+    if BOTTLENECKS[..3].contains(&bottleneck) {
+        (star.publisher, star.origins)
+    } else {
+        (star.subscriber, star.edges)
+    }
+}
+
+/// Runs for 4 s, and checks how many sessions of the client at `bottleneck` carry records.
+fn check_session_count(
+    simulation: &mut Simulation,
+    star: &Star,
+    bottleneck: Bottleneck,
+    expected: usize,
+) -> Result<()> {
+    let (client, relays) = get_client(star, bottleneck);
+    let list_byte_counts = |world: &World| {
+        relays.map(|relay| world.get_written_bytes(client, relay) + world.get_written_bytes(relay, client))
+    };
+    let old_counts = list_byte_counts(&simulation.world);
+    simulation.run_for(seconds(4))?;
+    let byte_counts = list_byte_counts(&simulation.world);
+    let count = (0..2).filter(|index| byte_counts[*index] - old_counts[*index] > 200_000).count();
+    ensure!(count == expected, "{count} sessions carry records, expected {expected}");
+    Ok(())
+}
+
+fn start_split(simulation: &mut Simulation, bottleneck: Bottleneck) -> Result<Star> {
+    let star = start_star(simulation, BUFFER_SIZES[0], Encoding::Constant)?;
+    set_limits(simulation, &star, bottleneck, [70, 70]);
+    simulation.run_for(seconds(20))?;
+    check_session_count(simulation, &star, bottleneck, 2)?;
+    Ok(star)
+}
+
+/// Checks that each frame that was written in the `second_count` seconds from `start` has been delivered once.
+fn check_no_loss(simulation: &Simulation, start: Timestamp, second_count: u64) -> Result<()> {
+    let frame_count = count_delivered_frames(simulation, start..start + seconds(second_count));
+    let expected = second_count as usize * 25 * TRACK_COUNT;
+    ensure!(frame_count == expected, "{frame_count} frames are delivered, expected {expected}");
+    Ok(())
+}
+
+fn count_duplicate_bytes(world: &World) -> u64 {
+    world.iter_nodes().map(|node| world.get_metrics(node).counters["duplicate_bytes_received"]).sum()
+}
+
+#[test]
+fn tracks_that_fit_only_on_both_relays_lose_nothing() {
+    let cases = iproduct!(BOTTLENECKS, [[60, 60], [75, 75], [75, 60], [45, 75]], BUFFER_SIZES, ENCODINGS);
+    let results = run_cases(cases, |simulation, &(bottleneck, percentages, buffer_bytes, encoding)| {
+        let star = start_star(simulation, buffer_bytes, encoding)?;
+        set_limits(simulation, &star, bottleneck, percentages);
+        let start = simulation.world.now();
+        simulation.run_for(seconds(60))?;
+        let (byte_count, move_count) =
+            (count_duplicate_bytes(&simulation.world), star.count_moves(&simulation.world));
+        simulation.run_for(seconds(20))?;
+        check_no_loss(simulation, start, 75)?;
+        check_at_most("later moves", star.count_moves(&simulation.world) - move_count, 0)?;
+        check_at_most("later duplicate bytes", count_duplicate_bytes(&simulation.world) - byte_count, 0)?;
+        check_recovery(simulation, start, seconds(60))
+    });
+    print_maximum("recovery time", results);
+}
+
+#[test]
+fn crash_of_either_relay_during_a_split_loses_nothing() {
+    run_cases(iproduct!(BOTTLENECKS, 0..2), |simulation, &(bottleneck, index)| {
+        let star = start_split(simulation, bottleneck)?;
+        let (relay, start) = (get_client(&star, bottleneck).1[index], simulation.world.now());
+        star.set_limit(simulation, bottleneck, 1 - index, None);
+        simulation.world.crash_node(relay);
+        simulation.run_for(seconds(15))?;
+        check_no_loss(simulation, start, 14)?;
+        check_recovery(simulation, start, SETTLING_TIME)
+    });
+}
+
+#[test]
+fn edits_during_a_split_apply_on_both_sessions() {
+    run_cases(iproduct!(&BOTTLENECKS[3..], [5, 300]), |simulation, &(&bottleneck, interval_ms)| {
+        let star = start_split(simulation, bottleneck)?;
+        let start = simulation.world.now();
+        for prefixes in [&["/"][..], &["/cup", "/league"], &["/league"]].repeat(10) {
+            simulation.set_interest(star.subscriber, prefixes);
+            simulation.run_for(millis(interval_ms))?;
+        }
+        simulation.run_for(seconds(11))?;
+        check_no_loss(simulation, start, 10)?;
+        for prefixes in [&["/league/camera-1", "/league/camera-2"][..], &[], &["/league"]] {
+            simulation.set_interest(star.subscriber, prefixes);
+            simulation.run_for(millis(interval_ms))?;
+        }
+        let start = simulation.world.now() + seconds(1);
+        simulation.run_for(seconds(30))?;
+        check_no_loss(simulation, start, 25)?;
+        check_session_count(simulation, &star, bottleneck, 2)
+    });
+}
+
+#[test]
+fn split_ends_once_one_relay_suffices() {
+    run_cases(iproduct!(CLIENT_LINKS, [false, true]), |simulation, &(bottleneck, has_recovered)| {
+        let star = start_split(simulation, bottleneck)?;
+        let start = simulation.world.now();
+        if has_recovered {
+            star.set_limit(simulation, bottleneck, 0, None);
+        }
+        simulation.run_for(RETURN_TIME)?;
+        check_session_count(simulation, &star, bottleneck, if has_recovered { 1 } else { 2 })?;
+        check_no_loss(simulation, start, 180)
+    });
+}
+
+#[test]
+fn split_ends_when_the_interest_fits_on_one_relay() {
+    run_cases([Bottleneck::SubscriberLink], |simulation, &bottleneck| {
+        let star = start_split(simulation, bottleneck)?;
+        let prefixes = ["/league/camera-1", "/league/camera-2", "/league/camera-5", "/league/camera-6"];
+        simulation.set_interest(star.subscriber, &prefixes);
+        simulation.run_for(seconds(8))?;
+        check_session_count(simulation, &star, bottleneck, 1)
+    });
+}
+
+#[test]
+fn subscriber_that_is_short_of_cpu_does_not_split() {
+    run_cases([Bottleneck::SubscriberLink], |simulation, &bottleneck| {
+        let star = start_star(simulation, BUFFER_SIZES[0], Encoding::Constant)?;
+        simulation.oracle.conditions.allows_loss = true;
+        set_limits(simulation, &star, bottleneck, [70, 70]);
+        simulation.run_for(seconds(4))?;
+        ensure!(star.count_moves(&simulation.world) == 1, "the subscriber has not tried its fallback");
+        simulation.world.update_subscriber(star.subscriber, |core, now| core.set_cpu_shortage(now, true));
+        simulation.run_for(seconds(10))?;
+        check_session_count(simulation, &star, bottleneck, 1)
+    });
+}
+
+/// What both paths of a client share.
+#[derive(Clone, Copy, Debug)]
+enum SharedBottleneck {
+    PublisherUplink,
+    HubUplink,
+    SubscriberDownlink,
+}
+
+#[test]
+fn splits_behind_one_bottleneck_are_rare_and_cost_at_most_a_twentieth_of_the_frames() {
+    use SharedBottleneck::*;
+    let cases = iproduct!([PublisherUplink, HubUplink, SubscriberDownlink], [60, 75]);
+    let results = run_cases(cases, |simulation, &(bottleneck, percentage)| {
+        let count_frames = |simulation: &mut Simulation, has_fallbacks: bool| -> Result<usize> {
+            let star = start_star(simulation, BUFFER_SIZES[0], Encoding::Constant)?;
+            let (start, rate) = (simulation.world.now(), TOTAL_RATE * percentage / 100);
+            simulation.oracle.conditions.allows_loss = true;
+            match bottleneck {
+                PublisherUplink => limit_uplink(simulation, star.publisher, &star.origins, rate),
+                HubUplink => limit_uplink(simulation, star.hub, &star.edges, rate),
+                SubscriberDownlink => {
+                    set_limits(simulation, &star, Bottleneck::SubscriberLink, [percentage; 2]);
+                    simulation.world.set_read_rate(star.subscriber, Some(rate as u64 * 125));
+                }
+            }
+            if !has_fallbacks {
+                [star.origins[1], star.edges[1]]
+                    .into_iter()
+                    .for_each(|relay| simulation.world.crash_node(relay));
+            }
+            simulation.run_for(seconds(300))?;
+            check_at_most("moves in 5 minutes", star.count_moves(&simulation.world), 8)?;
+            Ok(count_delivered_frames(simulation, start..simulation.world.now()))
+        };
+        let ratio = count_frames(simulation, true)? * 1_000 / count_frames(&mut Simulation::new(0), false)?;
+        check_at_most("frames lost to splits, in thousandths", 1_000 - ratio as i64, 50)
+    });
+    print_maximum("frames lost to splits, in thousandths", results);
+}
