@@ -90,6 +90,8 @@ struct Link {
     byte_count: u64,
     /// In bytes per second, between the last two samples.
     throughput: f64,
+    /// That of the last overload, or infinite if it had none.
+    path_throughput: f64,
     /// That of its relay's `HELLO`.
     max_share_prefixes: Option<u64>,
 }
@@ -174,6 +176,7 @@ impl Client {
             full_uplink_rank: None,
             byte_count: 0,
             throughput: 0.0,
+            path_throughput: f64::INFINITY,
             max_share_prefixes: None,
         });
         self.has_changed = true;
@@ -234,8 +237,9 @@ impl Client {
         {
             return;
         }
-        let throughput =
-            if path_throughput > 0 { throughput.min(path_throughput as f64) } else { throughput };
+        let path_throughput = if path_throughput > 0 { path_throughput as f64 } else { f64::INFINITY };
+        self.get_link(slot).path_throughput = path_throughput;
+        let throughput = throughput.min(path_throughput);
         self.has_changed |= !self.overloads.contains(relay_index, overload);
         self.overloads.insert(now, relay_index, overload, path, throughput);
         // Clients that left together return at different times, because their clocks differ.

@@ -42,8 +42,6 @@ struct RelayOverloads {
     /// What the client gets of the overloaded path, in bytes per second.
     /// It is a decaying maximum, so that one low sample causes no move.
     throughput: f64,
-    /// That of the last report.
-    last_throughput: f64,
     prober: Prober,
 }
 
@@ -69,7 +67,6 @@ impl Overloads {
         let decay = now.duration_since(entry.last_report_at).div_duration_f64(RETURN_DELAY / 2);
         (entry.last_report_at, entry.throughput) =
             (now, throughput.max(entry.throughput * (1.0 - decay)).max(1.0));
-        entry.last_throughput = throughput.max(1.0);
         entry.prober.record_overload(now);
         let path = path.or_else(|| entry.reports.remove(&overload)?.path);
         entry.reports.insert(overload, Report { time: now, path });
@@ -132,9 +129,9 @@ impl Overloads {
         has_recovered
     }
 
-    /// Returns the bytes per second that the client got through `relay` at its last report.
-    pub fn get_last_throughput(&self, relay: usize) -> f64 {
-        self.0.get(&relay).map_or(0.0, |entry| entry.last_throughput)
+    /// Returns the bytes per second that the client gets through `relay` while that is overloaded.
+    pub fn get_throughput(&self, relay: usize) -> f64 {
+        self.0.get(&relay).map_or(0.0, |entry| entry.throughput)
     }
 
     pub fn has_reports(&self, relay: usize) -> bool {

@@ -12,8 +12,13 @@ use crate::statistics::Counter;
 use crate::store::Track;
 use crate::{PeerKind, Timestamp};
 
-/// A split ends after this many consecutive reviews with an overload. Its bottleneck is then one that both paths share.
-const MAX_OVERLOADED_REVIEWS: u32 = 8;
+/// A split ends after this many reviews in which both sessions lag, and carry no more than the demand.
+/// They then share their bottleneck.
+const MAX_OVERLOADED_REVIEWS: u32 = 2;
+/// Covers the error of [`Track::rate`].
+const RATE_MARGIN: f64 = 1.1;
+/// The part of a share's rate that remains after one second. A rate is briefly too low after its publisher has moved.
+const RATE_DECAY: f64 = 0.9;
 /// The utilisation that a reassignment of all the demand must save, because the records in flight arrive twice.
 const MOVE_COST: f64 = 0.2;
 
@@ -25,6 +30,7 @@ pub(super) struct Splitter {
     pub split: Option<Split>,
     /// The demand of each share, in bytes per second.
     rates: [f64; Share::COUNT],
+    rates_updated_at: Timestamp,
     /// The size of a subscriber's interest set, which each share repeats.
     prefix_count: usize,
     /// No split starts before this time, because the last one did not help.
@@ -42,6 +48,8 @@ pub(super) struct Split {
     /// Has a bit for each share of the second session.
     mask: usize,
     reviewed_at: Timestamp,
+    /// Those of the links at `reviewed_at`, and when they were sampled.
+    byte_counts: ([u64; 2], Timestamp),
     overloaded_review_count: u32,
 }
 
@@ -90,10 +98,13 @@ impl Client {
         iter_tracks: impl FnOnce() -> I,
     ) {
         if (self.has_changed || now >= self.sampled_at + SAMPLE_INTERVAL) && self.needs_rates() {
-            self.splitter.rates.fill(0.0);
+            let age = now.duration_since(std::mem::replace(&mut self.splitter.rates_updated_at, now));
+            let (mut rates, decay) = ([0.0; Share::COUNT], RATE_DECAY.powf(age.as_secs_f64()));
             for track in iter_tracks().filter(|track| !track.is_ended) {
-                self.splitter.rates[track.share.index()] += track.rate.to_bytes_per_second() as f64;
+                rates[track.share.index()] += track.rate.to_bytes_per_second() as f64;
             }
+            self.splitter.rates =
+                std::array::from_fn(|index| (self.splitter.rates[index] * decay).max(rates[index]));
         }
     }
 
@@ -145,21 +156,34 @@ impl Client {
         {
             return None;
         }
-        let get_capacity = |link: &Link| self.overloads.get_last_throughput(link.relay_index);
+        let get_capacity = |link: &Link| self.overloads.get_throughput(link.relay_index);
         let (index, standby) = standbys
             .filter(|(_, link)| self.may_split(node, [active, link]))
             .max_by(|left, right| get_capacity(left.1).total_cmp(&get_capacity(right.1)))?;
-        let (capacities, demand) = ([active, standby].map(get_capacity), self.splitter.rates.iter().sum());
+        let (capacities, demand) =
+            ([active, standby].map(get_capacity), self.splitter.rates.iter().sum::<f64>());
         let single_capacity = capacities[0].max(capacities[1]);
-        if !(single_capacity..capacities[0] + capacities[1]).contains(&demand)
+        if !(single_capacity..2.0 * single_capacity).contains(&demand)
             || self.splitter.rates.iter().any(|rate| *rate > single_capacity)
         {
             return None;
         }
-        let (mask, utilisation) = self.splitter.assign_shares(capacities, None);
+        // The lower throughput may date from a move of the client at the other end, so the first review decides.
+        let (_, utilisation) = self.splitter.assign_shares([single_capacity; 2], None);
+        let capacities = capacities
+            .map(|capacity| capacity.max(demand * RATE_MARGIN - single_capacity).min(single_capacity));
+        let (mask, _) = self.splitter.assign_shares(capacities, None);
+        let byte_counts = ([active.byte_count, standby.byte_count], self.sampled_at);
         let slots = [active.slot, standby.slot];
-        let split =
-            Split { slots, capacities, single_capacity, mask, reviewed_at: now, overloaded_review_count: 0 };
+        let split = Split {
+            slots,
+            capacities,
+            single_capacity,
+            mask,
+            byte_counts,
+            reviewed_at: now,
+            overloaded_review_count: 0,
+        };
         (utilisation <= 1.0).then_some((split, index))
     }
 
@@ -174,20 +198,34 @@ impl Client {
             return Some(split);
         }
         split.reviewed_at = now;
-        let (demand, mut is_overloaded) = (self.splitter.rates.iter().sum::<f64>(), false);
-        for (link, capacity) in links.iter().zip(&mut split.capacities) {
-            if self.overloads.has_reports_since(link.relay_index, now.saturating_sub(BACKLOG_DURATION)) {
-                (*capacity, is_overloaded) = (self.overloads.get_last_throughput(link.relay_index), true);
-            }
-        }
-        if !is_overloaded {
+        let byte_counts = links.map(|link| link.byte_count);
+        let (old_counts, sampled_at) =
+            std::mem::replace(&mut split.byte_counts, (byte_counts, self.sampled_at));
+        let duration = self.sampled_at.duration_since(sampled_at).max(SAMPLE_INTERVAL).as_secs_f64();
+        let (demand, start) = (self.splitter.rates.iter().sum::<f64>(), now.saturating_sub(BACKLOG_DURATION));
+        let is_overloaded = links.map(|link| self.overloads.has_reports_since(link.relay_index, start));
+        if is_overloaded == [false; 2] {
             split.overloaded_review_count = 0;
-            return (demand * MIN_RECOVERY_RATIO > split.capacities[0]).then_some(split);
+            return (demand * MIN_RECOVERY_RATIO > split.capacities[0].min(split.single_capacity))
+                .then_some(split);
         }
-        split.overloaded_review_count += 1;
-        if split.capacities[0] + split.capacities[1] < demand.min(split.single_capacity * MIN_RECOVERY_RATIO)
-            || split.overloaded_review_count == MAX_OVERLOADED_REVIEWS
-        {
+        split.capacities = std::array::from_fn(|index| {
+            let throughput = (byte_counts[index] - old_counts[index]) as f64 / duration;
+            match is_overloaded[index] {
+                true => throughput.max(links[index].throughput).min(links[index].path_throughput).max(1.0),
+                // Only a full path shows its capacity.
+                false => (split.capacities[index] * MIN_RECOVERY_RATIO)
+                    .min(split.single_capacity)
+                    .max(throughput * RATE_MARGIN),
+            }
+        });
+        let is_full =
+            is_overloaded == [true; 2] && split.capacities[0] + split.capacities[1] < demand * RATE_MARGIN;
+        if is_full {
+            split.overloaded_review_count += 1;
+            if split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
+                return Some(split);
+            }
             self.splitter.retry_at = now + RETURN_DELAY;
             return None;
         }

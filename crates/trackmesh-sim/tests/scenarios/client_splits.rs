@@ -150,7 +150,7 @@ fn split_ends_when_the_interest_fits_on_one_relay() {
         let star = start_split(simulation, bottleneck)?;
         let prefixes = ["/league/camera-1", "/league/camera-2", "/league/camera-5", "/league/camera-6"];
         simulation.set_interest(star.subscriber, &prefixes);
-        simulation.run_for(seconds(8))?;
+        simulation.run_for(seconds(15))?;
         check_session_count(simulation, &star, bottleneck, 1)
     });
 }
