@@ -26,6 +26,7 @@ would write a tombstone for it.
 |---|---|---|
 | One `CONFIRM` covers all tracks | One session confirmed its half, and the other failed. The flush succeeded, and frames were lost in 4 of 8 cases. | Each share needs a confirmation. A session that gains shares gives a pending flush a new `flush_id`. |
 | A source whose session is silent has stalled | An origin had only idle tracks, and their viewers switched to the backup although a camera was running: 2 of 2. | `SPLIT` leaves that decision to the publisher, which already announces its stalls. |
+| A source that returns to an origin where it had stalled must first recover | A publisher falls silent before it closes a session. When a split returned tracks there, viewers got the backup for 1.5 s: 6 of 8. | After `SPLIT`, the origin forgets that stall. |
 | One acknowledgement covers all tracks | No test fails, because relays fetch what a replay omits. From reading: a loss to eviction would go unreported. | Acknowledgements and unsent bytes count for each share. |
 
 Sending sparse tracks to both origins would have avoided the new message. It needs a definition of sparse, and sends those tracks twice.
@@ -37,3 +38,6 @@ These are from reading, and hold only during a split.
 - If one continuous track stops, only the source's tracks at the same origin switch to the backup.
 - An origin of e462f3f ignores `SPLIT`, and can still stall a source of which it has only idle tracks.
 - An origin notices a frozen publisher process by its heartbeats, after 750 ms instead of 450 ms.
+
+One defect of ordinary moves showed up, and remains. A publisher stops sending on a slow link as soon as it activates its fallback. If that
+is 200 ms further away, viewers get the backup for 80 to 160 ms.

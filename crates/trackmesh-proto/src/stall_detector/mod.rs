@@ -174,6 +174,8 @@ impl StallDetector {
                 .position(|(id, source)| *id == track.metadata.source.id && source.paths.contains(path));
             index
                 .and_then(|index| self.absent_sources.remove(index))
+                // The silence before the publisher's last move may have caused that stall.
+                .filter(|_| !self.split_slots.contains(&slot))
                 .map(|(_, source)| source)
                 .unwrap_or_else(|| Activity {
                     state,

@@ -197,33 +197,45 @@ fn publisher_returns_to_one_origin_only_after_the_paths_recover() {
     });
 }
 
-/// The scores pause while one camera continues, so one origin receives nothing.
+/// All but one of a second source's tracks pause, so one origin receives nothing of that source.
 #[test]
 fn backup_starts_only_once_the_source_is_silent_at_both_origins() {
     run_cases(BOTTLENECKS, |simulation, &bottleneck| {
         let mut mesh = Mesh::start_split(simulation, Encoding::Constant, bottleneck)?;
-        let (backup, mut scores) = (mesh.add_backup(&mut simulation.world), Vec::new());
-        simulation.publish_track(backup, "/league/camera-0", TrackPattern::VIDEO);
-        for path in (0..16).map(|index| format!("/league/score-{index}")) {
-            let score = simulation.publish_track(mesh.publisher, &path, TrackPattern::with_frame_bytes(50));
-            simulation.run_for(millis(200))?;
-            scores.push([score, simulation.publish_track(backup, &path, TrackPattern::VIDEO)]);
-            mesh.tracks.push(score);
+        let backup = mesh.add_backup(&mut simulation.world);
+        let source =
+            simulation.world.update_publisher(mesh.publisher, |core, now| core.create_source(now, 1));
+        let options = TrackOptions::default().with_source(Some(source));
+        let paths = (0..16).map(|index| format!("/league/score-{index}"));
+        for path in paths.clone() {
+            mesh.tracks.push(simulation.publish_track_with(
+                mesh.publisher,
+                &path,
+                TrackPattern::with_frame_bytes(50),
+                options,
+            ));
         }
-        mesh.tracks[1..CAMERA_COUNT].iter().for_each(|camera| simulation.end_track(*camera));
+        simulation.run_for(seconds(2))?;
+        let mut scores = Vec::from_iter(
+            paths
+                .zip(&mesh.tracks[CAMERA_COUNT..])
+                .map(|(path, main)| [*main, simulation.publish_track(backup, &path, TrackPattern::VIDEO)]),
+        );
+        let [running_score, _] = scores.remove(0);
         simulation.run_for(seconds(2))?;
         scores.iter().flatten().for_each(|score| simulation.set_track_frozen(*score, true));
         simulation.run_for(seconds(6))?;
         mesh.check_split(&simulation.world)?;
         scores.iter().try_for_each(|tracks| check_starts(simulation, mesh.viewer, tracks, &[0]))?;
 
-        simulation.set_track_frozen(mesh.tracks[0], true);
+        simulation.set_track_frozen(running_score, true);
         simulation.run_for(seconds(1))?;
         scores.iter().try_for_each(|tracks| check_starts(simulation, mesh.viewer, tracks, &[0, 1]))
     });
 }
 
-/// The second origin is `delay_ms` from the hub, so its routes arrive later than an immediate withdrawal would.
+/// The publisher moves to the second origin, and then returns some tracks to the first. That is `delay_ms` from the hub,
+/// so its routes arrive later than an immediate withdrawal would.
 #[test]
 fn moving_tracks_do_not_start_the_backup() {
     run_cases(
@@ -236,7 +248,7 @@ fn moving_tracks_do_not_start_the_backup() {
             }));
             simulation
                 .world
-                .update_link(mesh.origins[1], mesh.hub, |link| *link = build_link(delay_ms, BUFFER_SIZES[0]));
+                .update_link(mesh.origins[0], mesh.hub, |link| *link = build_link(delay_ms, BUFFER_SIZES[0]));
             mesh.limit_paths(simulation, bottleneck, [Some(70); 2]);
             simulation.run_for(SPLIT_TIME)?;
             for (main, backup) in mesh.tracks.iter().zip(backups) {
