@@ -226,7 +226,9 @@ impl Client {
             if split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
                 return Some(split);
             }
-            self.splitter.retry_at = now + RETURN_DELAY;
+            let has_gain =
+                split.capacities[0] + split.capacities[1] > split.single_capacity * MIN_RECOVERY_RATIO;
+            self.splitter.retry_at = now + if has_gain { RETURN_DELAY } else { 4 * RETURN_DELAY };
             return None;
         }
         let (mask, _) = self.splitter.assign_shares(split.capacities, Some(split.mask));

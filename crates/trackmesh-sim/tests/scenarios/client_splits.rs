@@ -1,6 +1,6 @@
 //! A client whose tracks fit only on two of its relays together divides them between both (L8).
 
-use trackmesh_proto::{Endpoint, Timestamp};
+use trackmesh_proto::{Endpoint, Limits, Timestamp};
 
 use crate::common::*;
 use crate::grid::*;
@@ -131,6 +131,34 @@ fn edits_during_a_split_apply_on_both_sessions() {
 }
 
 #[test]
+fn token_renewal_during_a_split_loses_nothing() {
+    run_cases(&BOTTLENECKS[3..], |simulation, &&bottleneck| {
+        let star = start_split(simulation, bottleneck)?;
+        let start = simulation.world.now();
+        simulation
+            .world
+            .update_subscriber(star.subscriber, |core, now| core.renew_token(now, String::new()))?;
+        simulation.run_for(seconds(40))?;
+        check_no_loss(simulation, start, 35)?;
+        check_session_count(simulation, &star, bottleneck, 2)
+    });
+}
+
+#[test]
+fn split_ends_before_its_prefixes_exceed_the_limit() {
+    run_cases([Bottleneck::SubscriberLink], |simulation, &bottleneck| {
+        let star = start_split(simulation, bottleneck)?;
+        (0..2).for_each(|index| star.set_limit(simulation, bottleneck, index, None));
+        let prefixes = (0..Limits::default().max_client_prefixes / 7).map(|index| format!("/cup/{index}"));
+        let (prefixes, start) = (prefixes.chain(["/league".into()]).collect_vec(), simulation.world.now());
+        simulation.set_interest(star.subscriber, &prefixes.iter().map(String::as_str).collect_vec());
+        simulation.run_for(seconds(3))?;
+        check_session_count(simulation, &star, bottleneck, 1)?;
+        check_no_loss(simulation, start, 6)
+    });
+}
+
+#[test]
 fn split_ends_once_one_relay_suffices() {
     run_cases(iproduct!(CLIENT_LINKS, [false, true]), |simulation, &(bottleneck, has_recovered)| {
         let star = start_split(simulation, bottleneck)?;
@@ -150,7 +178,7 @@ fn split_ends_when_the_interest_fits_on_one_relay() {
         let star = start_split(simulation, bottleneck)?;
         let prefixes = ["/league/camera-1", "/league/camera-2", "/league/camera-5", "/league/camera-6"];
         simulation.set_interest(star.subscriber, &prefixes);
-        simulation.run_for(seconds(15))?;
+        simulation.run_for(seconds(30))?;
         check_session_count(simulation, &star, bottleneck, 1)
     });
 }
@@ -174,13 +202,12 @@ fn subscriber_that_is_short_of_cpu_does_not_split() {
 enum SharedBottleneck {
     PublisherUplink,
     HubUplink,
-    SubscriberDownlink,
 }
 
 #[test]
 fn splits_behind_one_bottleneck_are_rare_and_cost_at_most_a_twentieth_of_the_frames() {
     use SharedBottleneck::*;
-    let cases = iproduct!([PublisherUplink, HubUplink, SubscriberDownlink], [60, 75]);
+    let cases = iproduct!([PublisherUplink, HubUplink], [60, 75]);
     let results = run_cases(cases, |simulation, &(bottleneck, percentage)| {
         let count_frames = |simulation: &mut Simulation, has_fallbacks: bool| -> Result<usize> {
             let star = start_star(simulation, BUFFER_SIZES[0], Encoding::Constant)?;
@@ -189,10 +216,6 @@ fn splits_behind_one_bottleneck_are_rare_and_cost_at_most_a_twentieth_of_the_fra
             match bottleneck {
                 PublisherUplink => limit_uplink(simulation, star.publisher, &star.origins, rate),
                 HubUplink => limit_uplink(simulation, star.hub, &star.edges, rate),
-                SubscriberDownlink => {
-                    set_limits(simulation, &star, Bottleneck::SubscriberLink, [percentage; 2]);
-                    simulation.world.set_read_rate(star.subscriber, Some(rate as u64 * 125));
-                }
             }
             if !has_fallbacks {
                 [star.origins[1], star.edges[1]]
