@@ -3,6 +3,9 @@
 A publisher had 8 tracks, and each of its two paths carried 60 to 75% of their sum. It moved back and forth, and lost groups in 16 of 16
 cases, whether the limit was on its own links or on its origins' uplinks. Figures are from the simulator's `publisher_splits` tests.
 
+Now none loses a group. Lag is below 500 ms after at most 17 s, and 0.8 s after the failure of one origin. Where a split cannot help,
+trying one costs at most 3.2% of the frames. Duplicates stay below 0.4%.
+
 The client's policy gives each share to one session. This entry is about what a publisher does with that.
 
 ## Taking a track from a session
@@ -27,6 +30,7 @@ would write a tombstone for it.
 | One `CONFIRM` covers all tracks | One session confirmed its half, and the other failed. The flush succeeded, and frames were lost in 4 of 8 cases. | Each share needs a confirmation. A session that gains shares gives a pending flush a new `flush_id`. |
 | A source whose session is silent has stalled | An origin had only idle tracks, and their viewers switched to the backup although a camera was running: 2 of 2. | `SPLIT` leaves that decision to the publisher, which already announces its stalls. |
 | A source that returns to an origin where it had stalled must first recover | A publisher falls silent before it closes a session. When a split returned tracks there, viewers got the backup for 1.5 s: 6 of 8. | After `SPLIT`, the origin forgets that stall. |
+| Only live records show that a continuous track runs | A moved track's repairs came first, and it became overdue: 1 of 8, with links of 50 ms. | After `SPLIT`, repairs count too. |
 | One acknowledgement covers all tracks | No test fails, because relays fetch what a replay omits. From reading: a loss to eviction would go unreported. | Acknowledgements and unsent bytes count for each share. |
 
 Sending sparse tracks to both origins would have avoided the new message. It needs a definition of sparse, and sends those tracks twice.

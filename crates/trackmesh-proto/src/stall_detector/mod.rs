@@ -136,6 +136,10 @@ impl StallDetector {
         self.sources.get(&(slot, track.metadata.source.id)).is_some_and(|source| !source.state.is_sending())
     }
 
+    pub fn is_split(&self, slot: Slot) -> bool {
+        self.split_slots.contains(&slot)
+    }
+
     pub fn set_split(&mut self, slot: Slot, is_split: bool) {
         match is_split {
             true => self.split_slots.insert(slot),

@@ -38,7 +38,16 @@ struct Mesh {
 
 impl Mesh {
     fn start(simulation: &mut Simulation, encoding: Encoding, camera_count: usize) -> Result<Self> {
-        let (world, link) = (&mut simulation.world, build_link(10, BUFFER_SIZES[0]));
+        Self::start_with_delay(simulation, encoding, camera_count, 10)
+    }
+
+    fn start_with_delay(
+        simulation: &mut Simulation,
+        encoding: Encoding,
+        camera_count: usize,
+        link_delay_ms: u64,
+    ) -> Result<Self> {
+        let (world, link) = (&mut simulation.world, build_link(link_delay_ms, BUFFER_SIZES[0]));
         let [hub, edge] = ["hub", "edge"].map(|id| world.add_relay(id));
         let origins = ["origin-0", "origin-1"].map(|id| world.add_relay(id));
         [origins[0], origins[1], edge].iter().for_each(|relay| world.add_link(*relay, hub, link));
@@ -239,9 +248,9 @@ fn backup_starts_only_once_the_source_is_silent_at_both_origins() {
 #[test]
 fn moving_tracks_do_not_start_the_backup() {
     run_cases(
-        iproduct!(BOTTLENECKS, ENCODINGS, [10, 200]),
-        |simulation, &(bottleneck, encoding, delay_ms)| {
-            let mesh = Mesh::start(simulation, encoding, CAMERA_COUNT)?;
+        iproduct!(BOTTLENECKS, ENCODINGS, [10, 200], [10, 50]),
+        |simulation, &(bottleneck, encoding, delay_ms, link_delay_ms)| {
+            let mesh = Mesh::start_with_delay(simulation, encoding, CAMERA_COUNT, link_delay_ms)?;
             let backup = mesh.add_backup(&mut simulation.world);
             let backups = Vec::from_iter((0..CAMERA_COUNT).map(|index| {
                 simulation.publish_track(backup, &format!("/league/camera-{index}"), TrackPattern::VIDEO)

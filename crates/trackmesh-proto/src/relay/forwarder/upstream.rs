@@ -93,7 +93,8 @@ impl Forwarder {
             self.fan_out.handle_records(context, id, &records);
             self.supply.store.clear_new_rate(id);
         }
-        if is_publisher && has_live_record {
+        // The repairs of a track that a split has just moved delay its live records.
+        if is_publisher && (has_live_record || self.supply.stall_detector.is_split(slot)) {
             let paths = self.supply.stall_detector.handle_records(context, &self.supply.store, slot, id);
             self.refresh_local_paths(context, paths);
         }
