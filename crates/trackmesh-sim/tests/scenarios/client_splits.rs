@@ -1,6 +1,6 @@
 //! A client whose tracks fit only on two of its relays together divides them between both (L8).
 
-use trackmesh_proto::{Endpoint, Limits, Timestamp};
+use trackmesh_proto::{Endpoint, Event, Limits, Timestamp};
 
 use crate::common::*;
 use crate::grid::*;
@@ -155,6 +155,36 @@ fn split_ends_before_its_prefixes_exceed_the_limit() {
         simulation.run_for(seconds(3))?;
         check_session_count(simulation, &star, bottleneck, 1)?;
         check_no_loss(simulation, start, 6)
+    });
+}
+
+#[test]
+fn split_interrupts_no_stalled_track_and_repeats_no_tombstone() {
+    run_cases([Bottleneck::SubscriberLink], |simulation, &bottleneck| {
+        let star = start_star(simulation, BUFFER_SIZES[0], Encoding::Constant)?;
+        let publisher = simulation.world.add_publisher("idle-encoder", &[star.hub]);
+        let pattern = TrackPattern::with_frame_bytes(20);
+        // Their tombstones fit in one message only once.
+        let clips = Vec::from_iter((0..100).map(|index| {
+            simulation.publish_track(
+                publisher,
+                &format!("/league/{index:060}/{index:060}/{index:060}"),
+                pattern,
+            )
+        }));
+        simulation.publish_track(
+            publisher,
+            "/league/score",
+            TrackPattern { frame_interval: seconds(600), ..pattern },
+        );
+        simulation.run_for(seconds(2))?;
+        clips.into_iter().for_each(|clip| simulation.end_track(clip));
+        simulation.run_for(seconds(30))?;
+        set_limits(simulation, &star, bottleneck, [70, 70]);
+        simulation.run_for(seconds(10))?;
+        let is_interruption = |event: &Event| matches!(event, Event::TrackInterrupted { .. });
+        ensure!(!iter_events(simulation, star.subscriber).any(is_interruption), "a track is interrupted");
+        check_session_count(simulation, &star, bottleneck, 2)
     });
 }
 

@@ -1,6 +1,6 @@
 //! Passing pages of tombstones to subscribers, each at the rate at which it reads them (D12).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Gap;
@@ -87,7 +87,8 @@ impl Recalls {
         let mut pages = BTreeMap::<SessionId, Vec<Tombstone>>::new();
         for entry in &entries {
             let sessions = forwarder.iter_subscribers(&entry.path).filter_map(|slot| node.sessions.get(slot));
-            for session in sessions.map(|session| session.id) {
+            // A split subscriber covers the path in each of its shares (L8).
+            for session in BTreeSet::from_iter(sessions.map(|session| session.id)) {
                 if [None, Some(session)].iter().any(|key| recall.requests.contains_key(key)) {
                     pages.entry(session).or_default().push(entry.clone());
                 }

@@ -51,6 +51,7 @@ struct Link {
     /// Whether each outstanding marker answers a request.
     markers: VecDeque<bool>,
     has_requested_rates: bool,
+    has_changed_scopes: bool,
 }
 
 #[derive(Debug)]
@@ -176,6 +177,7 @@ impl Feed {
                 scopes: smallvec![self.scope],
                 markers: VecDeque::new(),
                 has_requested_rates: false,
+                has_changed_scopes: false,
             });
         }
         if let Some(link) =

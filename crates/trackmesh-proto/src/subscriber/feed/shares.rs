@@ -5,7 +5,7 @@ use crate::client::ShareSlots;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::slot::Slot;
-use crate::store::Track;
+use crate::store::{Track, TrackId};
 use crate::wire::Edit;
 use crate::{Prefix, PrefixSet, Scope};
 
@@ -57,7 +57,7 @@ impl Feed {
         for scope in old_scopes.iter().filter(|scope| !scopes.contains(scope) && !interest.is_empty()) {
             link.send_edit(context, Edit::between(*scope, &interest, &empty), false);
         }
-        link.scopes = scopes;
+        (link.scopes, link.has_changed_scopes) = (scopes, true);
     }
 
     /// Makes the relay in `slot` send `RATE`, with an empty edit in the class of a share.
@@ -76,6 +76,13 @@ impl Feed {
             link.slot == slot
                 && (link.scopes[0] != self.scope || (link.has_requested_rates && !link.markers.is_empty()))
         })
+    }
+
+    /// Returns whether no session has failed, and track `id` awaits a listing on one whose shares have changed.
+    pub fn is_moving_shares(&self, id: TrackId) -> bool {
+        let is_listing =
+            |link: &Link| link.has_changed_scopes && !self.is_link_synced(link, &self.store[id].path);
+        !self.is_reconnecting && self.links.iter().any(is_listing)
     }
 
     /// Iterates over the tracks within `interest` whose live records are due.

@@ -104,6 +104,11 @@ impl Subscriber {
         let Timers { retention, grace_period, close_timeout, unusable_timeout, .. } = context.timers;
         let has_tail = subscription.has_undelivered_records(&feed[id]);
         let Progress::Delivering(delivery) = &mut subscription.progress else { return };
+        // A stalled track misses nothing while its share moves to another session (L8).
+        let is_moving = availability == Availability::Pending
+            && subscription.state == Availability::Stalled
+            && feed.is_moving_shares(id);
+        let availability = if is_moving { Availability::Stalled } else { availability };
         // The grace period of a silent session counts from its last progress, not from its detection.
         let is_silent = availability == Availability::Pending && feed.has_silent_link();
         let blocked_at = if is_silent { now.saturating_sub(unusable_timeout) } else { now };
