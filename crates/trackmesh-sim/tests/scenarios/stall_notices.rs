@@ -160,3 +160,37 @@ fn edit_that_waits_at_a_publishers_new_origin_gets_a_notice() {
         check_notice(simulation, camera, due_at)
     });
 }
+
+/// The sweep of these tracks has ten steps or more, and the subscriber runs only four times a second.
+#[test]
+fn subscriber_with_late_timers_checks_all_of_its_tracks_once_a_second() {
+    const TRACK_COUNT: usize = 10_000;
+    const PAUSE_DURATION: Duration = millis(240);
+    run_cases([()], |simulation, ()| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        for index in 0..TRACK_COUNT {
+            simulation.publish_track(chain.publisher, &format_track_path("/league/idle", index), IDLE);
+        }
+        simulation.publish_track(chain.publisher, CAMERA, TrackPattern::with_frame_bytes(20));
+        simulation.run_for(seconds(2))?;
+        let [edge, subscriber] = chain.get_ends(Hop::Subscriber);
+        for step in 1..=36 {
+            simulation.world.update_link(edge, subscriber, |link| link.delay = millis(100 * step.min(17)));
+            throttle_hop(simulation, &chain, Hop::Subscriber, Some(20_000));
+            simulation.world.pause_node(subscriber);
+            simulation.run_for(PAUSE_DURATION)?;
+            simulation.world.resume_node(subscriber);
+            simulation.run_for(millis(10))?;
+        }
+        let notice_times =
+            Vec::from_iter(simulation.observations.iter().filter_map(|(time, _, observation)| {
+                let Observation::Subscriber(Event::TrackInterrupted { track, .. }) = observation else {
+                    return None;
+                };
+                (track.as_str() != CAMERA).then_some(*time)
+            }));
+        ensure!(notice_times.len() == TRACK_COUNT, "{} notices, expected {TRACK_COUNT}", notice_times.len());
+        let duration = notice_times[TRACK_COUNT - 1].duration_since(notice_times[0]);
+        check_at_most("the time from the first notice to the last", duration, seconds(1) + PAUSE_DURATION)
+    });
+}

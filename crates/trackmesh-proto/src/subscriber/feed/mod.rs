@@ -9,6 +9,7 @@ use crate::Prefix;
 use crate::PrefixSet;
 use crate::Scope;
 use crate::Seq;
+use crate::Timestamp;
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -37,6 +38,10 @@ pub(super) struct Feed {
     links: Vec<Link>,
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
     is_reconnecting: bool,
+    /// When the path of any track was last known to lag by `unusable_timeout`.
+    lagged_at: Option<Timestamp>,
+    /// When the next step of the sweep is due.
+    sweep_deadline: Option<Timestamp>,
     events: VecDeque<FeedEvent>,
 }
 
@@ -65,7 +70,7 @@ pub(super) enum FeedEvent {
     TrackChanged(TrackId),
     /// A record or gap of the track arrived, or a fetch for it ended.
     TrackReadable(TrackId),
-    /// The track's path lags by the pending timeout or more (D16).
+    /// The track's next record may be queued on its path (D16).
     TrackOverdue(TrackId),
 }
 
@@ -76,6 +81,8 @@ impl Feed {
             store: TrackStore::new(context, MAX_SEGMENT_BYTES),
             links: Vec::new(),
             is_reconnecting: false,
+            lagged_at: None,
+            sweep_deadline: None,
             events: VecDeque::new(),
         }
     }
@@ -276,10 +283,12 @@ impl Feed {
 
     pub fn advance_sweep(&mut self, context: &mut Context, consumer: &impl Consumer) {
         let mut step = self.store.advance_sweep(context);
+        self.compensate_sweep_delay(context);
         while let Some(id) = step.pop_track(&self.store) {
             if consumer.needs_records(id) {
                 self.check_link_delays(context, id);
                 self.check_last_chunk(context, consumer, id);
+                self.check_frequent_track(context, id);
             } else {
                 self.store.expire_records(context, &(), id);
             }

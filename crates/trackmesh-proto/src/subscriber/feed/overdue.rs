@@ -1,12 +1,18 @@
 //! Finding the tracks whose next record may be queued on its path (D16).
 
+use std::time::Duration;
+
 use super::{Feed, FeedEvent};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::slot::Slot;
 use crate::store::TrackId;
 use crate::subscriber::role::Consumer;
+use crate::timer::Timer;
 use crate::wire::{Chunk, Overdue};
+
+/// Bounds the burst of sweep steps that follows a pause.
+const MAX_COMPENSATED_DELAY: Duration = Duration::from_millis(500);
 
 impl Feed {
     /// Handles `OVERDUE`, which may follow the withdrawal of its routes.
@@ -18,6 +24,16 @@ impl Feed {
             {
                 self.check_path_delay(context, id, delay, requester.get_link_delay());
             }
+        }
+    }
+
+    /// Schedules the next step of the sweep earlier by the delay of this one, so that a busy process keeps the period.
+    pub(super) fn compensate_sweep_delay(&mut self, context: &mut Context) {
+        let delay =
+            context.now.duration_since(self.sweep_deadline.unwrap_or(context.now)).min(MAX_COMPENSATED_DELAY);
+        self.sweep_deadline = context.timer_table.get(Timer::Sweep).map(|time| time.saturating_sub(delay));
+        if let Some(deadline) = self.sweep_deadline {
+            context.timer_table.set(Timer::Sweep, deadline);
         }
     }
 
@@ -40,6 +56,22 @@ impl Feed {
             // The cached records that follow an announcement have the lag with which they once reached the relay.
             && track.log.get_last_write() >= consumer.get_announcement_time(id).map(|time| time + timeout)
         {
+            self.lagged_at = self.lagged_at.max(track.log.get_last_write());
+            self.events.push_back(FeedEvent::TrackOverdue(id));
+        }
+    }
+
+    /// Takes the recent lag of any track as evidence for track `id`, if it has only just become silent and its mean
+    /// record interval is below the pending timeout. Its own evidence may wait in the same queues as its records.
+    pub(super) fn check_frequent_track(&mut self, context: &Context, id: TrackId) {
+        let (track, timeout) = (&self.store[id], context.timers.get_pending_timeout());
+        let last_arrival = track.log.get_last_write().unwrap_or(context.now);
+        let published_at = last_arrival.saturating_sub(Chunk::decode_delay(track.queue_delay));
+        let interval_count = track.known_end.0.saturating_sub(1).try_into().unwrap_or(u32::MAX);
+        if self.lagged_at.is_some_and(|time| context.now < time + timeout)
+            && context.now < last_arrival + timeout.saturating_mul(2)
+            && track.get_age(published_at) < timeout.saturating_mul(interval_count)
+        {
             self.events.push_back(FeedEvent::TrackOverdue(id));
         }
     }
@@ -49,6 +81,9 @@ impl Feed {
         // An application that does not read its events causes `link_delay` itself.
         let was_paused = context.now < context.input_resumed_at + timeout;
         let delay = upstream_delay.saturating_add(if was_paused { 0 } else { link_delay });
+        if Chunk::decode_delay(delay) >= context.timers.unusable_timeout {
+            self.lagged_at = Some(context.now);
+        }
         if Chunk::decode_delay(delay) >= timeout {
             self.events.push_back(FeedEvent::TrackOverdue(id));
         }
