@@ -34,6 +34,8 @@ pub struct Origin {
     pub feasibility_changed_at: Option<Timestamp>,
     /// When `next_hop` last changed from `None`.
     pub reachable_since: Timestamp,
+    /// When `upstream` last stopped being `Unreachable`. A failover within the grace period does not change it.
+    pub discovered_at: Timestamp,
     /// The version at which the origin last had no claim left.
     pub dropped_version: u64,
     /// The neighbour with the cheapest path, feasible or not. Seqno requests go to it.
@@ -66,6 +68,7 @@ impl Origin {
             feasible_cost: u64::MAX,
             feasibility_changed_at: None,
             reachable_since: Timestamp::ZERO,
+            discovered_at: Timestamp::ZERO,
             dropped_version: 0,
             cheapest: None,
             held_until: None,

@@ -83,6 +83,11 @@ impl Router {
         paths.into_iter().map(|(.., session)| session)
     }
 
+    /// Returns whether the neighbour of `session` has been usable for long enough to take interest from a working one.
+    pub fn has_min_uptime(&self, now: Timestamp, session: SessionId) -> bool {
+        self.neighbours.find(session).is_some_and(|index| now >= self.compute_min_uptime_end(index))
+    }
+
     fn get_loop_free_distance(&self, origin: OriginIndex, neighbour: &Neighbour) -> Option<u64> {
         let path = get_working_path(neighbour, origin)?;
         self.origins[origin].is_strictly_feasible(path).then(|| neighbour.compute_distance(path))

@@ -7,7 +7,7 @@ use super::metrics::Counter;
 use super::neighbour::{Flag, ReceivedPath};
 use super::neighbour_table::{NeighbourIndex, Urgency};
 use super::origin::{Origin, OriginIndex};
-use super::upstream::MIN_NEIGHBOUR_UPTIME;
+use super::upstream::{MIN_NEIGHBOUR_UPTIME, UpstreamState};
 use crate::Timestamp;
 
 /// All relays divide an origin between the same few of their equal-cost neighbours. With more, each of
@@ -91,6 +91,9 @@ impl Router {
         if let Some(Candidate { path, distance, .. }) = selected {
             if previous_next_hop.is_none() {
                 state.reachable_since = now;
+            }
+            if state.upstream == UpstreamState::Unreachable {
+                state.discovered_at = now;
             }
             let (cost, previous_cost) = (distance + transit_cost, state.feasible_cost);
             // A newer seqno makes backups that have the older one infeasible, so it is adopted on demand.
@@ -180,7 +183,7 @@ impl Router {
             && (self.neighbours[best.neighbour].has_stalled
                 || self
                     .compute_min_uptime_end(current.neighbour)
-                    .max(state.reachable_since + MIN_NEIGHBOUR_UPTIME)
+                    .max(state.discovered_at + MIN_NEIGHBOUR_UPTIME)
                     <= now);
         (is_stable && best.distance <= current.path.cost && now < deadline).then_some((current, deadline))
     }

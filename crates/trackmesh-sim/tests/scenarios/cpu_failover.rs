@@ -111,13 +111,11 @@ fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
 #[test]
 fn crash_loop_of_hubs_that_are_short_of_cpu_interrupts_tracks_in_time_and_loses_none() {
     run_cases([40.0], |simulation, &cost_factor| {
-        let Mesh { relays: [hub, other_hub, _], subscriber, .. } =
+        let Mesh { relays: [hub, ..], subscriber, .. } =
             start_mesh(simulation, &["/league"], [cost_factor, cost_factor, 1.0])?;
         run_crash_loop(simulation, hub, 4)?;
-        check_at_most("silence", measure_longest_silence(simulation), PATTERN.frame_interval + seconds(3))?;
-        // Only a saturated path remains.
-        simulation.world.crash_node(other_hub);
         simulation.run_for(OBSERVATION_DURATION)?;
+        check_at_most("silence", measure_longest_silence(simulation), PATTERN.frame_interval + seconds(3))?;
         check_no_track_is_lost(simulation, subscriber)
     });
 }
@@ -156,5 +154,23 @@ fn listing_that_outlasts_retention_names_every_track() {
                 _ => None,
             }));
         check_at_most("unnamed tracks", MATCH_COUNT * (TRACKS_PER_MATCH + 1) - named_tracks.len(), 0)
+    });
+}
+
+/// Each move to the restarted hub would discard the other hub's work on the failover (R7).
+#[test]
+fn hub_in_a_crash_loop_takes_no_interest_from_one_that_is_short_of_cpu() {
+    run_cases([33.0], |simulation, &cost_factor| {
+        let Mesh { relays: [hub, _, edge], subscriber, .. } =
+            start_mesh(simulation, &["/league"], [cost_factor, cost_factor, 1.0])?;
+        for _ in 0..4 {
+            let initial_bytes = simulation.world.get_written_bytes(edge, hub);
+            run_crash_loop(simulation, hub, 1)?;
+            // The `RESUME` messages for the tracks of one origin exceed this.
+            let byte_count = simulation.world.get_written_bytes(edge, hub) - initial_bytes;
+            check_at_most("bytes to the restarted hub", byte_count, 5_000)?;
+        }
+        simulation.run_for(OBSERVATION_DURATION)?;
+        check_at_most("gaps", list_gaps(simulation, subscriber).len(), 0)
     });
 }

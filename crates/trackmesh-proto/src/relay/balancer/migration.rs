@@ -96,6 +96,7 @@ impl Relay {
                 context.budget.spend(Work::Read, self.neighbours.len());
                 Vec::from_iter(self.router.iter_loop_free_sessions(request.origin).filter(|&session| {
                     session != source
+                        && self.router.has_min_uptime(context.now, session)
                         && !get_health(session).is_short_of_cpu
                         && (policy != Policy::Idle || balancer.is_idle(context.now, session))
                 }))
