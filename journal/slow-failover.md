@@ -41,14 +41,20 @@ These are the crash loop of `overload-check.md` on three virtual machines, with 
 `silent_stall` remains: 3,740 to 9,681 on 8 cores. The stalls that were read took 3.0 to 4.1 s. On 6 cores, up to 11,353 tracks had
 not started when the replay ended, and had no notice (`unreported_track`; up to 39 in the three runs of 38f7f8a).
 
-## Open: late notices and a gap behind saturated hubs
+## A restarted hub took the interest back
 
-With a cost factor of 40 at both hubs, the test crashes the expensive hub after the loop. Without that crash, the oracle reports a needless
-`overload` gap at 30.2 s, because it sees a chain with spare capacity. It also did with withdrawals. Whether that hub could have carried the
-backlog is undiagnosed.
+With both hubs short of CPU, the oracle reported needless `overload` gaps. It was right: at a cost factor of 33, the restarted hub ran at
+100% for 8 s while the other mostly used 3%. The edge moved to each new process within 0.1 s, which discarded the other hub's work. Two paths
+bypassed `MIN_NEIGHBOUR_UPTIME`: moves for load never checked it, and 16 ms without a next hop made the origin count as new, which disables the hold (R7).
 
-The test bounds silence only during the crash loop. After it, 16 listed tracks behind the saturated hub have their notice after 3.6 to 3.8 s,
-against a limit of 3.5 s. Their last chunks were on time, and the hub's first `OVERDUE` was late.
+| 12 runs, with cost factors from 25 to 60 | With a needless gap | With any gap |
+|---|--:|--:|
+| Neither fix | 8 | 12 |
+| Moves for load check the uptime | 1 | 10 |
+| The hold survives a failover | 4 | 12 |
+| Both | 0 | 2, at factors 50 and 60 |
+
+The runs end 12.5 s after the loop. The return to the cheap hub is a second surge, and five runs had not drained it by then.
 
 ## A gap that names a group that arrived whole
 

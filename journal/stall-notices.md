@@ -50,6 +50,19 @@ track like a record. Frames delivered in 30 s:
 
 The remaining 9% is the cost of the notices for starved cursors, which nothing else reports.
 
+## The late hop was the subscriber
+
+The guess was a relay that sends `OVERDUE` late. A temporary log of one track in 17, at every node, showed otherwise.
+
+- **The crash loop on 7 cores.** Every late notice was at one of the two recorders. Their own links lagged by up to 4 s, and their sweep took
+  2 s, because each step was scheduled from the late previous one. A subscriber's sweep now keeps its period. The same change at relays
+  cost 0.7% of the frames on saturated shared cores, so they do not have it.
+- **Busy loops on two cores.** The subscribers share those cores. In the slowest notices, they did not run for 1.6 to 1.9 s of 2.8 s. None of the three logged runs had a violation.
+- **Saturated hubs in the simulator.** A track's own evidence waits in the queues of its records. A lag of 750 ms on any track now counts for each
+  one whose mean record interval is below 1.5 s. The longest silence in `cpu_failover` fell from 4.08 to 2.50 s, without any message.
+
+Replays that saturate their cores still have late notices at the recorders. Several that were read had only one record, and so no known interval.
+
 ## Limits
 
 - Nobody behind a queue can tell an idle track from a late one. An idle track therefore gets the notice when its path lags by 1.5 s, and no event revokes it.
