@@ -64,6 +64,4 @@ P1 defines a live path as one chain, and physics exempts a loss only if no path 
 
 - **One track that exceeds each relay's capacity is exempt.** No chain can carry it. Relays do not divide a track either.
 - **Several tracks that fit only on two relays together are not exempt.** The standby is a live path with capacity for some of them.
-  This remains a defect. A subscriber would need a share class in its interest, with one edit sequence for each session, and a publisher
-  would have to announce each track to one origin. Neither was built. An application avoids it with one client for each group of tracks,
-  which the section above then divides between the relays.
+  A client now divides them between both (`client-splits.md`).
