@@ -1,19 +1,33 @@
 # Changes to checks since e462f3f
 
-Model-reviewed up to 3aaedd4, and from 38f7f8a to b64ff31, by models that wrote none of the changes. They read the diffs of existing
-checks, and did not run them. New test files were not reviewed, nor were the reviewer's own additions to `two_origins`.
+Model-reviewed up to 3aaedd4, and from 38f7f8a to 8585474, by models that wrote none of the changes. They read the diffs of existing
+checks, and did not run them. Of new test files, only later edits after b64ff31 were reviewed. One reviewer's own additions to `two_origins` were not.
 
 ## Loosenings that remain
 
 | Change | What is accepted |
 |---|---|
 | Settling time, 3 s to 5 s | Permitted, because the target changed. Scheduling, priorities and the cut hub keep their bounds. |
-| Oracle: CPU-limited links | `has_host` marks a link as slow even while its host has spare CPU. It should require a shortage. |
 | Oracle: `max_lag` (951356f) | A correction that widens an excuse. A subscriber that was `max_lag` behind has asked to skip, and a skip of later groups is still refused. But one late frame excuses an `overload` gap of any group written before its arrival, even on a link that has since recovered. |
-| Replay checker: a publisher's move (27b5252) | Any publisher's move excuses any number of bytes at every relay, once the trace has had any limit. |
-| Gateway tests: `moq` has no WebSocket fallback (5dc0db7) | The recipes run in another configuration than the documented one. On a loaded host the default falls back, and `moq` can then exit without ending its tracks. The browser tests still use WebSocket. |
-| Playback: limits and workload | 2 damaged frames instead of 0, observation for 60 frames instead of 120, a drain timeout of 10 s (the shipped value) instead of 4 s, `--max-age` of 5 s instead of 2 s, less concurrency, and a switch from frame 100 instead of 150. |
+| Replay checker: a publisher's move (27b5252, bcafc9d) | Stricter than at first, when any move excused any bytes at every relay. After a limit, each move now excuses one copy of 15 s of that publisher's tracks, at the relays between it and its readers. P6 allows that. But tracks that nobody reads count too, and a limit anywhere in the trace justifies the move. |
+| Playback and round trip: `moq` has no WebSocket fallback (6a65dba) | They run in another configuration than the documented one. On a loaded host the default falls back, and `moq` can then exit without ending its tracks. |
+| Playback: a viewer's drain (6a65dba) | The former workload accepted no discontinuity. It now accepts a repeated audio frame and skips of up to 20, any number of times, and no video loss. Two exact cases remain, but first pause the old gateway's input for 300 ms. That tests the backfill, and avoids the moq crates' loss of groups in flight. No case moves both clients without that pause. |
+| Browser: latency of 5 s instead of 1 s across the transit kill (6a65dba, fdd7cc1) | Every frame must still be decoded, but a failover may stall for 5 s. The first camera switches keep 1 s. |
+| Gateway: `read_label` (6a65dba) | Another encoder's frame under the old catalog failed at once. It now passes if the broadcast is then retracted, which every switch does, so a player can still get such a frame. The cause is inferred from reading. A new unit test covers the binding, but not the path to a viewer. |
+| Playback: limits and workload | 2 damaged frames instead of 0, observation for 60 frames instead of 120, a drain timeout of 10 s (the shipped value) instead of 4 s, `--max-age` of 5 s instead of 2 s, at most three cases at once, and a switch from frame 100 instead of 150. |
 | Playback: timing | A restart comes at 3.3 s instead of 14 s. The switch to a backup is timed only in the simulator (`continuous_tracks`). |
+
+## New tests that accept what the product does
+
+They weaken no check of e462f3f, but their bounds do not follow from a promise.
+
+| Test | What is accepted |
+|---|---|
+| `two_origins`: lag of 670 ms when the second origin closes (cd2bf67) | The settled lag is 500 ms, and the product reached 529 ms. The test adds a keyframe's transfer time of 170 ms, although both paths have spare capacity. |
+| `client_recovery`: 40 s to settle on two shared links (b2d7155) | The aim was 20 s, which shared uplinks meet. Links take 25.5 s. No loss is accepted. |
+| `client_splits`: 60 s to settle | The slowest case takes 58.5 s. All tracks have the same rate; [unequal ones lose groups](promise-check.md#a-client-on-two-relays) on real processes. |
+| `client_splits`: the end of a needless split (2c59b7e, e2f540f) | The wait rose from 8 s to 15 s and then 30 s, each time with a change of the policy. |
+| `cpu_failover`: the other hub no longer crashes (48efce9) | Silence is now bounded over the whole run, which is stricter. But that case no longer ends with one saturated path. |
 
 ## Loosenings that are undone
 
@@ -22,7 +36,9 @@ checks, and did not run them. New test files were not reviewed, nor were the rev
 | `check_stopped_epoch` ran only without a live or another active epoch (58e774b) | It runs for every stopped epoch, and a test of the oracle shows that (5a20a08). |
 | `partial-listing-506658` had left `tests/saved` | It is back, unchanged. |
 | `wire` had no fixture of the 9-byte `SeqnoRequest` | Its decoding is tested (dfae197). |
-| A drain could repeat audio frames, and skip up to 20 frames | No discontinuity is accepted (5dc0db7). |
+| A drain of the encoder's gateway could repeat audio frames, and skip up to 20 frames | No discontinuity is accepted (5dc0db7). |
+| The recipes ran without the WebSocket fallback | They use the default (6a65dba). |
+| The oracle counted every link of a simulated host as slow | Only while a thread at one end has been runnable for 100 ms without sleeping (13b416a). A backlog that the product's own waste causes still counts. |
 
 ## Other changes
 
@@ -45,3 +61,10 @@ checks, and did not run them. New test files were not reviewed, nor were the rev
 | Gateway: free ports, QUIC load balancer, copied recordings, undecoded frames | Correction | They change no expectation. |
 | Gateway: `overlap`, restart on moq-transport-14 | Stricter | Each former kind of group remains, and there are more cases. |
 | `cpu_overload`: minimum frame counts (53f98d3) | Stricter | The comparison with the baseline stays. The counts depend on a new model cost of 0.4 µs for each track in `OVERDUE`, against 3 µs for a route in `UNPARK`. |
+| `client_recovery`: each counterpart has its own relay, instead of the hub (b2d7155) | Another workload | The bounds stay. The former topology no longer runs. |
+| `delayed_listings`, gateway `migration`, `wire`, the replay checker's histories | Stricter | Every former case remains, with more cases or assertions. |
+| Saved scenarios 602984, 605706, 615999 | Stricter | They are new. |
+| `client_splits`: no `SubscriberDownlink` (e2f540f) | Correction | The simulator limits reads for each session, so it was no shared bottleneck. That test now has no subscriber with one full downlink. |
+| `exact_gaps`: the successor's cases moved to a scripted relay (ed671f9) | Narrower | Gaps are as exact, in 2 cases instead of 22. They no longer show that a relay sends `predecessor_runs`. |
+| `publisher_splits`: the tests with a backup | Stricter | They have more delays, and the same expected starts. |
+| Gateway: the load balancer's thread and connection ids, consecutive ports, waits for output instead of a sleep | Correction | They change no expectation. |
