@@ -25,7 +25,7 @@ use crate::timer::Timer;
 use crate::wire::GapRange;
 use crate::wire::RouteState;
 use smallvec::{SmallVec, smallvec};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -38,8 +38,8 @@ pub(super) struct Feed {
     links: Vec<Link>,
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
     is_reconnecting: bool,
-    /// When the path of any track was last known to lag by `unusable_timeout`.
-    lagged_at: Option<Timestamp>,
+    /// When the path from each source id last lagged by `unusable_timeout`, if that is within the pending timeout.
+    lagging_sources: BTreeMap<u64, Timestamp>,
     /// When the next step of the sweep is due.
     sweep_deadline: Option<Timestamp>,
     events: VecDeque<FeedEvent>,
@@ -81,7 +81,7 @@ impl Feed {
             store: TrackStore::new(context, MAX_SEGMENT_BYTES),
             links: Vec::new(),
             is_reconnecting: false,
-            lagged_at: None,
+            lagging_sources: BTreeMap::new(),
             sweep_deadline: None,
             events: VecDeque::new(),
         }
@@ -284,6 +284,7 @@ impl Feed {
     pub fn advance_sweep(&mut self, context: &mut Context, consumer: &impl Consumer) {
         let mut step = self.store.advance_sweep(context);
         self.compensate_sweep_delay(context);
+        self.expire_lagging_sources(context);
         while let Some(id) = step.pop_track(&self.store) {
             if consumer.needs_records(id) {
                 self.check_link_delays(context, id);

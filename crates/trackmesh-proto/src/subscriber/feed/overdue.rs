@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Feed, FeedEvent};
+use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::slot::Slot;
@@ -52,28 +53,37 @@ impl Feed {
         let min_arrival =
             (context.input_resumed_at + timeout).max(context.now.saturating_sub(timeout.saturating_mul(2)));
         if Chunk::decode_delay(track.queue_delay) >= context.timers.unusable_timeout
-            && track.log.get_last_write() >= Some(min_arrival)
+            && let Some(arrival) = track.log.get_last_write().filter(|time| *time >= min_arrival)
             // The cached records that follow an announcement have the lag with which they once reached the relay.
-            && track.log.get_last_write() >= consumer.get_announcement_time(id).map(|time| time + timeout)
+            && consumer.get_announcement_time(id).is_none_or(|time| arrival >= time + timeout)
         {
-            self.lagged_at = self.lagged_at.max(track.log.get_last_write());
+            self.record_source_lag(id, arrival);
             self.events.push_back(FeedEvent::TrackOverdue(id));
         }
     }
 
-    /// Takes the recent lag of any track as evidence for track `id`, if it has only just become silent and its mean
+    /// Takes the recent lag of its source as evidence for track `id`, if it has only just become silent and its mean
     /// record interval is below the pending timeout. Its own evidence may wait in the same queues as its records.
     pub(super) fn check_frequent_track(&mut self, context: &Context, id: TrackId) {
         let (track, timeout) = (&self.store[id], context.timers.get_pending_timeout());
         let last_arrival = track.log.get_last_write().unwrap_or(context.now);
         let published_at = last_arrival.saturating_sub(Chunk::decode_delay(track.queue_delay));
         let interval_count = track.known_end.0.saturating_sub(1).try_into().unwrap_or(u32::MAX);
-        if self.lagged_at.is_some_and(|time| context.now < time + timeout)
+        if self.lagging_sources.contains_key(&track.metadata.source.id)
             && context.now < last_arrival + timeout.saturating_mul(2)
             && track.get_age(published_at) < timeout.saturating_mul(interval_count)
         {
             self.events.push_back(FeedEvent::TrackOverdue(id));
         }
+    }
+
+    pub(super) fn expire_lagging_sources(&mut self, context: &Context) {
+        self.lagging_sources.retain(|_, time| context.now < *time + context.timers.get_pending_timeout());
+    }
+
+    fn record_source_lag(&mut self, id: TrackId, time: Timestamp) {
+        let lagged_at = self.lagging_sources.entry(self.store[id].metadata.source.id).or_default();
+        *lagged_at = time.max(*lagged_at);
     }
 
     fn check_path_delay(&mut self, context: &Context, id: TrackId, upstream_delay: u8, link_delay: u8) {
@@ -82,7 +92,7 @@ impl Feed {
         let was_paused = context.now < context.input_resumed_at + timeout;
         let delay = upstream_delay.saturating_add(if was_paused { 0 } else { link_delay });
         if Chunk::decode_delay(delay) >= context.timers.unusable_timeout {
-            self.lagged_at = Some(context.now);
+            self.record_source_lag(id, context.now);
         }
         if Chunk::decode_delay(delay) >= timeout {
             self.events.push_back(FeedEvent::TrackOverdue(id));
