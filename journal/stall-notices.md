@@ -59,7 +59,8 @@ The guess was a relay that sends `OVERDUE` late. A temporary log of one track in
   cost 0.7% of the frames on saturated shared cores, so they do not have it.
 - **Busy loops on two cores.** The subscribers share those cores. In the slowest notices, they did not run for 1.6 to 1.9 s of 2.8 s. None of the three logged runs had a violation.
 - **Saturated hubs in the simulator.** A track's own evidence waits in the queues of its records. A lag of 750 ms on any track now counts for each
-  one whose mean record interval is below 1.5 s. The longest silence in `cpu_failover` fell from 4.08 to 2.50 s, without any message.
+  track of its source whose mean record interval is below 1.5 s. Counting it for every source lowered the longest silence in `cpu_failover` from 4.08 to 2.50 s,
+  but interrupted healthy tracks (seeds 638371 and 3002638): a keyframe's fragments make a slow track look frequent. The test's 3.5 s hold for one source too.
 
 Replays that saturate their cores still have late notices at the recorders. Several that were read had only one record, and so no known interval.
 

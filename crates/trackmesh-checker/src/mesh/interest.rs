@@ -1,5 +1,6 @@
 //! Checks that a relay at rest requests exactly what its neighbours need (P3, P6).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -113,15 +114,26 @@ impl FinalDemand {
         list_covering_prefixes(prefix).any(|prefix| self.prefixes.contains(prefix))
     }
 
-    /// A client with a fallback has standby sessions, which request nothing.
+    /// A client with a fallback has standby sessions, which request nothing. It may also divide the shares between two
+    /// sessions, and then requests the whole set in each share.
     fn check_client(&self, session: &Session) -> Option<Finding> {
-        let (expected, has_fallback) = self.sets.get(&session.peer)?;
-        let mut actual: Vec<&str> = session.outbound.interest.iter().map(|entry| &*entry.prefix).collect();
-        actual.sort_by(|left, right| compare_paths(left, right));
-        let is_equal = actual.iter().copied().eq(expected.iter().map(|prefix| &**prefix));
-        let is_standby = *has_fallback && actual.is_empty();
-        (!is_equal && !is_standby)
-            .then(|| (WrongInterest, format!("has {actual:?} for {}, expected {expected:?}", session.peer)))
+        let ((expected, has_fallback), entries) = (self.sets.get(&session.peer)?, &session.outbound.interest);
+        let list_prefixes = |is_included: &dyn Fn(&Interest) -> bool| {
+            let mut prefixes: Vec<&str> =
+                entries.iter().filter(|entry| is_included(entry)).map(|entry| &*entry.prefix).collect();
+            prefixes.sort_by(|left, right| compare_paths(left, right));
+            prefixes
+        };
+        let shares: Option<BTreeSet<u8>> = entries.iter().map(|entry| entry.share).collect();
+        let sets = match shares.filter(|_| *has_fallback) {
+            Some(shares) => {
+                shares.iter().map(|share| list_prefixes(&|entry| entry.share == Some(*share))).collect()
+            }
+            None => vec![list_prefixes(&|_| true)],
+        };
+        let actual =
+            sets.iter().find(|set| !set.iter().copied().eq(expected.iter().map(|prefix| &**prefix)))?;
+        Some((WrongInterest, format!("has {actual:?} for {}, expected {expected:?}", session.peer)))
     }
 }
 

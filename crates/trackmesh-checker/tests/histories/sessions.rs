@@ -172,6 +172,26 @@ fn accepts_idle_session_only_of_client_with_fallback() {
     }
 }
 
+#[test]
+fn requires_whole_interest_set_in_each_share_of_client_with_fallback() {
+    for (relays, entries, expected) in [
+        (&["left", "edge"][..], [("/m", Some(0)), ("/m", Some(1))], &[][..]),
+        (&["left", "edge"], [("/m", Some(0)), ("/m", Some(0))], &[WrongInterest]),
+        (&["left", "edge"], [("/m", Some(0)), ("/m/1", Some(1))], &[WrongInterest]),
+        (&["left", "edge"], [("/m", Some(0)), ("/m", None)], &[WrongInterest]),
+        (&["edge"], [("/m", Some(0)), ("/m", Some(1))], &[WrongInterest]),
+    ] {
+        let viewer = json!({"type": "subscriber", "id": "viewer", "relays": relays});
+        let entries = entries.map(|(prefix, share)| json!({"origin": "*", "prefix": prefix, "share": share}));
+        let report = check_mesh(&create_interested_checker(&[viewer]), TREE, |sessions| {
+            for session in sessions.iter_mut().filter(|session| session["peer"] == "viewer") {
+                session["outbound"]["interest"] = json!(entries);
+            }
+        });
+        assert_kinds(&report, expected);
+    }
+}
+
 fn create_metrics(duplicate_bytes: u64, change_count: u64) -> String {
     let counters = [
         ("frames_sent", 10),
