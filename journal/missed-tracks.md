@@ -16,6 +16,20 @@ tombstones for the subscribers that they had at that moment, and patched each ho
 Recalling everything could multiply the load after an edge's restart, so a relay combines all waiting requests for an
 origin into one listing.
 
+## A failover at a transit relay
+
+A relay recalls when it replaces a lagging upstream (`slow-failover.md`), but that served only its own subscribers. The relays
+downstream keep their upstream, and the origin stays reachable, so they had no reason to recall. `transit_recalls` puts the subscriber
+two relays after the failover. In 3 of its 9 cases, 3, 14 and 18 tracks had no event, and there was no `PrefixGap`. Now every track is named.
+
+The relay sends the empty `TOMBSTONES` that already follows an import down the origin's interest tree. Its `complete_age`, which was
+always zero, now has the delay, because an import's recall covers only one retention. Each relay sends it once its own demand is
+listed: a track that expires before that listing must have its tombstone by the time of the downstream recall.
+
+`EXPIRY` was rejected on paper. It reaches the whole mesh, and gives a `PrefixGap` for tracks that the origin can still name.
+
+By its code, a relay of e462f3f takes the message for an import. It and the relays after it then recall only the last retention. That was not run.
+
 ## Long partitions
 
 These were rejected on paper:

@@ -93,7 +93,7 @@ That remainder (0 to 53 in six runs) led to two silent losses, which the simulat
 With the first fix, seven runs on 5 cores with 35 s of observation had no `unreported_track`. Three of them also had the second.
 Each run had 2 to 6 `PrefixGap`s, before and after, and the reports do not say how many tracks those covered.
 
-Open, and not tested: such a recall at a transit relay serves only that relay's own subscribers.
+`missed-tracks.md` has the same loss behind a transit relay.
 
 ## The crash loop on 200 relays
 

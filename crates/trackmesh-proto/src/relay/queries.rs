@@ -177,14 +177,17 @@ impl Relay {
                 self.import_tombstones(node, slot, entries, *next_cursor);
                 return Ok(());
             }
-            (QueryBody::Tombstones { .. }, PeerKind::Relay)
+            (QueryBody::Tombstones { complete_age: delay, .. }, PeerKind::Relay)
                 if query.query_id == 0 && query.return_path.is_empty() =>
             {
                 // Previous upstreams can form a cycle (R8).
                 if let Some(origin) = query.scope.get_origin()
                     && supply.find_upstream_slot(query.scope) == Some(slot)
                 {
-                    self.recalls.handle_new_tombstones(context, origin);
+                    match delay.is_zero() {
+                        true => self.recalls.handle_new_tombstones(context, origin),
+                        false => self.recalls.handle_delayed_listing(context, supply, origin, *delay),
+                    }
                 }
                 return Ok(());
             }

@@ -199,7 +199,7 @@ impl Relay {
                 self.recalls.recall_claims(context, origin, prefix)
             }
             ForwarderEvent::ListingDelayed(origin, duration) => {
-                self.recalls.recall_origin(context, self.forwarder.get_supply(), origin, duration)
+                self.recalls.handle_delayed_listing(context, self.forwarder.get_supply(), origin, duration)
             }
         }
     }

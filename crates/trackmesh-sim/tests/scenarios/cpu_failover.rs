@@ -27,7 +27,13 @@ struct Mesh {
 }
 
 /// Starts the traffic of `prefixes`, and then gives the host of each of [`Mesh::relays`] its factor from `cost_factors`.
-fn start_mesh(simulation: &mut Simulation, prefixes: &[&str], cost_factors: [f64; 3]) -> Result<Mesh> {
+/// A chain of `downstream_count` further relays is between the edge and the subscriber.
+fn start_mesh(
+    simulation: &mut Simulation,
+    prefixes: &[&str],
+    cost_factors: [f64; 3],
+    downstream_count: usize,
+) -> Result<Mesh> {
     let world = &mut simulation.world;
     let relays @ [cheap_hub, expensive_hub, edge] =
         ["hub-0", "hub-1", "edge"].map(|name| world.add_relay(name));
@@ -39,7 +45,12 @@ fn start_mesh(simulation: &mut Simulation, prefixes: &[&str], cost_factors: [f64
     }
     let publishers: [_; ORIGIN_COUNT] =
         std::array::from_fn(|index| world.add_publisher(&format!("encoder-{index}"), &[origins[index]]));
-    let subscriber = world.add_subscriber("recorder", &[edge]);
+    let last_relay = (0..downstream_count).fold(edge, |upstream, index| {
+        let relay = world.add_relay(&format!("downstream-{index}"));
+        world.add_link(relay, upstream, LinkConfig::default());
+        relay
+    });
+    let subscriber = world.add_subscriber("recorder", &[last_relay]);
     let hosts = relays.map(|relay| world.add_host(HostConfig { core_count: 1, cost_factor: 1.0 }, &[relay]));
     simulation.run_for(seconds(3))?;
     for match_index in 0..MATCH_COUNT {
@@ -98,7 +109,7 @@ fn measure_longest_silence(simulation: &Simulation) -> Duration {
 fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
     run_cases([70.0], |simulation, &cost_factor| {
         let Mesh { relays: [hub, ..], subscriber, .. } =
-            start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor])?;
+            start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor], 0)?;
         simulation.observations.clear();
         run_crash_loop(simulation, hub, 4)?;
         simulation.run_for(OBSERVATION_DURATION)?;
@@ -112,7 +123,7 @@ fn hub_crash_loop_loses_no_track_at_an_edge_that_is_short_of_cpu() {
 fn crash_loop_of_hubs_that_are_short_of_cpu_interrupts_tracks_in_time_and_loses_none() {
     run_cases([40.0], |simulation, &cost_factor| {
         let Mesh { relays: [hub, ..], subscriber, .. } =
-            start_mesh(simulation, &["/league"], [cost_factor, cost_factor, 1.0])?;
+            start_mesh(simulation, &["/league"], [cost_factor, cost_factor, 1.0], 0)?;
         run_crash_loop(simulation, hub, 4)?;
         simulation.run_for(OBSERVATION_DURATION)?;
         check_at_most("silence", measure_longest_silence(simulation), PATTERN.frame_interval + seconds(3))?;
@@ -124,7 +135,7 @@ fn crash_loop_of_hubs_that_are_short_of_cpu_interrupts_tracks_in_time_and_loses_
 fn subscriber_loses_no_track_while_its_restarted_edge_lists_for_longer_than_retention() {
     run_cases([250.0], |simulation, &cost_factor| {
         let Mesh { relays: [.., edge], subscriber, .. } =
-            start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor])?;
+            start_mesh(simulation, &["/league"], [1.0, 1.0, cost_factor], 0)?;
         run_crash_loop(simulation, edge, 1)?;
         simulation.run_for(OBSERVATION_DURATION)?;
         check_no_track_is_lost(simulation, subscriber)
@@ -133,11 +144,16 @@ fn subscriber_loses_no_track_while_its_restarted_edge_lists_for_longer_than_rete
 
 #[test]
 fn listing_that_outlasts_retention_names_every_track() {
+    check_late_listings_name_every_track(0);
+}
+
+/// Lets clips expire behind lagging relays. The subscriber is `downstream_count` relays after the one that fails over.
+pub fn check_late_listings_name_every_track(downstream_count: usize) {
     let cost_factors = [[1.0, 1.0, 500.0], [150.0, 150.0, 1.0], [400.0, 400.0, 1.0]];
     let old_prefixes: [&[&str]; 3] = [&[], &["/league/match-0"], &["/league"]];
     run_cases(iproduct!(cost_factors, old_prefixes), |simulation, &(cost_factors, old_prefixes)| {
         let Mesh { relays: [hub, ..], subscriber, hosts, publishers } =
-            start_mesh(simulation, old_prefixes, cost_factors)?;
+            start_mesh(simulation, old_prefixes, cost_factors, downstream_count)?;
         simulation.set_interest(subscriber, &["/league"]);
         for match_index in 0..MATCH_COUNT {
             let path = format!("/league/match-{match_index}/clip");
@@ -162,7 +178,7 @@ fn listing_that_outlasts_retention_names_every_track() {
 fn hub_in_a_crash_loop_takes_no_interest_from_one_that_is_short_of_cpu() {
     run_cases([33.0], |simulation, &cost_factor| {
         let Mesh { relays: [hub, _, edge], subscriber, .. } =
-            start_mesh(simulation, &["/league"], [cost_factor, cost_factor, 1.0])?;
+            start_mesh(simulation, &["/league"], [cost_factor, cost_factor, 1.0], 0)?;
         for _ in 0..4 {
             let initial_bytes = simulation.world.get_written_bytes(edge, hub);
             run_crash_loop(simulation, hub, 1)?;

@@ -78,5 +78,6 @@ mod succession;
 mod tails;
 mod tombstone_floods;
 mod transit_limits;
+mod transit_recalls;
 mod two_origins;
 mod two_sessions;

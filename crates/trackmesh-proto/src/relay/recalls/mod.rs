@@ -61,6 +61,8 @@ struct Recall {
     examined_count: usize,
     /// It is zero until the page at `cursor` is requested.
     retry_at: Timestamp,
+    /// Since when announcements may have been delayed, if the downstream relays have yet to be told.
+    delayed_since: Option<Timestamp>,
 }
 
 impl Recall {
@@ -161,6 +163,22 @@ fn send_prefix_gap(node: &mut Node, forwarder: &Forwarder, session: Option<Sessi
     }
 }
 
+/// Tells the neighbours that want the records of `origin` to recall it. Its announcements may have been delayed for
+/// `delay`, which is zero if it has only imported tombstones.
+fn request_downstream_recalls(node: &mut Node, forwarder: &Forwarder, origin: OriginId, delay: Duration) {
+    for session in node.sessions.iter().filter(|session| session.has_relay_peer()) {
+        let interest = forwarder.get_fan_out()[session.id.into()].get_state().get_interest();
+        let mut classes = forwarder.get_supply().upstreams.iter_classes().filter(|class| class.has_records());
+        // Nothing repeats the report of a `delay`, so a full outbox does not drop it.
+        if classes.any(|class| !interest.get(Scope::new(origin, class)).is_empty())
+            && (!delay.is_zero() || node.context.has_outbox_capacity(session.id.into()))
+        {
+            let body = QueryBody::Tombstones { entries: Vec::new(), next_cursor: 0, complete_age: delay };
+            node.context.send_message(session.id.into(), Query::new(0, origin.into(), body).into());
+        }
+    }
+}
+
 impl Recalls {
     pub fn new(context: &Context) -> Self {
         let (recalls, changed_origins, served_counts, last_query_id) = Default::default();
@@ -199,6 +217,7 @@ impl Recalls {
                 cursor,
                 examined_count,
                 retry_at,
+                delayed_since: None,
             }
         });
         (recall.prefix, recall.since) =
@@ -215,7 +234,7 @@ impl Recalls {
     }
 
     /// Lists the tombstones of `origin`, whose routes have been missing for `duration`.
-    pub fn recall_origin(
+    fn recall_origin(
         &mut self,
         context: &mut Context,
         supply: &Supply,
@@ -224,6 +243,21 @@ impl Recalls {
     ) {
         if let Some(request) = Request::from_outage(context, supply, origin, duration) {
             self.add_request(context, (origin, None), request);
+        }
+    }
+
+    /// Lists the tombstones of `origin`, whose announcements may have been delayed for `delay`, here and downstream.
+    pub fn handle_delayed_listing(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        origin: OriginId,
+        delay: Duration,
+    ) {
+        self.recall_origin(context, supply, origin, delay);
+        if let Some(recall) = self.recalls.get_mut(&origin).and_then(VecDeque::back_mut) {
+            let since = context.now.saturating_sub(delay);
+            recall.delayed_since = Some(recall.delayed_since.map_or(since, |time| time.min(since)));
         }
     }
 
@@ -270,23 +304,12 @@ impl Recalls {
 
     /// Recalls each origin that has imported tombstones, and tells the neighbours that want its records to do so.
     fn report_changed_origins(&mut self, node: &mut Node, forwarder: &Forwarder) {
-        let (context, supply) = (&mut node.context, forwarder.get_supply());
         for origin in std::mem::take(&mut self.changed_origins) {
+            let (context, supply) = (&mut node.context, forwarder.get_supply());
             if let Some(request) = Request::from_outage(context, supply, origin, Duration::ZERO) {
                 self.add_request(context, (origin, None), Request { cursor: None, ..request });
             }
-            for session in node.sessions.iter().filter(|session| session.has_relay_peer()) {
-                let interest = forwarder.get_fan_out()[session.id.into()].get_state().get_interest();
-                let mut classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
-                if classes.any(|class| !interest.get(Scope::new(origin, class)).is_empty()) {
-                    let body = QueryBody::Tombstones {
-                        entries: Vec::new(),
-                        next_cursor: 0,
-                        complete_age: Duration::ZERO,
-                    };
-                    context.try_send_message(session.id.into(), Query::new(0, origin.into(), body).into());
-                }
-            }
+            request_downstream_recalls(node, forwarder, origin, Duration::ZERO);
         }
     }
 
@@ -303,6 +326,7 @@ impl Recalls {
         self.resume_requests(&mut node.context);
         self.remove_obsolete_recalls(node, forwarder, router);
         let (context, supply, mut answers) = (&mut node.context, forwarder.get_supply(), Vec::new());
+        let mut delays = Vec::new();
         for (origin, recalls) in &mut self.recalls {
             let (scope, recall) = (Scope::from(*origin), &mut recalls[0]);
             // A track that expires before the listing must have its tombstone by the time of the recall.
@@ -312,6 +336,9 @@ impl Recalls {
             {
                 continue;
             }
+            // The downstream relays cannot see that listing, so they are told only after it.
+            delays
+                .extend(recall.delayed_since.take().map(|time| (*origin, context.now.duration_since(time))));
             if recall.query_id == 0 {
                 recall.select_first_page(self.listed_cursors.get(origin));
             }
@@ -330,6 +357,9 @@ impl Recalls {
             } else if let Some(slot) = supply.find_upstream_slot(scope) {
                 context.try_send_query(slot, to_query(QueryBody::Recall { prefix, max_age, cursor }).into());
             }
+        }
+        for (origin, delay) in delays {
+            request_downstream_recalls(node, forwarder, origin, delay);
         }
         answers.into_iter().for_each(|answer| self.handle_answer(node, forwarder, answer));
         if !(self.recalls.is_empty() && self.paused_requests.is_empty()) {
