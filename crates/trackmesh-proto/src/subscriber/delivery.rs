@@ -284,6 +284,16 @@ impl Delivery {
         }
     }
 
+    /// Counts the undelivered groups before `group_count` as lost. Returns false, and skips nothing, if the last group
+    /// is in progress, because only the end record shows whether that group is complete.
+    pub fn try_skip_remaining_groups(&mut self, group_count: u64, reason: GapReason) -> bool {
+        let can_skip = self.next_group < group_count || self.frame_index.is_none();
+        if can_skip {
+            self.skip_groups(self.get_first_lost_group(false), group_count, reason);
+        }
+        can_skip
+    }
+
     pub fn get_cursor(&self) -> Seq {
         self.cursor
     }

@@ -76,6 +76,8 @@ pub(super) struct Subscription {
     pub expires_at: Option<Timestamp>,
     /// When it stopped, according to a tombstone. A relay that was paused dates the end too late.
     pub stopped_at: Timestamp,
+    /// Its number of groups, if a tombstone has shown that it ended.
+    pub final_group_count: Option<u64>,
     /// Since when it has had no route to a publisher.
     pub unreachable_at: Option<Timestamp>,
     /// Since when the delivered track has been pending, or has lacked a record that is known to exist.
@@ -106,6 +108,7 @@ impl Subscription {
             state_changed_at: now,
             expires_at: None,
             stopped_at: Timestamp::MAX,
+            final_group_count: None,
             unreachable_at: None,
             blocked_at: None,
             interrupted_at: None,

@@ -190,3 +190,32 @@ fn hub_in_a_crash_loop_takes_no_interest_from_one_that_is_short_of_cpu() {
         check_at_most("gaps", list_gaps(simulation, subscriber).len(), 0)
     });
 }
+
+#[test]
+fn track_whose_end_record_expires_behind_a_lagging_hub_finishes() {
+    run_cases([150.0, 400.0], |simulation, &cost_factor| {
+        let Mesh { relays: [hub, ..], subscriber, hosts: [hub_hosts @ .., _], publishers } =
+            start_mesh(simulation, &["/league"], [1.0; 3], 0)?;
+        let clips = Vec::from_iter((0..MATCH_COUNT).map(|match_index| {
+            let path = format!("/league/match-{match_index}/clip");
+            simulation.publish_track(publishers[match_index % ORIGIN_COUNT], &path, PATTERN)
+        }));
+        simulation.run_for(seconds(1))?;
+        hub_hosts.into_iter().for_each(|host| simulation.world.set_cost_factor(host, cost_factor));
+        simulation.run_for(seconds(8))?;
+        clips.into_iter().for_each(|clip| simulation.end_track(clip));
+        // The origins forget the clips, and the crash then discards the end records that the hub has queued.
+        simulation.run_for(OBSERVATION_DURATION)?;
+        run_crash_loop(simulation, hub, 4)?;
+        hub_hosts.into_iter().for_each(|host| simulation.world.set_cost_factor(host, 1.0));
+        simulation.run_for(OBSERVATION_DURATION * 2)?;
+        check_no_track_is_lost(simulation, subscriber)?;
+        let is_finished =
+            |event: &&Event| matches!(event, Event::TrackEnded { reason: EndReason::Finished, .. });
+        check_at_most(
+            "unfinished clips",
+            MATCH_COUNT - iter_events(simulation, subscriber).filter(is_finished).count(),
+            0,
+        )
+    });
+}

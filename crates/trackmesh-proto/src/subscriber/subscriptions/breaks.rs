@@ -157,6 +157,8 @@ impl Subscriber {
         if let Some(id) = feed.get_store().find(&path, epoch)
             && let Some(subscription) = self.subscriptions.get_mut(&id)
         {
+            subscription.final_group_count =
+                subscription.final_group_count.or(is_ended.then_some(group_count));
             if subscription.progress.has_started() && feed[id].is_ended && group_count == feed[id].join.group
             {
                 subscription.stopped_at = subscription.stopped_at.min(context.now.saturating_sub(end_age));

@@ -159,15 +159,25 @@ impl Subscriber {
     }
 
     /// Ends a delivery with `reason`. An ended or detached track first delivers what is cached, with gaps. The extent
-    /// of an ended one is known, so it then finishes.
+    /// of an ended one is known, from its announcement or its tombstone, so it then finishes.
     fn abandon_delivery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId, reason: EndReason) {
         let subscription = self.get_subscription(id);
-        if (feed[id].is_ended || subscription.expires_at.is_some_and(|time| time <= context.now))
+        let group_count =
+            subscription.final_group_count.filter(|_| reason == EndReason::Lost && !feed[id].is_ended);
+        let gap_reason = subscription.expires_at.map_or(GapReason::Expired, |_| GapReason::PublisherLost);
+        if (feed[id].is_ended
+            || group_count.is_some()
+            || subscription.expires_at.is_some_and(|time| time <= context.now))
             && let Progress::Delivering(delivery) = &mut subscription.progress
         {
-            let gap_reason = subscription.expires_at.map_or(GapReason::Expired, |_| GapReason::PublisherLost);
             delivery.set_hole_policy(HolePolicy::SkipAll(gap_reason));
             self.advance_delivery(context, feed, id);
+        }
+        if let Some(group_count) = group_count
+            && let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress
+            && delivery.try_skip_remaining_groups(group_count, gap_reason)
+        {
+            return self.end_delivery(feed, id, EndReason::Finished);
         }
         if reason == EndReason::Lost
             && !feed[id].is_ended
