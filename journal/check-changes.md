@@ -63,8 +63,9 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 | `cpu_overload`: minimum frame counts (53f98d3) | Stricter | The comparison with the baseline stays. The counts depend on a new model cost of 0.4 µs for each track in `OVERDUE`, against 3 µs for a route in `UNPARK`. |
 | `client_recovery`: each counterpart has its own relay, instead of the hub (b2d7155) | Another workload | The bounds stay. The former topology no longer runs. |
 | `delayed_listings`, gateway `migration`, `wire`, the replay checker's histories | Stricter | Every former case remains, with more cases or assertions. |
-| Saved scenarios 602984, 605706, 615999 | Stricter | They are new. |
+| Saved scenarios 602984, 605706, 615999, 638371, 3002638 | Stricter | They are new. |
 | `client_splits`: no `SubscriberDownlink` (e2f540f) | Correction | The simulator limits reads for each session, so it was no shared bottleneck. That test now has no subscriber with one full downlink. |
 | `exact_gaps`: the successor's cases moved to a scripted relay (ed671f9) | Narrower | Gaps are as exact, in 2 cases instead of 22. They no longer show that a relay sends `predecessor_runs`. |
 | `publisher_splits`: the tests with a backup | Stricter | They have more delays, and the same expected starts. |
 | Gateway: the load balancer's thread and connection ids, consecutive ports, waits for output instead of a sleep | Correction | They change no expectation. |
+| Replay checker: a client's shares (6783783) | Correction | Each share needs the whole interest set, and only a client with a fallback may use shares. Four planted histories fail. Sessions are judged singly, as before, so only the delivery rules notice a share that no session has. |

@@ -72,20 +72,20 @@ expired from a publisher that still had them, which P6 allows; the rule for unco
 
 ## A client on two relays
 
-`bench replay` ran 8585474 and e462f3f for 60 s, with up to 24 replays on one 8-core host. A publisher lists two origins, and a subscriber
+`bench replay` ran 8585474 and e462f3f for 60 s, many at once on one 8-core host with load averages of up to 17. A publisher lists two origins, and a subscriber
 two edges. All four link to one hub, with round trips of 20 ms. Either both origins' links or both edges' links carry 70% of the sum of 8 tracks
 at 25 fps, in groups of 50. *Equal* frames have 2,500 B. *Unequal* ones have 20, 15, 10, 10, 5, 5, 2.5 and 2.5 kB, and keyframes eight times that.
 
 | Limited links | Tracks | Loss on e462f3f, 3 runs | Runs of 8585474 with loss | Their peak lag | With `duplicate_bytes` |
 |---|---|--:|--:|--:|--:|
-| Origins | Equal | 20 to 24% | 0 of 3 | 1.8 to 2.2 s | 1 |
-| Origins | Unequal | 13 to 14% | 0 of 3 | 3.1 to 7.4 s | 0 |
+| Origins | Equal | 20 to 24% | 0 of 6 | 1.8 to 5.4 s | 1 |
+| Origins | Unequal | 13 to 14% | **1 of 6**, 2.9% | 3.1 to 19.4 s | 1 |
 | Origins; the subscriber has no fallback | Unequal | Not run | 0 of 6 | 2.2 to 4.9 s | 0 |
-| Edges | Equal | 36 to 37% | 0 of 3 | 3.3 to 5.2 s | 0 |
-| Edges | Unequal | 18% | **5 of 9**, 0.4 to 2.5% | 7.3 to 15.6 s | 7 |
+| Edges | Equal | 36 to 37% | 0 of 6 | 2.8 to 5.3 s | 0 |
+| Edges | Unequal | 18% | **8 of 12**, 0.4 to 7.1% | 7.3 to 20.2 s | 7 |
 | Edges; the publisher has no fallback | Unequal | Not run | 0 of 6 | 10.2 to 13.1 s | 0 |
 
-- The losses break P1. They occurred only if the publisher had a fallback. In the log that was read, it left its healthy origin at 3.2 s, as the subscriber left its edge.
+- The losses break P1. They occurred only if both clients had a fallback. In the log that was read, the publisher left its healthy origin at 3.2 s, as the subscriber left its edge.
 - The duplicates that were read were at the hub, up to 4.7 MB. They may follow a reassignment of shares, which the replayer did not record as a move.
-- The checker also reported `wrong_interest` in 21 of 30 runs, because it ignored a client's shares. Three of those had only the origins' links limited,
+- The checker also reported `wrong_interest` in 28 of 42 runs, because it ignored a client's shares until 6783783. Four of those had only the origins' links limited,
   so the subscriber had split where that cannot help.
