@@ -35,11 +35,41 @@ These are the crash loop of `overload-check.md` on three virtual machines, with 
 | Cores | Lost tracks at 38f7f8a | With the routes kept |
 |---|---|---|
 | 8 | Not run | 0 in 6 runs |
-| 6 | 0, 95 and 450 | 0 in 9 runs |
+| 6 | 0, 95 and 450 | 0 in the first 9 runs. That did not hold: later builds had `false_end` in 3 of 6 runs, up to 866 (see below). |
 | 5 | 0, 9 and 2,458 | 0, 19 and 2,019. In the last two, the replayer itself was up to 12 and 14 s late. |
 
 `silent_stall` remains: 3,740 to 9,681 on 8 cores. The stalls that were read took 3.0 to 4.1 s. On 6 cores, up to 11,353 tracks had
 not started when the replay ended, and had no notice (`unreported_track`; up to 39 in the three runs of 38f7f8a).
+
+## Open: tracks that still end as lost
+
+A temporary build logged each loss, each closed relay or publisher session, and each unreachable origin. Five runs lost 274 tracks.
+No publisher crashes in this trace, and every example in the reports is a recorder's.
+
+- **179 had been ended by their publisher** over 10 s before. The simulator reproduces this with a hub that lags by over one retention and then
+  crashes with the end records queued. The origin has forgotten the track, so the new listing omits it and the edge withdraws it.
+  The subscriber received the tombstone, but ignored it for a track in delivery. Which relay withdrew these routes was not traced on real machines.
+- **95 were still running,** in two runs. In one, 84 routes of five publishers were withdrawn at about 20 s, the time of the last crash, and
+  were not announced again within one retention. The cause is undiagnosed, and it did not recur in the eight runs that logged withdrawals.
+  An expired `grace_period` was the first guess: up to 70 relays did declare up to 28 origins unreachable after a crash. But the recorders' edges and the surviving
+  hub declared only one origin unreachable in that run, at 13 s. A client's move to its fallback relay has not been ruled out.
+
+The subscriber now keeps the `group_count` of an ended track's tombstone. At the deadline for `lost`, it reports the remaining groups as a gap and
+finishes the track. In the simulator, 46 and 43 of 50 clips were lost before, and none is now. These counts are of `false_end`, and are not alternating pairs.
+They predate the fix of the next section.
+
+| Cores | Before | With the tombstone |
+|---|---|---|
+| 6 | 124, 110, 3 | 1, 170, 62, 0 |
+| 5, and 20 s of observation after the end | 30, 6 | 5, 0 |
+| 5 | Not run | 0, 0, 72, 0 |
+
+In the ten runs with the change, 441 tracks reached that deadline without a known end record, and 310 were lost. All had ended. Two causes remain:
+
+- **262 had no tombstone yet.** Whether it was late or never recalled was not traced. No message tells a subscriber that its relay has a recall in
+  progress, so it cannot wait for one.
+- **The other 48 had a tombstone, but their last group was in progress.** A tombstone has no final `seq`, so a gap could name a complete group, and finishing
+  without a gap could hide a lost tail.
 
 ## A restarted hub took the interest back
 
