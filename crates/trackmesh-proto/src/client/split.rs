@@ -6,6 +6,7 @@ use super::selection::{SAMPLE_INTERVAL, is_in_same_partition};
 use super::{Client, Link, RETURN_DELAY};
 use crate::node::Node;
 use crate::prober::MIN_RECOVERY_RATIO;
+use crate::rate::Rate;
 use crate::scope::Share;
 use crate::slot::Slot;
 use crate::statistics::Counter;
@@ -21,6 +22,8 @@ const RATE_MARGIN: f64 = 1.1;
 const RATE_DECAY: f64 = 0.9;
 /// The utilisation that a reassignment of all the demand must save, because the records in flight arrive twice.
 const MOVE_COST: f64 = 0.2;
+/// The assumed ratio of the demand to one relay's capacity while a rate is unknown. A split needs a ratio of 1 to 2.
+const ASSUMED_DEMAND_RATIO: f64 = 1.5;
 
 /// The session that carries each share.
 pub(crate) type ShareSlots = [Slot; Share::COUNT];
@@ -30,6 +33,8 @@ pub(super) struct Splitter {
     pub split: Option<Split>,
     /// The demand of each share, in bytes per second.
     rates: [f64; Share::COUNT],
+    /// Has a bit for each share in which a subscriber has a track of unknown rate.
+    unknown_rate_mask: usize,
     rates_updated_at: Timestamp,
     /// The size of a subscriber's interest set, which each share repeats.
     prefix_count: usize,
@@ -54,11 +59,26 @@ pub(super) struct Split {
 }
 
 impl Splitter {
+    /// Returns `rates`, with the rest of the assumed demand divided among the shares in `unknown_rate_mask`.
+    /// `RATE` accompanies a chunk, and an overloaded relay sends those of the largest tracks last.
+    fn estimate_rates(&self, single_capacity: f64) -> [f64; Share::COUNT] {
+        let unknown_demand =
+            (single_capacity * ASSUMED_DEMAND_RATIO - self.rates.iter().sum::<f64>()).max(0.0);
+        std::array::from_fn(|index| match self.unknown_rate_mask >> index & 1 {
+            0 => self.rates[index],
+            _ => self.rates[index] + unknown_demand / f64::from(self.unknown_rate_mask.count_ones()),
+        })
+    }
+
     /// Returns the `mask` that minimises the higher of the two utilisations, and that utilisation.
-    fn assign_shares(&self, capacities: [f64; 2], old_mask: Option<usize>) -> (usize, f64) {
+    fn assign_shares(
+        rates: [f64; Share::COUNT],
+        capacities: [f64; 2],
+        old_mask: Option<usize>,
+    ) -> (usize, f64) {
         // The demand of each mask. An idle share counts a little, so that it goes where capacity is spare.
         let mut demands = vec![0.0];
-        for rate in self.rates {
+        for rate in rates {
             (0..demands.len()).for_each(|mask| demands.push(demands[mask] + rate.max(1.0)));
         }
         let full_mask = demands.len() - 1;
@@ -100,7 +120,11 @@ impl Client {
         if (self.has_changed || now >= self.sampled_at + SAMPLE_INTERVAL) && self.needs_rates() {
             let age = now.duration_since(std::mem::replace(&mut self.splitter.rates_updated_at, now));
             let (mut rates, decay) = ([0.0; Share::COUNT], RATE_DECAY.powf(age.as_secs_f64()));
+            self.splitter.unknown_rate_mask = 0;
             for track in iter_tracks().filter(|track| !track.is_ended) {
+                if self.kind == PeerKind::Subscriber && track.rate == Rate::default() {
+                    self.splitter.unknown_rate_mask |= 1 << track.share.index();
+                }
                 rates[track.share.index()] += track.rate.to_bytes_per_second() as f64;
             }
             self.splitter.rates =
@@ -160,19 +184,20 @@ impl Client {
         let (index, standby) = standbys
             .filter(|(_, link)| self.may_split(node, [active, link]))
             .max_by(|left, right| get_capacity(left.1).total_cmp(&get_capacity(right.1)))?;
-        let (capacities, demand) =
-            ([active, standby].map(get_capacity), self.splitter.rates.iter().sum::<f64>());
+        let capacities = [active, standby].map(get_capacity);
         let single_capacity = capacities[0].max(capacities[1]);
+        let rates = self.splitter.estimate_rates(single_capacity);
+        let demand = rates.iter().sum::<f64>();
         if !(single_capacity..2.0 * single_capacity).contains(&demand)
-            || self.splitter.rates.iter().any(|rate| *rate > single_capacity)
+            || rates.iter().any(|rate| *rate > single_capacity)
         {
             return None;
         }
         // The lower throughput may date from a move of the client at the other end, so the first review decides.
-        let (_, utilisation) = self.splitter.assign_shares([single_capacity; 2], None);
+        let (_, utilisation) = Splitter::assign_shares(rates, [single_capacity; 2], None);
         let capacities = capacities
             .map(|capacity| capacity.max(demand * RATE_MARGIN - single_capacity).min(single_capacity));
-        let (mask, _) = self.splitter.assign_shares(capacities, None);
+        let (mask, _) = Splitter::assign_shares(rates, capacities, None);
         let byte_counts = ([active.byte_count, standby.byte_count], self.sampled_at);
         let slots = [active.slot, standby.slot];
         let split = Split {
@@ -231,7 +256,7 @@ impl Client {
             self.splitter.retry_at = now + if has_gain { RETURN_DELAY } else { 4 * RETURN_DELAY };
             return None;
         }
-        let (mask, _) = self.splitter.assign_shares(split.capacities, Some(split.mask));
+        let (mask, _) = Splitter::assign_shares(self.splitter.rates, split.capacities, Some(split.mask));
         node.context.statistics.add(Counter::LoadMoves, (mask != split.mask).into());
         Some(Split { mask, ..split })
     }
