@@ -43,8 +43,40 @@ The same patch for publishers failed 151 of 1,500 seeds, none with a loss. In 14
 each reassignment restarts that wait. In 7 an unselected backup was forwarded (600590), 3 had duplicate bytes, and 601373 had a false
 interruption. These are not fixed.
 
+## Real processes
+
+Replays of 60 s: a publisher, two origins, a hub, two edges and a subscriber, with 8 tracks. Both origin links or both edge links
+carry 70% of the demand each. The tracks are even, or uneven video (4.6 to 0.6 Mbit/s, keyframes 8 times as large).
+
+e462f3f lost 12 to 37% in 12 of 12 runs. 8585474 lost nothing in 10 of 12, and had `duplicate_bytes` in 4. (`wrong_interest` in 9 was
+the checker's, which ignored shares.) Uneven video behind full edge links lost 0.4 to 2.5% in 5 of 9 runs, with `duplicate_bytes` in 7.
+With one origin it had neither in 6 of 6, but the lag still peaked at 10 to 13 s. A split publisher with one edge was clean in 6 of 6.
+
+**The cause.** Both edges have been overloaded by 5.1 s, but the split began at 12 to 19 s. `RATE` accompanies a chunk, and a full link
+serves the largest tracks last. The two largest, half of the demand, counted as zero until their chunks arrived. The sum seemed to
+fit on one relay, so the subscriber returned to its first edge instead of splitting.
+
+**The fix.** When a subscriber plans a split, the shares with a track of unknown rate get the rest of an assumed demand of 1.5 times
+the faster relay's capacity. The split now begins at 5.1 s.
+
+The variants were switches in one `sim` profile binary, started alternately, 9 or 15 replays at once on 8 cores:
+
+| Uneven video, full edge links | Runs with loss | Peak lag, s | Runs with `duplicate_bytes` |
+|---|--:|--:|--:|
+| Before | 7 of 10 (0.4 to 5.0%) | 10.2 to 14.2 | 6 |
+| **Assumed demand for unknown rates** | **0 of 10** | **4.9 to 5.9** | **1** |
+| The same, with equal capacities in the first assignment | 0 of 10 | 4.2 to 6.1 | 1 |
+| Equal capacities alone | 0 of 3 | 9.4 to 11.0 | 0 |
+| Equal capacities, and no lower bound on the demand | 0 of 6 | 7.4 to 8.1 | 1 |
+| The publisher never splits | 2 of 3 | 12.8 to 17.3 | 1 |
+
+- The publisher was a wrong first guess. It does leave its healthy origin at 3 s and usually splits at 5 s, because `OVERLOAD` does not
+  say whether another origin would avoid the full link. That remains, and probably causes the remaining `duplicate_bytes`.
+- Equal capacities lose groups in 1 of the simulator's 96 cases (origin links of 45 and 75%), so they were rejected.
+- One run before the fix also had a `silent_stall` of 3.1 s on the largest track, which is not diagnosed.
+- An idle track's rate is unknown too, so it can skew the first assignment. Reviews use only the known rates.
+
 ## Not covered
 
 - A demand that needs three relays, or that does not fit on two. The client stays on one, although two would lose less.
 - Tracks of one share that together exceed each relay.
-- No test has used real sockets.
