@@ -261,3 +261,22 @@ fn splits_behind_one_bottleneck_are_rare_and_cost_at_most_a_twentieth_of_the_fra
     });
     print_maximum("frames lost to splits, in thousandths", results);
 }
+
+#[test]
+fn split_does_not_wait_for_the_rates_of_the_largest_tracks() {
+    run_cases(iproduct!(BUFFER_SIZES, [0, 130]), |simulation, &(buffer_bytes, interval_ms)| {
+        let build_pattern = |kilobit_rate| Encoding::Keyframes.build_pattern(kilobit_rate);
+        let star = Star::start(simulation, build_link(10, buffer_bytes), build_pattern(570), None)?;
+        (0..2).for_each(|index| star.set_limit(simulation, Bottleneck::EdgeLink, index, Some(11_170)));
+        for (index, kilobit_rate) in [4_560, 3_420, 2_280, 2_280, 1_140, 1_140, 570].into_iter().enumerate() {
+            let path = format!("/league/camera-{index}");
+            simulation.publish_track(star.publisher, &path, build_pattern(kilobit_rate));
+            simulation.run_for(millis(interval_ms))?;
+        }
+        let start = simulation.world.now() + seconds(1);
+        simulation.run_for(seconds(6))?;
+        check_session_count(simulation, &star, Bottleneck::EdgeLink, 2)?;
+        simulation.run_for(seconds(30))?;
+        check_no_loss(simulation, start, 30)
+    });
+}
