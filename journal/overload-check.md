@@ -68,7 +68,7 @@ that mixes c8c3b85 with e462f3f.
 ## What the fixes cost
 
 `bench generate match-night --relays 20 --regions 1 --tracks 1500 --backup-hub-cost 20 --slow-hub 2 --seed 1`, 16 runs each. Here a
-move helps, and the result is worse than before. Neither commit had a gap. The cause is undiagnosed.
+move helps, and 70df86a was worse than e462f3f. Neither had a gap. `relay-moves.md` has the causes and their fixes.
 
 | | e462f3f | 70df86a |
 |---|---|---|

@@ -1,54 +1,57 @@
 # Defects stay defects, and no promise is narrowed for them
 
-`docs/guarantees.md` keeps the promises whole, and this page has the evidence against them.
+`docs/guarantees.md` keeps the promises whole, and this page has the evidence against them. No known seed fails:
+the 40,000 from 600,000, the 10,000 dense ones from 3,000,000 and all saved scenarios pass at a658b35.
 
-## Scenarios
+## On hosts that are short of CPU
 
-Each is a file in `failing-scenarios/`, which `trackmesh-sim --load FILE --verbose` replays. Its fix moves it to
-`crates/trackmesh-sim/tests/saved/`. `seed-diagnoses.md` has the causes and the attempts that failed.
+The crash loop of `overload-check.md` shows these. `slow-failover.md` and `stall-notices.md` have the attempts.
 
-| Seed | Violation | State |
-|---|---|---|
-| 501447 | stall without a notice | Diagnosed. The seed passes, and its shrunk scenario does not. |
-| 506658 | live epoch is superseded needlessly | Diagnosed |
-| 538810 | needless gap | Diagnosed |
-| 625630 | stall without a notice | Undiagnosed; passes at e462f3f |
-| 612923 | duplicate bytes without a path change | Undiagnosed; passes at e462f3f |
-| 636691 | needless prefix gap | Undiagnosed; passes at e462f3f |
+- **Tracks end as `lost`** on 6 cores: 1, 170, 62 and 0 in four runs, where deliveries are later than the retention. Most had ended, and their
+  tombstone was late or their last group was in progress. In five earlier runs, 95 were still running; that is undiagnosed.
+- **Stall notices are late** (`silent_stall`), at subscribers of 15,000 tracks whose own session lags.
+- A gap can name a group that arrived whole (`inexact_gap`): 1 of 6 runs on 6 cores, and most on 5.
+- The crash loop on 200 relays had 2,946 gaps on three hosts at 82 to 96% CPU, at 38f7f8a. Half of that size had no violation.
+  `bench generate match-night --relays 200 --origins 200 --tracks 30000 --subscribers 2000 --video --video-mbit-s 600
+  --publish-rate 200000 --backup-hub-cost 20 --peer-rings --hub-crashes 4 --recorders 4 --seed 1`
+- 400 edges on 8 saturated cores have `duplicate_bytes` in 3 of 8 runs, 5 to 10 s after a change of upstream, where the checker allows 5.
+  Three of 14 runs never came to rest (`relay-moves.md`).
+  `bench generate match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`
 
-## Worse than at e462f3f
+## Clients on two relays
 
-- **A throttled hub.** `bench generate match-night --relays 20 --regions 1 --tracks 1500 --backup-hub-cost 20 --slow-hub 2` had P1 or P4
-  violations, without gaps, in 9 of 16 runs at 70df86a, and in 1 of 16 at e462f3f. With the limit for late timers at 350 ms, 6 of 7
-  runs had a violation of P1, P4 or P6. Undiagnosed. On a busy machine, lag exceeded 0.5 s
-  for 3 to 11 s (T14 allows 5). One sample of CPU shortage at an edge may restart its detection (`relay-moves.md`, `overload-check.md`).
-- **Recurring pauses block a client's moves.** A timer that is 350 ms late discards 2.25 s of evidence (`client-moves.md`).
-- **Recovery after every path was slow.** A publisher tries a recovered relay after up to 500 s (was 150), and a subscriber after 150 s
-  (`client-moves.md`). A relay cannot probe a path above 35 Mbit/s or through an e462f3f relay, and retries it after 120 s.
-- **`ORIGIN_RESET` hides one loss.** Resets cut a running origin from all relays and from one publisher, a second publisher writes
-  under the same claim, and both die. e462f3f reported a `PrefixGap` (`origin-histories.md`).
+See `client-splits.md`, `publisher-splits.md` and `client-probes.md`.
 
-## Other defects
+- A publisher leaves a healthy origin when only edge links are full, which probably causes the `duplicate_bytes` of those replays.
+- A split publisher of uneven video lost 2.9% in 1 of 3 replays on a busy host. A demand that needs three relays stays on one.
+- Splits that were forced every 4 s gave false interruptions (seeds 601089 and 601373), duplicates, and an unselected backup on a link (600590).
+- During a split, a stopped continuous track switches only the tracks at its own origin.
+- A publisher's move to an origin that is 200 ms further away puts the backup on air for 80 to 160 ms.
+- 32 clients behind two shared links between relays settle in 25.5 s, without loss. The target is 20 s.
 
-- An edge that is short of CPU withdraws all routes 1.5 s after a hub's crash (`check_failover`), and live tracks can then end as `lost`:
-  2 of 8 runs on 6 cores, also with no move for lag. Holding the routes stopped that, but suppressed the notices of P4.
-- Near CPU saturation, replays have `silent_stall` and `inexact_gap` violations, with and without moves (`overload-check.md`).
-- While both origins of a publisher have full links, its trials cause up to 2.2% of duplicate bytes (T5 allows 1%; `second-copies.md`).
-- A client does not combine the capacities of two relays.
-- An origin that loses power for over 5 s causes a `PrefixGap` even if nothing was lost. A clip gets no event if its publisher and its
-  cut-off relay both die before any other relay has heard of it (`origin-histories.md`).
-- Clock skew below the path's round trip can get a short epoch of a second source skipped.
-- A gateway's drain skipped 1 to 4 audio frames in 10 of 36 runs, and moq-relay's in none of 30. On a starved host, a gateway's
-  restart repeated one group in 1 of 24 runs. An encoder without hop ids can repeat its open group.
+## Silent cases that no survivor can decide
 
-## Replays that failed at e462f3f and have not been repeated
+`origin-histories.md` has the argument. In both, a clip dies with its publisher and its cut-off relay before any other relay has heard of it.
 
-- The hub crash loop on 200 relays had 4,948 needless gaps: `bench generate match-night --relays 200 --origins 200 --tracks 30000
-  --subscribers 2000 --video --video-mbit-s 600 --publish-rate 200000 --backup-hub-cost 20 --peer-rings --hub-crashes 4 --recorders 4 --seed 1`.
-- 400 edges and a hub at a tenth had a `duplicate_bytes` violation: `bench generate match-night --relays 402 --regions 1 --tracks 6000
-  --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`.
+- That relay had no claim in the subscriber's interest.
+- A firewall had refused all of that relay's earlier publishers, which looks like a crash. e462f3f reported a `PrefixGap`.
+
+## With nodes of e462f3f
+
+- Its subscriber gets no notice while a newer relay's failover is slow.
+- Its relays answer no probe, so a relay tries a recovered path after up to 64 s, and a client after 150 s.
+
+## The gateway
+
+- Audio that is in flight as a client changes gateways was dropped or repeated in about one move of 100.
+- By reading, a moving viewer can skip frames just after another viewer has reached a cold track, in the three cases of `gateway-restarts.md`.
+
+## By reading only
+
+- A full outbox drops the empty `TOMBSTONES` that follows an import, and nothing repeats it (`request_downstream_recalls`).
+- TCP's slow start may hide a recovery from a probe.
 
 ## Checks that are weak
 
-A stall behind a slow link needs no notice unless another chain has capacity. Without that, 64 of 3,000 seeds fail.
+A stall behind a slow link needs no notice unless another chain has capacity. A narrower excuse passed 6,000 seeds, and is not adopted.
 `oracle-excuses.md` has the other excuses, and `check-changes.md` judges the latest changes to checks.
