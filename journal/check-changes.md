@@ -1,6 +1,6 @@
 # Changes to checks since e462f3f
 
-Model-reviewed up to 3aaedd4, and from 38f7f8a to 8585474, by models that wrote none of the changes. They read the diffs of existing
+Model-reviewed up to 3aaedd4, and from 38f7f8a to a658b35, by models that wrote none of the changes. They read the diffs of existing
 checks, and did not run them. Of new test files, only later edits after b64ff31 were reviewed. One reviewer's own additions to `two_origins` were not.
 
 ## Loosenings that remain
@@ -25,7 +25,7 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 |---|---|
 | `two_origins`: lag of 670 ms when the second origin closes (cd2bf67) | The settled lag is 500 ms, and the product reached 529 ms. The test adds a keyframe's transfer time of 170 ms, although both paths have spare capacity. |
 | `client_recovery`: 40 s to settle on two shared links (b2d7155) | The aim was 20 s, which shared uplinks meet. Links take 25.5 s. No loss is accepted. |
-| `client_splits`: 60 s to settle | The slowest case takes 58.5 s. All tracks have the same rate; [unequal ones lose groups](promise-check.md#a-client-on-two-relays) on real processes. |
+| `client_splits`: 60 s to settle | The slowest case takes 58.5 s. Its equal rates hid [a loss on real processes](promise-check.md#a-client-on-two-relays). Unequal rates are now tested, for a subscriber only (a658b35). |
 | `client_splits`: the end of a needless split (2c59b7e, e2f540f) | The wait rose from 8 s to 15 s and then 30 s, each time with a change of the policy. |
 | `cpu_failover`: the other hub no longer crashes (48efce9) | Silence is now bounded over the whole run, which is stricter. But that case no longer ends with one saturated path. |
 

@@ -89,3 +89,23 @@ at 25 fps, in groups of 50. *Equal* frames have 2,500 B. *Unequal* ones have 20,
 - The duplicates that were read were at the hub, up to 4.7 MB. They may follow a reassignment of shares, which the replayer did not record as a move.
 - The checker also reported `wrong_interest` in 28 of 42 runs, because it ignored a client's shares until 6783783. Four of those had only the origins' links limited,
   so the subscriber had split where that cannot help.
+
+The four traces with both fallbacks then ran on two later commits, with no `wrong_interest`. `client-splits.md` has the cause of the
+subscriber's losses, which 59f30de removed. The one loss behind limited origins is not diagnosed, and did not recur.
+
+| Commit | Runs with loss | Peak lag | With `duplicate_bytes` |
+|---|--:|--:|--:|
+| 8123eaf | 2 of 12 | 11.2 s | 7 |
+| a658b35 | 0 of 24 | 6.8 s | 7, all at the hub with limited edges, up to 1.1 MB |
+
+## Full runs
+
+These are first results, with six cases at once on each of seven 8-core hosts. The `overload-*` cases ran by themselves.
+
+| Commit | Seed | Passed | Passed with half of the processes on e462f3f |
+|---|--:|--:|--:|
+| 8123eaf | 4817 | 86 of 86 | 86 of 86 |
+| a658b35 | 4818 | 86 of 86 | 85 of 86 |
+
+The failure is `NeedlessDetour` (P6) in `overload-common-pause`, without loss. Two edges each took 560 frames from a backup hub, later than
+5.5 s after the pause. An edge chooses its upstream, and by the plan both ran e462f3f, which also fails this case alone. The hubs ran a658b35.
