@@ -17,6 +17,7 @@ always false; at c8c3b85 and later, that also stops pauses of second copies. Eve
 | c8c3b85, the target's health too | 8 | 94.7 to 108% | 0 of 8 (0) | 7 of 8 |
 | | 6 | 93 to 117% | 2 of 8 (2) | 4 of 8 |
 | 70df86a | 8 | 84 to 117%; 101.0% in all | 0 of 24 (0) | 21 of 24 |
+| a658b35 | 8 | 96.0 to 115.6% | 0 of 24 (0) | 24 of 24 |
 
 One pair of runs cannot resolve 5%: three runs of the baseline on one machine differed by up to 19%. For 70df86a it was therefore decided
 beforehand to sum three alternating pairs for each machine. All eight sums meet T16, with 95.9 to 113.5%.
@@ -31,6 +32,9 @@ The plain shortage of CPU remains. In the 24 runs of 70df86a, with the baseline 
 | Runs with `silent_stall` (P4) | 22 (23) |
 | Runs with `missing_tail`, and with `missing_track` | 9 (7), and 4 (2) |
 | Runs with `inexact_gap` (P4) | 7 (7). In the examples that were read, the gap also named the last group that had arrived whole. |
+
+At a658b35, whose baseline has `has_shortage_since` always true, 11 of 24 runs had gaps (12), 15 had `silent_stall`, and 9 had no violation.
+The busy loops, the common pause and the throttled hub below each had no violation in 8 of 8.
 
 ## Tracks could still be lost without any move
 

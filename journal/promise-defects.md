@@ -1,7 +1,11 @@
 # Defects stay defects, and no promise is narrowed for them
 
-`docs/guarantees.md` keeps the promises whole, and this page has the evidence against them. No known seed fails:
-the 40,000 from 600,000, the 10,000 dense ones from 3,000,000 and all saved scenarios pass at a658b35.
+`docs/guarantees.md` keeps the promises whole, and this page has the evidence against them.
+
+## Seeds
+
+Of the 40,000 from 600,000 and the 10,000 dense ones from 3,000,000, only 602951 fails at a658b35, with a needless gap. It is undiagnosed, and saved in
+`failing-scenarios/`. All pass at 8123eaf, before a subscriber could split with unknown rates. That change stays, because it ends a loss in 7 of 10 replays.
 
 ## On hosts that are short of CPU
 
@@ -18,12 +22,15 @@ The crash loop of `overload-check.md` shows these. `slow-failover.md` and `stall
   Three of 14 runs never came to rest (`relay-moves.md`).
   `bench generate match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`
 
+Three `capacity-*` cases of the promise check once exceeded their lag bound on a host whose cases without a fault stalled for 0.4 s. They passed two
+minutes later, with 10% of the host's time stolen. Pauses probably postponed the moves.
+
 ## Clients on two relays
 
 See `client-splits.md`, `publisher-splits.md` and `client-probes.md`.
 
-- A publisher leaves a healthy origin when only edge links are full, which probably causes the `duplicate_bytes` of those replays.
-- A split publisher of uneven video lost 2.9% in 1 of 3 replays on a busy host. A demand that needs three relays stays on one.
+- A publisher leaves a healthy origin when only edge links are full, which probably causes the `duplicate_bytes` in 7 of 12 such replays.
+- A split publisher of uneven video lost 2.9% once, at 8585474. A demand that needs three relays stays on one.
 - Splits that were forced every 4 s gave false interruptions (seeds 601089 and 601373), duplicates, and an unselected backup on a link (600590).
 - During a split, a stopped continuous track switches only the tracks at its own origin.
 - A publisher's move to an origin that is 200 ms further away puts the backup on air for 80 to 160 ms.
