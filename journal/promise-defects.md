@@ -22,8 +22,9 @@ The crash loop of `overload-check.md` shows these. `slow-failover.md` and `stall
   Three of 14 runs never came to rest (`relay-moves.md`).
   `bench generate match-night --relays 402 --regions 1 --tracks 6000 --subscribers 1000 --backup-hub-cost 20 --slow-hub 10 --seed 1`
 
-Three `capacity-*` cases of the promise check once exceeded their lag bound on a host whose cases without a fault stalled for 0.4 s. They passed two
-minutes later, with 10% of the host's time stolen. Pauses probably postponed the moves.
+With 10 to 38% of a host's time stolen, the promise check's CI suite passed 50 of 53 cases, twice, on a debug build of a658b35. `capacity-priorities`,
+`capacity-slow-first-origin` and `capacity-slow-first-edge` exceeded their lag bounds, and `overload-common-pause` kept a detour. Run by themselves on that host,
+the `capacity-*` cases passed, as they did at e462f3f. Pauses probably postponed the moves; that is not confirmed.
 
 ## Clients on two relays
 
