@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use trackmesh::CloseCode;
 use trackmesh_proto::Authorizer;
-use trackmesh_service::log_limited;
+use trackmesh_service::{log_limited, redact_tokens};
 use web_transport_moq::noq;
 
 use crate::access::Access;
@@ -104,7 +104,7 @@ where
         kind,
         transport: link.transport,
         version: session.version().to_string(),
-        path: access.root.to_string(),
+        path: redact_tokens(access.root.as_str()).into(),
         token_id: access.grant.identity.id.clone(),
         subject: access.grant.identity.subject.clone(),
         source_priority: access.source_priority,

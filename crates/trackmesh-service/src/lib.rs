@@ -5,6 +5,7 @@
 mod cache_monitor;
 mod log_queue;
 mod rate_limit;
+mod redaction;
 mod reload_status;
 mod signals;
 
@@ -14,6 +15,7 @@ pub use cache_monitor::monitor_cache;
 pub use log_queue::{LogWriter, flush_log, get_dropped_log_line_count, write_final_line};
 #[doc(hidden)]
 pub use rate_limit::RateLimiter;
+pub use redaction::redact_tokens;
 pub use reload_status::{ReloadTarget, has_reload_failed, report_reload, set_reload_failed};
 pub use signals::{Signal, Signals};
 

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::redact_tokens;
+
 /// About 5,000 lines. Further lines are dropped until stderr accepts output again.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// How long an exiting process waits for stderr.
@@ -28,8 +30,10 @@ struct LogQueue {
 
 impl LogQueue {
     fn push_line(&mut self, line: &[u8]) {
+        let text = String::from_utf8_lossy(line);
+        let line = redact_tokens(&text);
         self.unwritten_bytes += line.len();
-        self.lines.push_back(line.into());
+        self.lines.push_back(line.as_bytes().into());
         // After a failure, the next line tries again.
         self.has_thread =
             self.has_thread || thread::Builder::new().name("trackmesh-log".into()).spawn(write_lines).is_ok();
@@ -37,7 +41,7 @@ impl LogQueue {
     }
 }
 
-/// Queues each `write` as one line for stderr, or drops and counts it. It never blocks or fails.
+/// Queues each `write` as one line for stderr, without its tokens, or drops and counts it. It never blocks or fails.
 #[derive(Default)]
 pub struct LogWriter;
 

@@ -270,3 +270,23 @@ fn reports_the_expiry_of_its_last_valid_token() {
     }
     gateway.process.wait_for_stderr("`--listen-key` is a relay's key");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn shows_no_token_from_a_mistyped_url() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--log-level=debug"]);
+    let token = issue_token(&Issuer::generate(), &["/"], &[], TOKEN_LIFETIME);
+    for (target, reason) in
+        [("/?source_priority=100?jwt=", "invalid_source_priority"), ("/a//jwt=", "malformed_path")]
+    {
+        let _client = gateway.connect_url("http", &format!("{target}{token}"));
+        gateway.process.wait_for_stderr(reason);
+    }
+    let _client = gateway.connect_url("http", &format!("/league&jwt={token}"));
+    let sessions = wait_for_value("the session", || {
+        gateway.request_admin("/v1/sessions").ok().filter(|sessions| sessions.contains("league"))
+    });
+
+    let output = sessions + &gateway.process.get_stderr();
+    assert!(token.split('.').all(|part| !output.contains(part)), "{output}");
+}
