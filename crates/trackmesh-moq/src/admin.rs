@@ -50,6 +50,8 @@ fn check_readiness(context: &Context) -> Result<(), &'static str> {
         Err("the certificate has expired")
     } else if !context.egress.is_ready() {
         Err("starting, or no relay is connected")
+    } else if context.egress.is_stalled() {
+        Err("the task that serves viewers has stalled")
     } else {
         Ok(())
     }

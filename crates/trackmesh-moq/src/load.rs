@@ -95,17 +95,19 @@ pub(crate) async fn follow_load(context: Arc<Context>) {
         (
             Instant::now(),
             (0..worker_count).map(|index| metrics.worker_total_busy_duration(index)).sum::<Duration>(),
+            context.egress.get_busy_duration(),
         )
     };
     loop {
         load.admissions.forget_permits(usize::MAX);
         load.admissions.add_permits(load.samples.lock().count_admissions(core_count));
-        let (start_time, start_busy_time) = read_clocks();
+        let (start_time, start_busy_time, start_egress_time) = read_clocks();
         sleep(SAMPLE_INTERVAL).await;
-        let (end_time, end_busy_time) = read_clocks();
+        let (end_time, end_busy_time, end_egress_time) = read_clocks();
         let mut samples = load.samples.lock();
         let busy_core_count = (end_busy_time - start_busy_time).div_duration_f64(end_time - start_time);
-        samples.push_sample(busy_core_count / core_count);
+        let egress_share = (end_egress_time - start_egress_time).div_duration_f64(end_time - start_time);
+        samples.push_sample((busy_core_count / core_count).max(egress_share.min(1.0)));
         sessions.close_newest_viewers(samples.take_excess_count(sessions.count_viewers()));
     }
 }

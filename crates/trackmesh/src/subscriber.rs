@@ -113,6 +113,12 @@ impl SubscriberHandle {
         self.shared.lock().role.source.get_requested_interest().clone()
     }
 
+    /// Returns the least `max_client_prefixes` that the relays had when they connected, or `None` without a session.
+    /// A larger interest set ends in [`Error::Refused`].
+    pub fn get_max_prefixes(&self) -> Option<usize> {
+        self.shared.lock().role.source.get_max_prefixes()
+    }
+
     /// Replaces the token, on the active session and on later ones.
     pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
         Ok(self.shared.update_source(|core, now| core.renew_token(now, token.into()))?)

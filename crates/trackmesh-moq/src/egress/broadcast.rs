@@ -6,15 +6,16 @@
 //! Clients also resume tracks across announcements that have the same first hop. Every gateway derives it from the
 //! source id, so a viewer can move from one to another.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use moq_net::Hop;
 use tokio::sync::mpsc;
-use trackmesh::{Epoch, Path, Prefix, Source};
+use trackmesh::{Epoch, Path, Prefix, Source, SourceState};
 use trackmesh_proto::SourceHistory;
 
-use super::sources::Sources;
+use super::is_catalog;
+use super::sources::{MAX_SOURCE, Sources};
 use crate::ids::derive_id;
 use crate::names::TrackName;
 
@@ -25,13 +26,17 @@ const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Broadcast {
-    /// The listed tracks, each with the epoch that this announcement has served.
-    pub tracks: HashMap<Path, Option<Epoch>>,
+    /// The listed tracks.
+    pub tracks: HashSet<Path>,
+    /// The epoch that this announcement has served, for each track that is listed or has viewers.
+    pub bound_epochs: HashMap<Path, Epoch>,
+    /// The number of live epochs that each track has from each source, unless it is zero.
+    live_epoch_counts: BTreeMap<(Path, Source), u32>,
     /// The sources of its catalogs. Those are the only tracks that two encoders are sure to share.
     pub sources: Sources,
     pub history: SourceHistory,
     /// The sources of its other tracks.
-    pub track_sources: Sources,
+    track_sources: Sources,
     /// For each encoder of the broadcast on this gateway, the channel that requests a track from it.
     pub local_encoders: Vec<mpsc::Sender<TrackName>>,
     /// That of the latest local encoder.
@@ -55,25 +60,50 @@ pub(super) enum Binding {
 
 impl Broadcast {
     pub(super) fn is_empty(&self) -> bool {
-        self.tracks.is_empty() && self.local_encoders.is_empty() && self.iter_sources().next().is_none()
+        self.tracks.is_empty()
+            && self.local_encoders.is_empty()
+            && self.sources.is_empty()
+            && self.track_sources.is_empty()
     }
 
-    pub(super) fn iter_sources(&self) -> impl Iterator<Item = Source> {
-        self.sources.iter_sources().chain(self.track_sources.iter_sources())
+    /// Follows the change of one epoch of `track`.
+    pub(super) fn update_source(
+        &mut self,
+        track: &Path,
+        source: Source,
+        previous_state: SourceState,
+        state: SourceState,
+    ) {
+        let sources = if is_catalog(track) { &mut self.sources } else { &mut self.track_sources };
+        sources.update_track(source, previous_state, state);
+        let key = (track.clone(), source);
+        let count = self.live_epoch_counts.remove(&key).unwrap_or(0) + u32::from(state == SourceState::Live)
+            - u32::from(previous_state == SourceState::Live);
+        self.live_epoch_counts.extend((count > 0).then_some((key, count)));
+    }
+
+    /// Returns the listed source with `id`.
+    pub(super) fn find_source(&self, id: u64) -> Option<Source> {
+        self.sources.find_source(id).max(self.track_sources.find_source(id))
+    }
+
+    pub(super) fn is_track_live(&self, track: &Path, source: Source) -> bool {
+        self.live_epoch_counts.contains_key(&(track.clone(), source))
+    }
+
+    /// Returns whether the mesh is to replace the epoch that `track` has from `source`.
+    pub(super) fn has_successor(&self, track: &Path, source: Source) -> bool {
+        let greatest = self.live_epoch_counts.range(..=(track.clone(), MAX_SOURCE)).next_back();
+        greatest.is_some_and(|((path, greatest), _)| path == track && *greatest != source)
     }
 
     /// Without a catalog the tracks may have several sources, so the announced one is preferred.
     fn select_listed_source(&self) -> Option<Source> {
-        let get_preference = |source: &Source| {
-            (
-                self.track_sources.is_live(*source),
-                self.announced.is_some_and(|(id, _)| id == source.id),
-                *source,
-            )
-        };
-        self.sources
-            .select_source(self.bound_source)
-            .or_else(|| self.track_sources.iter_sources().max_by_key(get_preference))
+        self.sources.select_source(self.bound_source).or_else(|| {
+            let sources = &self.track_sources;
+            let announced = self.announced.and_then(|(id, _)| sources.find_source(id));
+            announced.filter(|source| sources.is_live(*source)).or_else(|| sources.select_source(announced))
+        })
     }
 
     /// Returns the id of the source that an announcement is to name.
@@ -103,13 +133,13 @@ impl Broadcast {
     }
 
     /// Keeps the announcement when the encoder has a second session, as after `GOAWAY`. Both carry the same groups.
-    /// The first may have stalled, if viewers still have a catalog: a track for which `is_viewed_catalog` is true.
-    pub(super) fn follow_migration(&mut self, is_viewed_catalog: impl Fn(&Path) -> bool) {
+    /// The first may have stalled, if viewers still have a catalog.
+    pub(super) fn follow_migration(&mut self, is_catalog_viewed: impl FnOnce() -> bool) {
         if let Some(bound) = self.bound_source
             && let Some(selected) = self.sources.select_source(Some(bound))
             && selected != bound
             && selected.id == bound.id
-            && (self.sources.is_live(bound) || self.tracks.keys().any(is_viewed_catalog))
+            && (self.sources.is_live(bound) || is_catalog_viewed())
         {
             self.clear_bindings();
             self.bound_source = Some(selected);
@@ -141,24 +171,23 @@ impl Broadcast {
             }
             self.bound_source = source;
         }
-        let is_bound = self.tracks.get_mut(track).is_none_or(|bound| *bound.get_or_insert(epoch) == epoch);
+        let is_bound = *self.bound_epochs.entry(track.clone()).or_insert(epoch) == epoch;
         if is_bound { Binding::Serve } else { Binding::Replace }
     }
 
-    /// Returns whether another source is selected. A live one plays until the mesh ends a track for
-    /// which `is_viewed` is true, so that its viewers have no pause.
-    pub(super) fn is_outdated(&self, is_viewed: impl Fn(&Path) -> bool) -> bool {
-        self.bound_source.is_some_and(|bound| {
-            self.sources.select_source(Some(bound)) != Some(bound)
-                && !(self.sources.is_live(bound) && self.tracks.keys().any(is_viewed))
+    /// Returns whether another source is selected and live. An idle one does not count, because a break removes the
+    /// sources from the listing one at a time. A live source that `is_viewed` plays until the mesh ends one of its
+    /// tracks, so that its viewers have no pause.
+    pub(super) fn is_outdated(&self, is_viewed: impl FnOnce() -> bool) -> bool {
+        self.bound_source.zip(self.sources.select_source(None)).is_some_and(|(bound, selected)| {
+            selected != bound
+                && self.sources.is_live(selected)
+                && !(self.sources.is_live(bound) && is_viewed())
         })
     }
 
-    /// Returns the tracks.
-    pub(super) fn clear_bindings(&mut self) -> Vec<Path> {
-        self.bound_source = None;
-        self.tracks.values_mut().for_each(|epoch| *epoch = None);
-        self.tracks.keys().cloned().collect()
+    pub(super) fn clear_bindings(&mut self) {
+        (self.bound_source, self.bound_epochs) = Default::default();
     }
 }
 
@@ -181,7 +210,7 @@ mod tests {
 
                     broadcast.sources.update_track(first, Live, first_state);
                     broadcast.sources.update_track(second, Absent, second_state);
-                    broadcast.follow_migration(|_| true);
+                    broadcast.follow_migration(|| true);
 
                     assert!(broadcast.bind_track(&video, Epoch(2), Some(second)) != Binding::Serve);
                 }

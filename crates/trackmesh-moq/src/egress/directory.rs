@@ -1,10 +1,12 @@
 //! Turns the mesh's listing into MoQ announcements: the parent of a live track is a broadcast.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::task::Poll;
 
 use moq_net::{kio, origin};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use trackmesh::{Path, Prefix, PrefixSet};
 
 use super::announcement::{Announcement, TrackRequest};
@@ -20,8 +22,11 @@ pub(super) struct Directory {
     broadcasts: HashMap<Prefix, (Broadcast, Option<Announcement>)>,
     denied_prefixes: PrefixSet,
     unannounced_prefixes: Vec<Prefix>,
-    /// What the MoQ library still serves to viewers for each broadcast that was just retracted.
-    retracted_broadcasts: Vec<kio::Pending<origin::Requesting>>,
+    /// The retracted broadcasts that the MoQ library has yet to close. Until its task has done so, it would give the
+    /// old broadcast to the viewers of a new one with the same name.
+    closing_prefixes: HashSet<Prefix>,
+    /// Each task returns one of `closing_prefixes` when that has closed.
+    closes: JoinSet<Prefix>,
 }
 
 impl Directory {
@@ -33,7 +38,8 @@ impl Directory {
             broadcasts: HashMap::new(),
             denied_prefixes: PrefixSet::default(),
             unannounced_prefixes: Vec::new(),
-            retracted_broadcasts: Vec::new(),
+            closing_prefixes: HashSet::new(),
+            closes: JoinSet::new(),
         }
     }
 
@@ -53,7 +59,14 @@ impl Directory {
     }
 
     pub(super) fn contains_track(&self, track: &Path) -> bool {
-        self.get_broadcast(track).is_some_and(|entry| entry.tracks.contains_key(track))
+        self.get_broadcast(track).is_some_and(|entry| entry.tracks.contains(track))
+    }
+
+    /// Forgets which epoch of `track` has been served.
+    pub(super) fn unbind_track(&mut self, track: &Path) {
+        if let Some((broadcast, _)) = self.broadcasts.get_mut(&get_broadcast_prefix(track)) {
+            broadcast.bound_epochs.remove(track);
+        }
     }
 
     pub(super) fn get_broadcast(&self, track: &Path) -> Option<&Broadcast> {
@@ -94,23 +107,33 @@ impl Directory {
 
     fn retract_announcement(&mut self, prefix: &Prefix) {
         if let Some((_, announcement @ Some(_))) = self.broadcasts.get_mut(prefix) {
-            self.retracted_broadcasts
-                .push(self.origin.consume().request_broadcast(get_broadcast_name(prefix)));
+            // A request that is not answered at once has no broadcast to close. It could resolve to an ancestor's.
+            let request = self.origin.consume().request_broadcast(get_broadcast_name(prefix));
+            if let Poll::Ready(Ok(broadcast)) = request.poll_ok(&kio::Waiter::noop()) {
+                let prefix = prefix.clone();
+                self.closing_prefixes.insert(prefix.clone());
+                self.closes.spawn(async move {
+                    broadcast.closed().await;
+                    prefix
+                });
+            }
             *announcement = None;
         }
     }
 
-    /// Announces new broadcasts once the MoQ library has closed the retracted ones. Until its task has
-    /// done so, it gives the old broadcast to the viewers of a new one with the same name.
-    pub(super) async fn announce_broadcasts(&mut self) {
-        for request in self.retracted_broadcasts.drain(..) {
-            if let Ok(broadcast) = request.await {
-                broadcast.closed().await;
-            }
-        }
+    /// Waits until a retracted broadcast can be announced again. Returns `None` if none is closing. Cancel-safe.
+    pub(super) async fn wait_for_close(&mut self) -> Option<()> {
+        let prefix = self.closes.join_next().await?.ok()?;
+        self.closing_prefixes.remove(&prefix);
+        self.unannounced_prefixes.push(prefix);
+        Some(())
+    }
+
+    pub(super) fn announce_broadcasts(&mut self) {
         for prefix in self.unannounced_prefixes.drain(..) {
             if let Some((broadcast, announcement @ None)) = self.broadcasts.get_mut(&prefix)
                 && !self.denied_prefixes.covers(&prefix)
+                && !self.closing_prefixes.contains(&prefix)
                 && let Some(first_hop) = broadcast.choose_first_hop(&prefix)
             {
                 *announcement =
@@ -122,10 +145,10 @@ impl Directory {
         }
     }
 
-    /// Retracts a broadcast and announces it anew, which makes players start again. Returns its tracks.
-    pub(super) fn replace_announcement(&mut self, prefix: &Prefix) -> Vec<Path> {
+    /// Retracts a broadcast and announces it anew, which makes players start again.
+    pub(super) fn replace_announcement(&mut self, prefix: &Prefix) {
         self.retract_announcement(prefix);
-        self.update_broadcast(prefix, Broadcast::clear_bindings)
+        self.update_broadcast(prefix, Broadcast::clear_bindings);
     }
 }
 
@@ -145,11 +168,13 @@ mod tests {
         directory.update_broadcast(&prefix, |broadcast| {
             broadcast.sources.update_track(Default::default(), Absent, Live)
         });
-        directory.announce_broadcasts().await;
+        directory.announce_broadcasts();
         let _old_broadcast = viewer.request_broadcast("cam").await.unwrap();
 
         directory.replace_announcement(&prefix);
-        directory.announce_broadcasts().await;
+        directory.announce_broadcasts();
+        directory.wait_for_close().await.unwrap();
+        directory.announce_broadcasts();
 
         let track = viewer.request_broadcast("cam").await.unwrap().track("hd").unwrap();
         tokio::select! {

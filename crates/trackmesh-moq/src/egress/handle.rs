@@ -1,18 +1,29 @@
 //! What sessions and the admin API need from the task that serves viewers.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use moq_net::origin;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
-use trackmesh::{Prefix, SubscriberHandle, WatcherHandle};
+use trackmesh::{Prefix, Source, SubscriberHandle, WatcherHandle};
 
 use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
 use crate::names::TrackName;
 
+/// A task that has not swept its tracks for this long is not forwarding frames either.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the task has done. It is one task, so it can be saturated while other threads are idle.
+pub(super) struct TaskActivity {
+    pub busy_duration: Duration,
+    pub sweep_time: Instant,
+}
+
 /// The prefix and the source id of a local encoder's broadcast, the channel that requests tracks from it, and the one
-/// that tells it whether the source id is listed.
-pub(super) type LocalEncoder = (Prefix, u64, mpsc::Sender<TrackName>, oneshot::Sender<bool>);
+/// that tells it the listed source with that id.
+pub(super) type LocalEncoder = (Prefix, u64, mpsc::Sender<TrackName>, oneshot::Sender<Option<Source>>);
 
 pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
@@ -22,25 +33,34 @@ pub(crate) struct EgressHandle {
     pub(super) watcher: WatcherHandle,
     pub(super) encoder_sender: mpsc::UnboundedSender<LocalEncoder>,
     pub(super) unlisted_prefix_count: watch::Receiver<usize>,
+    pub(super) activity: Arc<Mutex<TaskActivity>>,
 }
 
 impl EgressHandle {
     /// Announces the broadcast at `prefix` until the returned channel is closed. That receives the names of the tracks
-    /// that viewers request, in it or below it. Also returns whether the mesh has `source_id` from another session.
+    /// that viewers request, in it or below it. Also returns the source with `source_id` that the mesh has from another session.
     pub(crate) async fn register_encoder(
         &self,
         prefix: Prefix,
         source_id: u64,
-    ) -> (mpsc::Receiver<TrackName>, bool) {
-        let ((sender, receiver), (reply, is_listed)) = (mpsc::channel(MAX_TRACKS), oneshot::channel());
+    ) -> (mpsc::Receiver<TrackName>, Option<Source>) {
+        let ((sender, receiver), (reply, listed_source)) = (mpsc::channel(MAX_TRACKS), oneshot::channel());
         // Sending fails only at shutdown.
         let _ = self.encoder_sender.send((prefix, source_id, sender, reply));
-        (receiver, is_listed.await == Ok(true))
+        (receiver, listed_source.await.ok().flatten())
     }
 
     /// Returns whether the mesh has been listed, and a relay is connected.
     pub(crate) fn is_ready(&self) -> bool {
         *self.unlisted_prefix_count.borrow() == 0 && self.subscriber.get_session_status().is_some()
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.activity.lock().sweep_time.elapsed() > STALL_TIMEOUT
+    }
+
+    pub(crate) fn get_busy_duration(&self) -> Duration {
+        self.activity.lock().busy_duration
     }
 
     pub(crate) fn renew_token(&self, token: &str) -> Result<(), trackmesh::Error> {

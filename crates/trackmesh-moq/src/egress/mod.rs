@@ -7,49 +7,63 @@ mod directory;
 mod fetch;
 mod group_log;
 mod handle;
+mod interest;
 mod open_group;
 mod overlap;
 mod prefetch;
+mod replacement;
 mod sources;
+mod sweep;
 mod switches;
+mod tail;
 mod track;
+mod viewed_tracks;
 mod writer;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use trackmesh::{
-    EndReason, Epoch, Event, FetchError, Frame, ListingEvent, Path, Prefix, Source, Subscriber, Watcher,
+    EndReason, Event, FetchError, Frame, ListingEvent, Path, Prefix, PrefixSet, Subscriber, Watcher,
 };
 use trackmesh_auth::AccessPolicy;
+use trackmesh_service::log_limited;
 
 use self::announcement::TrackRequest;
 use self::broadcast::Binding;
 use self::directory::Directory;
 use self::fetch::{FetcherRequest, MeshFetch};
 pub(crate) use self::handle::EgressHandle;
-use self::handle::LocalEncoder;
+use self::handle::{LocalEncoder, TaskActivity};
+use self::interest::Interest;
+use self::sweep::SweepQueue;
 use self::track::EgressTrack;
+use self::viewed_tracks::ViewedTracks;
 use self::writer::TrackWriter;
 use crate::config::GatewayConfig;
 use crate::ingest::is_catalog_name;
 use crate::names::get_broadcast_prefix;
 use crate::origin::spawn_origin;
+use crate::refusal::Refusal;
 
 /// The time between two checks for tracks that have lost their last viewer.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 /// The most requests that wait, and that share one edit.
 const MAX_QUEUED_REQUESTS: usize = 1024;
-/// Edits that requests may cause in one [`RELEASE_INTERVAL`]; further requests share the next periodic
-/// edit. This keeps the gateway well below the relay's limit on the edit rate, whatever viewers do.
-const MAX_EDITS_PER_INTERVAL: usize = 50;
 
 pub(crate) struct Egress {
     subscriber: Subscriber,
     watcher: Watcher,
+    /// The part of the mesh that is announced.
+    prefixes: PrefixSet,
+    activity: Arc<Mutex<TaskActivity>>,
     policy: watch::Receiver<AccessPolicy>,
     unlisted_prefix_count: watch::Sender<usize>,
     directory: Directory,
@@ -64,10 +78,9 @@ pub(crate) struct Egress {
     /// Each task returns the prefix of a local encoder's broadcast when that ends.
     encoder_ends: JoinSet<Prefix>,
     tracks: HashMap<Path, EgressTrack>,
-    /// The listed tracks that have viewers.
-    interest: BTreeSet<Path>,
-    has_interest_changed: bool,
-    edit_count: usize,
+    sweep_queue: SweepQueue,
+    viewed_tracks: ViewedTracks,
+    interest: Interest,
     /// Tracks that have left the listing while their last frames are still on their way.
     ending_tracks: HashSet<Path>,
 }
@@ -92,7 +105,10 @@ impl Egress {
         let mut directory = Directory::new(spawn_origin(config.cache_bytes), request_sender);
         directory.set_denied_prefixes(policy.borrow_and_update().deny_list.prefixes.clone());
         let unlisted_prefix_count = watch::Sender::new(config.prefixes.len());
+        let activity =
+            Arc::new(Mutex::new(TaskActivity { busy_duration: Duration::ZERO, sweep_time: Instant::now() }));
         let handle = EgressHandle {
+            activity: activity.clone(),
             origin: directory.origin.consume(),
             switches: directory.switches.clone(),
             subscriber: subscriber.handle(),
@@ -103,6 +119,8 @@ impl Egress {
         let egress = Self {
             subscriber,
             watcher,
+            prefixes: config.prefixes.clone(),
+            activity,
             policy,
             unlisted_prefix_count,
             directory,
@@ -114,16 +132,29 @@ impl Egress {
             encoder_receiver,
             encoder_ends: JoinSet::new(),
             tracks: HashMap::new(),
-            interest: BTreeSet::new(),
-            has_interest_changed: false,
-            edit_count: 0,
+            sweep_queue: SweepQueue::default(),
+            viewed_tracks: ViewedTracks::default(),
+            interest: Interest::default(),
             ending_tracks: HashSet::new(),
         };
         Ok((egress, handle))
     }
 
     /// Runs until the relay refuses the subscriber or the watcher.
-    pub(crate) async fn serve_tracks(mut self) -> Result<Infallible, trackmesh::Error> {
+    pub(crate) async fn serve_tracks(self) -> Result<Infallible, trackmesh::Error> {
+        let activity = self.activity.clone();
+        let mut event_loop = pin!(self.run_event_loop());
+        poll_fn(|context| {
+            let start_time = Instant::now();
+            let result = event_loop.as_mut().poll(context);
+            activity.lock().busy_duration += start_time.elapsed();
+            result
+        })
+        .await
+    }
+
+    /// All viewers depend on this loop, so it waits only in its `select!`.
+    async fn run_event_loop(mut self) -> Result<Infallible, trackmesh::Error> {
         let mut release_timer = tokio::time::interval(RELEASE_INTERVAL);
         let mut requests = Vec::new();
         loop {
@@ -140,18 +171,22 @@ impl Egress {
                 Some(encoder) = self.encoder_receiver.recv() => self.add_local_encoder(encoder),
                 Some(Ok(prefix)) = self.encoder_ends.join_next() => self.remove_ended_encoders(&prefix),
                 Ok(()) = self.policy.changed() => self.apply_deny_list(),
-                _ = release_timer.tick() => self.release_unused_tracks(),
+                Some(()) = self.directory.wait_for_close() => {}
+                _ = release_timer.tick() => {
+                    self.release_unused_tracks();
+                    release_timer.reset();
+                }
             }
-            self.directory.announce_broadcasts().await;
-            if self.has_interest_changed && self.edit_count < MAX_EDITS_PER_INTERVAL {
-                self.subscriber.set_interest(self.interest.iter().cloned().collect());
-                (self.has_interest_changed, self.edit_count) = (false, self.edit_count + 1);
-            }
+            self.directory.announce_broadcasts();
+            self.interest.send_edit(&self.subscriber);
         }
     }
 
     fn get_track(&mut self, path: &Path) -> &mut EgressTrack {
-        self.tracks.entry(path.clone()).or_default()
+        self.tracks.entry(path.clone()).or_insert_with(|| {
+            self.sweep_queue.push_track(path.clone(), true);
+            EgressTrack::default()
+        })
     }
 
     fn handle_request(&mut self, TrackRequest { path, request, broadcast }: TrackRequest) {
@@ -178,25 +213,6 @@ impl Egress {
         binding == Binding::Wait
     }
 
-    /// Calls [`broadcast::Broadcast::bind_track`], and replaces the announcement if that is needed.
-    fn bind_track(&mut self, path: &Path, epoch: Epoch, source: Option<Source>) -> Binding {
-        let prefix = get_broadcast_prefix(path);
-        let binding = self.directory.update_broadcast(&prefix, |entry| entry.bind_track(path, epoch, source));
-        if binding == Binding::Replace {
-            let delivered = source.is_none().then(|| (self.get_track(path).source.id, Instant::now()));
-            self.directory.update_broadcast(&prefix, |entry| entry.delivered_source_id = delivered);
-            self.replace_announcement(&prefix);
-        }
-        binding
-    }
-
-    fn replace_announcement(&mut self, prefix: &Prefix) {
-        for path in self.directory.replace_announcement(prefix) {
-            self.record_served_groups(&path);
-            self.get_track(&path).abort_viewers(moq_net::Error::Dropped);
-        }
-    }
-
     /// A catalog is exempt, because each announcement needs it from the start of its group.
     fn record_served_groups(&mut self, path: &Path) {
         if !is_catalog(path) {
@@ -209,6 +225,7 @@ impl Egress {
             self.record_served_groups(path);
         }
         self.get_track(path).handle_end(reason);
+        self.replace_outdated_announcement(path);
     }
 
     fn apply_deny_list(&mut self) {
@@ -238,11 +255,14 @@ impl Egress {
     }
 
     fn add_local_encoder(&mut self, (prefix, source_id, encoder, reply): LocalEncoder) {
+        if self.prefixes.find_overlapping(&prefix).is_none() {
+            return;
+        }
         self.directory.update_broadcast(&prefix, |entry| {
             entry.local_encoders.push(encoder.clone());
             entry.local_source_id = Some(source_id);
             // Sending fails only if the session has closed.
-            let _ = reply.send(entry.iter_sources().any(|source| source.id == source_id));
+            let _ = reply.send(entry.find_source(source_id));
         });
         self.encoder_ends.spawn(async move {
             encoder.closed().await;
@@ -283,10 +303,8 @@ impl Egress {
                 // Sending fails only if the track has ended.
                 None => drop(self.fetch_replies.remove(&fetch_id).map(|reply| reply.send(result))),
             },
-            Event::Synced { .. }
-            | Event::TrackSkipped { .. }
-            | Event::PrefixGap { .. }
-            | Event::TrackInterrupted { .. } => {}
+            Event::TrackInterrupted { track, .. } => self.get_track(&track).tail.record_stop(true),
+            Event::Synced { .. } | Event::TrackSkipped { .. } | Event::PrefixGap { .. } => {}
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }
     }
@@ -297,7 +315,7 @@ impl Egress {
             ListingEvent::Added { track, .. } => {
                 self.ending_tracks.remove(&track);
                 self.directory.update_broadcast(&get_broadcast_prefix(&track), |entry| {
-                    _ = entry.tracks.entry(track.clone()).or_default()
+                    _ = entry.tracks.insert(track.clone())
                 });
                 self.update_interest(&track);
             }
@@ -306,23 +324,7 @@ impl Egress {
                 self.update_interest(&track);
             }
             ListingEvent::SourceChanged { track, source, previous_state, state, .. } => {
-                let prefix = get_broadcast_prefix(&track);
-                let has_viewers = || {
-                    self.tracks
-                        .iter()
-                        .any(|(path, track)| track.has_viewers() && get_broadcast_prefix(path) == prefix)
-                };
-                let is_outdated = self.directory.update_broadcast(&prefix, |entry| {
-                    let sources =
-                        if is_catalog(&track) { &mut entry.sources } else { &mut entry.track_sources };
-                    sources.update_track(source, previous_state, state);
-                    let is_viewed = |path: &Path| self.tracks.get(path).is_some_and(EgressTrack::is_writing);
-                    entry.follow_migration(|path| is_catalog(path) && is_viewed(path));
-                    entry.is_outdated(is_viewed) || entry.has_outdated_first_hop() && !has_viewers()
-                });
-                if is_outdated {
-                    self.replace_announcement(&prefix);
-                }
+                self.handle_source_change(&track, source, previous_state, state)
             }
             ListingEvent::Synced { .. } => {
                 self.unlisted_prefix_count.send_modify(|count| *count = count.saturating_sub(1))
@@ -337,28 +339,44 @@ impl Egress {
         if !track.is_some_and(EgressTrack::is_writing) && self.ending_tracks.remove(path) {
             self.directory.update_broadcast(&get_broadcast_prefix(path), |entry| entry.tracks.remove(path));
         }
-        self.has_interest_changed |=
-            if track.is_some_and(EgressTrack::has_viewers) && self.directory.contains_track(path) {
-                self.interest.insert(path.clone())
-            } else {
-                self.interest.remove(path)
-            };
+        let (has_viewers, is_listed) =
+            (track.is_some_and(EgressTrack::has_viewers), self.directory.contains_track(path));
+        self.viewed_tracks.update_track(path, has_viewers);
+        if !has_viewers && !is_listed {
+            self.directory.unbind_track(path);
+        }
+        if !has_viewers || !is_listed {
+            self.interest.remove_path(path);
+        } else if !self.interest.insert_path(path) {
+            self.refuse_excess_track(path);
+        }
+    }
+
+    fn refuse_excess_track(&mut self, path: &Path) {
+        log_limited!(warn, 1, track = %path, "refused a track: viewed tracks exceed the relay's `max_client_prefixes`");
+        self.get_track(path).abort_viewers(Refusal::Overloaded.to_wire_error());
+        self.interest.remove_path(path);
     }
 
     fn release_unused_tracks(&mut self) {
-        for path in self.tracks.keys().cloned().collect::<Vec<_>>() {
-            let is_listed = self.directory.contains_track(&path);
+        self.interest.start_interval(&self.subscriber).iter().for_each(|path| self.refuse_excess_track(path));
+        for path in self.sweep_queue.take_slice() {
+            self.replace_outdated_announcement(&path);
+            let listed_tracks = self.directory.get_broadcast(&path).map(|entry| &entry.tracks);
+            let is_listed = listed_tracks.is_some_and(|tracks| tracks.contains(&path));
             // A local encoder is announced before it has input.
-            let is_starting =
-                self.directory.get_broadcast(&path).is_some_and(|entry| entry.tracks.is_empty());
+            let is_starting = listed_tracks.is_some_and(HashSet::is_empty);
             let is_unselected = self.serve_waiting_request(&path);
             let is_expected =
                 if is_catalog(&path) { is_listed || is_starting } else { is_listed && !is_unselected };
             self.update_writer(&path, |_| ());
             self.get_track(&path).release_unused(is_listed, is_expected);
             self.update_interest(&path);
+            match &self.tracks[&path] {
+                track if track.is_idle() => drop(self.tracks.remove(&path)),
+                track => self.sweep_queue.push_track(path, track.is_waiting()),
+            }
         }
-        self.tracks.retain(|_, track| !track.is_idle());
-        self.edit_count = 0;
+        self.activity.lock().sweep_time = Instant::now();
     }
 }

@@ -1,46 +1,63 @@
 //! Which of a broadcast's encoders its viewers get. The mesh selects for each track, and one at a time.
 
+use std::collections::{BTreeSet, HashMap};
+
 use trackmesh::{Source, SourceState};
 
-/// The sources that have listed tracks in one broadcast.
+/// The sources that have listed tracks in one broadcast. No operation takes linear time, because each track may have its own.
 #[derive(Default)]
-pub(super) struct Sources(Vec<Entry>);
-
-struct Entry {
-    source: Source,
-    track_count: u32,
-    live_track_count: u32,
+pub(super) struct Sources {
+    counts: HashMap<Source, TrackCounts>,
+    /// Each source after whether it is live.
+    by_rank: BTreeSet<(bool, Source)>,
+    /// The same after its id.
+    by_id: BTreeSet<(u64, bool, Source)>,
 }
+
+#[derive(Default)]
+struct TrackCounts {
+    listed: u32,
+    live: u32,
+}
+
+pub(super) const MAX_SOURCE: Source = Source { priority: u8::MAX, start_time: u64::MAX, id: u64::MAX };
 
 impl Sources {
     /// Follows the change of one track of `source`.
     pub(super) fn update_track(&mut self, source: Source, previous_state: SourceState, state: SourceState) {
-        let index = self.0.iter().position(|entry| entry.source == source).unwrap_or_else(|| {
-            self.0.push(Entry { source, track_count: 0, live_track_count: 0 });
-            self.0.len() - 1
-        });
-        let Entry { track_count, live_track_count, .. } = &mut self.0[index];
-        for (count, min_state) in [(track_count, SourceState::Idle), (live_track_count, SourceState::Live)] {
+        let mut counts = self.counts.remove(&source).unwrap_or_default();
+        self.by_rank.remove(&(counts.live > 0, source));
+        self.by_id.remove(&(source.id, counts.live > 0, source));
+        for (count, min_state) in
+            [(&mut counts.listed, SourceState::Idle), (&mut counts.live, SourceState::Live)]
+        {
             *count = *count + u32::from(state >= min_state) - u32::from(previous_state >= min_state);
         }
-        self.0.retain(|entry| entry.track_count > 0);
+        if counts.listed > 0 {
+            self.by_rank.insert((counts.live > 0, source));
+            self.by_id.insert((source.id, counts.live > 0, source));
+            self.counts.insert(source, counts);
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.counts.is_empty()
     }
 
     pub(super) fn is_live(&self, source: Source) -> bool {
-        self.0.iter().any(|entry| entry.source == source && entry.live_track_count > 0)
+        self.by_rank.contains(&(true, source))
     }
 
-    pub(super) fn iter_sources(&self) -> impl Iterator<Item = Source> {
-        self.0.iter().map(|entry| entry.source)
+    /// Returns the greatest source with `id`. A live one is preferred.
+    pub(super) fn find_source(&self, id: u64) -> Option<Source> {
+        let (_, _, source) = self.by_id.range(..=(id, true, MAX_SOURCE)).next_back()?;
+        (source.id == id).then_some(*source)
     }
 
     /// Returns the greatest live source. Without one, `current` stays for as long as it is listed.
     pub(super) fn select_source(&self, current: Option<Source>) -> Option<Source> {
-        let get_preference = |entry: &&Entry| {
-            let is_live = entry.live_track_count > 0;
-            (is_live, !is_live && current == Some(entry.source), entry.source)
-        };
-        self.0.iter().max_by_key(get_preference).map(|entry| entry.source).or(current)
+        let Some(&(is_live, greatest)) = self.by_rank.last() else { return current };
+        current.filter(|current| !is_live && self.counts.contains_key(current)).or(Some(greatest))
     }
 }
 

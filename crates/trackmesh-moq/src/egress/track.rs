@@ -4,11 +4,13 @@ use std::time::{Duration, Instant};
 
 use moq_net::{Error, kio, track};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use trackmesh::{EndReason, Epoch, Frame, Source};
 
 use super::fetch::FetcherRequest;
 use super::group_log::GroupLog;
 use super::open_group::OpenGroup;
+use super::tail::Tail;
 use super::writer::{TrackWriter, decode_track_info};
 use crate::ingest::may_be_same_encoder;
 use crate::message::Message;
@@ -25,6 +27,11 @@ pub(super) struct EgressTrack {
     /// A request that waits for the track's first frame, and when the track was last expected.
     request: Option<(track::Request, Instant)>,
     pub writer: Option<TrackWriter>,
+    /// One that is aborted once sessions have sent its tail.
+    ending_writer: Option<Box<TrackWriter>>,
+    /// Runs for as long as the MoQ library answers requests from the finished track, and passes none on.
+    finish_task: Option<JoinHandle<()>>,
+    pub tail: Tail,
     /// That of the epoch which the relay is delivering.
     pub source: Source,
     pub open_group: OpenGroup,
@@ -42,11 +49,29 @@ struct LostSource {
 
 impl EgressTrack {
     pub(super) fn has_viewers(&self) -> bool {
-        self.request.is_some() || self.writer.is_some()
+        self.request.is_some() || self.is_writing() || self.finish_task.is_some()
+    }
+
+    /// Returns whether a timeout is pending, apart from those that only release memory.
+    pub(super) fn is_waiting(&self) -> bool {
+        self.request.is_some()
+            || self.ending_writer.is_some()
+            || self.writer.as_ref().is_some_and(TrackWriter::is_starting)
+    }
+
+    /// Returns whether the subscriber is delivering the epoch that viewers have.
+    pub(super) fn is_receiving(&self) -> bool {
+        self.writer.is_some() && !self.is_superseded
+    }
+
+    /// Returns whether sessions may still be sending frames that arrived late.
+    pub(super) fn is_sending_tail(&self) -> bool {
+        let mut writers = self.writer.iter().chain(self.ending_writer.as_deref());
+        self.tail.is_recovering() && writers.any(|writer| self.tail.has_recent_frame() || writer.is_sending())
     }
 
     pub(super) fn is_writing(&self) -> bool {
-        self.writer.is_some()
+        self.writer.is_some() || self.ending_writer.is_some()
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -57,13 +82,15 @@ impl EgressTrack {
     }
 
     pub(super) fn handle_request(&mut self, request: track::Request) {
-        self.end_writer(false);
+        self.abort_writers();
         self.request = Some((request, Instant::now()));
     }
 
     /// Returns the epoch that can serve the waiting request, if there are both, and its source unless it is native.
+    /// A finished track stands for the requests that the MoQ library answers from it.
     pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
-        let frame = self.open_group.get_frames().first().filter(|_| self.request.is_some())?;
+        let has_request = self.request.is_some() || self.finish_task.is_some();
+        let frame = self.open_group.get_frames().first().filter(|_| has_request)?;
         self.find_start()?;
         let is_native = decode_track_info(frame).is_none();
         Some((frame.epoch, (!is_native).then_some(self.source)))
@@ -95,9 +122,12 @@ impl EgressTrack {
 
     /// Serves the waiting request from the open group.
     pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<FetcherRequest>) {
+        self.finish_task = None;
         let Some(first_frame) = self.open_group.get_frames().first() else { return };
         let Some((start_index, start_sequence)) = self.find_start() else { return };
         let Some((request, _)) = self.request.take() else { return };
+        self.tail = Tail::default();
+        self.tail.record_frame();
         let mut served_groups = GroupLog::default();
         self.iter_served_groups().for_each(|log| served_groups.merge_groups(log, start_sequence));
         let writer = self.writer.insert(TrackWriter::accept_request(
@@ -112,6 +142,7 @@ impl EgressTrack {
     pub(super) fn handle_frame(&mut self, frame: Frame) {
         if let Some(writer) = &mut self.writer {
             writer.write_frame(&frame);
+            self.tail.record_frame();
         }
         self.open_group.push_frame(frame);
     }
@@ -151,6 +182,7 @@ impl EgressTrack {
     }
 
     pub(super) fn handle_end(&mut self, reason: EndReason) {
+        self.tail.record_stop(false);
         match reason {
             EndReason::Lost | EndReason::Superseded => self.open_group.suspend_epoch(),
             _ => self.open_group.clear(),
@@ -168,18 +200,36 @@ impl EgressTrack {
         if let Some((request, _)) = self.request.take() {
             request.reject(error);
         }
-        self.end_writer(false);
+        self.abort_writers();
+    }
+
+    fn abort_writers(&mut self) {
+        for writer in self.writer.take().into_iter().chain(self.ending_writer.take().map(|writer| *writer)) {
+            writer.end_track(false);
+        }
+        self.finish_task = None;
     }
 
     fn end_writer(&mut self, is_finished: bool) {
-        if let Some(writer) = self.writer.take() {
-            writer.end_track(is_finished);
+        let is_sending_tail = self.is_sending_tail();
+        match self.writer.take() {
+            Some(writer) if is_sending_tail && !writer.ends_cleanly(is_finished) => {
+                self.ending_writer = Some(writer.into())
+            }
+            Some(writer) => self.finish_task = writer.end_track(is_finished),
+            None => {}
         }
     }
 
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
     pub(super) fn release_unused(&mut self, is_listed: bool, is_expected: bool) {
         self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
+        if !self.is_sending_tail()
+            && let Some(writer) = self.ending_writer.take()
+        {
+            self.finish_task = writer.end_track(false);
+        }
+        self.finish_task.take_if(|task| task.is_finished());
         self.lost_sources.retain(|lost| lost.lost_at.elapsed() < NEXT_GROUP_TIMEOUT);
         self.open_group
             .retain_suspended(|suspended_at| is_listed || suspended_at.elapsed() < SUSPENSION_TIMEOUT);

@@ -1,10 +1,13 @@
 //! Turns the frames of a mesh track into a MoQ track.
 
 use std::ops::Range;
+use std::pin::pin;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use moq_net::{Error, Timescale, Timestamp, group, track};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 use trackmesh::{Epoch, FetchError, Frame};
 
@@ -321,17 +324,34 @@ impl TrackWriter {
         self.end_mesh_group();
     }
 
-    /// Ends the MoQ track. `is_finished` says whether the mesh track's publisher ended it.
-    pub(super) fn end_track(mut self, is_finished: bool) {
+    pub(super) fn is_starting(&self) -> bool {
+        self.backfill.is_some() || self.prefetch.is_some() || self.hold_deadline.is_some()
+    }
+
+    /// Returns whether a session is sending a recent, complete group.
+    pub(super) fn is_sending(&self) -> bool {
+        let (now, mut context) = (Instant::now(), Context::from_waker(Waker::noop()));
+        let mut groups = self.recent_groups.iter().filter(|(_, deadline)| now < *deadline);
+        groups.any(|(group, _)| pin!(group.unused()).poll(&mut context).is_pending())
+    }
+
+    /// `is_finished` says whether the mesh track's publisher ended it.
+    pub(super) fn ends_cleanly(&self, is_finished: bool) -> bool {
+        self.has_end_message || is_finished && self.is_native()
+    }
+
+    /// Ends the MoQ track. If it [ends cleanly](Self::ends_cleanly), returns a task that runs until the MoQ library has
+    /// released it.
+    pub(super) fn end_track(mut self, is_finished: bool) -> Option<JoinHandle<()>> {
         self.release_held_frames();
         self.is_interrupted |= !is_finished;
         self.end_mesh_group();
-        if self.has_end_message || is_finished && self.timescale.is_none() {
-            tokio::spawn(self.finish_track());
-        } else {
-            // Aborting fails only if the track is already closed.
-            let _ = self.producer.abort(Error::Cancel);
+        if self.ends_cleanly(is_finished) {
+            return Some(tokio::spawn(self.finish_track()));
         }
+        // Aborting fails only if the track is already closed.
+        let _ = self.producer.abort(Error::Cancel);
+        None
     }
 
     /// Declares the end once no session is sending a group. A client of the moq crates stops reading
@@ -343,6 +363,9 @@ impl TrackWriter {
         }
         // Finishing fails only if the track was aborted as malformed.
         let _ = self.producer.finish();
+        let producer = self.producer.clone();
+        drop(self);
+        drop(producer.unused().await);
     }
 
     /// Releases held frames that are due. Closes the MoQ track and returns `None` if it has no viewer.

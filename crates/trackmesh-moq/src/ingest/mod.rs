@@ -120,7 +120,7 @@ impl Ingest {
             None => {}
         }
         let source_id = self.source_ids.choose_id(name, first_hop, self.source_priority);
-        let (requested_names, is_migration) =
+        let (requested_names, listed_source) =
             self.context.egress.register_encoder(prefix.clone(), source_id).await;
         let publisher = match &self.publisher {
             Some(publisher) => publisher,
@@ -132,7 +132,7 @@ impl Ingest {
             origin: self.origin.consume(),
             broadcast,
             version,
-            is_migration,
+            is_migration: listed_source.is_some(),
             prefix,
             publisher: publisher.clone(),
             source: Source { id: source_id, ..publisher.create_source(self.source_priority) },

@@ -199,6 +199,11 @@ impl Client {
         self.has_changed = true;
     }
 
+    /// Returns the least number of prefixes that a subscriber's relays accept.
+    pub fn get_max_prefixes(&self) -> Option<usize> {
+        self.links.iter().filter_map(|link| link.max_share_prefixes).min()?.try_into().ok()
+    }
+
     /// Follows the establishment of a subscriber's session.
     pub fn handle_established(&mut self, node: &Node, slot: Slot) {
         self.get_link(slot).max_share_prefixes = node.sessions[slot].get_peer().max_share_prefixes;

@@ -72,6 +72,11 @@ impl SubscriberCore {
         self.0.role.get_requested_interest()
     }
 
+    /// Returns the least `max_client_prefixes` that the connected relays stated in their `HELLO`.
+    pub fn get_max_prefixes(&self) -> Option<usize> {
+        self.0.role.client.get_max_prefixes()
+    }
+
     /// Presents a new token on the current session and on later ones.
     pub fn renew_token(&mut self, now: Timestamp, token: String) -> Result<(), TokenSizeError> {
         check_token(&token)?;

@@ -39,13 +39,17 @@ pub async fn await_with_timeout<T>(description: &str, future: impl Future<Output
 
 impl Gateway {
     pub fn start(relay: &Relay, flags: &[&str]) -> Self {
+        Self::start_with_address(&relay.address, flags)
+    }
+
+    pub fn start_with_address(relay_address: &str, flags: &[&str]) -> Self {
         let arguments = [
             "gateway",
             "--log-format=json",
             "--listen=127.0.0.1:0",
             "--admin=127.0.0.1:0",
             "--relay",
-            &relay.address,
+            relay_address,
         ];
         let process = Process::spawn(&[&arguments, flags].concat());
         process.wait_for_stderr("gateway is listening");
@@ -135,6 +139,12 @@ impl MoqClient {
         let broadcast = await_with_timeout("the broadcast", self.viewed.routed_broadcast(broadcast)).await?;
         let preferences = track::Subscription::default().with_max_age(Duration::from_secs(5));
         await_with_timeout("the subscription", broadcast.track(track)?.subscribe(preferences)).await
+    }
+
+    /// Waits for the announcement of `name` itself, which an ancestor's would otherwise stand for.
+    pub async fn wait_for_announcement(&self, name: &str) {
+        let mut announcements = self.viewed.announced();
+        while await_with_timeout(name, announcements.next()).await.unwrap().prefix.as_str() != name {}
     }
 
     /// Waits for the gateway to close the session, and asserts that the error contains `expected_text`.

@@ -213,3 +213,21 @@ async fn serves_the_delivered_group_of_a_source_that_returns() {
     main.write_frame("/match/cam/catalog", false, b"patch");
     assert_eq!(read_frame(&mut group).await.unwrap().unwrap().payload, "patch");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn serves_the_next_epoch_of_a_native_track_that_has_finished() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    ["/cam/1080p", "/cam/720p"].iter().for_each(|path| publisher.write_frame(path, true, b"first"));
+    let mut track = viewer.subscribe_track("cam", "720p").await.unwrap();
+    expect_group(&mut track, 0, "first").await;
+    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+    publisher.end_track("/cam/720p");
+    assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
+
+    publisher.write_frame("/cam/720p", true, b"second");
+
+    await_with_timeout("the retraction", broadcast.closed()).await;
+    expect_group(&mut viewer.subscribe_track("cam", "720p").await.unwrap(), 0, "second").await;
+}

@@ -1,9 +1,11 @@
 //! The gateway, driven by the moq client crates.
 
 mod access;
+mod breaks;
 mod clients;
 mod fetches;
 mod ingest;
+mod isolation;
 mod media;
 mod migration;
 mod operations;

@@ -1,0 +1,98 @@
+//! Breaks between the viewers' gateway and its relay.
+
+use std::collections::BTreeSet;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
+use crate::harness::{JsonPublisher, JsonSubscriber, Relay};
+
+/// Returns a gateway that can reach `relay` only while the result is true.
+async fn start_gateway_behind_proxy(relay: &Relay) -> (Gateway, watch::Sender<bool>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, relay_address) = (listener.local_addr().unwrap().to_string(), relay.address.clone());
+    let (sender, is_connected) = watch::channel(true);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let Ok(mut server) = TcpStream::connect(&relay_address).await else { return };
+            let mut is_connected = is_connected.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = is_connected.wait_for(|is_connected| !is_connected) => {}
+                    _ = tokio::io::copy_bidirectional(&mut client, &mut server) => {}
+                }
+            });
+        }
+    });
+    (Gateway::start_with_address(&address, &[]), sender)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn break_does_not_retract_a_broadcast_that_has_a_backup() {
+    let relay = Relay::start("r0", &[]);
+    let (gateway, link) = start_gateway_behind_proxy(&relay).await;
+    let viewer = gateway.connect_client();
+    let [mut main, mut backup] =
+        ["2", "1"].map(|priority| JsonPublisher::spawn(&[&relay], &["--source-priority", priority]));
+    main.write_frame("/cam/catalog.json", true, b"main");
+    let mut track = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
+    expect_group(&mut track, 0, "main").await;
+    // One of these is still listed after the catalog of the main source, in either order.
+    ["/cam/.catalog", "/cam/catalog.json", "/cam/catalog", "/unviewed/video"]
+        .iter()
+        .for_each(|path| backup.write_frame(path, true, b"backup"));
+    let unviewed =
+        await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("unviewed")).await.unwrap();
+
+    link.send_replace(false);
+    await_with_timeout("an empty listing", unviewed.closed()).await;
+    main.write_frame("/cam/catalog.json", true, b"main");
+    link.send_replace(true);
+
+    expect_group(&mut track, 1, "main").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn delivers_the_tail_of_an_encoder_that_is_replaced_during_a_break() {
+    let relay = Relay::start("r0", &[]);
+    let (ingest, (egress, link)) = (Gateway::start(&relay, &[]), start_gateway_behind_proxy(&relay).await);
+    let [old_encoder, new_encoder, viewer] = [&ingest, &ingest, &egress].map(Gateway::connect_client);
+    let (old_camera, _other_camera) =
+        (old_encoder.publish_camera("cam"), new_encoder.publish_camera("unviewed"));
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/cam/video%2Fhd"]);
+    let mut catalog = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
+    await_with_timeout("the catalog", catalog.recv_group()).await.unwrap();
+    let local_viewer = ingest.connect_client();
+    let mut local_track = local_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    old_camera.start_group(0, "old").finish().unwrap();
+    for track in [&mut local_track, &mut track] {
+        expect_group(track, 0, "old").await;
+    }
+    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+    let unviewed =
+        await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("unviewed")).await.unwrap();
+
+    link.send_replace(false);
+    await_with_timeout("an empty listing", unviewed.closed()).await;
+    for sequence in 1..=20 {
+        old_camera.start_group(sequence, "old").finish().unwrap();
+        let mut group = expect_group(&mut local_track, sequence, "old").await;
+        assert!(read_frame(&mut group).await.unwrap().is_none());
+    }
+    drop((old_camera, old_encoder));
+    subscriber.wait_for_event("track_ended");
+    let _new_camera = new_encoder.publish_camera("cam");
+    subscriber.wait_for_event("track_started");
+    link.send_replace(true);
+
+    let mut sequences = BTreeSet::new();
+    while let Ok(Some(mut group)) = await_with_timeout("a group", track.recv_group()).await {
+        assert_eq!(read_frame(&mut group).await.unwrap().unwrap().payload, "old");
+        sequences.insert(group.sequence);
+    }
+    assert_eq!(sequences, BTreeSet::from_iter(1..=20));
+    await_with_timeout("the retraction", broadcast.closed()).await;
+}

@@ -1,0 +1,83 @@
+//! No client stops the gateway for the others.
+
+use moq_tokio::moq_net::origin;
+use trackmesh::{ClientOptions, Publisher, TrackOptions};
+
+use super::clients::{Gateway, await_with_timeout, expect_group};
+use crate::harness::{ConfigDirectory, JsonPublisher, JsonSubscriber, Relay};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn serves_other_broadcasts_after_a_retraction_below_an_idle_encoder() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [encoder, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let _idle_broadcast = encoder.published.publish("match", origin::Route::default()).unwrap();
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    publisher.write_frame("/studio/video", true, b"key");
+    let mut track = viewer.subscribe_track("studio", "video").await.unwrap();
+    expect_group(&mut track, 0, "key").await;
+    viewer.wait_for_announcement("match").await;
+    publisher.write_frame("/match/cam/video", true, b"key");
+    let mut announcements = viewer.viewed.announced();
+    let mut wait_for_update = async || {
+        while await_with_timeout("an update", announcements.next()).await.unwrap().prefix.as_str()
+            != "match/cam"
+        {}
+    };
+    wait_for_update().await;
+
+    publisher.end_track("/match/cam/video");
+    wait_for_update().await;
+
+    assert!(viewer.subscribe_track("match/cam", "video").await.is_err());
+    publisher.write_frame("/studio/video", true, b"key");
+    expect_group(&mut track, 1, "key").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refuses_only_the_tracks_that_exceed_the_prefix_limit() {
+    let directory = ConfigDirectory::create("[limits]\nmax_client_prefixes = 4\n");
+    let relay = directory.start_relay("r0");
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    (0..5).for_each(|index| publisher.write_frame(&format!("/cam-{index}/video"), true, b"key"));
+    let mut tracks = Vec::new();
+    for index in 0..4 {
+        let track = viewer.subscribe_track(&format!("cam-{index}"), "video").await.unwrap();
+        expect_group(tracks.push_mut(track), 0, "key").await;
+    }
+
+    assert!(viewer.subscribe_track("cam-4", "video").await.is_err());
+
+    publisher.write_frame("/cam-0/video", true, b"key");
+    expect_group(&mut tracks[0], 1, "key").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn lists_a_broadcast_after_one_with_many_sources() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let publisher = Publisher::connect([&relay.address], ClientOptions::default()).await.unwrap();
+    for path in (0..10_000).map(|index| format!("/fans/{index}")).chain(["/match/video".into()]) {
+        let options = TrackOptions::default().with_source(Some(publisher.create_source(128)));
+        let track = publisher.create_track_with(path.parse().unwrap(), options).unwrap();
+        publisher.write_frame(track, true, b"key").unwrap();
+    }
+
+    let viewer = gateway.connect_client();
+    expect_group(&mut viewer.subscribe_track("match", "video").await.unwrap(), 0, "key").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn does_not_announce_a_local_encoder_outside_its_prefixes() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--prefix=/public"]);
+    let [encoder, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let _private_camera = encoder.publish_camera("private/cam");
+    JsonSubscriber::spawn(&[&relay], &["/private"]).wait_for_event("track_started");
+
+    let _public_camera = encoder.publish_camera("public/cam");
+
+    let update = await_with_timeout("an announcement", viewer.viewed.announced().next()).await.unwrap();
+    assert_eq!(update.prefix.as_str(), "public/cam");
+}

@@ -1,0 +1,97 @@
+//! When an announcement is replaced: once another source or epoch is selected, and viewers have the tail of the old one.
+
+use std::time::Instant;
+
+use trackmesh::{Epoch, Path, Prefix, Source, SourceState};
+
+use super::broadcast::{Binding, Broadcast};
+use super::tail::{MAX_TAIL_DURATION, PAUSE_DURATION, is_within};
+use super::track::EgressTrack;
+use super::{Egress, is_catalog};
+use crate::ingest::MAX_TRACKS;
+use crate::names::get_broadcast_prefix;
+
+impl Egress {
+    /// Only a broadcast of native tracks can exceed the limit, which bounds the work for each event.
+    fn iter_viewed_tracks(&self, prefix: &Prefix) -> impl Iterator<Item = (&Path, &EgressTrack)> + Clone {
+        let paths = self.viewed_tracks.iter_paths(prefix).take(MAX_TRACKS);
+        paths.filter_map(|path| self.tracks.get_key_value(path)).filter(|(_, track)| track.has_viewers())
+    }
+
+    pub(super) fn handle_source_change(
+        &mut self,
+        path: &Path,
+        source: Source,
+        previous_state: SourceState,
+        state: SourceState,
+    ) {
+        let prefix = get_broadcast_prefix(path);
+        let has_outdated_first_hop = self.directory.update_broadcast(&prefix, |entry| {
+            entry.update_source(path, source, previous_state, state);
+            entry.follow_migration(|| {
+                let mut catalogs =
+                    self.viewed_tracks.iter_paths(&prefix).take(MAX_TRACKS).filter(|path| is_catalog(path));
+                catalogs.any(|path| self.tracks.get(path).is_some_and(EgressTrack::is_writing))
+            });
+            entry.has_outdated_first_hop()
+        });
+        if has_outdated_first_hop && self.iter_viewed_tracks(&prefix).next().is_none() {
+            self.replace_announcement(&prefix);
+        }
+        self.replace_outdated_announcement(path);
+    }
+
+    /// Follows the listing's selection for the broadcast of the track `path`.
+    pub(super) fn replace_outdated_announcement(&mut self, path: &Path) {
+        let prefix = get_broadcast_prefix(path);
+        let is_viewed = || self.iter_viewed_tracks(&prefix).any(|(_, track)| track.is_writing());
+        let broadcast = self.directory.get_broadcast(path);
+        if broadcast.is_some_and(|entry| entry.is_outdated(is_viewed) && !self.awaits_tail(&prefix, entry)) {
+            self.replace_announcement(&prefix);
+        }
+    }
+
+    /// Calls [`Broadcast::bind_track`], and replaces the announcement if that is needed and no tail is awaited.
+    pub(super) fn bind_track(&mut self, path: &Path, epoch: Epoch, source: Option<Source>) -> Binding {
+        let prefix = get_broadcast_prefix(path);
+        let binding = self.directory.update_broadcast(&prefix, |entry| entry.bind_track(path, epoch, source));
+        if binding == Binding::Replace
+            && !self.directory.get_broadcast(path).is_some_and(|entry| self.awaits_tail(&prefix, entry))
+        {
+            let delivered = source.is_none().then(|| (self.get_track(path).source.id, Instant::now()));
+            self.directory.update_broadcast(&prefix, |entry| entry.delivered_source_id = delivered);
+            self.replace_announcement(&prefix);
+        }
+        binding
+    }
+
+    /// The listing overtakes frames, so it shows a switch before the subscriber has delivered what precedes it.
+    fn awaits_tail(&self, prefix: &Prefix, broadcast: &Broadcast) -> bool {
+        let mut tracks = self.iter_viewed_tracks(prefix);
+        let last_event_time = tracks.clone().filter_map(|(_, track)| track.tail.event_time).max();
+        tracks.any(|(path, track @ EgressTrack { tail, source, .. })| {
+            let is_live = broadcast.is_track_live(path, *source);
+            if !track.is_receiving() {
+                track.is_sending_tail()
+            } else if broadcast.has_successor(path, *source) {
+                // The subscriber ends the epoch after its tail.
+                (!is_live || tail.is_recovering()) && is_within(tail.event_time, MAX_TAIL_DURATION)
+            } else {
+                // No event follows the tail of a stalled epoch. An interrupted one resumes when the other tracks do.
+                let event_time = if tail.is_interrupted { last_event_time } else { tail.event_time };
+                !is_live
+                    && (is_within(event_time, PAUSE_DURATION) && tail.is_recovering()
+                        || track.is_sending_tail())
+            }
+        })
+    }
+
+    pub(super) fn replace_announcement(&mut self, prefix: &Prefix) {
+        self.directory.replace_announcement(prefix);
+        for path in Vec::from_iter(self.viewed_tracks.iter_paths(prefix).cloned()) {
+            self.record_served_groups(&path);
+            self.get_track(&path).abort_viewers(moq_net::Error::Dropped);
+            self.viewed_tracks.update_track(&path, false);
+        }
+    }
+}
