@@ -27,6 +27,8 @@ pub(super) struct Tombstones {
     by_age: BTreeSet<(Timestamp, Epoch, Path)>,
     /// For each path: the latest of its started epochs that have a tombstone.
     latest_starts: BTreeMap<Path, (Epoch, EpochStart)>,
+    /// For each path: the epoch whose delivery ended last, and the publication time up to which the path is delivered.
+    delivered_until: BTreeMap<Path, (Epoch, Timestamp)>,
     /// When the newest dropped tombstone was created.
     dropped_until: Option<Timestamp>,
 }
@@ -70,7 +72,24 @@ impl Tombstones {
             if self.latest_starts.get(&path).is_some_and(|latest| latest.0 == epoch) {
                 self.latest_starts.remove(&path);
             }
+            self.remove_delivered_until(&path, epoch);
             self.by_track.remove(&(epoch, path));
+        }
+    }
+
+    pub fn get_delivered_until(&self, path: &Path) -> Option<Timestamp> {
+        self.delivered_until.get(path).map(|entry| entry.1)
+    }
+
+    /// The entry lasts until the tombstone of `epoch` is dropped.
+    pub fn advance_delivered_until(&mut self, path: &Path, epoch: Epoch, time: Timestamp) {
+        let entry = self.delivered_until.entry(path.clone()).or_insert((epoch, time));
+        *entry = (epoch, time.max(entry.1));
+    }
+
+    pub fn remove_delivered_until(&mut self, path: &Path, epoch: Epoch) {
+        if self.delivered_until.get(path).is_some_and(|entry| entry.0 == epoch) {
+            self.delivered_until.remove(path);
         }
     }
 
@@ -98,6 +117,9 @@ impl Tombstones {
     pub fn remove(&mut self, path: &Path, epoch: Epoch, covered_since: Timestamp) -> Option<Progress> {
         let entry = self.by_track.remove(&(epoch, path.clone()))?;
         self.by_age.remove(&(entry.created_at, epoch, path.clone()));
+        if entry.covered_since != Some(covered_since) {
+            self.remove_delivered_until(path, epoch);
+        }
         (entry.covered_since == Some(covered_since) || entry.progress.is_final()).then_some(entry.progress)
     }
 }

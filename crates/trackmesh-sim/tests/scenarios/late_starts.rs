@@ -78,9 +78,12 @@ impl ScriptedSession {
 }
 
 fn encode_end(alias: u64, group_count: u64) -> Vec<u8> {
+    encode_record(alias, RecordKind::End { group_count })
+}
+
+fn encode_record(alias: u64, kind: RecordKind) -> Vec<u8> {
     let mut record = Vec::new();
-    Record { kind: RecordKind::End { group_count }, has_more_fragments: false, payload: &[] }
-        .encode(&mut record);
+    Record { kind, has_more_fragments: false, payload: &[] }.encode(&mut record);
     encode_message(Message::Chunk(Chunk::new(Alias(alias), 1, &record)))
 }
 
@@ -144,6 +147,7 @@ fn stalled_successor_keeps_the_groups_that_it_begins_during_the_tail() {
     script.send_messages([announce(0, 60, RouteState::Stalled)]);
     script.run_for(millis(400));
     script.send_messages([announce(0, 60, RouteState::Held), announce(1, 9, RouteState::Live)]);
+    script.send_bytes(&encode_record(0, RecordKind::GroupStart { group: 60 }));
     script.run_for(seconds(1));
     assert_eq!(script.list_start_groups(), [60, 5]);
 }

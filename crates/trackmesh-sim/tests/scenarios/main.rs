@@ -73,6 +73,7 @@ mod rolling_restart;
 mod slices;
 mod small_caches;
 mod soaks;
+mod source_switches;
 mod stall_notices;
 mod succession;
 mod tails;

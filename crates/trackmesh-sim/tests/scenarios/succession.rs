@@ -395,7 +395,7 @@ fn end_lagging_epoch(simulation: &mut Simulation, chain: &Chain) -> Result<Track
 }
 
 #[test]
-fn tail_that_died_with_its_publisher_delays_another_source_only_until_its_interruption() {
+fn tail_that_died_with_its_publisher_delays_another_source_only_until_it_expires() {
     run_cases(0..3, |simulation, &relay_index| {
         let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
         let successor = simulation.world.add_publisher("successor", &[chain.relays[relay_index]]);
@@ -407,7 +407,7 @@ fn tail_that_died_with_its_publisher_delays_another_source_only_until_its_interr
 
         Reception::new(simulation, chain.subscriber, first)?.check_losses_reported()?;
         Reception::new(simulation, chain.subscriber, second)?.check_complete()?;
-        check_at_most("delay", get_max_delay(simulation, chain.subscriber, second), millis(2_200))
+        check_at_most("delay", get_max_delay(simulation, chain.subscriber, second), RETENTION)
     });
 }
 

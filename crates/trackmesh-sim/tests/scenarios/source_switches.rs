@@ -1,0 +1,202 @@
+//! A change of source loses nothing that a subscriber has yet to receive (D8).
+
+use trackmesh_proto::{Event, Timestamp};
+use trackmesh_sim::oracle::Position;
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+use crate::reception::*;
+
+const MAIN: Encoder = Encoder { priority: 200, ..Encoder::DEFAULT };
+
+/// An edge with a viewer, and two origins. That of `main` is farther away.
+struct TwoSources {
+    main: NodeId,
+    backup: NodeId,
+    main_origin: NodeId,
+    edge: NodeId,
+    viewer: NodeId,
+}
+
+impl TwoSources {
+    fn start(simulation: &mut Simulation, is_backup_at_edge: bool) -> Result<Self> {
+        let world = &mut simulation.world;
+        let [main_origin, edge, backup_origin] = add_chain(world, LinkConfig::default());
+        world.update_link(main_origin, edge, |link| link.delay = millis(20));
+        let main = MAIN.add_publisher(world, "main", main_origin);
+        let backup_origin = if is_backup_at_edge { edge } else { backup_origin };
+        let backup = Encoder::DEFAULT.add_publisher(world, "backup", backup_origin);
+        let viewer = add_viewer(simulation, edge, "/league");
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        Ok(Self { main, backup, main_origin, edge, viewer })
+    }
+}
+
+fn publish_camera(simulation: &mut Simulation, publisher: NodeId) -> TrackId {
+    simulation.publish_track(publisher, CAMERA, TrackPattern { group_frames: 10, ..TrackPattern::VIDEO })
+}
+
+/// Checks that `viewer` has no gap, and a frame of some source for each second since its first frame.
+fn check_continuity(simulation: &mut Simulation, viewer: NodeId) -> Result<()> {
+    finish_tracks(simulation)?;
+    let history = &simulation.oracle.history;
+    let find_write_time = |event: &Event| {
+        let Event::Frame(frame) = event else { return None };
+        let publication = history.iter_publications().find(|entry| entry.epoch == frame.epoch)?;
+        Some(publication.find_frame(Position { group: frame.group, index: frame.index })?.written_at)
+    };
+    let times: Vec<Timestamp> =
+        iter_events(simulation, viewer).filter_map(find_write_time).sorted().collect();
+    ensure!(!times.is_empty(), "no frame was delivered");
+    for frame in history.iter_publications().flat_map(|entry| &entry.frames) {
+        if let Some(previous) = times[..times.partition_point(|time| *time <= frame.written_at)].last() {
+            check_at_most(
+                "publication time without a frame",
+                frame.written_at.duration_since(*previous),
+                seconds(1),
+            )?;
+        }
+    }
+    ensure!(list_gaps(simulation, viewer).is_empty(), "{:?}", list_gaps(simulation, viewer));
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    MainEnds,
+    MainCrashes,
+    MainFreezes,
+    MainResumes,
+    MainStarts,
+    BackupEnds,
+}
+
+#[test]
+fn source_changes_during_a_break_lose_nothing() {
+    use Change::*;
+    let sequences: [&[Change]; 9] = [
+        &[MainEnds],
+        &[MainCrashes],
+        &[MainFreezes],
+        &[MainResumes],
+        &[MainStarts],
+        &[MainEnds, BackupEnds],
+        &[MainCrashes, BackupEnds],
+        &[MainFreezes, BackupEnds],
+        &[MainEnds, BackupEnds, MainStarts],
+    ];
+    run_cases(iproduct!(sequences, BREAKS, [false, true]), |simulation, &(changes, kind, joins_late)| {
+        let TwoSources { main, backup, edge, mut viewer, .. } = TwoSources::start(simulation, false)?;
+        let main_track = (changes[0] != MainStarts).then(|| publish_camera(simulation, main));
+        simulation.run_for(seconds(1))?;
+        let backup_track = publish_camera(simulation, backup);
+        simulation.run_for(seconds(2))?;
+        if joins_late {
+            viewer = add_viewer(simulation, edge, "/league");
+        }
+        simulation.set_frozen(main, changes[0] == MainResumes);
+        simulation.run_for(seconds(3))?;
+
+        kind.inject(&mut simulation.world, [edge, viewer]);
+        let break_end = simulation.world.now() + seconds(6);
+        for change in changes {
+            simulation.run_for(millis(1_700))?;
+            match change {
+                MainEnds => simulation.end_track(main_track.context("the main source has no track")?),
+                MainCrashes => simulation.world.crash_node(main),
+                MainFreezes | MainResumes => simulation.set_frozen(main, *change == MainFreezes),
+                MainStarts => _ = publish_camera(simulation, main),
+                BackupEnds => simulation.end_track(backup_track),
+            }
+        }
+        simulation.run_until(break_end)?;
+        kind.repair(&mut simulation.world, [edge, viewer]);
+        check_continuity(simulation, viewer)
+    });
+}
+
+#[test]
+fn backup_at_the_edge_causes_no_loss_when_that_relay_returns() {
+    run_cases([false, true], |simulation, &restarts| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, true)?;
+        publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        (if restarts { World::crash_node } else { World::pause_node })(&mut simulation.world, edge);
+        simulation.run_for(seconds(4))?;
+        (if restarts { World::restart_node } else { World::resume_node })(&mut simulation.world, edge);
+        check_continuity(simulation, viewer)
+    });
+}
+
+#[test]
+fn epoch_that_ends_during_a_break_arrives_whole_before_a_nearer_successor() {
+    let cases = [(Hop::Subscriber, false), (Hop::Subscriber, true), (Hop::Origin, false)];
+    run_cases(iproduct!(cases, BREAKS), |simulation, &((hop, starts_in_break), kind)| {
+        let TwoSources { main, backup, main_origin, edge, viewer } = TwoSources::start(simulation, false)?;
+        let ends = if hop == Hop::Origin { [main_origin, edge] } else { [edge, viewer] };
+        let first = (!starts_in_break).then(|| publish_camera(simulation, main));
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, ends);
+        let first = first.unwrap_or_else(|| publish_camera(simulation, main));
+        simulation.run_for(seconds(3))?;
+        simulation.end_track(first);
+        simulation.run_for(millis(500))?;
+        let second = publish_camera(simulation, backup);
+        simulation.run_for(millis(2_500))?;
+        kind.repair(&mut simulation.world, ends);
+        finish_tracks(simulation)?;
+        check_starts(simulation, viewer, &[first, second], &[0, 1])?;
+        [first, second]
+            .into_iter()
+            .try_for_each(|track| Reception::new(simulation, viewer, track)?.check_complete())
+    });
+}
+
+#[test]
+fn ended_epoch_waits_for_its_publisher_beside_a_running_backup() {
+    run_cases([false, true], |simulation, &returns| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        simulation.world.update_link(main, main_origin, |link| link.bytes_per_second = Some(125_000));
+        let track = publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        let backup_track = publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        (0..200).for_each(|index| simulation.write_frame(track, index % 10 == 0, 2_500));
+        simulation.end_track(track);
+        simulation.run_for(seconds(2))?;
+        simulation.world.cut_link(main, main_origin);
+        simulation.run_for(seconds(4))?;
+        if returns {
+            simulation.world.update_link(main, main_origin, |link| link.bytes_per_second = None);
+            simulation.world.heal_link(main, main_origin);
+        } else {
+            simulation.world.crash_node(main);
+        }
+        finish_tracks(simulation)?;
+        let reception = Reception::new(simulation, viewer, track)?;
+        reception.check_last_transition(&["finished"])?;
+        if returns { reception.check_complete() } else { reception.check_losses_reported() }?;
+        Reception::new(simulation, viewer, backup_track)?.skip_frames_before_start().check_complete()
+    });
+}
+
+#[test]
+fn unreachable_epoch_is_lost_before_a_later_source_starts_whole() {
+    run_cases([()], |simulation, ()| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        let first = publish_camera(simulation, main);
+        simulation.run_for(seconds(3))?;
+        simulation.world.power_off_node(main_origin);
+        simulation.run_for(seconds(3))?;
+        simulation.world.crash_node(main);
+        let second = publish_camera(simulation, backup);
+        simulation.run_for(RETENTION)?;
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, first)?.check_last_transition(&["lost"])?;
+        Reception::new(simulation, viewer, second)?.check_complete()
+    });
+}
