@@ -17,7 +17,7 @@ use crate::url_query::UrlQuery;
 /// What an accepted client has requested and been granted.
 pub(crate) struct Access {
     pub grant: Grant,
-    /// The token with which it publishes, so that the relay checks the grant as well.
+    /// The token with which it publishes, so that the relay checks the grant as well. `None` is the gateway's own.
     pub token: Option<String>,
     pub is_authenticated: bool,
     /// The client's broadcast names, and the two sets of patterns, are relative to it.
@@ -59,7 +59,7 @@ impl Context {
                     .unwrap_or_default();
                 (verifier.authorize(&token)?, Some(token))
             }
-            None => (Grant::unrestricted(), self.token.lock().clone()),
+            None => (Grant::unrestricted(), None),
         };
         let root = parse_broadcast_prefix(percent_decode_str(path).decode_utf8_lossy().trim_matches('/'))?;
         let [publishable, viewable] =

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use trackmesh_auth::{AccessPolicy, parse_unverified_expiry};
 
@@ -16,7 +15,7 @@ use crate::session_table::SessionTable;
 pub(crate) struct Context {
     pub config: GatewayConfig,
     /// The gateway's own current token.
-    pub token: Mutex<Option<String>>,
+    pub token: watch::Sender<Option<String>>,
     pub certificate: Arc<Certificate>,
     pub policy: watch::Sender<AccessPolicy>,
     pub phase: watch::Sender<Phase>,
@@ -28,7 +27,7 @@ pub(crate) struct Context {
 impl Context {
     /// Returns the Unix time at which the gateway's own token expires, and the gateway exits.
     pub(crate) fn get_token_expiry(&self) -> Option<Duration> {
-        self.token.lock().as_deref().and_then(parse_unverified_expiry)
+        self.token.borrow().as_deref().and_then(parse_unverified_expiry)
     }
 }
 

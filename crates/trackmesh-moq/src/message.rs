@@ -29,6 +29,7 @@ pub(crate) enum Message {
         payload: Bytes,
     },
     GroupEnd,
+    /// Directly after `TrackInfo`, it says that the encoder has aborted the track. A later mesh group may continue that.
     GroupAbort,
     TrackEnd,
     Datagram {

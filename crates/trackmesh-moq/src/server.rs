@@ -60,7 +60,7 @@ impl Gateway {
 
         let (egress, egress_handle) = Egress::connect(&config, policy.subscribe()).await?;
         let (phase, sessions, load) = Default::default();
-        let token = config.client_options.token.clone().into();
+        let token = watch::Sender::new(config.client_options.token.clone());
         let context = Arc::new(Context {
             config,
             token,
@@ -88,7 +88,9 @@ impl Gateway {
     /// Returns a function that replaces the gateway's own token.
     pub fn get_token_renewer(&self) -> impl Fn(&str) -> Result<(), trackmesh::Error> + use<> {
         let context = self.context.clone();
-        move |token| context.egress.renew_token(token).map(|()| *context.token.lock() = Some(token.into()))
+        move |token| {
+            context.egress.renew_token(token).map(|()| drop(context.token.send_replace(Some(token.into()))))
+        }
     }
 
     /// Serves clients until SIGTERM or SIGINT, or until the relay refuses the gateway's own token or

@@ -246,6 +246,8 @@ impl Egress {
         });
         if writer.has_diverged() {
             self.replace_announcement(&get_broadcast_prefix(path));
+        } else if writer.ends_cleanly(false) && !writer.is_starting() {
+            self.get_track(path).end_writer(false);
         }
     }
 
@@ -280,7 +282,12 @@ impl Egress {
         match event {
             Event::Frame(frame) => {
                 let path = frame.track.clone();
-                self.get_track(&path).handle_frame(frame);
+                let track = self.get_track(&path);
+                track.handle_frame(frame);
+                if track.is_aborted() {
+                    track.record_served_groups();
+                    track.end_writer(false);
+                }
                 self.update_writer(&path, |_| ());
                 self.serve_waiting_request(&path);
             }

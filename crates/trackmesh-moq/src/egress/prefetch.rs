@@ -13,6 +13,7 @@ use trackmesh::{Epoch, Frame};
 
 use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
 use super::fetch::{decode_groups, write_frames};
+use crate::message::{Message, parse_timestamp};
 
 /// A player begins with the lowest group that it has, so earlier groups follow the first one by at least this long.
 const WRITE_DELAY: Duration = Duration::from_millis(100);
@@ -60,9 +61,17 @@ impl Prefetch {
         if !self.backfill.poll_completion(request_groups) || Instant::now() < self.write_time {
             return false;
         }
+        // A fetch of small groups reads far ahead, possibly into those that viewers had before a switch.
+        let live_time =
+            self.backfill.frames.last().and_then(|frame| match Message::decode(frame.payload.clone())? {
+                Message::Frame { timestamp, .. } => parse_timestamp(timestamp, self.timescale).ok(),
+                _ => None,
+            });
+        let min_time = live_time.map_or(Duration::ZERO, Duration::from).saturating_sub(MAX_BACKFILL_DURATION);
         // The live groups do not depend on an earlier one that is malformed.
-        let (_, groups) = decode_groups(std::mem::take(&mut self.backfill.frames), Some(self.timescale))
+        let (_, mut groups) = decode_groups(std::mem::take(&mut self.backfill.frames), Some(self.timescale))
             .unwrap_or_default();
+        groups.retain(|_, frames| frames.iter().any(|(timestamp, _)| Duration::from(*timestamp) >= min_time));
         // These calls fail only if the track has closed, or a viewer's fetch has created the group.
         for (sequence, frames) in groups.into_iter().filter(|(sequence, _)| *sequence < end_sequence) {
             let _ = self
@@ -80,7 +89,6 @@ mod tests {
     use moq_net::{broadcast, kio};
 
     use super::*;
-    use crate::message::Message;
 
     const LIVE_GROUP: u64 = 1000;
 
@@ -108,6 +116,18 @@ mod tests {
     async fn does_not_start_for_a_viewer_without_a_start_and_a_max_age() {
         assert!(start_prefetch(None, Duration::MAX).0.is_none());
         assert!(start_prefetch(None, Duration::from_secs(1)).0.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn omits_the_older_groups_that_a_fetch_has_read_ahead() {
+        let (prefetch, mut viewer) = start_prefetch(Some(1), Duration::MAX);
+        let mut prefetch = prefetch.unwrap();
+        prefetch.backfill.handle_fetch_result(Ok((980..LIVE_GROUP).flat_map(build_frames).collect()));
+        tokio::time::sleep(WRITE_DELAY).await;
+
+        assert!(prefetch.poll_completion(LIVE_GROUP, |_, groups| panic!("unexpected fetch of {groups:?}")));
+
+        assert_eq!(viewer.recv_group().await.unwrap().unwrap().sequence, 995);
     }
 
     #[tokio::test(start_paused = true)]

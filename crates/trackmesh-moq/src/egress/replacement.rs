@@ -38,6 +38,18 @@ impl Egress {
         if has_outdated_first_hop && self.iter_viewed_tracks(&prefix).next().is_none() {
             self.replace_announcement(&prefix);
         }
+        // A break removes every source, so the next events may remove the one that now seems to be selected.
+        if state == SourceState::Absent && is_catalog(path) {
+            for viewed_path in self.viewed_tracks.iter_paths(&prefix).take(MAX_TRACKS) {
+                if let Some(track) = self
+                    .tracks
+                    .get_mut(viewed_path)
+                    .filter(|track| track.source == source && track.is_receiving())
+                {
+                    track.tail.record_stop(true);
+                }
+            }
+        }
         self.replace_outdated_announcement(path);
     }
 

@@ -31,6 +31,8 @@ pub(super) struct EgressTrack {
     ending_writer: Option<Box<TrackWriter>>,
     /// Runs for as long as the MoQ library answers requests from the finished track, and passes none on.
     finish_task: Option<JoinHandle<()>>,
+    /// That of the last frame that a writer had.
+    served_epoch: Option<Epoch>,
     pub tail: Tail,
     /// That of the epoch which the relay is delivering.
     pub source: Source,
@@ -74,6 +76,13 @@ impl EgressTrack {
         self.writer.is_some() || self.ending_writer.is_some()
     }
 
+    /// Returns whether the encoder has aborted the track, whose epoch continues.
+    pub(super) fn is_aborted(&self) -> bool {
+        let [first, second] = self.open_group.get_frames() else { return false };
+        matches!(Message::decode(second.payload.clone()), Some(Message::GroupAbort))
+            && decode_track_info(first).is_some()
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         !self.has_viewers()
             && self.lost_sources.is_empty()
@@ -90,7 +99,7 @@ impl EgressTrack {
     /// A finished track stands for the requests that the MoQ library answers from it.
     pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
         let has_request = self.request.is_some() || self.finish_task.is_some();
-        let frame = self.open_group.get_frames().first().filter(|_| has_request)?;
+        let frame = self.open_group.get_frames().first().filter(|_| has_request && !self.is_aborted())?;
         self.find_start()?;
         let is_native = decode_track_info(frame).is_none();
         Some((frame.epoch, (!is_native).then_some(self.source)))
@@ -122,8 +131,10 @@ impl EgressTrack {
 
     /// Serves the waiting request from the open group.
     pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<FetcherRequest>) {
-        self.finish_task = None;
         let Some(first_frame) = self.open_group.get_frames().first() else { return };
+        if self.served_epoch.replace(first_frame.epoch) != Some(first_frame.epoch) {
+            self.finish_task = None;
+        }
         let Some((start_index, start_sequence)) = self.find_start() else { return };
         let Some((request, _)) = self.request.take() else { return };
         self.tail = Tail::default();
@@ -143,6 +154,7 @@ impl EgressTrack {
         if let Some(writer) = &mut self.writer {
             writer.write_frame(&frame);
             self.tail.record_frame();
+            self.served_epoch = Some(frame.epoch);
         }
         self.open_group.push_frame(frame);
     }
@@ -210,7 +222,7 @@ impl EgressTrack {
         self.finish_task = None;
     }
 
-    fn end_writer(&mut self, is_finished: bool) {
+    pub(super) fn end_writer(&mut self, is_finished: bool) {
         let is_sending_tail = self.is_sending_tail();
         match self.writer.take() {
             Some(writer) if is_sending_tail && !writer.ends_cleanly(is_finished) => {
@@ -223,6 +235,7 @@ impl EgressTrack {
 
     /// Releases what viewers have abandoned, and rejects a request for a track that does not exist.
     pub(super) fn release_unused(&mut self, is_listed: bool, is_expected: bool) {
+        let is_expected = is_expected && !self.is_aborted();
         self.writer = self.writer.take().and_then(TrackWriter::handle_timeout);
         if !self.is_sending_tail()
             && let Some(writer) = self.ending_writer.take()

@@ -17,6 +17,7 @@ use super::group_log::GroupLog;
 use super::is_catalog;
 use super::overlap::{GroupAction, Overlap};
 use super::prefetch::Prefetch;
+use super::tail::MAX_TAIL_DURATION;
 use crate::message::{Message, parse_timestamp};
 
 /// What viewers see when the mesh lost part of a group, or the publisher abandoned it.
@@ -31,7 +32,8 @@ const SUBSCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_LINGER: Duration = Duration::from_secs(10);
 /// The time for the viewers' sessions to begin sending the last groups of a track.
 const MIN_FINISH_DELAY: Duration = Duration::from_millis(100);
-/// A complete group that a viewer has not received delays the end of its track by at most this long.
+/// A complete group that a viewer has not received delays the end of its track until it is this old, or as old as the
+/// viewers' max age, up to [`MAX_TAIL_DURATION`].
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the properties in the `first_frame` of a mesh group, or `None` for a native track.
@@ -40,6 +42,11 @@ pub(super) fn decode_track_info(first_frame: &Frame) -> Option<track::Info> {
         Message::TrackInfo(info) => Some(info),
         _ => None,
     }
+}
+
+/// Returns whether a session is sending `group`, or awaits its acknowledgement.
+fn is_used(group: &group::Producer) -> bool {
+    pin!(group.unused()).poll(&mut Context::from_waker(Waker::noop())).is_pending()
 }
 
 pub(super) struct TrackWriter {
@@ -61,6 +68,7 @@ pub(super) struct TrackWriter {
     /// `Some` until the first viewer's start is known and fetched, and again when the encoder migrates.
     backfill: Option<Backfill>,
     /// `Some` until the first group. A catalog or a native track has none: its earlier groups would look current.
+    /// Nor has a source that returns, whose earlier groups viewers have had.
     prefetch_info: Option<track::Info>,
     prefetch: Option<Prefetch>,
     hold_deadline: Option<Instant>,
@@ -68,7 +76,7 @@ pub(super) struct TrackWriter {
     /// Until when the track is kept without a viewer.
     subscribe_deadline: Instant,
     newest_group: watch::Sender<GroupNumbers>,
-    /// Complete groups that sessions may still be sending, each with its delivery deadline.
+    /// Complete groups that sessions may still be sending, each with the time of its end.
     recent_groups: Vec<(group::Producer, Instant)>,
     /// Whether [`Message::TrackEnd`] has arrived.
     has_end_message: bool,
@@ -96,7 +104,8 @@ impl TrackWriter {
         ));
         Self {
             newest_group,
-            prefetch_info: info.filter(|_| !is_catalog(&first_frame.track)),
+            prefetch_info: info
+                .filter(|_| !is_catalog(&first_frame.track) && overlap.log.get_first_sequence().is_none()),
             prefetch: None,
             producer,
             timescale,
@@ -266,9 +275,7 @@ impl TrackWriter {
         let Some(group) = self.open_group.take() else { return };
         // Either call fails only if the group is already closed.
         let _ = match outcome {
-            Ok(()) => {
-                group.finish().map(|()| self.recent_groups.push((group, Instant::now() + DELIVERY_TIMEOUT)))
-            }
+            Ok(()) => group.finish().map(|()| self.recent_groups.push((group, Instant::now()))),
             Err(error) => group.abort(error),
         };
     }
@@ -330,9 +337,9 @@ impl TrackWriter {
 
     /// Returns whether a session is sending a recent, complete group.
     pub(super) fn is_sending(&self) -> bool {
-        let (now, mut context) = (Instant::now(), Context::from_waker(Waker::noop()));
-        let mut groups = self.recent_groups.iter().filter(|(_, deadline)| now < *deadline);
-        groups.any(|(group, _)| pin!(group.unused()).poll(&mut context).is_pending())
+        self.recent_groups
+            .iter()
+            .any(|(group, end_time)| end_time.elapsed() < DELIVERY_TIMEOUT && is_used(group))
     }
 
     /// `is_finished` says whether the mesh track's publisher ended it.
@@ -358,8 +365,11 @@ impl TrackWriter {
     /// when it has the end and the last group, so it would skip an earlier group that arrives later.
     async fn finish_track(self) {
         sleep(MIN_FINISH_DELAY).await;
-        for (group, deadline) in &self.recent_groups {
-            let _ = timeout_at(*deadline, group.unused()).await;
+        let max_age = self.producer.subscription().unwrap_or_default().max_age;
+        for (group, end_time) in &self.recent_groups {
+            let _ =
+                timeout_at(*end_time + max_age.clamp(DELIVERY_TIMEOUT, MAX_TAIL_DURATION), group.unused())
+                    .await;
         }
         // Finishing fails only if the track was aborted as malformed.
         let _ = self.producer.finish();
@@ -375,7 +385,9 @@ impl TrackWriter {
             self.release_held_frames();
         }
         self.overlap.handle_timeout();
-        self.recent_groups.retain(|(_, deadline)| now < *deadline);
+        self.recent_groups.retain(|(group, end_time)| {
+            now < *end_time + DELIVERY_TIMEOUT || now < *end_time + MAX_TAIL_DURATION && is_used(group)
+        });
         if now < self.subscribe_deadline {
             return Some(self);
         }

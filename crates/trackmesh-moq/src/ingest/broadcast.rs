@@ -1,18 +1,21 @@
 //! Finds the tracks of one broadcast, and keeps a copy of each running.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::{broadcast, origin};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
-use trackmesh::{Path, Prefix, Publisher, Source, TrackOptions};
+use tokio::time::{sleep, timeout};
+use trackmesh::{Path, Prefix, Publisher, Source};
 use trackmesh_auth::AccessPolicy;
 
-use super::catalog::{CATALOG_NAMES, CatalogTrack, is_catalog_name};
-use super::track::copy_track;
+use super::DRAIN_TIMEOUT;
+use super::catalog::{CATALOG_NAMES, NamedTracks, is_catalog_name};
+use super::mesh_track::MeshTrack;
+use super::track::{CopyOutcome, copy_track};
 use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
 use crate::refusal::Refusal;
 
@@ -38,81 +41,73 @@ pub(super) struct BroadcastCopy {
     /// Only this broadcast's tracks belong to it, so it is ranked, and stalls, apart from the session's others.
     pub source: Source,
     pub policy: watch::Receiver<AccessPolicy>,
-    /// The running tracks that a catalog names as video or audio, or `None` until the client has served a catalog.
-    pub continuous_names: watch::Sender<Option<HashSet<String>>>,
+    /// Those of `--track`.
+    pub extra_track_names: Vec<String>,
+    pub named_tracks: watch::Sender<NamedTracks>,
 }
 
 impl BroadcastCopy {
-    /// Copies the catalogs, the tracks in `names`, those that a catalog names and those that viewers
-    /// request, until the broadcast and all its tracks have ended.
+    /// Copies the catalogs, the extra tracks, those that a catalog names and those that viewers request. Once the
+    /// broadcast has ended, they have [`DRAIN_TIMEOUT`] to end too.
     pub(super) async fn copy_tracks(
         self: Arc<Self>,
-        mut names: Vec<String>,
         mut requested_names: mpsc::Receiver<TrackName>,
     ) -> Result<(), Refusal> {
-        names.extend(CATALOG_NAMES.map(String::from));
-        let (track_sender, mut track_receiver) = mpsc::channel(1);
+        let mut names = [&self.extra_track_names[..], &CATALOG_NAMES.map(String::from)].concat();
         // Viewers' requests have their own limit, so that they cannot cause a refusal of the encoder.
         let (mut live_paths, mut tracks, mut requested_tracks) =
             (HashSet::new(), JoinSet::new(), JoinSet::new());
-        let (mut expected_names, mut is_closed) = (HashSet::new(), false);
+        let (mut named_tracks, mut is_closed) = (self.named_tracks.subscribe(), false);
+        let mut drain_timer = pin!(async { sleep(DRAIN_TIMEOUT).await });
         loop {
             for name in names.drain(..) {
                 let path = build_track_path(&self.prefix, &name)?;
                 if !live_paths.insert(path.clone()) {
-                    expected_names.insert(name);
-                } else if tracks.len() >= MAX_TRACKS {
+                    continue;
+                } else if tracks.len() >= MAX_TRACKS + CATALOG_NAMES.len() {
                     return Err(Refusal::TooManyTracks { broadcast: self.prefix.clone() });
-                } else {
-                    tracks.spawn(self.clone().follow_track(name, path, true, track_sender.clone()));
                 }
+                tracks.spawn(self.clone().follow_track(name, path));
             }
             if is_closed && live_paths.is_empty() {
                 return Ok(());
             }
-            tokio::select! {
+            let result = tokio::select! {
                 biased;
-                Some(new_tracks) = track_receiver.recv() => {
-                    let continuous_names = new_tracks.iter().filter(|track| track.is_continuous).map(|track| track.name.clone());
-                    self.continuous_names.send_modify(|names| names.get_or_insert_default().extend(continuous_names));
-                    names.extend(new_tracks.into_iter().map(|track| track.name));
-                }
-                Some(result) = tracks.join_next() => {
-                    let (name, path) = result.expect("ingest does not panic")?;
-                    live_paths.remove(&path);
-                    expected_names.remove(&name);
-                    self.continuous_names.send_modify(|names| names.iter_mut().for_each(|names| _ = names.remove(&name)));
-                }
-                Some(result) = requested_tracks.join_next() => {
-                    let (name, path) = result.expect("ingest does not panic")?;
-                    live_paths.remove(&path);
-                    names.extend(expected_names.take(&name));
-                }
                 _ = self.broadcast.closed(), if !is_closed => {
                     requested_names.close();
                     is_closed = true;
+                    continue;
+                }
+                () = &mut drain_timer, if is_closed => return Ok(()),
+                Some(result) = tracks.join_next() => result,
+                Some(result) = requested_tracks.join_next() => result,
+                Ok(()) = named_tracks.changed(), if !is_closed => {
+                    names.extend(named_tracks.borrow().iter_names().cloned());
+                    continue;
                 }
                 Some((prefix, name)) = requested_names.recv() => {
                     if let Ok(path) = build_track_path(&prefix, &name)
                         && requested_tracks.len() < MAX_TRACKS
                         && live_paths.insert(path.clone())
                     {
-                        requested_tracks.spawn(self.clone().follow_track(name, path, false, track_sender.clone()));
+                        requested_tracks.spawn(self.clone().follow_track(name, path));
                     }
+                    continue;
                 }
-            }
+            };
+            live_paths.remove(&result.expect("ingest does not panic")?);
+            // A catalog may have named the track again while its copy was ending.
+            named_tracks.mark_changed();
         }
     }
 
-    /// Copies one track while it is not denied, and returns `name` and `path` at its end. One that
-    /// `is_expected` is requested until the client has it, because an encoder may create it late.
-    async fn follow_track(
-        self: Arc<Self>,
-        name: String,
-        path: Path,
-        is_expected: bool,
-        track_sender: mpsc::Sender<Vec<CatalogTrack>>,
-    ) -> Result<(String, Path), Refusal> {
+    /// Copies one track while it is not denied, and returns `path` at its end.
+    ///
+    /// An expected track is requested until the client has it, because an encoder may create it late, or again. Its mesh
+    /// track stays open meanwhile, and after the client has finished it. Later viewers then still get its last group,
+    /// and a continuous one stalls its source.
+    async fn follow_track(self: Arc<Self>, name: String, path: Path) -> Result<Path, Refusal> {
         let (mut policy, mut retry_delay) = (self.policy.clone(), MIN_RETRY_DELAY);
         let is_denied = |policy: &AccessPolicy| policy.deny_list.prefixes.covers(&path);
         let prefix = get_broadcast_prefix(&path);
@@ -120,36 +115,56 @@ impl BroadcastCopy {
             true => Some(self.broadcast.clone()),
             false => self.origin.request_broadcast(get_broadcast_name(&prefix)).await.ok(),
         };
+        let (mut output, mut was_served) =
+            (MeshTrack::new(self.publisher.clone(), self.source, path.clone()), false);
         while let Some(Ok(track)) = broadcast.as_ref().map(|broadcast| broadcast.track(&name)) {
-            let copy = copy_track(&self, track, path.clone(), track_sender.clone());
             let result = tokio::select! {
                 biased;
                 _ = policy.wait_for(is_denied) => None,
-                result = copy => Some(result),
+                result = copy_track(&self, track, &mut output) => Some(result),
             };
-            let has_ended = match result {
-                None => false,
-                Some(Err(Refusal::MalformedCatalog(_))) if self.serves_any_name().await => true,
-                Some(was_served) => {
-                    was_served? || is_catalog_name(&name) && self.continuous_names.borrow().is_some()
-                }
+            let outcome = match result {
+                Some(Err(Refusal::MalformedCatalog(_))) if self.serves_any_name().await => break,
+                result => result.transpose()?,
             };
-            if has_ended || !is_expected || timeout(retry_delay, self.broadcast.closed()).await.is_ok() {
-                break;
+            match outcome {
+                None => output.end_epoch(),
+                Some(CopyOutcome::Unserved) => {}
+                Some(_) => (was_served, retry_delay) = (true, MIN_RETRY_DELAY),
+            }
+            let is_finished = outcome == Some(CopyOutcome::Finished);
+            let is_expected = |tracks: &NamedTracks| {
+                prefix == self.prefix
+                    && match is_catalog_name(&name) {
+                        true => was_served || !tracks.has_catalog(),
+                        false => tracks.contains_track(&name) || self.extra_track_names.contains(&name),
+                    }
+            };
+            tokio::select! {
+                _ = self.broadcast.closed() => break,
+                () = self.wait_for_catalogs(|tracks| !is_expected(tracks)) => break,
+                _ = policy.wait_for(is_denied), if is_finished => continue,
+                () = sleep(retry_delay), if !is_finished => {}
+            }
+            // The last catalog stays valid until the client sends another.
+            if outcome.is_some() && !is_catalog_name(&name) {
+                output.mark_absent(self.named_tracks.borrow().is_continuous(&name))?;
             }
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
-        Ok((name, path))
+        Ok(path)
     }
 
-    /// Returns the options of the mesh track for track `name`.
-    pub(super) async fn build_track_options(&self, name: &str) -> TrackOptions {
-        let mut names = self.continuous_names.subscribe();
+    pub(super) async fn wait_for_catalogs(&self, condition: impl FnMut(&NamedTracks) -> bool) {
+        drop(self.named_tracks.subscribe().wait_for(condition).await);
+    }
+
+    /// Returns whether a catalog names the track `name` as video or audio.
+    pub(super) async fn is_continuous(&self, name: &str) -> bool {
         if !is_catalog_name(name) {
-            drop(timeout(CATALOG_TIMEOUT, names.wait_for(Option::is_some)).await);
+            let _ = timeout(CATALOG_TIMEOUT, self.wait_for_catalogs(NamedTracks::has_catalog)).await;
         }
-        let is_continuous = names.borrow().as_ref().is_some_and(|names| names.contains(name));
-        TrackOptions::default().with_source(Some(self.source)).with_continuous(is_continuous)
+        self.named_tracks.borrow().is_continuous(name)
     }
 
     /// Returns whether the client ignores track names, so that what it sends as a catalog is not one.

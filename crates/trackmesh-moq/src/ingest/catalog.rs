@@ -1,6 +1,6 @@
 //! Finds a broadcast's track names. MoQ has no track listing, so they come from its catalogs.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap};
 
 use serde_json::Value;
 
@@ -19,42 +19,96 @@ pub(crate) fn is_catalog_name(name: &str) -> bool {
 
 /// A track that a catalog names.
 pub(super) struct CatalogTrack {
-    pub name: String,
+    name: String,
     /// Whether it is video or audio.
-    pub is_continuous: bool,
+    is_continuous: bool,
 }
 
-/// The track names in the current group of one JSON catalog.
+/// The tracks that the current catalogs of one broadcast name.
 #[derive(Default)]
-pub(super) struct Catalog(HashSet<String>);
+pub(super) struct NamedTracks {
+    by_catalog: HashMap<String, Vec<CatalogTrack>>,
+    /// Whether each is continuous.
+    tracks: BTreeMap<String, bool>,
+}
+
+impl NamedTracks {
+    /// The last continuous tracks stay until others replace them, so that an encoder with no media left counts as stopped.
+    pub(super) fn replace_catalog(&mut self, catalog_name: &str, tracks: Vec<CatalogTrack>) {
+        self.by_catalog.insert(catalog_name.into(), tracks);
+        let tracks = self.by_catalog.values().flatten();
+        let has_media = tracks.clone().any(|track| track.is_continuous);
+        self.tracks.retain(|_, is_continuous| *is_continuous && !has_media);
+        for track in tracks.filter(|track| !is_catalog_name(&track.name)) {
+            *self.tracks.entry(track.name.clone()).or_default() |= track.is_continuous;
+        }
+    }
+
+    pub(super) fn has_catalog(&self) -> bool {
+        !self.by_catalog.is_empty()
+    }
+
+    pub(super) fn iter_names(&self) -> impl Iterator<Item = &String> {
+        self.tracks.keys()
+    }
+
+    pub(super) fn contains_track(&self, name: &str) -> bool {
+        self.tracks.contains_key(name)
+    }
+
+    pub(super) fn is_continuous(&self, name: &str) -> bool {
+        self.tracks.get(name) == Some(&true)
+    }
+}
+
+/// The content of the current group of one JSON catalog.
+#[derive(Default)]
+pub(super) struct Catalog {
+    root: Value,
+    /// At least the size of `root`.
+    byte_count: usize,
+}
 
 impl Catalog {
-    /// Returns the tracks that `payload` adds. Frame 0 is a whole catalog, and later frames are patches.
-    pub(super) fn list_new_tracks(
+    /// Returns every track after `payload`, extension sections included. Frame 0 is a whole catalog, and later frames
+    /// are patches.
+    pub(super) fn apply_frame(
         &mut self,
         frame_index: u64,
         payload: &[u8],
     ) -> Result<Vec<CatalogTrack>, Refusal> {
-        let mut tracks = list_tracks(payload)?;
-        let names = Vec::from_iter(tracks.iter().map(|track| track.name.clone()));
-        tracks.retain(|track| !self.0.contains(&track.name));
+        check_size(payload.len())?;
+        let patch = serde_json::from_slice(payload).map_err(Refusal::MalformedCatalog)?;
         if frame_index == 0 {
-            self.0.clear();
+            *self = Self::default();
         }
-        self.0.extend(names);
+        merge_patch(&mut self.root, Value::Object(patch));
+        self.byte_count += payload.len();
+        if self.byte_count > MAX_CATALOG_BYTES {
+            self.byte_count = self.root.to_string().len();
+            check_size(self.byte_count)?;
+        }
+        let mut tracks = Vec::new();
+        collect_tracks("", &self.root, &mut tracks);
         Ok(tracks)
     }
 }
 
-/// Returns every track in one frame of a JSON catalog, extension sections included.
-fn list_tracks(catalog: &[u8]) -> Result<Vec<CatalogTrack>, Refusal> {
-    if catalog.len() > MAX_CATALOG_BYTES {
-        return Err(Refusal::CatalogTooLarge { byte_count: catalog.len() });
+fn check_size(byte_count: usize) -> Result<(), Refusal> {
+    if byte_count > MAX_CATALOG_BYTES { Err(Refusal::CatalogTooLarge { byte_count }) } else { Ok(()) }
+}
+
+/// Applies a JSON merge patch (RFC 7396).
+fn merge_patch(target: &mut Value, patch: Value) {
+    let Value::Object(patch) = patch else { return *target = patch };
+    let mut members = target.as_object_mut().map(std::mem::take).unwrap_or_default();
+    for (key, member) in patch {
+        match member {
+            Value::Null => drop(members.remove(&key)),
+            member => merge_patch(members.entry(key).or_insert(Value::Null), member),
+        }
     }
-    let root = serde_json::from_slice(catalog).map_err(Refusal::MalformedCatalog)?;
-    let mut tracks = Vec::new();
-    collect_tracks("", &Value::Object(root), &mut tracks);
-    Ok(tracks)
+    *target = members.into();
 }
 
 fn is_media_kind(kind: &str) -> bool {
@@ -70,7 +124,13 @@ fn collect_tracks(section: &str, value: &Value, tracks: &mut Vec<CatalogTrack>) 
     for (key, member) in value.as_object().into_iter().flatten() {
         match (key.as_str(), member) {
             ("renditions" | "tracks", Value::Object(entries)) => {
-                tracks.extend(entries.keys().map(|name| to_track(name, is_media_kind(section))));
+                // The media of a rendition that refers to another broadcast does not come from this one.
+                tracks.extend(entries.iter().map(|(name, entry)| {
+                    to_track(
+                        name,
+                        is_media_kind(section) && entry["broadcast"].as_str().is_none_or(str::is_empty),
+                    )
+                }));
             }
             ("tracks", Value::Array(entries)) => tracks.extend(entries.iter().filter_map(|entry| {
                 // MSF has a role. Cloudflare's catalog has only the parameters of a picture or a sound.
@@ -91,6 +151,24 @@ fn collect_tracks(section: &str, value: &Value, tracks: &mut Vec<CatalogTrack>) 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn list_tracks(catalog: &[u8]) -> Result<Vec<CatalogTrack>, Refusal> {
+        Catalog::default().apply_frame(0, catalog)
+    }
+
+    #[test]
+    fn follows_patches_and_keeps_the_last_media_track() {
+        let (mut catalog, mut tracks) = (Catalog::default(), NamedTracks::default());
+        for (frame_index, payload, expected) in [
+            (0, r#"{"audio":{"renditions":{"en":{},"fr":{}}}}"#, &["en", "fr"][..]),
+            (1, r#"{"audio":{"renditions":{"fr":null}},"track":"score"}"#, &["en", "score"]),
+            (0, "{}", &["en"]),
+            (1, r#"{"video":{"renditions":{"hd":{}}}}"#, &["hd"]),
+        ] {
+            tracks.replace_catalog("catalog", catalog.apply_frame(frame_index, payload.as_bytes()).unwrap());
+            assert_eq!(Vec::from_iter(tracks.iter_names()), expected);
+        }
+    }
 
     fn assert_tracks(catalog: &str, expected: &[(&str, bool)]) {
         let tracks = list_tracks(catalog.as_bytes()).unwrap();

@@ -10,7 +10,7 @@ use super::track::MAX_AGE;
 use super::track_start::TrackStart;
 
 /// How long an open group may delay a newer one before it is aborted. A client sends its newest group first, so a short
-/// congestion delays the end of the older one, until the client skips that itself at [`MAX_AGE`].
+/// congestion delays the end of the older one.
 const OVERLAP_TIMEOUT: Duration = MAX_AGE;
 /// How long a group waits for a missing predecessor. A client sends the newest group of a burst first. A viewer that
 /// changes sessions resumes after its highest group, so it would lose one that is still missing then.

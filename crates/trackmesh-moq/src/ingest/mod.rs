@@ -3,6 +3,7 @@
 mod broadcast;
 mod catalog;
 mod group_queue;
+mod mesh_track;
 mod source_ids;
 mod track;
 mod track_start;
@@ -44,6 +45,9 @@ pub(crate) struct Ingest {
     pub origin: origin::Producer,
     context: Arc<Context>,
     client_options: ClientOptions,
+    /// Whether the client publishes with its own token, and not with the gateway's.
+    is_authenticated: bool,
+    token_renewal: JoinSet<()>,
     source_priority: u8,
     source_ids: SourceIds,
     /// Connected at the first announcement, so a viewer costs the relay no session.
@@ -67,6 +71,8 @@ impl Ingest {
             origin,
             context,
             client_options,
+            is_authenticated: access.is_authenticated,
+            token_renewal: JoinSet::new(),
             source_priority,
             source_ids,
             publisher,
@@ -122,26 +128,41 @@ impl Ingest {
         let source_id = self.source_ids.choose_id(name, first_hop, self.source_priority);
         let (requested_names, listed_source) =
             self.context.egress.register_encoder(prefix.clone(), source_id).await;
-        let publisher = match &self.publisher {
-            Some(publisher) => publisher,
-            None => self
-                .publisher
-                .insert(Publisher::connect(&self.context.config.relays, self.client_options.clone()).await?),
-        };
+        let publisher = self.connect_publisher().await?;
+        let mut source = Source { id: source_id, ..publisher.create_source(self.source_priority) };
+        // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
+        if let Some(listed_source) = listed_source {
+            source.start_time = listed_source.start_time.saturating_add(1);
+        }
         let copy = Arc::new(BroadcastCopy {
             origin: self.origin.consume(),
             broadcast,
             version,
             is_migration: listed_source.is_some(),
             prefix,
-            publisher: publisher.clone(),
-            source: Source { id: source_id, ..publisher.create_source(self.source_priority) },
+            publisher,
+            source,
             policy: self.context.policy.subscribe(),
-            continuous_names: watch::Sender::default(),
+            extra_track_names: self.context.config.extra_track_names.clone(),
+            named_tracks: watch::Sender::default(),
         });
-        self.broadcasts
-            .spawn(copy.copy_tracks(self.context.config.extra_track_names.clone(), requested_names));
+        self.broadcasts.spawn(copy.copy_tracks(requested_names));
         Ok(())
+    }
+
+    async fn connect_publisher(&mut self) -> Result<Publisher, Refusal> {
+        if let Some(publisher) = &self.publisher {
+            return Ok(publisher.clone());
+        }
+        let mut gateway_token = (!self.is_authenticated).then(|| self.context.token.subscribe());
+        if let Some(token) = &mut gateway_token {
+            self.client_options.token = token.borrow_and_update().clone();
+        }
+        let publisher = Publisher::connect(&self.context.config.relays, self.client_options.clone()).await?;
+        if let Some(token) = gateway_token {
+            self.token_renewal.spawn(follow_token(publisher.clone(), token));
+        }
+        Ok(self.publisher.insert(publisher).clone())
     }
 
     /// Delivers what the closed MoQ session had sent, and ends its tracks.
@@ -155,5 +176,12 @@ impl Ingest {
         {
             log_limited!(warn, 10, "the relay did not confirm the client's last frames");
         }
+    }
+}
+
+async fn follow_token(publisher: Publisher, mut token: watch::Receiver<Option<String>>) {
+    while token.changed().await.is_ok() {
+        // The gateway's subscriber has passed the same check of the token.
+        let _ = publisher.renew_token(token.borrow_and_update().clone().unwrap_or_default());
     }
 }

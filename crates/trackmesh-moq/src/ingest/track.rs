@@ -1,66 +1,98 @@
 //! Copies one MoQ track into one mesh track.
 
+use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
 use moq_net::{Datagram, Error, SessionError, frame, group, kio, track};
-use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep_until, timeout_at};
-use trackmesh::{Path, Publisher, TrackHandle, TrackOptions};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::broadcast::BroadcastCopy;
-use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, CatalogTrack, is_catalog_name};
+use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
-use super::track_start::{OVERLAP_FETCH_TIMEOUT, TrackStart, find_track_start};
+use super::mesh_track::MeshTrack;
+use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, TrackStart, find_track_start};
 use crate::message::Message;
 use crate::refusal::Refusal;
 
-/// How late a group may be before the client skips it.
+/// The age of the groups that the client sends at the subscription.
 pub(super) const MAX_AGE: Duration = Duration::from_secs(5);
+/// How late a later group may be before the client skips it. QUIC's backoff can double a break of one retention.
+const MAX_RECOVERY_AGE: Duration = Duration::from_secs(20);
+/// A video or audio track that the catalogs no longer name ends after this silence, before it can stall its source.
+const REMOVAL_TIMEOUT: Duration = Duration::from_millis(300);
 /// The MoQ groups that begin in this first part of a media track share mesh group 0. A viewer must
 /// read the catalog before it can subscribe, and would otherwise miss the first audio groups.
 const FIRST_GROUP_DURATION: Duration = Duration::from_secs(2);
 /// How long a video or audio track stays out of the mesh while its first group is sought. Viewers' requests wait 2 s.
 const MAX_CREATION_DELAY: Duration = Duration::from_millis(750);
 
-/// Copies `input` until it ends. If it is a catalog, its new tracks go to `track_sender`.
-/// Returns false if the client does not serve the track.
+/// How one subscription ended.
+#[derive(Eq, PartialEq)]
+pub(super) enum CopyOutcome {
+    /// It had no group and no datagram.
+    Unserved,
+    Aborted,
+    Finished,
+}
+
+/// Copies `input` until it ends. If it is a catalog, it updates the named tracks of `broadcast`.
 pub(super) async fn copy_track(
     broadcast: &BroadcastCopy,
     input: track::Consumer,
-    path: Path,
-    track_sender: mpsc::Sender<Vec<CatalogTrack>>,
-) -> Result<bool, Refusal> {
+    output: &mut MeshTrack,
+) -> Result<CopyOutcome, Refusal> {
     let is_catalog = is_catalog_name(input.name());
     let mut catalog = (is_catalog && input.name() != COMPRESSED_CATALOG_NAME).then(Catalog::default);
     // Only the newest group of a catalog is valid.
     let max_age = if is_catalog { Duration::ZERO } else { MAX_AGE };
     let BroadcastCopy { version, is_migration, .. } = *broadcast;
-    let first_group_duration = if is_catalog || is_migration { Duration::ZERO } else { FIRST_GROUP_DURATION };
-    let Ok(mut subscription) = input.subscribe(track::Subscription::default().with_max_age(max_age)).await
-    else {
-        return Ok(false);
+    let creation_delay = if is_migration { OVERLAP_FETCH_TIMEOUT } else { MAX_CREATION_DELAY };
+    let is_continuous = broadcast.is_continuous(input.name()).await;
+    let wait_for_removal = || async {
+        broadcast.wait_for_catalogs(|tracks| is_continuous && !tracks.is_continuous(input.name())).await;
+        sleep(REMOVAL_TIMEOUT).await;
     };
+    let mut request = pin!(async {
+        tokio::select! {
+            result = input.subscribe(track::Subscription::default().with_max_age(max_age)) => result.ok(),
+            () = wait_for_removal() => None,
+        }
+    });
+    let subscription = match timeout(creation_delay, &mut request).await {
+        Ok(subscription) => subscription,
+        Err(_) if is_continuous => output.mark_absent(true).map(|()| request)?.await,
+        Err(_) => request.await,
+    };
+    let Some(mut subscription) = subscription else { return Ok(CopyOutcome::Unserved) };
     let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
+    let mut needs_first_groups = !is_catalog && output.get_last_sequence().is_none();
     // An encoder that has no input yet must not displace a live one.
-    if is_catalog {
-        let Ok(Some(group)) = subscription.recv_group().await else { return Ok(false) };
-        queue.set_start(TrackStart { sequence: group.sequence, fetched_groups: Vec::new() });
+    if !needs_first_groups {
+        let result = tokio::select! { result = subscription.recv_group() => result, () = wait_for_removal() => Ok(None) };
+        let Ok(Some(group)) = result else { return Ok(CopyOutcome::Unserved) };
+        let sequence = find_resumption(&input, output, is_continuous).await.max(if is_catalog {
+            group.sequence
+        } else {
+            0
+        });
+        queue.set_start(TrackStart { sequence, fetched_groups: Vec::new() });
         queue.push_group(remove_age_limit(&input, group).await);
     }
-    let options = broadcast.build_track_options(input.name()).await;
-    let (publisher, info) = (broadcast.publisher.clone(), subscription.info().clone());
-    let creation_deadline =
-        Instant::now() + if is_migration { OVERLAP_FETCH_TIMEOUT } else { MAX_CREATION_DELAY };
-    let (mut needs_first_groups, start_signal) = (!is_catalog, Notify::new());
+    let first_group_duration =
+        if needs_first_groups && !is_migration { FIRST_GROUP_DURATION } else { Duration::ZERO };
+    let (info, creation_deadline) = (subscription.info().clone(), Instant::now() + creation_delay);
+    let (mut outcome, start_signal) = (CopyOutcome::Unserved, Notify::new());
     // An epoch replaces that of the encoder's previous session even if it has no frame yet.
-    let (output, ()) = tokio::join!(
+    let (result, ()) = tokio::join!(
         async {
             drop(timeout_at(creation_deadline, start_signal.notified()).await);
-            MeshTrack::create(publisher, options, path, info, first_group_duration)
+            output.write_info(info, is_continuous, first_group_duration)
         },
         async {
-            if options.continuous
+            if is_continuous
+                && needs_first_groups
                 && let Ok(Ok(Some(group))) = timeout_at(creation_deadline, subscription.recv_group()).await
             {
                 queue.set_start(find_track_start(&input, group.sequence, version, is_migration).await);
@@ -70,30 +102,45 @@ pub(super) async fn copy_track(
             start_signal.notify_one();
         }
     );
-    let mut output = output?;
+    result?;
+    let mut recovery_age = (!is_catalog).then_some(MAX_RECOVERY_AGE);
     loop {
         if open_group.is_none() {
             open_group = queue.pop_group(track_result.is_some());
             match (&open_group, &track_result) {
-                (Some(group), _) => output.start_group(group.sequence)?,
+                (Some(group), _) => {
+                    output.start_group(group.sequence)?;
+                    outcome = CopyOutcome::Aborted;
+                    if let Some(max_age) = recovery_age.take() {
+                        // Updating fails only if the track has closed, which the next read reports.
+                        let _ = subscription.update(subscription.subscription().with_max_age(max_age));
+                    }
+                }
                 // An IETF encoder closes its session with NO_ERROR before the ends of its tracks are sent.
                 (None, Some(Ok(_) | Err(Error::Session(SessionError::Cancel)))) => {
                     output.write_message(&Message::TrackEnd)?;
-                    return Ok(true);
+                    return Ok(CopyOutcome::Finished);
                 }
                 (None, Some(Err(error))) => {
                     tracing::debug!(track = input.name(), ?error, "the client aborted the track");
-                    return Ok(output.has_content);
+                    return Ok(outcome);
                 }
                 (None, None) => {}
             }
         }
-        output.publisher.wait_for_capacity().await?;
+        broadcast.publisher.wait_for_capacity().await?;
         let reorder_deadline = queue.get_reorder_deadline().filter(|_| open_group.is_none());
         tokio::select! {
             () = async { sleep_until(reorder_deadline.unwrap_or_else(Instant::now)).await }, if reorder_deadline.is_some() => {}
+            () = wait_for_removal(), if is_continuous && track_result.is_none() => {
+                output.end_epoch();
+                return Ok(outcome);
+            }
             result = receive_item(&mut subscription), if track_result.is_none() => match result {
-                Ok(Some(Item::Datagram(datagram))) => output.write_datagram(datagram, open_group.is_some())?,
+                Ok(Some(Item::Datagram(datagram))) => {
+                    output.write_datagram(datagram, open_group.is_some())?;
+                    outcome = CopyOutcome::Aborted;
+                }
                 Ok(Some(Item::Group(group))) => {
                     if std::mem::take(&mut needs_first_groups) {
                         queue.set_start(find_track_start(&input, group.sequence, version, is_migration).await);
@@ -105,8 +152,8 @@ pub(super) async fn copy_track(
             Some((index, result)) = read_frame(open_group.as_mut(), &queue) => match result {
                 Ok(Some(frame::Frame { timestamp, payload })) => {
                     if let Some(catalog) = &mut catalog {
-                        // The receiver outlives this task.
-                        let _ = track_sender.send(catalog.list_new_tracks(index, &payload)?).await;
+                        let tracks = catalog.apply_frame(index, &payload)?;
+                        broadcast.named_tracks.send_modify(|named| named.replace_catalog(input.name(), tracks));
                     }
                     output.write_message(&Message::Frame { timestamp: timestamp.value(), payload })?;
                 }
@@ -119,6 +166,21 @@ pub(super) async fn copy_track(
             },
         }
     }
+}
+
+/// Returns the first group that `output` lacks, once `input` has delivered one. Ends the epoch if the client has
+/// restarted its group numbers. Only a track that `is_continuous` is sure to have another group after its last.
+async fn find_resumption(input: &track::Consumer, output: &mut MeshTrack, is_continuous: bool) -> u64 {
+    let Some(last_sequence) = output.get_last_sequence() else { return 0 };
+    let is_continued = || input.latest() >= Some(last_sequence + u64::from(!is_continuous));
+    if !is_continued() {
+        sleep(REORDER_DURATION).await;
+    }
+    if is_continued() {
+        return last_sequence + 1;
+    }
+    output.end_epoch();
+    0
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is only returned, never stored")]
@@ -158,70 +220,6 @@ async fn read_frame(
         None => group.read_frame().await,
     };
     Some((index, result))
-}
-
-/// Dropping it ends the mesh track. Viewers see an abort unless `TrackEnd` was written.
-struct MeshTrack {
-    publisher: Publisher,
-    handle: TrackHandle,
-    info: Message,
-    first_group_end: Instant,
-    /// Whether it has had a group or a datagram.
-    has_content: bool,
-}
-
-impl MeshTrack {
-    fn create(
-        publisher: Publisher,
-        options: TrackOptions,
-        path: Path,
-        info: track::Info,
-        first_group_duration: Duration,
-    ) -> Result<Self, trackmesh::Error> {
-        let track = Self {
-            handle: publisher.create_track_with(path, options)?,
-            publisher,
-            info: Message::TrackInfo(info),
-            first_group_end: Instant::now() + first_group_duration,
-            has_content: false,
-        };
-        // Viewers can subscribe once they have this, even if the first group is far off.
-        track.write_message(&track.info)?;
-        Ok(track)
-    }
-
-    fn start_group(&mut self, sequence: u64) -> Result<(), trackmesh::Error> {
-        self.write_join_point(&Message::GroupStart { sequence })
-    }
-
-    fn write_datagram(
-        &mut self,
-        Datagram { sequence, timestamp, payload, .. }: Datagram,
-        is_group_open: bool,
-    ) -> Result<(), trackmesh::Error> {
-        let message = Message::Datagram { sequence, timestamp: timestamp.value(), payload };
-        if is_group_open { self.write_message(&message) } else { self.write_join_point(&message) }
-    }
-
-    /// Writes `message` in a new mesh group, or in group 0 while that lasts.
-    fn write_join_point(&mut self, message: &Message) -> Result<(), trackmesh::Error> {
-        self.has_content = true;
-        if Instant::now() >= self.first_group_end {
-            self.write_message(&self.info)?;
-        }
-        self.write_message(message)
-    }
-
-    fn write_message(&self, message: &Message) -> Result<(), trackmesh::Error> {
-        self.publisher.write_frame(self.handle, matches!(message, Message::TrackInfo(_)), &message.encode())
-    }
-}
-
-impl Drop for MeshTrack {
-    fn drop(&mut self) {
-        // This fails only if the publisher has closed, which has ended the track already.
-        let _ = self.publisher.end_track(self.handle);
-    }
 }
 
 #[cfg(test)]

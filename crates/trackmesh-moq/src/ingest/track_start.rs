@@ -11,7 +11,7 @@ const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
 /// The same in frames, for MoQ versions that carry no timestamps. It is 2 s of video.
 const MAX_BACKLOG_FRAMES: u64 = 60;
 /// The groups that a moq-lite client has at the subscription usually begin to arrive within this time, in any order.
-const REORDER_DURATION: Duration = Duration::from_millis(100);
+pub(super) const REORDER_DURATION: Duration = Duration::from_millis(100);
 /// They span the backlog of a subscription, which is about 250 groups of audio.
 const PROBE_OFFSETS: [u64; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
 /// Bounds the search on a track that begins a group in every round trip.

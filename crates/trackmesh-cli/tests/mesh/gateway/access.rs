@@ -290,3 +290,34 @@ async fn shows_no_token_from_a_mistyped_url() {
     let output = sessions + &gateway.process.get_stderr();
     assert!(token.split('.').all(|part| !output.contains(part)), "{output}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn renews_the_token_of_an_encoder_that_acts_with_the_gateways() {
+    let issuer = Issuer::generate();
+    let directory = ConfigDirectory::create_with_tls("r0", &issuer, "");
+    let (relay, [ca, token_file]) = (directory.start_relay("r0"), directory.get_client_flags());
+    let gateway = Gateway::start(&relay, &[&ca, &token_file]);
+    let [running_encoder, idle_encoder] = [(); 2].map(|()| gateway.connect_client());
+    let _running_camera = running_encoder.publish_camera("running");
+    gateway.wait_for_metric("gateway_sessions", 2);
+    wait_until("the encoder's tracks", || !relay.list_tracks().is_empty());
+    let wait_for_renewals = |session_count| {
+        wait_until("the new token", || {
+            relay
+                .list_sessions()
+                .iter()
+                .filter(|session| session.subject.as_deref() == Some("renewed"))
+                .count()
+                == session_count
+        })
+    };
+
+    let labels = TokenLabels { subject: Some("renewed".into()), ..TokenLabels::default() };
+    let token =
+        issuer.signer.issue_labelled_token(&Permissions::all_tracks(), labels, TOKEN_LIFETIME).unwrap();
+    std::fs::write(directory.get_path("current/client.token"), token).unwrap();
+
+    wait_for_renewals(3);
+    let _later_camera = idle_encoder.publish_camera("later");
+    wait_for_renewals(4);
+}

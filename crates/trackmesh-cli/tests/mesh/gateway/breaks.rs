@@ -6,7 +6,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
-use crate::harness::{JsonPublisher, JsonSubscriber, Relay};
+use crate::harness::{JsonPublisher, JsonSubscriber, Relay, wait_until};
 
 /// Returns a gateway that can reach `relay` only while the result is true.
 async fn start_gateway_behind_proxy(relay: &Relay) -> (Gateway, watch::Sender<bool>) {
@@ -32,26 +32,40 @@ async fn start_gateway_behind_proxy(relay: &Relay) -> (Gateway, watch::Sender<bo
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn break_does_not_retract_a_broadcast_that_has_a_backup() {
     let relay = Relay::start("r0", &[]);
-    let (gateway, link) = start_gateway_behind_proxy(&relay).await;
-    let viewer = gateway.connect_client();
     let [mut main, mut backup] =
         ["2", "1"].map(|priority| JsonPublisher::spawn(&[&relay], &["--source-priority", priority]));
-    main.write_frame("/cam/catalog.json", true, b"main");
-    let mut track = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
-    expect_group(&mut track, 0, "main").await;
-    // One of these is still listed after the catalog of the main source, in either order.
-    ["/cam/.catalog", "/cam/catalog.json", "/cam/catalog", "/unviewed/video"]
-        .iter()
-        .for_each(|path| backup.write_frame(path, true, b"backup"));
+    // The order in which the listing loses catalogs depends on their names, and on which began first.
+    let names = Vec::from_iter((0..8).map(|index| format!("cam-{index}")));
+    for (index, name) in names.iter().enumerate() {
+        let mut sources = [(&mut main, "main", 1 + index / 4), (&mut backup, "backup", 1 + index / 2 % 2)];
+        sources.rotate_left(index % 2);
+        for (publisher, payload, catalog_count) in sources {
+            let track_count = relay.list_tracks().len() + catalog_count;
+            for catalog in &["catalog", "catalog.json"][..catalog_count] {
+                publisher.write_frame(&format!("/{name}/{catalog}"), true, payload.as_bytes());
+            }
+            wait_until("the catalogs", || relay.list_tracks().len() == track_count);
+        }
+    }
+    let (gateway, link) = start_gateway_behind_proxy(&relay).await;
+    wait_until("readiness", || gateway.request_admin("/readyz").is_ok());
+    let (viewer, mut tracks) = (gateway.connect_client(), Vec::new());
+    for name in &names {
+        expect_group(tracks.push_mut(viewer.subscribe_track(name, "catalog").await.unwrap()), 0, "main")
+            .await;
+    }
+    backup.write_frame("/unviewed/video", true, b"backup");
     let unviewed =
         await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("unviewed")).await.unwrap();
 
     link.send_replace(false);
     await_with_timeout("an empty listing", unviewed.closed()).await;
-    main.write_frame("/cam/catalog.json", true, b"main");
+    names.iter().for_each(|name| main.write_frame(&format!("/{name}/catalog"), true, b"main"));
     link.send_replace(true);
 
-    expect_group(&mut track, 1, "main").await;
+    for track in &mut tracks {
+        expect_group(track, 1, "main").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use moq_tokio::moq_net::{Hop, Timestamp, origin};
+use moq_tokio::moq_net::{Hop, Timestamp, origin, track};
 
 use super::clients::{Gateway, await_with_timeout};
-use crate::harness::{JsonSubscriber, Relay};
+use crate::harness::{JsonSubscriber, Relay, wait_until};
 
 const VIDEO_PATH: &str = "/cam/video%2Fhd";
 
@@ -97,4 +97,41 @@ async fn copies_the_datagrams_of_a_track_that_only_a_viewer_names() {
         await_with_timeout("a datagram", track.recv_datagram()).await.unwrap().unwrap().payload,
         "tick"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn accepts_groups_that_are_one_retention_late() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--track=video"]);
+    let encoder = gateway.connect_client();
+    let broadcast = encoder.published.create_broadcast("cam").unwrap();
+    let info = track::Info::default().with_max_age(Duration::from_secs(30));
+    let mut track = broadcast.create_track("video", info).unwrap();
+    track.write_frame(Timestamp::now(), "key").unwrap();
+
+    broadcast.announce(origin::Route::default()).unwrap();
+
+    wait_until("a max age above retention", || {
+        track.subscription().is_some_and(|subscription| subscription.max_age > Duration::from_secs(10))
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn gives_each_mesh_track_the_priority_of_its_moq_track() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--track=low", "--track=default", "--track=high"]);
+    let encoder = gateway.connect_client();
+    let broadcast = encoder.published.create_broadcast("cam").unwrap();
+    let _tracks = [("low", Some(0)), ("default", None), ("high", Some(255))].map(|(name, priority)| {
+        broadcast
+            .create_track(name, priority.map(|priority| track::Info::default().with_priority(priority)))
+            .unwrap()
+    });
+
+    broadcast.announce(origin::Route::default()).unwrap();
+
+    wait_until("the tracks", || relay.list_tracks().len() == 3);
+    let mut priorities = Vec::from_iter(relay.list_tracks().iter().map(|track| track.priority));
+    priorities.sort();
+    assert_eq!(priorities, [1, 128, 255]);
 }

@@ -7,7 +7,7 @@ use moq_tokio::moq_net::{Hop, Timestamp, group, origin, track};
 use super::clients::{
     Camera, Gateway, MoqClient, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, expect_group, read_frame,
 };
-use crate::harness::{JsonPublisher, JsonSubscriber, Relay};
+use crate::harness::{JsonPublisher, JsonSubscriber, Relay, wait_until};
 
 async fn read_first_hop(viewer: &MoqClient, name: &str) -> Hop {
     let mut announcements = viewer.viewed.announced();
@@ -235,4 +235,34 @@ async fn skips_the_groups_that_a_reconnected_encoder_sends_again() {
 
         expect_group(&mut viewer.subscribe_track(name, VIDEO_TRACK).await.unwrap(), 3, "new").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_session_of_an_earlier_encoder_does_not_replace_a_later_one() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [old_session, new_session, later_encoder, viewer] = [(); 4].map(|()| gateway.connect_client());
+    let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap());
+    let publish_catalog = |client: &MoqClient, route, catalog: &str| {
+        let track_count = relay.list_tracks().len();
+        let broadcast = client.published.publish("cam", route).unwrap();
+        let mut track = broadcast.create_track("catalog.json", None).unwrap();
+        track.write_frame(Timestamp::now(), catalog).unwrap();
+        wait_until("the catalog", || relay.list_tracks().len() > track_count);
+        (track, broadcast)
+    };
+    let _old_catalog = publish_catalog(&old_session, route.clone(), "{}");
+    let (mut catalog, _broadcast) =
+        publish_catalog(&later_encoder, origin::Route::default(), r#"{"later":0}"#);
+    // The listing is in order, so the gateway knows both sources once it has announced this.
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    publisher.write_frame("/other/video", true, b"key");
+    viewer.wait_for_announcement("other").await;
+    let mut track = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
+    expect_group(&mut track, 0, r#"{"later":0}"#).await;
+
+    let _new_catalog = publish_catalog(&new_session, route, "{}");
+
+    catalog.write_frame(Timestamp::now(), r#"{"later":1}"#).unwrap();
+    expect_group(&mut track, 1, r#"{"later":1}"#).await;
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod breaks;
+mod catalogs;
 mod clients;
 mod fetches;
 mod ingest;

@@ -1,0 +1,141 @@
+//! Encoders whose catalogs and tracks change.
+
+use std::time::Duration;
+
+use moq_tokio::moq_net::{Error, Timestamp, origin, track};
+use tokio::task::JoinSet;
+
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
+use crate::harness::{JsonSubscriber, Relay};
+
+/// Writes a group every 30 ms, until `track` closes or the result is dropped.
+fn write_groups(mut track: track::Producer, payload: &'static str) -> JoinSet<()> {
+    JoinSet::from_iter([async move {
+        while track.write_frame(Timestamp::now(), payload).is_ok() {
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
+    }])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn main_encoder_without_its_video_yields_to_the_backup() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [main, backup] =
+        [2, 1].map(|priority| gateway.connect_url("http", &format!("/?source_priority={priority}")));
+    let viewer = gateway.connect_client();
+    for name in ["aborted", "finished", "absent"] {
+        let mut subscriber = JsonSubscriber::spawn(&[&relay], &[&format!("/{name}")]);
+        let mut camera = main.create_camera(name);
+        let catalog = serde_json::json!({"video": {"renditions": {VIDEO_TRACK: {}, "audio": {}}}});
+        camera.catalog.write_frame(Timestamp::now(), catalog.to_string()).unwrap();
+        let _audio = write_groups(camera.broadcast.create_track("audio", None).unwrap(), "main");
+        let _video = write_groups(camera.video.clone(), "main");
+        if name == "absent" {
+            camera.video.clone().abort(Error::Cancel).unwrap();
+        }
+        camera.broadcast.announce(origin::Route::default()).unwrap();
+        subscriber.wait_for_frames(&[&format!("/{name}/audio")]);
+        let backup_camera = backup.publish_camera(name);
+        let _backup_video = write_groups(backup_camera.video.clone(), "backup");
+        let _backup_audio =
+            write_groups(backup_camera.broadcast.create_track("audio", None).unwrap(), "backup");
+        backup_camera.catalog.clone().write_frame(Timestamp::now(), catalog.to_string()).unwrap();
+
+        match name {
+            "aborted" => camera.video.clone().abort(Error::Cancel).unwrap(),
+            "finished" => camera.video.finish().unwrap(),
+            _ => {}
+        }
+
+        let read_payload = async || {
+            let mut track = viewer.subscribe_track(name, VIDEO_TRACK).await.ok()?;
+            Some(read_frame(&mut track.recv_group().await.ok()??).await.ok()??.payload)
+        };
+        await_with_timeout(&format!("the backup of {name} video"), async {
+            while read_payload().await.is_none_or(|payload| payload != "backup") {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn serves_a_finished_catalog_to_later_viewers() {
+    let relay = Relay::start("r0", &[]);
+    let ingest = Gateway::start(&relay, &[]);
+    let encoder = ingest.connect_client();
+    let camera = encoder.publish_camera("cam");
+    JsonSubscriber::spawn(&[&relay], &["/"])
+        .receive_until("the catalog", |event, _| event["track"] == "/cam/catalog.json");
+
+    camera.catalog.finish().unwrap();
+
+    for _ in 0..2 {
+        let gateway = Gateway::start(&relay, &[]);
+        let viewer = gateway.connect_client();
+        let mut catalog = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
+        let mut group = await_with_timeout("the catalog", catalog.recv_group()).await.unwrap().unwrap();
+        assert!(read_frame(&mut group).await.unwrap().is_some());
+        assert!(await_with_timeout("the end", catalog.recv_group()).await.unwrap().is_none());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_a_track_that_is_aborted_and_created_again() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
+    let (encoder, viewer) = (ingest.connect_client(), egress.connect_client());
+    for (name, next_sequence) in [("continued", 8), ("restarted", 0)] {
+        let mut camera = encoder.publish_camera(name);
+        let mut track = viewer.subscribe_track(name, VIDEO_TRACK).await.unwrap();
+        camera.start_group(7, "old").finish().unwrap();
+        expect_group(&mut track, 7, "old").await;
+        camera.video.abort(Error::Timeout).unwrap();
+        assert!(await_with_timeout("the abort", track.recv_group()).await.is_err());
+
+        camera.video = camera.broadcast.create_track(VIDEO_TRACK, track.info().clone()).unwrap();
+        camera.start_group(next_sequence, "new").finish().unwrap();
+
+        let mut track = await_with_timeout("the new track", async {
+            loop {
+                if let Ok(track) = viewer.subscribe_track(name, VIDEO_TRACK).await {
+                    return track;
+                }
+            }
+        })
+        .await;
+        expect_group(&mut track, next_sequence, "new").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn retracts_a_broadcast_whose_tracks_outlive_its_announcement() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [encoder, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let _video = write_groups(camera.video.clone(), "key");
+    JsonSubscriber::spawn(&[&relay], &["/"]).wait_for_frames(&["/cam/video%2Fhd"]);
+    let broadcast = await_with_timeout("the broadcast", viewer.viewed.routed_broadcast("cam")).await.unwrap();
+
+    camera.broadcast.unannounce();
+
+    await_with_timeout("the retraction", broadcast.closed()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn ends_a_silent_rendition_that_the_catalog_has_removed() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/"]);
+    let encoder = gateway.connect_client();
+    let mut camera = encoder.publish_camera("cam");
+    let _audio = write_groups(camera.broadcast.create_track("audio", None).unwrap(), "key");
+    subscriber.receive_until("the video", |event, _| event["track"] == "/cam/video%2Fhd");
+
+    camera.catalog.write_frame(Timestamp::now(), r#"{"audio":{"renditions":{"audio":{}}}}"#).unwrap();
+
+    assert_eq!(subscriber.wait_for_event("track_ended")["track"], "/cam/video%2Fhd");
+}

@@ -1,0 +1,126 @@
+//! The mesh track that carries one MoQ track. It outlives a subscription that the client aborts.
+
+use std::time::Duration;
+
+use moq_net::{Datagram, track};
+use tokio::time::Instant;
+use trackmesh::{Error, Path, Publisher, Source, TrackHandle, TrackOptions};
+
+use crate::message::Message;
+
+/// Dropping it ends the mesh track. Viewers see an abort unless `TrackEnd` was written.
+pub(super) struct MeshTrack {
+    publisher: Publisher,
+    source: Source,
+    path: Path,
+    epoch: EpochState,
+}
+
+#[derive(Default)]
+struct EpochState {
+    handle: Option<TrackHandle>,
+    /// The encoded [`Message::TrackInfo`], once the client has served the track.
+    info: Option<Vec<u8>>,
+    first_group_end: Option<Instant>,
+    /// The highest MoQ group.
+    last_sequence: Option<u64>,
+    /// Whether the last mesh group says that the client has aborted the track.
+    is_aborted: bool,
+}
+
+impl MeshTrack {
+    /// The mesh does not have the track until [`Self::write_info`] or [`Self::mark_absent`].
+    pub(super) fn new(publisher: Publisher, source: Source, path: Path) -> Self {
+        Self { publisher, source, path, epoch: EpochState::default() }
+    }
+
+    pub(super) fn get_last_sequence(&self) -> Option<u64> {
+        self.epoch.last_sequence
+    }
+
+    fn open_epoch(&mut self, options: TrackOptions) -> Result<(), Error> {
+        if self.epoch.handle.is_none() {
+            let options = options.with_source(Some(self.source));
+            self.epoch.handle = Some(self.publisher.create_track_with(self.path.clone(), options)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_epoch(&mut self) {
+        if let Some(handle) = std::mem::take(&mut self.epoch).handle {
+            // This fails only if the publisher has closed, which has ended the track already.
+            let _ = self.publisher.end_track(handle);
+        }
+    }
+
+    /// Starts a mesh group that lasts for `first_group_duration`. Viewers can subscribe once they have it, even if the
+    /// first MoQ group is far off.
+    pub(super) fn write_info(
+        &mut self,
+        info: track::Info,
+        is_continuous: bool,
+        first_group_duration: Duration,
+    ) -> Result<(), Error> {
+        // The default is 127 in MoQ, and 128 in the mesh.
+        let priority = info.priority.saturating_add(1);
+        self.open_epoch(TrackOptions::default().with_continuous(is_continuous).with_priority(priority))?;
+        self.epoch.info = Some(Message::TrackInfo(info).encode());
+        self.epoch.first_group_end = Some(Instant::now() + first_group_duration);
+        self.start_mesh_group()
+    }
+
+    /// Records that the client does not serve the track. A continuous one enters the mesh without frames, so that it
+    /// stalls its source.
+    pub(super) fn mark_absent(&mut self, is_continuous: bool) -> Result<(), Error> {
+        if self.epoch.info.is_some() && !self.epoch.is_aborted {
+            self.start_mesh_group()?;
+            self.write_message(&Message::GroupAbort)?;
+            self.epoch.is_aborted = true;
+        } else if is_continuous {
+            self.open_epoch(TrackOptions::default().with_continuous(true))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_group(&mut self, sequence: u64) -> Result<(), Error> {
+        self.epoch.last_sequence = self.epoch.last_sequence.max(Some(sequence));
+        self.write_join_point(&Message::GroupStart { sequence })
+    }
+
+    pub(super) fn write_datagram(
+        &mut self,
+        Datagram { sequence, timestamp, payload, .. }: Datagram,
+        is_group_open: bool,
+    ) -> Result<(), Error> {
+        let message = Message::Datagram { sequence, timestamp: timestamp.value(), payload };
+        if is_group_open { self.write_message(&message) } else { self.write_join_point(&message) }
+    }
+
+    /// Writes `message` in a new mesh group, or in the first while that lasts.
+    fn write_join_point(&mut self, message: &Message) -> Result<(), Error> {
+        if Some(Instant::now()) >= self.epoch.first_group_end {
+            self.start_mesh_group()?;
+        }
+        self.write_message(message)
+    }
+
+    fn start_mesh_group(&mut self) -> Result<(), Error> {
+        self.epoch.is_aborted = false;
+        self.write_frame(true, self.epoch.info.as_ref().expect("`write_info` precedes the first group"))
+    }
+
+    pub(super) fn write_message(&self, message: &Message) -> Result<(), Error> {
+        self.write_frame(false, &message.encode())
+    }
+
+    fn write_frame(&self, is_group_start: bool, payload: &[u8]) -> Result<(), Error> {
+        let handle = self.epoch.handle.expect("`write_info` precedes the first frame");
+        self.publisher.write_frame(handle, is_group_start, payload)
+    }
+}
+
+impl Drop for MeshTrack {
+    fn drop(&mut self) {
+        self.end_epoch();
+    }
+}
