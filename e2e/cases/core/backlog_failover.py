@@ -3,7 +3,10 @@
 Usage: backlog_failover.py [control] [ratio=RATIO]
 With `control`, the same backlog has existed for 2 s. RATIO is the uplink's capacity after the restart, over the stream's rate.
 """
-from common import *
+import sys
+import time
+
+from common import Proxy, Publisher, Subscriber, check_lossless, run_case
 
 OPTIONS = dict(argument.split("=") for argument in sys.argv[1:] if "=" in argument)
 FRAME_BYTES, TRACK_COUNT = 4000, 4

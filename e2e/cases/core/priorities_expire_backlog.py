@@ -5,7 +5,10 @@ Usage: priorities_expire_backlog.py [control] [break=SECONDS] [ratio=CAPACITY_RA
 With `widen`, the backlog is that of the open groups that one edit adds, and there is no fault.
 With `control`, all tracks have the same priority and size, at the same total rate.
 """
-from common import *
+import sys
+import time
+
+from common import Proxy, Publisher, Subscriber, check_lossless, run_case
 
 OPTIONS = dict(argument.split("=") for argument in sys.argv[1:] if "=" in argument)
 

@@ -4,7 +4,10 @@ Usage: return_to_frozen_main.py [control] [bursts | break]
 With `control`, the main source is killed instead of frozen. With `bursts`, the backup is an event feed that alternates bursts and pauses.
 With `break`, the backup never pauses, and its access link is cut for 3 s.
 """
-from common import *
+import sys
+import time
+
+from common import History, Proxy, Publisher, Subscriber, run_case
 
 
 def check_backup_delivery(mesh):

@@ -3,7 +3,10 @@
 Usage: unpark_reorders_epochs.py [control] [paths=N] [mbit=RATE]
 With `control`, a second subscriber keeps the edge's interest during the same break, so no route is parked.
 """
-from common import *
+import sys
+import time
+
+from common import History, Proxy, Publisher, Subscriber, run_case
 
 OPTIONS = dict(argument.split("=") for argument in sys.argv[1:] if "=" in argument)
 

@@ -4,7 +4,9 @@ The encoder aborts its audio track and creates it again 200 ms later, with conti
 `rewrite_catalog` also sends the catalog again. `control` has no abort. `stock` uses moq-relay.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, MoqClient, get_option, get_time_s, has_argument, run_main, start_two_sites
 
 
 def run_case():

@@ -6,7 +6,28 @@ cuts the link between the relays, and `fault=gateway_link` that between the view
 `redundant` adds a second path and a fallback relay. `control` has the same fault and no backup.
 """
 
-from gateway_helpers import *
+import re
+import signal
+import time
+
+from gateway_helpers import (
+    BINARY,
+    BROADCAST,
+    Exporter,
+    Gateway,
+    JsonProcess,
+    MoqClient,
+    Proxy,
+    Relay,
+    encode_source,
+    format_ranges,
+    get_option,
+    get_url_text,
+    has_argument,
+    run_main,
+    start_encoder,
+    wait_until,
+)
 
 
 def run_case():

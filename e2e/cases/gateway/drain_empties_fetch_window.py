@@ -4,10 +4,25 @@ The "HLS out" recipe runs on a gateway with no other viewer. The encoder's gatew
 each video segment of the playlist. `control` has no drain.
 """
 
+import time
 import urllib.error
 import urllib.parse
 
-from gateway_helpers import *
+from gateway_helpers import (
+    BROADCAST,
+    HTTP,
+    Gateway,
+    Proxy,
+    Relay,
+    allocate_address,
+    encode_source,
+    format_moq_command,
+    get_url_text,
+    has_argument,
+    run_main,
+    start_encoder,
+    start_process,
+)
 
 
 def get_status(url):

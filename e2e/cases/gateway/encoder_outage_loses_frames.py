@@ -4,7 +4,9 @@ All packets between the encoder and its gateway are lost for `outage` seconds. T
 30 s, and the viewer accepts 20 s of lag. `control` has an outage of 4 s. `stock` uses moq-relay.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, MoqClient, Proxy, get_option, get_time_s, has_argument, run_main, start_two_sites
 
 
 def run_case():

@@ -4,7 +4,9 @@ The encoder writes its catalog once and finishes that track. Its video and audio
 `initTrack` that the catalog names instead. `control` leaves the track open. `stock` uses moq-relay.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, MoqClient, get_option, has_argument, poll_until, run_main, start_two_sites, wait_until
 
 
 def run_case():

@@ -3,7 +3,9 @@
 The viewer's link is cut from 2 s before the encoder ends its tracks until 4 s after. `control` has no cut. `stock` uses moq-relay.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, MoqClient, Proxy, get_time_s, has_argument, run_main, start_two_sites
 
 
 def run_case():

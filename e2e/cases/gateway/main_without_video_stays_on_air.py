@@ -5,7 +5,10 @@ finishes it (`trigger=finish`), or never creates it (`trigger=absent`). With `tr
 an empty catalog. A new viewer must get video 10 s later. `control` only stops writing video frames.
 """
 
-from gateway_helpers import *
+import json
+import time
+
+from gateway_helpers import Camera, MoqClient, get_option, has_argument, run_main, start_two_sites, wait_until
 
 
 def run_case():

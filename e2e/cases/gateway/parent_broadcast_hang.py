@@ -6,7 +6,24 @@ loses its main encoder, and a viewer tunes in to it just then. A viewer of the u
 `no_backup` and `no_viewer` leave those out. `viewer_leaves` stops the new viewer after 5 s.
 """
 
-from gateway_helpers import *
+import signal
+import subprocess
+import threading
+import time
+
+from gateway_helpers import (
+    FRAME_RATE,
+    Exporter,
+    encode_source,
+    format_moq_command,
+    get_option,
+    get_url_text,
+    has_argument,
+    run_main,
+    start_encoder,
+    start_process,
+    start_two_sites,
+)
 
 
 def run_case():

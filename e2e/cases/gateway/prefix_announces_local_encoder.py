@@ -3,7 +3,9 @@
 A gateway with `--prefix /public` has an encoder of `match/cam-1.hang`. `control` puts that encoder on another gateway.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, Gateway, MoqClient, Relay, has_argument, run_main
 
 
 def run_case():

@@ -4,7 +4,9 @@ The main encoder removes `audio2` from its catalog and stops writing it, without
 continue. `control` also ends the track.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, MoqClient, get_option, has_argument, run_main, start_two_sites, wait_until
 
 
 def run_case():

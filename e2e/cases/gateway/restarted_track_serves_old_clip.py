@@ -6,7 +6,9 @@ With `single`, one `pub` has only 720p, and writes `end` and then more frames.
 `control` has no viewer at the end of the first epoch.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Gateway, MoqClient, NativePublisher, Relay, get_option, has_argument, run_main, start_thread, wait_until
 
 
 def publish_track(relay, track, label):

@@ -4,7 +4,9 @@ The encoder retracts the broadcast, and keeps its session and its track objects.
 `control` ends the tracks as well. `stock` uses moq-relay.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, MoqClient, get_option, has_argument, run_main, start_two_sites, wait_until
 
 
 def run_case():

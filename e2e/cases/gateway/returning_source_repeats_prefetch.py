@@ -4,7 +4,9 @@ The main encoder pauses for 2.5 s and returns. Its frames are small (`padding` a
 and subscribes again at each announcement. `control` has no pause.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Camera, MoqClient, format_ranges, get_option, has_argument, run_main, start_two_sites
 
 
 def run_case():

@@ -4,7 +4,9 @@ Two `moq import ts` encoders have the default priority, so the later one is on a
 and that encoder moves to another gateway. `control` has no drain.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import Exporter, Gateway, Proxy, Relay, encode_source, has_argument, run_main, start_encoder
 
 
 def run_case():

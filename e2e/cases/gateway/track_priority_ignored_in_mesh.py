@@ -4,7 +4,9 @@ A 3 Mbit/s link between the relays carries `video-high` (2 Mbit/s, priority 255)
 priority 0. The viewer is behind a gateway. `control` publishes the same tracks and priorities with `trackmesh pub`.
 """
 
-from gateway_helpers import *
+import time
+
+from gateway_helpers import BROADCAST, FRAME_RATE, Camera, Gateway, MoqClient, NativePublisher, Proxy, Relay, has_argument, run_main
 
 TRACKS = {"video-high": (255, 8300), "video-low1": (0, 6200), "video-low2": (0, 6200), "video-low3": (0, 6200)}
 DURATION_S = 40

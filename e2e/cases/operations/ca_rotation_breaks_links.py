@@ -5,8 +5,9 @@ a round trip of 300 ms. The main encoder is at a; its backup and the subscriber 
 The subscriber must get every frame of the main encoder. `control` stops before step 4.
 """
 import shutil
+import time
 
-from common import *
+from common import IS_CONTROL, History, Publisher, Subscriber, run_case
 
 
 def run(mesh):

@@ -5,8 +5,10 @@ relay accepts it. The procedure of docs/operations.md#live-changes polls `/ready
 hub c likewise only if b is ready. With `dialled`, the hubs list no peer. `control` restarts with the current files.
 """
 import shutil
+import sys
+import time
 
-from common import *
+from common import IS_CONTROL, Publisher, Subscriber, check_lossless, poll_until, run_case
 
 
 def run(mesh):

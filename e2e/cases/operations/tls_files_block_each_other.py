@@ -4,9 +4,12 @@
 The link must close. `bundle`: a's ca.pem is truncated, and its certificate is renewed. The renewal must apply.
 `control` has no bad file.
 """
+import os
 import shutil
+import sys
+import time
 
-from common import *
+from common import IS_CONTROL, Publisher, Subscriber, run_case
 
 
 def run(mesh):

@@ -4,9 +4,11 @@
 Root renews the token with `token issue --output`. The subscriber must outlive the first token, or at least log
 that it cannot read the file. `control` restores the owner after the renewal. The script needs root and `setpriv`.
 """
+import os
 import shutil
+import time
 
-from common import *
+from common import BINARY, IS_CONTROL, Subscriber, run_case
 
 USER_ID = 65534
 
