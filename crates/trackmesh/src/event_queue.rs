@@ -1,6 +1,7 @@
 //! The bounded queue that carries events from the driver task to the application, in batches.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use trackmesh_proto::{CloseReason, Endpoint, Timestamp};
 use trackmesh_transport::read_clock;
@@ -36,6 +37,7 @@ pub(crate) trait EventSource: Endpoint + Send + 'static {
 struct Batch<E> {
     notifications: Vec<Notification<E>>,
     byte_count: usize,
+    created_at: Timestamp,
 }
 
 /// The driver's end of the queue, with the state machine that fills it.
@@ -43,24 +45,46 @@ pub(crate) struct EventQueue<S: EventSource> {
     pub source: S,
     batches: VecDeque<Batch<S::Event>>,
     queued_bytes: usize,
+    /// The driver also stops reading while the oldest batch is this old, so that the relay sees the lag and can skip.
+    max_age: Duration,
+    /// That of the last driver step.
+    now: Timestamp,
     /// The last value passed to `set_input_paused`.
     is_source_paused: bool,
 }
 
 impl<S: EventSource> EventQueue<S> {
     pub fn new(source: S) -> Self {
-        Self { source, batches: VecDeque::new(), queued_bytes: 0, is_source_paused: false }
+        Self {
+            source,
+            batches: VecDeque::new(),
+            queued_bytes: 0,
+            is_source_paused: false,
+            max_age: Duration::MAX,
+            now: Timestamp::ZERO,
+        }
+    }
+
+    pub fn with_max_lag(self, max_lag: Option<Duration>) -> Self {
+        Self { max_age: max_lag.map_or(Duration::MAX, |max_lag| max_lag / 2), ..self }
     }
 
     fn push_notification(&mut self, notification: Notification<S::Event>, heap_bytes: usize) {
         let byte_count = size_of_val(&notification) + heap_bytes;
         self.queued_bytes += byte_count;
         match self.batches.back_mut() {
-            Some(batch) if batch.byte_count < MAX_EVENT_BATCH_BYTES => {
+            Some(batch)
+                if batch.byte_count < MAX_EVENT_BATCH_BYTES
+                    && self.now.duration_since(batch.created_at) <= self.max_age / 2 =>
+            {
                 batch.notifications.push(notification);
                 batch.byte_count += byte_count;
             }
-            _ => self.batches.push_back(Batch { notifications: vec![notification], byte_count }),
+            _ => self.batches.push_back(Batch {
+                notifications: vec![notification],
+                byte_count,
+                created_at: self.now,
+            }),
         }
     }
 }
@@ -71,6 +95,7 @@ impl<S: EventSource> Role for EventQueue<S> {
     }
 
     fn finish_step(&mut self, now: Timestamp) -> bool {
+        self.now = now;
         while let Some(event) = self.source.poll_event() {
             let heap_bytes = S::count_heap_bytes(&event);
             self.push_notification(Notification::Event(event), heap_bytes);
@@ -84,6 +109,7 @@ impl<S: EventSource> Role for EventQueue<S> {
 
     fn is_input_paused(&self) -> bool {
         self.queued_bytes >= MAX_QUEUED_BYTES
+            || self.batches.front().is_some_and(|batch| self.now > batch.created_at + self.max_age)
     }
 
     fn record_close(&mut self, reason: CloseReason) {

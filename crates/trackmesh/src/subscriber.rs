@@ -3,7 +3,7 @@
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use trackmesh_proto::{SubscriberCore, Timestamp};
+use trackmesh_proto::{ClientConfig, SubscriberCore, Timestamp};
 use trackmesh_transport::read_clock;
 
 use crate::driver::{Driver, Shared};
@@ -15,8 +15,8 @@ use crate::{
 /// Receives the tracks below a set of prefixes, as one ordered stream of [`Event`]s.
 ///
 /// It dereferences to [`SubscriberHandle`], which has the methods that edit the interest set. An
-/// application that falls 1 MiB behind stops the reading of the socket. It loses nothing unless it
-/// lags by `max_lag`, and then receives an [`Event::Gap`].
+/// application that falls 1 MiB, or half of its `max_lag`, behind stops the reading of the socket.
+/// It loses nothing unless it lags by `max_lag`, and then receives an [`Event::Gap`].
 pub struct Subscriber {
     receiver: EventReceiver<SubscriberCore>,
     handle: SubscriberHandle,
@@ -34,7 +34,10 @@ impl Subscriber {
         relays: impl IntoIterator<Item = impl Into<String>>,
         options: ClientOptions,
     ) -> Result<Self, Error> {
-        let create_role = |now, config| EventQueue::new(SubscriberCore::new(now, config));
+        let create_role = |now, config: ClientConfig| {
+            let max_lag = config.max_lag;
+            EventQueue::new(SubscriberCore::new(now, config)).with_max_lag(max_lag)
+        };
         let driver = Driver::start(relays, options, create_role).await?;
         Ok(Self {
             handle: SubscriberHandle { shared: driver.shared.clone() },

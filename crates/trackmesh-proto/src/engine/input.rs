@@ -182,6 +182,7 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Ack { bytes_read }), true) => {
                 let interval = session.get_heartbeat_interval(&self.node.context.timers);
                 session.detector.handle_ack(now, bytes_read, interval)?;
+                session.link_delay.handle_ack(bytes_read, session.detector.get_last_round_trip());
                 if session.shares.query_window.handle_ack(bytes_read) || session.send_window.is_limited() {
                     self.node.context.urgent.push(slot);
                 }
@@ -192,7 +193,9 @@ impl<R: Role> Engine<R> {
                 self.report_link_delays(slot, 0);
             }
             (Message::Session(SessionMessage::Clock { time_ms, delay }), true) => {
-                session.link_delay.handle_clock(now, time_ms, delay);
+                self.correct_suspension(slot, time_ms);
+                let (now, session) = (self.node.now(), &mut self.node.sessions[slot]);
+                session.link_delay.handle_clock(now, session.send_window.get_round_trip(), time_ms, delay);
                 self.report_link_delays(slot, 0);
             }
             (Message::Session(SessionMessage::Health(health)), true) if session.has_relay_peer() => {

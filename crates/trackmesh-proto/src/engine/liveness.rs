@@ -14,15 +14,17 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 impl<R: Role> Engine<R> {
     /// Sets the clock. Every entry point calls it first, so a stall is noticed before stale input.
+    /// Returns `driver_time` with the time of past suspensions.
     #[inline]
-    pub(super) fn advance_clock(&mut self, now: Timestamp) {
-        let previous = self.node.now();
+    pub(super) fn advance_clock(&mut self, driver_time: Timestamp) -> Timestamp {
+        let (now, previous) = (driver_time + self.clock_correction.offset, self.node.now());
         if now > previous {
             self.node.context.now = now;
             if now > previous + MIN_CHECK_INTERVAL {
                 self.check_overdue_timers(previous);
             }
         }
+        now
     }
 
     fn check_overdue_timers(&mut self, last_run_at: Timestamp) {
@@ -53,7 +55,7 @@ impl<R: Role> Engine<R> {
         self.role.handle_local_stall(&self.node.context, pause);
     }
 
-    fn discount_local_stall(&mut self, duration: Duration) {
+    pub(super) fn discount_local_stall(&mut self, duration: Duration) {
         let now = self.node.now();
         self.node
             .sessions
@@ -68,7 +70,7 @@ impl<R: Role> Engine<R> {
     }
 
     pub fn set_input_paused(&mut self, now: Timestamp, is_paused: bool) {
-        self.advance_clock(now);
+        let now = self.advance_clock(now);
         if self.is_input_paused() {
             self.node.context.input_resumed_at = now;
             self.node.context.local_health.record_backpressure(now);

@@ -7,11 +7,13 @@ mod liveness;
 mod output;
 mod role;
 mod snapshot;
+mod suspension;
 
 use self::flush::FlushTimer;
 pub(crate) use self::role::Role;
 pub use self::snapshot::SessionListing;
 pub(crate) use self::snapshot::create_snapshot_budget;
+use self::suspension::ClockCorrection;
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
 use crate::node::Node;
@@ -25,11 +27,18 @@ pub(crate) struct Engine<R> {
     pub role: R,
     session_count: u64,
     flush_timer: FlushTimer,
+    clock_correction: ClockCorrection,
 }
 
 impl<R: Role> Engine<R> {
     pub fn new(node: Node, role: R) -> Self {
-        Self { node, role, session_count: 0, flush_timer: FlushTimer::default() }
+        Self {
+            node,
+            role,
+            session_count: 0,
+            flush_timer: FlushTimer::default(),
+            clock_correction: ClockCorrection::default(),
+        }
     }
 
     /// Runs an application's call at time `now`, then processes its consequences.
@@ -42,8 +51,8 @@ impl<R: Role> Engine<R> {
         result
     }
 
-    pub fn open_session(&mut self, now: Timestamp, options: SessionOptions) -> SessionId {
-        self.advance_clock(now);
+    pub fn open_session(&mut self, driver_time: Timestamp, options: SessionOptions) -> SessionId {
+        let now = self.advance_clock(driver_time);
         self.session_count += 1;
         let slot = self.node.sessions.get_vacant_slot();
         let id = slot.to_session_id(self.session_count);
@@ -54,7 +63,7 @@ impl<R: Role> Engine<R> {
         self.node.sessions.insert(Session::new(now, id, options));
         let context = &mut self.node.context;
         context.timer_table.set_if_earlier(Timer::Heartbeat, now + context.timers.heartbeat_interval);
-        self.update(now, |role, node| role.handle_opened(node, id));
+        self.update(driver_time, |role, node| role.handle_opened(node, id));
         id
     }
 
@@ -101,7 +110,10 @@ impl<R: Role> Engine<R> {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        self.get_next_deadline().max(self.node.now())
+        match self.get_next_deadline().max(self.node.now()) {
+            Timestamp::MAX => Timestamp::MAX,
+            deadline => deadline.saturating_sub(self.clock_correction.offset),
+        }
     }
 
     fn get_next_deadline(&self) -> Timestamp {

@@ -13,7 +13,7 @@ use crate::{OutputStatus, SessionId, Timestamp};
 
 impl<R: Role> Engine<R> {
     pub fn poll_writable(&mut self, now: Timestamp) -> Option<SessionId> {
-        self.advance_clock(now);
+        let now = self.advance_clock(now);
         self.flush_deferred_output(now);
         let node = &mut self.node;
         loop {
@@ -33,7 +33,7 @@ impl<R: Role> Engine<R> {
         bytes: &mut Vec<u8>,
         max_bytes: usize,
     ) -> OutputStatus {
-        self.advance_clock(now);
+        let now = self.advance_clock(now);
         let Some(slot) = self.node.find_slot(id) else { return OutputStatus::Idle };
         self.node.context.budget = WorkBudget::default();
         let batch = &mut Batch::new(bytes, max_bytes);
@@ -107,6 +107,9 @@ impl<R: Role> Engine<R> {
                 .take_clock(self.node.context.now, record_bytes)
                 .into_iter()
                 .for_each(|clock| batch.write_session_message(clock));
+            if session.link_delay.try_probe(self.node.context.now, session.detector.count_sent_bytes()) {
+                batch.write_session_message(SessionMessage::Ping);
+            }
         }
         if let Some(responder) = self.role.get_responder_mut(slot) {
             responder.write_markers(batch);

@@ -18,6 +18,9 @@ use crate::{CloseReason, SessionId};
 
 /// Callbacks of an [`super::Engine`]. An error closes the session with that reason.
 pub(crate) trait Role {
+    /// Whether its clock follows those of its relays across a suspension of its host.
+    const CORRECTS_SUSPENSIONS: bool = false;
+
     fn handle_opened(&mut self, node: &mut Node, session: SessionId);
 
     fn build_hello(&self, session: &Session) -> Hello;

@@ -125,6 +125,7 @@ impl<R: Role> Engine<R> {
     }
 
     fn get_session_status(&self, now: Timestamp, session: &Session) -> Option<SessionStatus> {
+        let now = now + self.clock_correction.offset;
         let peer = session.peer.as_ref()?;
         let empty_state = DirectionState::default();
         let [inbound, outbound] =

@@ -144,7 +144,12 @@ impl Supply {
         if track.is_ended {
             RouteState::Live
         } else if self.is_held[id] {
-            RouteState::Held
+            // The origin of the greater source learns from this that the backup has lost a track.
+            if self.stall_detector.is_track_overdue(slot, id, track) {
+                RouteState::Stalled
+            } else {
+                RouteState::Held
+            }
         } else if self.stall_detector.is_stalled(slot, track) || !self.fan_in.is_usable(slot) {
             RouteState::Stalled
         } else {

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use super::{Responder, TrackProvider};
 use crate::batch::Batch;
+use crate::context::Context;
 use crate::interest::Availability;
-use crate::store::{Track, TrackId};
-use crate::wire::SessionMessage;
+use crate::store::{Track, TrackId, TrackStore};
+use crate::wire::{Resume, SessionMessage};
 use crate::{OriginId, Path, PrefixSet, Scope};
 
 /// The tracks that one peer may not have.
@@ -40,6 +41,21 @@ impl Responder {
         match self.is_denied(scope, &provider.get_store()[id].path) {
             true => Availability::Gone,
             false => provider.get_availability(id, scope),
+        }
+    }
+
+    /// Sends `DENY` for a track that was denied while its reader had no session.
+    pub(super) fn report_resumed_denial(&self, context: &mut Context, store: &TrackStore, resume: &Resume) {
+        let Resume { ref path, epoch, .. } = *resume;
+        let denial = self.policy.denial.as_ref().filter(|denial| denial.origin.is_none());
+        if self.policy.reports_denials
+            && (denial.is_some_and(|denial| denial.prefixes.covers(path))
+                || store.find(path, epoch).is_some_and(|id| store[id].is_denied))
+        {
+            context.try_send_message(
+                self.slot,
+                SessionMessage::Deny { path: path.clone(), epoch, is_denied: true },
+            );
         }
     }
 

@@ -317,6 +317,7 @@ impl Responder {
             TrackMessage::Fetch(fetch) => self.handle_fetch(context, store, fetch),
             TrackMessage::Resume(resume) => {
                 if self.policy.subscribe.covers(&resume.path) {
+                    self.report_resumed_denial(context, store, &resume);
                     self.resume_cursors.insert(context, resume, self.policy.max_resume_bytes);
                 }
                 Ok(())

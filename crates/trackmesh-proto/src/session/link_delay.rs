@@ -12,6 +12,8 @@ const BASE_INTERVAL: Duration = Duration::from_secs(60);
 const IDLE_CLOCK_INTERVAL: Duration = Duration::from_secs(60);
 /// Rounding, and a drift of 100 ppm for two of [`BASE_INTERVAL`]. An age must never be too great (D7).
 const MAX_DRIFT_MS: u64 = 14;
+/// A delay that is inferred from the two clocks is compared with a round trip this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const BURST_BYTES: u64 = 8 * 1024;
 
 /// Delays are in [`Chunk::DELAY_UNIT`].
@@ -30,6 +32,12 @@ pub(crate) struct LinkDelay {
     idle_clock_at: Timestamp,
     /// The last one received in an `ANNOUNCE`.
     age_timing: Option<AgeTiming>,
+    /// The peer has written all unread input after this local time.
+    pub written_after: Timestamp,
+    /// The stream offset and the send time of an unacknowledged `PING`.
+    probe: Option<(u64, Timestamp)>,
+    /// `None` until a heartbeat's round trip has shown that the clocks drift.
+    next_probe_at: Option<Timestamp>,
 }
 
 fn compute_offset(now: Timestamp, time_ms: u64) -> i64 {
@@ -37,11 +45,39 @@ fn compute_offset(now: Timestamp, time_ms: u64) -> i64 {
 }
 
 impl LinkDelay {
+    /// Returns whether a `PING` must follow the first `sent_bytes`, to verify `inbound`, and if so records it.
+    pub fn try_probe(&mut self, now: Timestamp, sent_bytes: u64) -> bool {
+        let is_due =
+            self.inbound > 0 && self.probe.is_none() && self.next_probe_at.is_some_and(|time| now >= time);
+        if is_due {
+            (self.probe, self.next_probe_at) = (Some((sent_bytes, now)), Some(now + PROBE_INTERVAL));
+        }
+        is_due
+    }
+
+    pub fn handle_ack(&mut self, bytes_read: u64, last_round_trip: Timestamp) {
+        let probe = self.probe.take_if(|probe| probe.0 < bytes_read);
+        self.written_after = probe.map_or(self.written_after, |probe| probe.1).max(last_round_trip);
+    }
+
+    /// Raises each lowest offset by which the peer would have written `time_ms` before `written_after`. Then one of the
+    /// clocks has changed its rate, and the growth of the offset is no delay.
+    fn rebase_offsets(&mut self, now: Timestamp, round_trip: Duration, time_ms: u64) {
+        let lower_bound = compute_offset(self.written_after, time_ms).saturating_sub_unsigned(MAX_DRIFT_MS);
+        for offset in self.min_offsets_ms.iter_mut().flatten().filter(|offset| **offset < lower_bound) {
+            *offset = compute_offset(now.min(self.written_after + round_trip), time_ms);
+            self.next_probe_at.get_or_insert(now);
+        }
+    }
+
     /// Adds to the ages in `announce` the time for which it has waited in the link's buffers. The rest of its transit time
     /// is unknown, but below `round_trip`.
     pub fn correct_ages(&mut self, now: Timestamp, round_trip: Duration, announce: &mut Announce) {
         self.age_timing = announce.timing.or(self.age_timing);
         let Some(AgeTiming { time_ms, max_error_ms }) = self.age_timing else { return };
+        if announce.timing.is_some() {
+            self.rebase_offsets(now, round_trip, time_ms);
+        }
         let offset = compute_offset(now, time_ms);
         let min_offset = self.min_offsets_ms.into_iter().flatten().fold(offset, i64::min);
         let wait_ms = offset.abs_diff(min_offset).min(u32::MAX.into());
@@ -52,7 +88,8 @@ impl LinkDelay {
         announce.timing = Some(AgeTiming { time_ms, max_error_ms: error_ms.try_into().unwrap_or(u16::MAX) });
     }
 
-    pub fn handle_clock(&mut self, now: Timestamp, time_ms: u64, outbound_delay: u8) {
+    pub fn handle_clock(&mut self, now: Timestamp, round_trip: Duration, time_ms: u64, outbound_delay: u8) {
+        self.rebase_offsets(now, round_trip, time_ms);
         let offset = compute_offset(now, time_ms);
         if now >= self.interval_end {
             (self.min_offsets_ms, self.interval_end) = ([None, self.min_offsets_ms[0]], now + BASE_INTERVAL);

@@ -20,12 +20,17 @@ struct TrackActivity {
     intervals: IntervalHistory,
     /// Whether it was overdue just before `last_arrival`.
     was_overdue: bool,
+    /// As of the last `update_overdue_tracks`.
+    is_overdue: bool,
 }
 
 impl ContinuousTracks {
     pub fn insert_track(&mut self, now: Timestamp, id: TrackId) {
         let (deadline, intervals) = (now + INITIAL_TIMEOUT, IntervalHistory::default());
-        self.0.insert(id, TrackActivity { last_arrival: now, deadline, intervals, was_overdue: false });
+        self.0.insert(
+            id,
+            TrackActivity { last_arrival: now, deadline, intervals, was_overdue: false, is_overdue: false },
+        );
     }
 
     pub fn remove_track(&mut self, id: TrackId) {
@@ -43,6 +48,26 @@ impl ContinuousTracks {
         (track.last_arrival, track.was_overdue) = (now, is_overdue);
         track.deadline = now + track.intervals.get_timeout().unwrap_or(INITIAL_TIMEOUT);
         Some(if is_overdue { now + MIN_INTERVAL } else { track.deadline })
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = TrackId> {
+        self.0.keys().copied()
+    }
+
+    pub fn is_overdue(&self, id: TrackId) -> bool {
+        self.0.get(&id).is_some_and(|track| track.is_overdue)
+    }
+
+    /// Returns, sorted, the tracks for which [`Self::is_overdue`] changes.
+    pub fn update_overdue_tracks(&mut self, now: Timestamp) -> Vec<TrackId> {
+        let mut ids = Vec::new();
+        for (id, track) in self.0.iter_mut().filter(|(_, track)| track.is_overdue != (now >= track.deadline))
+        {
+            track.is_overdue = !track.is_overdue;
+            ids.push(*id);
+        }
+        ids.sort_unstable();
+        ids
     }
 
     pub fn find_earliest_deadline(&self) -> Option<Timestamp> {

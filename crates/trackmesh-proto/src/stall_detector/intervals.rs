@@ -14,7 +14,7 @@ const HISTORY_LENGTH: usize = 16;
 /// Fewer intervals say nothing of the rate.
 const MIN_HISTORY_LENGTH: usize = 4;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct IntervalHistory(VecDeque<Duration>);
 
 impl IntervalHistory {
@@ -23,10 +23,6 @@ impl IntervalHistory {
             self.0.pop_front();
         }
         self.0.push_back(interval);
-    }
-
-    pub fn clear(&mut self) {
-        self.0.clear();
     }
 
     /// Returns `None` with fewer than [`MIN_HISTORY_LENGTH`] intervals.

@@ -3,9 +3,11 @@
 
 mod continuous_tracks;
 mod intervals;
+mod sampled_tracks;
 
 use self::continuous_tracks::ContinuousTracks;
 use self::intervals::{IntervalHistory, MIN_INTERVAL, STALL_INTERVAL_COUNT};
+use self::sampled_tracks::SampledTracks;
 use crate::Epoch;
 use crate::Path;
 use crate::Scope;
@@ -51,6 +53,7 @@ struct Activity {
     paths: RangeInclusive<Path>,
     last_arrival: Timestamp,
     intervals: IntervalHistory,
+    sampled_tracks: SampledTracks,
     /// Only an origin fills it, because a publisher does not know whether it has a backup.
     continuous_tracks: ContinuousTracks,
     track_failure: Option<TrackFailure>,
@@ -136,6 +139,31 @@ impl StallDetector {
         self.sources.get(&(slot, track.metadata.source.id)).is_some_and(|source| !source.state.is_sending())
     }
 
+    /// Returns whether the last [`Self::update_overdue_tracks`] found the continuous track `id` overdue.
+    pub fn is_track_overdue(&self, slot: Slot, id: TrackId, track: &Track) -> bool {
+        track.metadata.is_continuous
+            && self
+                .sources
+                .get(&(slot, track.metadata.source.id))
+                .is_some_and(|source| source.continuous_tracks.is_overdue(id))
+    }
+
+    /// Returns the continuous tracks of the source that have become overdue or have recovered since the last call.
+    pub fn update_overdue_tracks(&mut self, now: Timestamp, slot: Slot, source_id: u64) -> Vec<TrackId> {
+        let source = self.sources.get_mut(&(slot, source_id));
+        source.map(|source| source.continuous_tracks.update_overdue_tracks(now)).unwrap_or_default()
+    }
+
+    /// Returns at most [`SLICE_LENGTH`] continuous tracks of the source.
+    pub fn list_continuous_tracks(&self, slot: Slot, source_id: u64) -> Vec<TrackId> {
+        let source = self.sources.get(&(slot, source_id));
+        let mut ids =
+            Vec::from_iter(source.into_iter().flat_map(|source| source.continuous_tracks.iter_ids()));
+        ids.sort_unstable();
+        ids.truncate(SLICE_LENGTH);
+        ids
+    }
+
     pub fn is_split(&self, slot: Slot) -> bool {
         self.split_slots.contains(&slot)
     }
@@ -187,6 +215,7 @@ impl StallDetector {
                     paths: path.clone()..=path.clone(),
                     last_arrival: now,
                     intervals: IntervalHistory::default(),
+                    sampled_tracks: SampledTracks::default(),
                     continuous_tracks: ContinuousTracks::default(),
                     track_failure: None,
                     probe: None,
@@ -211,6 +240,7 @@ impl StallDetector {
         let (track, source_id) = (&store[id], store[id].metadata.source.id);
         let source = self.sources.get_mut(&(slot, source_id)).expect("the track was inserted");
         source.continuous_tracks.remove_track(id);
+        source.sampled_tracks.remove_track(id);
         source.track_count -= 1;
         if source.track_count == 0 {
             let source = self.sources.remove(&(slot, source_id)).expect("the source was found");
@@ -236,9 +266,11 @@ impl StallDetector {
     ) -> Option<Range<Path>> {
         let (now, source_id) = (context.now, store[id].metadata.source.id);
         let source = self.sources.get_mut(&(slot, source_id))?;
+        source.sampled_tracks.handle_records(now, id);
         if store[id].is_ended {
+            source.sampled_tracks.remove_track(id);
             // The remaining tracks may be much slower, or idle.
-            source.intervals.clear();
+            source.intervals = source.sampled_tracks.copy_intervals(now);
             source.continuous_tracks.remove_track(id);
         } else if store[id].metadata.is_continuous
             && let Some(time) = source.continuous_tracks.handle_records(now, id)
@@ -347,11 +379,13 @@ impl StallDetector {
     ) -> Option<Range<Path>> {
         let source = self.sources.get_mut(&(slot, track.metadata.source.id))?;
         let initial = BackupPosition { epoch, end_seq, advance_count: 0 };
-        let position = source.probe.as_mut()?.positions.entry(backup).or_insert(initial);
+        let probe = source.probe.as_mut()?;
+        let position = probe.positions.entry(backup).or_insert(initial);
         if position.epoch != epoch {
             *position = initial;
         } else if end_seq > position.end_seq {
             *position = BackupPosition { advance_count: position.advance_count + 1, ..initial };
+            probe.next_path = Some(track.path.clone());
         }
         if position.advance_count < STALL_INTERVAL_COUNT || self.split_slots.contains(&slot) {
             return None;

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, RecordKind, SeekTarget};
-use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
+use crate::{Epoch, GapReason, Path, Prefix, PrefixSet, Scope, Seq, Timestamp};
 
 /// Relays may drop a `SEEK`, so an unanswered one is repeated this often.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +39,8 @@ pub(super) struct GroupFetches {
     /// By `fetch_id`.
     fetches: BTreeMap<u64, GroupFetch>,
     last_fetch_id: u64,
+    /// When a record of any fetch last arrived.
+    last_record_at: Timestamp,
 }
 
 #[derive(Debug)]
@@ -55,6 +57,8 @@ struct GroupFetch {
     frames: Vec<Frame>,
     byte_count: usize,
     last_progress_at: Timestamp,
+    /// When records in an `overload` gap may be requested again.
+    refetch_at: Timestamp,
 }
 
 impl GroupFetches {
@@ -65,6 +69,7 @@ impl GroupFetches {
         feed: &mut Feed,
         (path, epoch): (Path, Epoch),
         groups: Range<u64>,
+        is_covered: bool,
         events: &mut VecDeque<Event>,
     ) -> u64 {
         self.last_fetch_id += 1;
@@ -81,12 +86,26 @@ impl GroupFetches {
             frames,
             byte_count,
             last_progress_at,
+            refetch_at: context.now,
         };
         self.fetches.insert(fetch_id, fetch);
         self.update_fetches(fetch_id..fetch_id + 1, events, |_, fetch| {
-            fetch.send_seeks(context, feed, fetch_id)
+            if is_covered { fetch.send_seeks(context, feed, fetch_id) } else { Err(FetchError::UnknownTrack) }
         });
         fetch_id
+    }
+
+    /// Fails the fetches that `interest` no longer covers after the removal of `prefixes`.
+    pub fn cancel_uncovered(
+        &mut self,
+        prefixes: &[Prefix],
+        interest: &PrefixSet,
+        events: &mut VecDeque<Event>,
+    ) {
+        self.update_fetches(0..u64::MAX, events, |_, GroupFetch { path, .. }| {
+            let is_uncovered = !interest.covers(path) && prefixes.iter().any(|prefix| prefix.contains(path));
+            if is_uncovered { Err(FetchError::UnknownTrack) } else { Ok(false) }
+        });
     }
 
     /// Precedes the delivery of the track's live records, which drops the earlier ones.
@@ -99,9 +118,16 @@ impl GroupFetches {
         events: &mut VecDeque<Event>,
     ) {
         if !self.fetches.is_empty() {
+            let mut last_record_at = self.last_record_at;
             self.update_fetches(0..u64::MAX, events, |_, fetch| {
-                Ok(fetch.epoch == feed[id].epoch && fetch.read_records(context, feed)?)
+                let old_byte_count = fetch.byte_count;
+                let is_complete = fetch.epoch == feed[id].epoch && fetch.read_records(context, feed)?;
+                if fetch.byte_count > old_byte_count {
+                    last_record_at = context.now;
+                }
+                Ok(is_complete)
             });
+            self.last_record_at = last_record_at;
         }
     }
 
@@ -132,7 +158,12 @@ impl GroupFetches {
 
     /// Handles [`Timer::GroupFetches`].
     pub fn handle_timeout(&mut self, context: &mut Context, feed: &mut Feed, events: &mut VecDeque<Event>) {
+        let last_record_at = self.last_record_at;
         self.update_fetches(0..u64::MAX, events, |fetch_id, fetch| {
+            // Its records may be queued behind those of other fetches.
+            if fetch.seqs.iter().all(Option::is_some) && fetch.find_track(feed)?.is_some() {
+                fetch.last_progress_at = fetch.last_progress_at.max(last_record_at);
+            }
             // A failover takes less than this (L4).
             if context.now >= fetch.last_progress_at + context.timers.retention / 2 {
                 return Err(FetchError::Unavailable);
@@ -163,14 +194,18 @@ impl GroupFetches {
 
 /// Each step returns whether the fetch is complete.
 impl GroupFetch {
-    fn find_track(&self, feed: &Feed) -> Result<TrackId, FetchError> {
-        let id = feed.get_store().find(&self.path, self.epoch);
-        id.filter(|id| feed.is_available(*id) || feed.find_supplier(*id).is_some())
-            .ok_or(FetchError::UnknownTrack)
+    /// Returns `None` while the track has no route, but may get one.
+    fn find_track(&self, feed: &Feed) -> Result<Option<TrackId>, FetchError> {
+        match feed.get_store().find(&self.path, self.epoch) {
+            None if feed.is_synced(&self.path) => Err(FetchError::UnknownTrack),
+            Some(id) if feed[id].is_denied => Err(FetchError::UnknownTrack),
+            id => Ok(id.filter(|id| feed.find_supplier(*id).is_some())),
+        }
     }
 
     fn send_seeks(&mut self, context: &mut Context, feed: &Feed, fetch_id: u64) -> Result<bool, FetchError> {
-        let id = self.find_track(feed)?;
+        context.timer_table.set_if_earlier(Timer::GroupFetches, context.now + RETRY_INTERVAL);
+        let Some(id) = self.find_track(feed)? else { return Ok(false) };
         let ([first_group, end_group], join) = (self.groups, feed[id].join);
         if first_group >= end_group {
             return Ok(true);
@@ -191,18 +226,25 @@ impl GroupFetch {
                 Query::new(FIRST_QUERY_ID + 2 * fetch_id + index as u64, Scope::ANY, body).into(),
             );
         }
-        context.timer_table.set_if_earlier(Timer::GroupFetches, context.now + RETRY_INTERVAL);
         Ok(false)
     }
 
     fn read_records(&mut self, context: &mut Context, feed: &mut Feed) -> Result<bool, FetchError> {
-        let id = self.find_track(feed)?;
+        let Some(id) = self.find_track(feed)? else { return Ok(false) };
         let [Some(cursor), Some(end)] = &mut self.seqs else { return Ok(false) };
         while cursor < end {
             let Some(record) = feed[id].log.get(*cursor).map(|record| record.decode()) else {
                 return match feed.resolve_missing(context, id, *cursor..*end, false) {
                     Some(gap) if gap.reason == GapReason::Expired => {
                         Err(FetchError::Expired { oldest_group: gap.last_group + 1 })
+                    }
+                    // The live stream has skipped the record, which a cache may still have.
+                    Some(gap) if gap.reason == GapReason::Overload => {
+                        if context.now >= self.refetch_at {
+                            self.refetch_at = context.now + RETRY_INTERVAL;
+                            feed.request_records(context, id, *cursor..*end);
+                        }
+                        Ok(false)
                     }
                     Some(_) => Err(FetchError::Unavailable),
                     None => Ok(false),

@@ -62,8 +62,16 @@ impl SubscriberCore {
         groups: std::ops::Range<u64>,
     ) -> u64 {
         self.0.update(now, |client, node| {
+            let is_covered = client.get_requested_interest().covers(&track);
             let (Subscriber { fetches, queue, .. }, feed) = client.get_consumer_and_feed();
-            fetches.start_fetch(&mut node.context, feed, (track, epoch), groups, &mut queue.events)
+            fetches.start_fetch(
+                &mut node.context,
+                feed,
+                (track, epoch),
+                groups,
+                is_covered,
+                &mut queue.events,
+            )
         })
     }
 

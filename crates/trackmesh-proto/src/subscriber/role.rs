@@ -105,6 +105,7 @@ impl<C: Consumer> Receiver<C> {
         let feed = Feed::new(
             &node.context,
             Scope::ANY.with_class(max_lag.map_or(C::CLASS, InterestClass::from_max_lag)),
+            max_lag,
         );
         let (interest, consumer, unfinished_cut, unsynced, recalls, is_refused) = Default::default();
         Engine::new(
@@ -222,6 +223,8 @@ impl<C: Consumer> Receiver<C> {
 }
 
 impl<C: Consumer> Role for Receiver<C> {
+    const CORRECTS_SUSPENSIONS: bool = true;
+
     fn handle_opened(&mut self, node: &mut Node, session: SessionId) {
         self.client.handle_opened(node, session.into());
     }

@@ -64,6 +64,21 @@ impl World {
         self.update_process(node, "resumes", |process| process.driver.is_paused = false);
     }
 
+    /// Resumes a paused process whose clock has omitted `duration` of the pause, as after the suspension of its host.
+    pub fn resume_suspended_node(&mut self, node: NodeId, duration: Duration) {
+        self.update_process(node, "was suspended", |process| {
+            process.driver.started_at = process.driver.started_at + duration
+        });
+        self.resume_node(node);
+    }
+
+    /// Adds `duration` to the process's clock. Many small steps are a slew.
+    pub fn advance_node_clock(&mut self, node: NodeId, duration: Duration) {
+        self.update_process(node, "gains time", |process| {
+            process.driver.initial_clock = process.driver.initial_clock + duration
+        });
+    }
+
     /// Limits how fast the process reads each socket. `Some(0)` stops reading; `None` is unlimited.
     pub fn set_read_rate(&mut self, node: NodeId, bytes_per_second: Option<u64>) {
         let now = self.now;

@@ -35,9 +35,9 @@ enum Failure {
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
     /// The main encoder is on relay 0 of a chain of three.
-    backup_relay_index: usize,
+    pub backup_relay_index: usize,
     pub is_backup_first: bool,
-    link_delay: Duration,
+    pub link_delay: Duration,
 }
 
 pub fn iter_layouts() -> impl Iterator<Item = Layout> + Clone {

@@ -109,7 +109,12 @@ fn encoder_with_a_lost_track_is_preferred_to_a_frozen_one() {
             let encoders = Encoders::start(simulation, layout)?;
             encoders.tracks.iter().for_each(|tracks| simulation.set_track_frozen(tracks[AUDIO], true));
             simulation.run_for(seconds(8))?;
-            encoders.check_starts(simulation, &[MAIN, BACKUP])?;
+            // From a distant origin, the backup's loss is announced only after the main source has yielded.
+            let has_switched = layout.backup_relay_index > 0 && layout.link_delay > millis(1);
+            let mut expected = if has_switched { vec![MAIN, BACKUP] } else { vec![MAIN] };
+            encoders.check_starts(simulation, &expected)?;
+            expected.push(running_index);
+            expected.dedup();
 
             let Broadcast { main, backup, viewers, .. } = encoders.broadcast;
             let freeze_time = simulation.world.now();
@@ -120,10 +125,7 @@ fn encoder_with_a_lost_track_is_preferred_to_a_frozen_one() {
                 Reception::new(simulation, viewer, encoders.tracks[running_index][VIDEO])?
                     .check_delivered(freeze_time + seconds(2)..freeze_time + seconds(15))?;
             }
-            encoders.check_starts(
-                simulation,
-                if running_index == MAIN { &[MAIN, BACKUP, MAIN] } else { &[MAIN, BACKUP] },
-            )
+            encoders.check_starts(simulation, &expected)
         },
     );
 }
@@ -160,5 +162,21 @@ fn stopped_scoreboard_slow_track_and_ended_track_cause_no_switch() {
         simulation.run_for(seconds(14))?;
 
         encoders.check_starts(simulation, &[MAIN])
+    });
+}
+
+#[test]
+fn main_source_does_not_yield_to_a_backup_that_has_lost_a_track() {
+    run_cases(iproduct!(iter_main_first_layouts(), [VIDEO, AUDIO]), |simulation, &(layout, index)| {
+        let encoders = Encoders::start(simulation, layout)?;
+        simulation.set_track_frozen(encoders.tracks[BACKUP][index], true);
+        simulation.run_for(seconds(3))?;
+        simulation.set_track_frozen(encoders.tracks[MAIN][AUDIO], true);
+        simulation.run_for(seconds(8))?;
+        encoders.check_starts(simulation, &[MAIN])?;
+
+        simulation.set_track_frozen(encoders.tracks[BACKUP][index], false);
+        simulation.run_for(seconds(3))?;
+        encoders.check_starts(simulation, &[MAIN, BACKUP])
     });
 }

@@ -90,3 +90,23 @@ fn only_the_list_of_an_origin_applies_beyond_its_own_clients() {
 fn is_denial(event: &Event) -> bool {
     matches!(event, Event::TrackEnded { reason: EndReason::Denied, .. })
 }
+
+#[test]
+fn track_that_is_denied_during_a_break_ends_as_denied() {
+    let mut world = World::new(1);
+    let relay = world.add_relay("relay");
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[relay]), world.add_subscriber("subscriber", &[relay]));
+    let track = create_idle_tracks(&mut world, publisher, "/league", 1)[0];
+    world.update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame")).unwrap();
+    request_interest(&mut world, subscriber, &["/"]);
+    world.run_for(seconds(2));
+    world.cut_link(relay, subscriber);
+    world.run_for(seconds(3));
+    deny_prefixes(&mut world, relay, &["/league"]);
+    world.heal_link(relay, subscriber);
+
+    let observations = collect_observations(&mut world, RECOVERY_TIME);
+    let is_denial = |event: &Event| matches!(event, Event::TrackEnded { reason: EndReason::Denied, .. });
+    assert_eq!(count_events(&observations, subscriber, is_denial), 1);
+}

@@ -165,3 +165,13 @@ fn subscriber_with_max_lag_fetches_a_retained_group() {
         assert_eq!(count, 1, "{max_lag:?}: {:?}", observations.last());
     }
 }
+
+#[test]
+fn synced_follows_the_start_of_a_rewound_track() {
+    let mut chain = Chain::start(Duration::ZERO);
+    chain.add_viewer(0, seconds(3));
+    let events = chain.write_frames(10);
+    let start_index = events.iter().position(|entry| matches!(entry.2, Event::TrackStarted { .. }));
+    let synced_index = events.iter().position(|entry| matches!(entry.2, Event::Synced { .. }));
+    assert!(start_index.is_some() && start_index < synced_index, "{start_index:?}, {synced_index:?}");
+}

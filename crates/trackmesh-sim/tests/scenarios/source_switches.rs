@@ -200,3 +200,42 @@ fn unreachable_epoch_is_lost_before_a_later_source_starts_whole() {
         Reception::new(simulation, viewer, second)?.check_complete()
     });
 }
+
+#[test]
+fn frozen_source_fails_over_promptly_after_it_has_ended_a_clip() {
+    run_cases([1, 40], |simulation, &track_count| {
+        let TwoSources { main, backup, viewer, .. } = TwoSources::start(simulation, false)?;
+        let clip = simulation.publish_track(main, "/league/clip", TrackPattern::VIDEO);
+        let [_, backup_tracks] = [main, backup].map(|publisher| {
+            let paths = (0..track_count).map(|index| format_track_path("/league", index));
+            paths.map(|path| simulation.publish_track(publisher, &path, TrackPattern::VIDEO)).collect_vec()
+        });
+        simulation.run_for(seconds(3))?;
+        simulation.end_track(clip);
+        simulation.set_frozen(main, true);
+        let freeze_time = simulation.world.now();
+        simulation.run_for(millis(700))?;
+        backup_tracks.into_iter().try_for_each(|track| {
+            Reception::new(simulation, viewer, track)?.find_arrival_after(freeze_time).map(drop)
+        })
+    });
+}
+
+#[test]
+fn pause_of_the_backup_causes_no_return_to_a_frozen_main_source() {
+    run_cases([500, 4_000].map(millis), |simulation, &burst_duration| {
+        let TwoSources { main, backup, viewer, .. } = TwoSources::start(simulation, false)?;
+        let main_track = publish_camera(simulation, main);
+        simulation.run_for(seconds(2))?;
+        let backup_track = publish_camera(simulation, backup);
+        simulation.set_frozen(main, true);
+        simulation.run_for(seconds(3))?;
+        for _ in 0..3 {
+            simulation.set_frozen(backup, true);
+            simulation.run_for(millis(1_200))?;
+            simulation.set_frozen(backup, false);
+            simulation.run_for(burst_duration)?;
+        }
+        check_starts(simulation, viewer, &[main_track, backup_track], &[0, 1])
+    });
+}

@@ -6,6 +6,7 @@ use crate::Path;
 use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
+use crate::Source;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -21,6 +22,7 @@ use crate::statistics::Counter;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, RouteState, SeekTarget};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -61,22 +63,43 @@ impl Forwarder {
     pub fn check_source(&mut self, context: &mut Context, slot: Slot, source_id: u64) {
         let paths = self.supply.stall_detector.handle_timeout(context, slot, source_id);
         self.refresh_local_paths(context, paths);
+        for id in self.supply.stall_detector.update_overdue_tracks(context.now, slot, source_id) {
+            if self.supply.is_held[id] {
+                self.refresh_track(context, id);
+            }
+        }
+        let failed_sources = self.list_failed_sources(context, slot, source_id);
         let Supply { store, stall_detector, .. } = &mut self.supply;
         for id in stall_detector.select_probed_tracks(context, store, slot, source_id) {
             if !self.supply.stall_detector.has_overdue_track(slot, source_id) {
                 self.probe_backups(context, id);
-            } else if self.has_backup(context, id) {
+            } else if self.has_backup(context, id, &failed_sources) {
                 let paths = self.supply.stall_detector.yield_to_backup(context, slot, &self.supply.store[id]);
                 return self.refresh_local_paths(context, paths);
             }
         }
     }
 
-    /// Returns whether a lesser source has a live or held epoch of the path of track `id`.
-    fn has_backup(&self, context: &mut Context, id: TrackId) -> bool {
+    /// If the source has an overdue track, lists the sources with a stalled epoch of any of its continuous tracks.
+    fn list_failed_sources(&self, context: &mut Context, slot: Slot, source_id: u64) -> BTreeSet<Source> {
+        let Supply { store, stall_detector, .. } = &self.supply;
+        if !stall_detector.has_overdue_track(slot, source_id) {
+            return BTreeSet::new();
+        }
+        let scope = Scope::ANY.with_class(InterestClass::ROUTES_ONLY);
+        (stall_detector.list_continuous_tracks(slot, source_id).into_iter())
+            .flat_map(|id| self.list_running_epochs(context, &store[id].path))
+            .filter(|id| self.supply.get_availability(*id, scope) == Availability::Stalled)
+            .map(|id| store[id].metadata.source)
+            .collect()
+    }
+
+    /// Returns whether a lesser source, other than `failed_sources`, has a live or held epoch of the path of track `id`.
+    fn has_backup(&self, context: &mut Context, id: TrackId, failed_sources: &BTreeSet<Source>) -> bool {
         let (store, scope) = (&self.supply.store, Scope::ANY.with_class(InterestClass::ROUTES_ONLY));
         self.list_running_epochs(context, &store[id].path).into_iter().any(|backup| {
             store[backup].metadata.source < store[id].metadata.source
+                && !failed_sources.contains(&store[backup].metadata.source)
                 && self.supply.get_availability(backup, scope) >= Availability::Held
         })
     }

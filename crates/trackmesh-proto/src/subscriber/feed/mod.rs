@@ -34,6 +34,8 @@ const MAX_SEGMENT_BYTES: usize = 4 * 1024;
 
 pub(super) struct Feed {
     scope: Scope,
+    /// That of the subscriber, if it asks to skip.
+    max_lag: Option<Duration>,
     store: TrackStore,
     links: Vec<Link>,
     /// Whether a session has stopped working within the grace period, so that its routes are pending.
@@ -75,9 +77,10 @@ pub(super) enum FeedEvent {
 }
 
 impl Feed {
-    pub fn new(context: &Context, scope: Scope) -> Self {
+    pub fn new(context: &Context, scope: Scope, max_lag: Option<Duration>) -> Self {
         Self {
             scope,
+            max_lag,
             store: TrackStore::new(context, MAX_SEGMENT_BYTES),
             links: Vec::new(),
             is_reconnecting: false,
@@ -85,6 +88,10 @@ impl Feed {
             sweep_deadline: None,
             events: VecDeque::new(),
         }
+    }
+
+    pub fn get_max_lag(&self) -> Option<Duration> {
+        self.max_lag
     }
 
     pub fn get_scope(&self) -> Scope {
@@ -263,6 +270,16 @@ impl Feed {
             context.statistics.increment(Counter::GapsForwarded);
             return Some(gap);
         }
+        self.request_records(context, id, seqs)
+    }
+
+    /// Fetches the missing records at the start of `seqs`. Returns the cache miss if every route has reported one.
+    pub fn request_records(
+        &mut self,
+        context: &mut Context,
+        id: TrackId,
+        seqs: Range<Seq>,
+    ) -> Option<GapRange> {
         let routes = self.iter_routes(id).map(|(link, (state, _, scope))| (&link.requester, scope, state));
         let (slot, scope) = match select_repair(id, seqs.start, routes)? {
             Repair::Fetch(slot, scope) => (slot, scope),

@@ -5,7 +5,7 @@ use crate::Event;
 use crate::Prefix;
 use crate::context::Context;
 use crate::store::TrackId;
-use crate::subscriber::epochs::Probe;
+use crate::subscriber::epochs::{Probe, Progress, Subscription, SwitchStart};
 use crate::subscriber::feed::Feed;
 use crate::timer::Timer;
 
@@ -24,11 +24,14 @@ impl Subscriber {
         }
     }
 
-    /// Removes track `id` from `deferred_starts` unless a probe is outstanding.
+    /// Removes track `id` from `deferred_starts` unless a `SEEK` is outstanding.
     pub(super) fn resolve_deferred_start(&mut self, context: &mut Context, id: TrackId) {
-        let is_deferred = self.subscriptions.get(&id).is_some_and(
-            |subscription| matches!(subscription.probe, Probe::Sent { retry_at } if context.now < retry_at),
-        );
+        let is_deferred = self.subscriptions.get(&id).is_some_and(|subscription| match *subscription {
+            Subscription { progress: Progress::Seeking { retry_at }, .. }
+            | Subscription { probe: Probe::Sent { retry_at }, .. }
+            | Subscription { switch_start: SwitchStart::Sent { retry_at, .. }, .. } => context.now < retry_at,
+            _ => false,
+        });
         if !is_deferred && self.deferred_starts.remove(&id) && !self.deferred_syncs.is_empty() {
             context.schedule_work(Timer::NewTracks);
         }
