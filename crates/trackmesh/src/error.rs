@@ -20,9 +20,9 @@ pub enum Error {
     /// The client was closed, or its runtime has shut down.
     #[error("the client is closed")]
     Closed,
-    /// A publisher has finished, but some of its frames may never have reached a relay.
+    /// Some of a publisher's frames expired while the mesh may have been unable to fetch them.
     #[error(
-        "frames expired before a relay confirmed them: no relay was reachable, or fast enough, within `retention`"
+        "frames expired before a relay confirmed them: no relay was reachable, linked to the mesh and fast enough within `retention`"
     )]
     FramesLost,
     /// A publisher has finished, but a relay withheld frames of this track, and possibly of others.

@@ -110,30 +110,31 @@ impl Publisher {
         shared.wait_until(|state| (state.role.core.get_unsent_bytes() < MAX_UNSENT_BYTES).then_some(())).await
     }
 
-    /// Waits until the crash of its relay can no longer lose the frames written so far: each neighbouring relay
-    /// that requested them has read them, or a fallback stores them too. An absent neighbour can delay this by one
-    /// retention. Cancel-safe.
+    /// Waits until no relay's crash can lose the frames written so far. Relays recover frames from this publisher's
+    /// cache, so that takes one retention (10 s) from the last write: do not await it between writes. Cancel-safe.
+    ///
+    /// It fails with [`Error::FramesLost`], within another half of a retention, if any frame of this publisher has
+    /// expired while the mesh may have been unable to fetch it.
     pub async fn flush(&self) -> Result<(), Error> {
-        self.driver.shared.update(|state, now| state.role.core.request_flush(now));
-        self.driver.shared.wait_until(|state| state.role.core.is_flushed().then_some(())).await
+        let shared = &self.driver.shared;
+        let flush_id = shared.update(|state, now| state.role.core.request_flush(now));
+        let has_lost_records = shared.wait_until(|state| {
+            state.role.core.is_flush_complete(flush_id).then(|| state.role.core.has_lost_records())
+        });
+        if has_lost_records.await? { Err(Error::FramesLost) } else { Ok(()) }
     }
 
-    /// Ends every track, waits as [`flush`](Self::flush) does, and closes the sessions. It fails with
-    /// [`Error::FramesLost`] if any frame of this publisher expired unconfirmed, and with
-    /// [`Error::TrackDenied`] if a relay has denied a track.
+    /// Ends every track, which subscribers see at once. Then it waits and fails as [`flush`](Self::flush) does, and
+    /// closes the sessions. It fails with [`Error::TrackDenied`] if a relay has denied a track.
     pub async fn finish(&self) -> Result<(), Error> {
         self.driver.shared.update(|state, now| {
             state.role.is_finishing = true;
             state.role.core.end_all_tracks(now);
         });
-        self.flush().await?;
-        let has_lost_records = self.driver.shared.update(|state, _| state.role.core.has_lost_records());
+        let result = self.flush().await;
         self.driver.close().await;
-        match self.get_health().last_denied_track {
-            _ if has_lost_records => Err(Error::FramesLost),
-            Some(track) => Err(Error::TrackDenied(track)),
-            None => Ok(()),
-        }
+        result?;
+        self.get_health().last_denied_track.map_or(Ok(()), |track| Err(Error::TrackDenied(track)))
     }
 
     /// Waits for an active session to close, and returns the newest unread reason. A refusal is the error.

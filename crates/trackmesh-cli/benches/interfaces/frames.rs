@@ -53,7 +53,9 @@ impl Load {
         ensure!(
             relay.create_client_command(&["pub", "--json"]).stdin(input.into_inner()?).status()?.success()
         );
-        Ok(stopwatch.take_sample(self.frame_count))
+        let sample = stopwatch.take_sample(self.frame_count);
+        // `pub` exits one retention after its last write.
+        Ok(Sample { wall_time: sample.wall_time - trackmesh::Timers::default().retention, ..sample })
     }
 
     /// The CPU time includes this process's reading of the pipe.

@@ -170,7 +170,7 @@ impl Ingest {
         let Some(publisher) = self.publisher else { return };
         // A timeout aborts the remaining tracks. A refusal no longer has a session to close.
         let _ = timeout(DRAIN_TIMEOUT, self.broadcasts.join_all()).await;
-        // The relay may wait one retention for an absent neighbour.
+        // A flush lasts until its frames have expired.
         if timeout(DRAIN_TIMEOUT + self.client_options.timers.retention, publisher.finish()).await
             != Ok(Ok(()))
         {

@@ -73,8 +73,6 @@ struct Link {
     /// The index of its relay in the client's list.
     relay_index: usize,
     activated_at: Option<Timestamp>,
-    /// Whether its relay cannot confirm a flush, so that another is needed beside it.
-    is_degraded: bool,
     is_draining: bool,
     /// Whether its relay is at the far end of the last path that `OVERLOAD` has reported, and so needs no path.
     is_path_end: bool,
@@ -147,11 +145,6 @@ impl Client {
         self.links.iter().filter(|link| link.is_active()).map(|link| link.slot)
     }
 
-    /// Returns whether a standby session is in another partition than the active ones.
-    pub fn has_pending_activation(&self) -> bool {
-        self.links.iter().any(|link| !link.is_active() && link.change_at.is_some())
-    }
-
     pub fn wake_sessions(&self, context: &mut Context) {
         self.iter_active_slots().for_each(|slot| context.urgent.push(slot));
     }
@@ -167,7 +160,6 @@ impl Client {
             slot,
             relay_index: node.sessions[slot].options.relay_index,
             activated_at: None,
-            is_degraded: false,
             is_draining: false,
             is_path_end: false,
             partition_lost_at: None,
@@ -207,11 +199,6 @@ impl Client {
     /// Follows the establishment of a subscriber's session.
     pub fn handle_established(&mut self, node: &Node, slot: Slot) {
         self.get_link(slot).max_share_prefixes = node.sessions[slot].get_peer().max_share_prefixes;
-        self.has_changed = true;
-    }
-
-    pub fn set_degraded(&mut self, slot: Slot, is_degraded: bool) {
-        self.get_link(slot).is_degraded = is_degraded;
         self.has_changed = true;
     }
 

@@ -79,7 +79,6 @@ impl Client {
         let session = &node.sessions[link.slot];
         !session.is_standby
             && session.is_working()
-            && !link.is_degraded
             && match link.is_draining == other.is_draining {
                 true if !other.is_active() && !self.may_move_to(node, other) => true,
                 true if self.is_in_split(link.slot) && self.overloads.has_reports(other.relay_index) => true,

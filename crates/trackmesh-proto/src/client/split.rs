@@ -161,9 +161,7 @@ impl Client {
     fn may_split(&self, node: &Node, links: [&Link; 2]) -> bool {
         !self.is_renewing()
             && is_in_same_partition(node, links[0], links[1])
-            && links
-                .iter()
-                .all(|link| !link.is_degraded && !link.is_draining && self.accepts_shares(link.slot))
+            && links.iter().all(|link| !link.is_draining && self.accepts_shares(link.slot))
     }
 
     /// Returns a split in which the demand fits, and the index of its standby link, if every relay is too slow alone.

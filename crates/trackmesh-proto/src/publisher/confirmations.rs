@@ -23,11 +23,18 @@ pub(super) struct Confirmations {
     pub idle_offset: u64,
     /// The `flush_id` of the latest `FLUSH`.
     pub flush_id: u64,
-    /// The latest `CONFIRM`: its `flush_id` and `is_complete`.
-    pub confirmed: (u64, bool),
+    /// The `flush_id` of the latest `CONFIRM`.
+    pub confirmed_id: u64,
+    /// The lowest `flush_id` that covers all shares of the session.
+    pub min_flush_id: u64,
 }
 
 impl Confirmations {
+    /// Returns the `flush_id` that the relay has confirmed for all shares of the session.
+    pub fn get_confirmed_id(&self) -> Option<u64> {
+        Some(self.confirmed_id).filter(|id| *id >= self.min_flush_id)
+    }
+
     /// Records that the first `offset` bytes of the session contain the writes to `shares` up to `checkpoint`.
     pub fn handle_idle(&mut self, offset: u64, checkpoint: Checkpoint, shares: ShareSet) {
         self.checkpoints.pop_back_if(|last| last.0 == offset);

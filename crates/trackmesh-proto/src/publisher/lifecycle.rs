@@ -1,4 +1,4 @@
-//! When a publisher's records are safe, and when it releases its ended tracks (D6, D9).
+//! When a publisher releases its ended tracks, and lists their tombstones (D6, D12).
 
 use super::role::Publisher;
 use crate::Prefix;
@@ -12,7 +12,6 @@ use crate::limits::MAX_TOMBSTONES;
 use crate::node::Node;
 use crate::publisher::confirmations::Checkpoint;
 use crate::publisher::role::PublisherSession;
-use crate::scope::Share;
 use crate::slot::Slot;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, Tombstone};
@@ -22,45 +21,6 @@ use std::time::Duration;
 const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Publisher {
-    pub fn request_flush(&mut self, context: &mut Context) {
-        self.flush_id = self.written.write_count + self.flush_restart_count + 1;
-        self.client.wake_sessions(context);
-    }
-
-    /// Gives a pending flush a new `flush_id`, because a `CONFIRM` excludes the shares that its session gained later.
-    pub(super) fn restart_flush(&mut self, context: &mut Context) {
-        if self.flush_id > self.confirmed_flush_id {
-            self.flush_restart_count += 1;
-            self.request_flush(context);
-        }
-    }
-
-    pub fn is_flushed(&self, context: &Context) -> bool {
-        let has_expired = self.has_lost_records
-            && self.running_track_count == 0
-            && self.acknowledged.write_count < self.written.write_count
-            && context.now >= get_loss_deadline(&self.written, &context.timers);
-        has_expired || (self.flush_id > 0 && self.confirmed_flush_id == self.flush_id)
-    }
-
-    /// A flush is complete once every active session has confirmed it, and for each share one completely or two in part.
-    pub(super) fn check_flush(&mut self, node: &Node) {
-        let slots = self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working());
-        let sessions = Vec::from_iter(slots.map(|slot| &self.sessions[&slot]));
-        let flush_id = sessions.iter().map(|session| session.confirmations.confirmed.0).min().unwrap_or(0);
-        let is_confirmed = |share: Share| {
-            let mut carriers = sessions.iter().filter(|session| session.shares[share.index()]);
-            carriers.next().is_some_and(|first| first.confirmations.confirmed.1) || carriers.next().is_some()
-        };
-        if flush_id > self.confirmed_flush_id
-            && Share::iter_all().all(is_confirmed)
-            && !self.client.has_pending_activation()
-        {
-            self.confirmed_flush_id = flush_id;
-            self.sessions.keys().for_each(|slot| self.client.set_degraded(*slot, false));
-        }
-    }
-
     /// Sends the page from `cursor`, because an earlier origin may have been cut off from the subscribers (D12).
     pub(super) fn send_tombstones(&self, context: &mut Context, slot: Slot, cursor: u64) {
         if self.tombstones.len() > 0 {

@@ -1,6 +1,7 @@
 //! The publisher: a responder with its own cache, which its relay has standing interest in (D9).
 
 mod confirmations;
+mod flushes;
 mod health;
 mod lifecycle;
 mod resets;
@@ -156,19 +157,26 @@ impl PublisherCore {
         self.0.role.count_unsent_bytes(&self.0.node)
     }
 
-    /// Asks the relay to confirm, once its own crash can no longer lose them, all records written so far (D9).
-    pub fn request_flush(&mut self, now: Timestamp) {
-        self.0.update(now, |publisher, node| publisher.request_flush(&mut node.context));
+    /// Starts a flush of all records written so far, and returns its id. It completes one retention after the
+    /// last write, or up to half a retention later if it lacks a confirmation (D9).
+    pub fn request_flush(&mut self, now: Timestamp) -> u64 {
+        self.0.update(now, |publisher, node| publisher.request_flush(&mut node.context))
     }
 
-    /// Returns whether records expired, or were skipped for lag, before any relay confirmed them.
+    /// Returns whether any record was skipped for lag, or expired while the mesh may have been unable to fetch it.
     pub fn has_lost_records(&self) -> bool {
         self.0.role.has_lost_records
     }
 
-    /// Returns whether the latest requested flush is confirmed, or its records are [lost](Self::has_lost_records).
+    /// Returns whether the flush with `flush_id` is complete. It has succeeded unless records are
+    /// [lost](Self::has_lost_records).
+    pub fn is_flush_complete(&self, flush_id: u64) -> bool {
+        self.0.role.flushes.is_complete(flush_id)
+    }
+
+    /// Returns whether the latest requested flush is [complete](Self::is_flush_complete).
     pub fn is_flushed(&self) -> bool {
-        self.0.role.is_flushed(&self.0.node.context)
+        self.0.role.flushes.are_all_complete()
     }
 
     /// Presents a new token on the current session and on later ones.

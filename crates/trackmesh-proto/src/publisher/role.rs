@@ -1,6 +1,7 @@
 //! A publisher's reactions to its application, its sessions and its timers.
 
 use super::confirmations::{Checkpoint, Confirmations};
+use super::flushes::Flushes;
 use super::resets::Resets;
 use super::shares::{NO_SHARES, ShareSet};
 use super::tracks::{PublishedTracks, SessionTracks};
@@ -63,10 +64,7 @@ pub(super) struct Publisher {
     acknowledged_by_share: [Checkpoint; Share::COUNT],
     /// The earliest of `acknowledged_by_share`.
     pub acknowledged: Checkpoint,
-    /// That of the latest requested flush: one more than the sum of its `write_count` and `flush_restart_count`.
-    pub flush_id: u64,
-    pub flush_restart_count: u64,
-    pub confirmed_flush_id: u64,
+    pub flushes: Flushes,
     pub has_lost_records: bool,
     pub last_denied_path: Option<Path>,
     pub running_track_count: usize,
@@ -132,8 +130,8 @@ impl Readers for BTreeMap<Slot, PublisherSession> {
 impl Publisher {
     pub fn new(context: &Context, client: Client, seed: u64) -> Self {
         let tracks = PublishedTracks::new(context, client.get_config(), seed);
-        let (sessions, written, acknowledged, flush_id, confirmed_flush_id) = Default::default();
-        let (queued_bytes, acknowledged_by_share, flush_restart_count) = Default::default();
+        let (sessions, written, acknowledged, flushes) = Default::default();
+        let (queued_bytes, acknowledged_by_share) = Default::default();
         let (has_lost_records, running_track_count, ended_tracks) = Default::default();
         Self {
             client,
@@ -145,9 +143,7 @@ impl Publisher {
             queued_bytes,
             acknowledged_by_share,
             acknowledged,
-            flush_id,
-            flush_restart_count,
-            confirmed_flush_id,
+            flushes,
             has_lost_records,
             last_denied_path: None,
             running_track_count,
@@ -356,10 +352,10 @@ impl Role for Publisher {
         let (slot, store) = (session.into(), self.tracks.get_store());
         match message {
             SessionMessage::Grant(_) => self.client.handle_grant(node, session)?,
-            SessionMessage::Confirm { flush_id, is_complete } => {
-                get_session(&mut self.sessions, slot).confirmations.confirmed =
-                    (flush_id.min(self.flush_id), is_complete);
-                self.client.set_degraded(slot, !is_complete && flush_id > self.confirmed_flush_id);
+            SessionMessage::Confirm { flush_id, .. } => {
+                let confirmations = &mut get_session(&mut self.sessions, slot).confirmations;
+                confirmations.confirmed_id = flush_id.min(confirmations.flush_id);
+                self.check_flushes(node);
             }
             SessionMessage::PublisherCount(count) => self.resets.insert_origin(&node.sessions[slot], count),
             SessionMessage::Deny { path, epoch, is_denied } => {
@@ -402,6 +398,7 @@ impl Role for Publisher {
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.client.probe_standbys(node);
+        self.check_flushes(node);
     }
 
     fn handle_stall(&mut self, node: &mut Node, session: SessionId, start: Timestamp) {
@@ -442,7 +439,7 @@ impl Role for Publisher {
             for slot in Vec::from_iter(self.client.iter_active_slots()) {
                 self.reconcile_shares(node, slot);
             }
-            self.check_flush(node);
+            self.check_flushes(node);
         }
         for (slot, PublisherSession { responder, .. }) in &mut self.sessions {
             while let Some(event) = responder.poll_event() {
@@ -496,9 +493,9 @@ impl Role for Publisher {
                 sent,
                 *announced_shares,
             );
-            if self.flush_id > self.confirmed_flush_id.max(confirmations.flush_id) {
-                confirmations.flush_id = self.flush_id;
-                batch.write_session_message(SessionMessage::Flush { flush_id: self.flush_id });
+            if let Some(flush_id) = self.flushes.get_pending_id().filter(|id| *id > confirmations.flush_id) {
+                confirmations.flush_id = flush_id;
+                batch.write_session_message(SessionMessage::Flush { flush_id });
             }
         }
         has_more
@@ -507,7 +504,10 @@ impl Role for Publisher {
     fn handle_timer(&mut self, node: &mut Node, timer: Timer) {
         match timer {
             Timer::Sweep => self.tracks.advance_sweep(&mut node.context, &mut self.sessions),
-            Timer::Release => self.release_ended_tracks(node),
+            Timer::Release => {
+                self.release_ended_tracks(node);
+                self.check_flushes(node);
+            }
             Timer::Stall(slot, source_id) => {
                 let paths = self.stall_detector.handle_timeout(&mut node.context, slot, source_id);
                 self.announce_states(&mut node.context, paths);

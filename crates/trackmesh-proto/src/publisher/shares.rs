@@ -77,7 +77,7 @@ impl Publisher {
             .for_each(|id| session.announce_track(&mut node.context, store, &self.stall_detector, id));
         self.send_tombstones(&mut node.context, slot, 0);
         match was_active {
-            true => self.restart_flush(&mut node.context),
+            true => self.restart_flush(&mut node.context, slot),
             false => self.resets.send_reports(&mut node.context, slot),
         }
     }

@@ -1,6 +1,5 @@
 //! The relay: it connects the router to the forwarder, and admits peers.
 
-mod absences;
 mod admission;
 mod balancer;
 mod client_demand;

@@ -167,12 +167,8 @@ impl Relay {
                 }
                 supply.find_upstream_slot(query.scope)
             }
-            (QueryBody::Absence { relay_id, prefix }, PeerKind::Relay) => {
-                if query.scope == self.origin.into() {
-                    self.origin_tracks.confirmations.set_absence(context, supply, relay_id, prefix.clone());
-                }
-                supply.find_upstream_slot(query.scope)
-            }
+            // Relays before 0.5.0 send it.
+            (QueryBody::Absence { .. }, PeerKind::Relay) => return Ok(()),
             (QueryBody::Tombstones { entries, next_cursor, .. }, PeerKind::Publisher) => {
                 self.import_tombstones(node, slot, entries, *next_cursor);
                 return Ok(());

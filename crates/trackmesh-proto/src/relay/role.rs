@@ -1,7 +1,6 @@
 //! The relay's state, and its reactions to session, forwarder and routing events.
 
 use crate::Scope;
-use crate::relay::absences::Absences;
 use crate::relay::balancer::Balancer;
 use crate::relay::queries::SeekAllowance;
 use crate::relay::recalls::Recalls;
@@ -49,7 +48,6 @@ pub(super) struct Relay {
     pub origin_tracks: OriginTracks,
     pub recalls: Recalls,
     pub balancer: Balancer,
-    pub absences: Absences,
     pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
     /// The value that clients have been sent (L5).
     partition: Option<OriginId>,
@@ -76,7 +74,6 @@ impl Relay {
             forwarder: Forwarder::new(&node.context, origin),
             recalls: Recalls::new(&node.context),
             seek_allowances: BTreeMap::new(),
-            absences: Absences::default(),
             balancer: Balancer::new(origin.0),
             partition: None,
             isolated_at: Some(node.now()),
@@ -184,9 +181,6 @@ impl Relay {
                     self.apply_routing_events(node);
                 }
                 self.origin_tracks.switches.update_track(node, self.forwarder.get_supply(), id);
-            }
-            ForwarderEvent::InterestRemoved(slot, origin, prefix) => {
-                self.absences.record_removal(context, slot, origin, prefix)
             }
             ForwarderEvent::WatchSynced(prefix) => self.origin_tracks.handle_watch_synced(context, &prefix),
             ForwarderEvent::TrackFreed(id) => {
@@ -316,7 +310,7 @@ impl Role for Relay {
             }
             (SessionMessage::Flush { flush_id }, false) => self.origin_tracks.confirmations.handle_flush(
                 &mut node.context,
-                &mut self.forwarder,
+                &self.forwarder,
                 id.into(),
                 flush_id,
             ),
@@ -420,17 +414,13 @@ impl Role for Relay {
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
             }
 
-            if reason.code == CloseCode::Shutdown && session.is_closed_by_peer {
+            if reason.code == CloseCode::Draining && session.is_closed_by_peer {
                 self.recalls.handle_shutdown(node, &self.router, session.id, origin);
             }
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
         self.recalls.remove_session(session.id);
-        let is_replaced =
-            || self.iter_neighbours(node).any(|other| other.get_peer().name == session.get_peer().name);
-        let is_lost = neighbour.is_some() && reason.code != CloseCode::Shutdown && !is_replaced();
-        self.report_absence(node, session, is_lost);
         self.forwarder.start_close(&mut node.context, session.id.into(), neighbour);
         self.advance_session(&mut node.context, session.id.into());
     }

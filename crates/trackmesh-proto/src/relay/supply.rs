@@ -322,12 +322,18 @@ impl TrackProvider for Supply {
         })
     }
 
-    /// A neighbour gets a new local track whole, so that no fetch is in flight when its publisher exits (D9).
+    /// A neighbour gets a new local track whole, so that a confirmation covers all its records (D9).
     fn get_start_seq(&self, context: &Context, track: &Track, scope: Scope) -> Seq {
+        // A publisher's `ANNOUNCE` overtakes its records.
+        let is_in_flight = || {
+            let id = self.store.find(&track.path, track.epoch);
+            let mut suppliers = id.into_iter().flat_map(|id| self.fan_in.iter_suppliers(id));
+            suppliers.any(|(slot, inbound)| self.fan_in.is_publisher(slot) && inbound.next_seq == Seq::ZERO)
+        };
         let is_whole = scope.get_origin() == Some(self.local_origin)
             && scope.has_records()
             && track.get_age(context.now) < context.timers.unusable_timeout
-            && track.log.get(Seq::ZERO).is_some();
+            && (track.log.get(Seq::ZERO).is_some() || is_in_flight());
         if is_whole { Seq::ZERO } else { track.join.seq }
     }
 

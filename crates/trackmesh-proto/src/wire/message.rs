@@ -115,7 +115,7 @@ pub enum SessionMessage<'a> {
     Flush {
         flush_id: u64,
     },
-    /// Answers `Flush`. Unless it `is_complete`, a neighbour that wanted the records is absent.
+    /// Answers `Flush`. Only relays before 0.5.0 clear `is_complete`, which receivers ignore.
     Confirm {
         flush_id: u64,
         is_complete: bool,

@@ -62,10 +62,14 @@ impl Track<'_> {
         let Some(stopped_at) = source.stopped_at else {
             return self.get_paths().can_transfer(start..publisher_deadline, bound);
         };
+        if source.is_flushed {
+            // A publisher that reports success while it retains `frame` answers for every later loss of it.
+            return (start..publisher_deadline).contains(&stopped_at)
+                || self.get_paths().can_transfer(start..publisher_deadline.min(stopped_at), bound);
+        }
         let is_reachable = |(relay, lifetime): (NodeId, &Period)| {
             let paths = context.network.get_paths([relay, self.subscriber]);
             paths.can_transfer(start.max(stopped_at)..deadline.min(lifetime.end), bound)
-                || self.is_protected_by_flush(frame, required_since, relay)
         };
         !self.may_be_evicted()
             && (self.get_paths().can_transfer(start..publisher_deadline.min(stopped_at), bound)
@@ -102,10 +106,11 @@ impl Track<'_> {
         // A cache that cannot hold the backlog of a break may drop any part of it.
         let is_in_break = !self.get_paths().is_undisturbed(frame.written_at..context.now);
         let backlog_start = subtract_duration(frame.written_at, FAILOVER_TIME * u32::from(is_in_break));
+        let has_failed = source.stopped_at.is_some() && !source.is_flushed;
         let excuses = [
             (Excuse::Retention, may_expire && frame.written_at + context.conditions.retention <= context.now),
-            (Excuse::HolderStopped, source.stopped_at.is_some() && !self.has_surviving_witness(frame)),
-            (Excuse::CacheBudget, source.stopped_at.is_some() && self.may_be_evicted()),
+            (Excuse::HolderStopped, has_failed && !self.has_surviving_witness(frame)),
+            (Excuse::CacheBudget, has_failed && self.may_be_evicted()),
             (Excuse::CacheBudget, allows_loss && source.find_eviction_time(backlog_start) <= context.now),
             (
                 Excuse::Capacity,
@@ -178,23 +183,5 @@ impl Track<'_> {
         network.iter_relays(self.publication.publisher).flat_map(move |relay| {
             network.iter_lifetimes(relay, span.clone()).map(move |lifetime| (relay, lifetime))
         })
-    }
-
-    /// After a successful flush, the failure of `origin` alone takes nothing from a subscriber that was
-    /// waiting on another relay, with a path.
-    fn is_protected_by_flush(&self, frame: &WrittenFrame, required_since: Timestamp, origin: NodeId) -> bool {
-        let (context, source, publisher) = (self.context, self.get_source(), self.publication.publisher);
-        let Some(flushed_at) = source.stopped_at.filter(|_| source.is_flushed) else { return false };
-        let (paths, bound) =
-            (context.network.get_paths([origin, self.subscriber]), context.conditions.propagation_bound);
-        let wait = subtract_duration(flushed_at, bound).min(frame.written_at)..flushed_at;
-        let transfer = flushed_at..flushed_at + bound;
-        required_since + bound <= frame.written_at
-            && transfer.end <= context.now
-            && paths.is_undisturbed(wait.clone())
-            && context.network.find_first_relay(publisher, frame.written_at..flushed_at) == Some(origin)
-            && context.network.find_first_relay(self.subscriber, wait) != Some(origin)
-            && !paths.has_slow_link(transfer.clone())
-            && paths.iter_failed_links(transfer).all(|ends| ends.contains(&origin))
     }
 }

@@ -18,13 +18,14 @@ impl World {
         self.stop_process(node, Some(Failure::Silent));
     }
 
-    /// Closes every session with `shutdown` and ends the process.
+    /// Closes every session with the code that the real process uses, and ends the process.
     pub fn shut_down_node(&mut self, node: NodeId) {
         self.report_flush(node);
         let Some(process) = &mut self.nodes[node.0].process else { return };
         let clock = process.read_clock(self.now);
+        let code = if let Core::Relay(_) = process.core { CloseCode::Draining } else { CloseCode::Shutdown };
         for session in process.driver.sockets.keys() {
-            let reason = CloseReason::new(CloseCode::Shutdown, "process exits");
+            let reason = CloseReason::new(code, "process exits");
             process.core.as_endpoint().close_session(clock, *session, reason);
         }
         self.drain_events(node);
@@ -173,12 +174,16 @@ impl World {
     }
 
     fn report_flush(&mut self, node: NodeId) {
-        if let Some(Process { core: Core::Publisher(core), .. }) = &self.nodes[node.0].process
-            && core.is_flushed()
-            && !core.has_lost_records()
-        {
-            let relay = self.iter_connections().find(|ends| ends[0].0 == node).map(|ends| ends[1].0);
-            relay.into_iter().for_each(|relay| self.record_observation(node, Observation::Flushed(relay)));
+        let Some(process) = &mut self.nodes[node.0].process else { return };
+        let clock = process.read_clock(self.now);
+        let Core::Publisher(core) = &mut process.core else { return };
+        if core.is_flushed() {
+            // This flush is complete at once, unless the publisher has written since the previous one.
+            core.request_flush(clock);
+        }
+        if core.is_flushed() && !core.has_lost_records() {
+            let relay = self.links[self.nodes[node.0].links[0]].nodes[1];
+            self.record_observation(node, Observation::Flushed(relay));
         }
     }
 

@@ -51,7 +51,7 @@ pub enum Observation {
     Session(SessionEvent),
     Subscriber(Event),
     Watcher(ListingEvent),
-    /// A publisher is about to stop, and this relay has confirmed all its records.
+    /// A publisher is about to stop, and a flush of all its records has succeeded. This is its first relay.
     Flushed(NodeId),
     /// The process crashed or exited.
     Stopped,

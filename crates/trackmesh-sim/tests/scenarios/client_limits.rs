@@ -214,6 +214,8 @@ fn flush_of_many_tracks_is_sliced() {
         let call_count = CALL_COUNT.get();
         assert!(!world.update_publisher(publisher, |core, _| core.is_flushed()));
         world.run_for(seconds(3));
+        assert_eq!(world.sum_relay_counter("flushes_confirmed"), u64::from(flushes));
+        world.run_for(seconds(7));
         assert_eq!(world.update_publisher(publisher, |core, _| core.is_flushed()), flushes);
         call_count
     };

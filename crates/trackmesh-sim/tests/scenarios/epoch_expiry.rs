@@ -80,6 +80,7 @@ impl Mesh {
         self.request_flush();
         self.run_for(seconds(3));
         assert_eq!(self.received_frame_count, 5 * rate as usize);
+        self.run_for(seconds(7));
         assert!(self.get_publisher().is_flushed());
     }
 }

@@ -76,6 +76,8 @@ fn publisher_reports_a_loss_only_after_an_outage_longer_than_retention() -> Chec
         simulation.world.update_publisher(publisher, PublisherCore::request_flush);
         simulation.world.heal_link(publisher, relay);
         simulation.run_for(seconds(6))?;
+        assert_eq!(simulation.world.get_publisher(publisher).has_lost_records(), is_loss_expected);
+        simulation.run_for(millis(4_100))?;
 
         let core = simulation.world.get_publisher(publisher);
         assert_eq!((core.is_flushed(), core.has_lost_records()), (true, is_loss_expected));
@@ -102,8 +104,9 @@ fn publisher_that_finishes_after_a_move_stays_for_repairs() -> CheckResult {
     simulation.world.flush_publisher(publisher, seconds(20));
     simulation.run_for(seconds(5))?;
 
-    assert!(!simulation.world.has_process(publisher));
     assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
+    simulation.run_for(millis(5_100))?;
+    assert!(!simulation.world.has_process(publisher));
     Ok(())
 }
 
@@ -126,7 +129,7 @@ fn new_origin_fetches_what_only_the_old_one_confirmed() -> CheckResult {
     simulation.end_track(track);
     simulation.world.flush_publisher(publisher, seconds(20));
     simulation.run_for(millis(2_500))?;
-    assert!(!simulation.world.has_process(publisher));
+    simulation.world.crash_node(publisher);
     simulation.world.heal_link(fallback, edge);
     simulation.end_faults(RECOVERY_TIME)?;
 

@@ -11,6 +11,7 @@ mod client_recovery;
 mod client_splits;
 mod clock_faults;
 mod common;
+mod confirmations;
 mod continuous_tracks;
 mod control_bytes;
 mod cpu_failover;

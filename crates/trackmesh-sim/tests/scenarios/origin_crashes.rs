@@ -94,8 +94,8 @@ fn crash_causes_no_gap_if_all_active_idle_and_standby_publishers_survive() {
         }
         let publisher = mesh.add_local_publisher(world, seconds(1));
         publish_clip(world, publisher, "/league/archive/goal");
-        world.flush_publisher(publisher, seconds(5));
-        world.run_for(seconds(3));
+        world.flush_publisher(publisher, RETENTION + seconds(5));
+        world.run_for(RETENTION + seconds(2));
         world.pause_node(origin);
         world.run_for(pause);
         world.crash_node(origin);

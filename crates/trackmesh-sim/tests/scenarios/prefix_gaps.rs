@@ -315,3 +315,18 @@ fn paused_origin_that_resumes_causes_no_gap() {
         check_gaps(world, &[roaming_subscriber, local, remote].map(|subscriber| (subscriber, false)))
     });
 }
+
+#[test]
+fn drained_origin_causes_no_gap_however_late_it_restarts() {
+    run_cases([8, 100].map(seconds), |simulation, &downtime| {
+        let world = &mut simulation.world;
+        let [origin, fallback, edge] = add_chain(world, LinkConfig::default());
+        add_camera(world, &[origin, fallback], CAMERA);
+        let subscriber = add_league_subscriber(world, edge);
+        world.run_for(seconds(15));
+        world.drain_relay(origin, seconds(1));
+        world.run_for(downtime);
+        world.restart_node(origin);
+        check_gaps(world, &[(subscriber, false)])
+    });
+}

@@ -7,7 +7,7 @@ use crate::fixtures::*;
 use crate::grid::*;
 use crate::reception::*;
 
-const FLUSH_TIMEOUT: Duration = seconds(20);
+pub const FLUSH_TIMEOUT: Duration = seconds(20);
 const ROUND_TRIP: Duration = millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,7 +36,7 @@ fn add_slow_chain(world: &mut World, fallback: Fallback) -> (NodeId, [NodeId; 3]
 }
 
 /// Runs until `publisher` exits or `timeout` has passed, and returns the time that this took.
-fn wait_for_exit(simulation: &mut Simulation, publisher: NodeId, timeout: Duration) -> Result<Duration> {
+pub fn wait_for_exit(simulation: &mut Simulation, publisher: NodeId, timeout: Duration) -> Result<Duration> {
     let start_time = simulation.world.now();
     while simulation.world.has_process(publisher) && simulation.world.now() < start_time + timeout {
         simulation.run_for(millis(1))?;
@@ -51,7 +51,7 @@ pub fn flush_and_exit(simulation: &mut Simulation, publisher: NodeId) -> Result<
     check_flushed(simulation).map(|()| duration)
 }
 
-fn check_flushed(simulation: &Simulation) -> Result<()> {
+pub fn check_flushed(simulation: &Simulation) -> Result<()> {
     let is_flushed =
         simulation.observations.iter().any(|entry| matches!(entry.2, Observation::Flushed { .. }));
     ensure!(is_flushed, "the flush did not succeed");
@@ -132,11 +132,10 @@ fn flush_in_a_break_keeps_the_tail_for_the_subscriber_behind_it() {
 }
 
 #[test]
-fn ordinary_exit_is_prompt() {
-    // A new claim first needs time to draw interest.
-    let durations = [(seconds(3), ROUND_TRIP + millis(50)), (millis(10), seconds(1))];
+fn ordinary_exit_takes_one_retention() {
+    let (durations, bound) = ([seconds(3), millis(10)], RETENTION + millis(10));
     let cases = iproduct!(FALLBACKS, [None, Some(0), Some(1), Some(2)], durations);
-    let results = run_cases(cases, |simulation, &(fallback, viewer_index, (track_duration, bound))| {
+    let results = run_cases(cases, |simulation, &(fallback, viewer_index, track_duration)| {
         let (publisher, relays) = add_slow_chain(&mut simulation.world, fallback);
         let viewer = viewer_index.map(|index: usize| add_viewer(simulation, relays[index], "/league"));
         simulation.run_for(seconds(3))?;

@@ -438,10 +438,10 @@ fn self_dials_mutual_dials_and_drains_each_close_one_session() -> CheckResult {
         }
         _ => None,
     });
-    assert_eq!(Vec::from_iter(closes), [(Shutdown, false), (Shutdown, true)]);
+    assert_eq!(Vec::from_iter(closes), [(Shutdown, false), (Draining, true)]);
     assert_eq!(simulation.world.list_sessions(client)[0].peer, "r1");
     assert_eq!(simulation.world.get_metrics(client).counters["standby_sessions_activated"], 1);
-    assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Shutdown]);
+    assert_eq!(list_close_codes(&simulation, second), [DuplicateSession, Draining]);
     Ok(())
 }
 

@@ -175,8 +175,10 @@ fn tail_that_a_crashed_origin_has_read_goes_to_the_fallback() -> CheckResult {
     simulation.world.flush_publisher(publisher, seconds(20));
     simulation.run_for(seconds(3))?;
 
-    assert!(!simulation.world.has_process(publisher));
     assert_eq!(count_frames(&simulation, subscriber), 1);
+    // The fallback has lost its only link, so the flush times out.
+    simulation.run_for(seconds(12))?;
+    assert!(!simulation.world.has_process(publisher));
     Ok(())
 }
 

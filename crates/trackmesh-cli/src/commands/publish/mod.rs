@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::timeout;
-use trackmesh::{DEFAULT_PRIORITY, Publisher, Timers, TrackOptions};
+use tokio::time::{Instant, sleep};
+use trackmesh::{DEFAULT_PRIORITY, Publisher, TrackOptions};
 
 use crate::client_args::{ClientArgs, convert_error, log_reconnect, run_client};
 use crate::error::CliError;
 
-/// How long a relay has to confirm the last records after SIGINT or SIGTERM. A relay that still answers
-/// then gets one retention more, for which it may wait for an absent neighbour.
+/// After SIGINT or SIGTERM, the flush is cancelled once no relay has been usable for this long.
 const SIGNAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+const SESSION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Publish frames from stdin, or synthetic tracks
 #[derive(clap::Args)]
@@ -107,11 +107,10 @@ async fn publish_and_finish(
         if write_result.is_some() {
             signals.receive_signal().await;
         }
-        // A second signal skips the timeout.
-        if timeout(SIGNAL_FLUSH_TIMEOUT, signals.receive_signal()).await.is_err()
-            && publisher.get_session_status().is_some_and(|session| session.is_usable)
-        {
-            let _ = timeout(Timers::default().retention, signals.receive_signal()).await;
+        tracing::info!("waiting until the last frames have expired; a second signal exits at once");
+        tokio::select! {
+            () = signals.receive_signal() => {}
+            () = wait_for_outage(publisher) => {}
         }
     };
     tokio::select! {
@@ -119,6 +118,17 @@ async fn publish_and_finish(
         () = cancellation => return Err(anyhow!("stopped before a relay confirmed every record").into()),
     }
     write_result.unwrap_or(Ok(()))
+}
+
+/// Returns once `publisher` has had no usable session for [`SIGNAL_FLUSH_TIMEOUT`].
+async fn wait_for_outage(publisher: &Publisher) {
+    let mut usable_at = Instant::now();
+    while usable_at.elapsed() < SIGNAL_FLUSH_TIMEOUT {
+        sleep(SESSION_CHECK_INTERVAL).await;
+        if publisher.get_session_status().is_some_and(|session| session.is_usable) {
+            usable_at = Instant::now();
+        }
+    }
 }
 
 /// Logs each closed session, and returns the terminal error.

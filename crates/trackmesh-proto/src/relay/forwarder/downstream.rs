@@ -4,7 +4,6 @@ use super::Forwarder;
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::relay::demand::Change;
-use crate::relay::forwarder::ForwarderEvent;
 use crate::relay::listing_waits::ListingKey;
 use crate::responder::{ResponderEvent, RouteChanges};
 use crate::slot::Slot;
@@ -84,10 +83,6 @@ impl Forwarder {
                     self.change_interest(context, ListingKey { prefix, slot, scope }, Change::Add);
                 }
                 ResponderEvent::PrefixRemoved { scope, prefix } => {
-                    let origin = scope.get_origin().filter(|_| scope.has_records());
-                    self.events.extend(
-                        origin.map(|origin| ForwarderEvent::InterestRemoved(slot, origin, prefix.clone())),
-                    );
                     self.remove_interest(context, ListingKey { prefix, slot, scope })
                 }
                 ResponderEvent::CursorChanged { track, reader } => {

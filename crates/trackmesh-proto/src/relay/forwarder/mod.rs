@@ -73,8 +73,6 @@ pub(super) enum ForwarderEvent {
     ClientRefused(Slot),
     /// The track's availability may have changed, or it has ended.
     TrackChanged(TrackId),
-    /// A neighbour no longer wants the records of the origin within the prefix.
-    InterestRemoved(Slot, OriginId, Prefix),
     /// Every other origin has listed a prefix of this relay's own routes-only interest.
     WatchSynced(Prefix),
     /// The id may be reused after this.

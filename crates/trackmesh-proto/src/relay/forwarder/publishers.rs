@@ -19,7 +19,7 @@ use crate::relay::supply::Supply;
 use crate::responder::TrackProvider;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::store::TrackId;
+use crate::store::{Eviction, TrackId};
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, RouteState, SeekTarget};
 use std::collections::BTreeSet;
@@ -179,8 +179,12 @@ impl Forwarder {
 
     /// Fetches from the publisher in `slot` every record of track `id` that it sent only to another relay.
     pub fn backfill_track(&mut self, context: &mut Context, slot: Slot, id: TrackId) {
-        let Supply { store, fan_in, .. } = &mut self.supply;
-        if store[id].eviction.is_none() && fan_in[slot].get_track(id).is_some() {
+        let Supply { store, fan_in, stall_detector, .. } = &mut self.supply;
+        // A split publisher's links have no spare capacity, and a full cache would evict the records again.
+        if fan_in[slot].get_track(id).is_some()
+            && !stall_detector.is_split(slot)
+            && matches!(store[id].eviction, None | Some(Eviction::Retention))
+        {
             for seqs in Vec::from_iter(store[id].log.iter_holes()) {
                 fan_in[slot].request_records(context, store, id, Scope::ANY, seqs);
             }

@@ -114,7 +114,15 @@ impl PreviousUpstream {
                 .list_slice(self.scope, start.max(prefix).clone()..prefix.to_upper_bound());
             self.unchecked_paths.start = end;
             context.budget.spend(Work::Visit, 2 + ids.len());
-            let get_last_write = |id: TrackId| supply.store[id].log.get_last_write().unwrap_or_default();
+            // A repair is stored before the newest segment.
+            let get_last_write = |id: TrackId| {
+                supply.store[id]
+                    .log
+                    .iter_segments()
+                    .map(|segment| segment.written_at)
+                    .max()
+                    .unwrap_or_default()
+            };
             let is_needed = |id: TrackId| match has_timed_out {
                 true => self.is_exclusive(supply, id) && context.now < get_last_write(id) + timeout,
                 false => self.is_exclusive(supply, id) || self.awaits_repair(supply, fan_out, id),

@@ -1,0 +1,152 @@
+//! When a flush completes, and whether it succeeds (D9).
+//!
+//! All recovery fetches from the publisher's cache, so a flush lasts until its records have expired.
+
+use std::collections::VecDeque;
+
+use super::role::{Publisher, get_session};
+use crate::context::Context;
+use crate::node::Node;
+use crate::scope::Share;
+use crate::session::Session;
+use crate::slot::Slot;
+use crate::timer::Timer;
+use crate::{OriginId, Timestamp};
+
+#[derive(Debug, Default)]
+pub(super) struct Flushes {
+    /// Oldest first.
+    pending: VecDeque<Flush>,
+    /// The `flush_id` that covers every pending flush.
+    last_id: u64,
+    /// The `write_count` of the latest request.
+    last_write_count: Option<u64>,
+    /// The highest `flush_id` that was confirmed for every share, and the last time at which that held.
+    last_confirmation: (u64, Timestamp),
+    last_contact: Option<OriginContact>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Flush {
+    id: u64,
+    requested_at: Timestamp,
+    /// When its last record expires, or `None` if it has none.
+    expires_at: Option<Timestamp>,
+}
+
+/// The last time at which a relay process was known to have a working session.
+#[derive(Clone, Copy, Debug)]
+struct OriginContact {
+    origin: Option<OriginId>,
+    time: Timestamp,
+    /// The time of the latest write by then.
+    written_at: Timestamp,
+}
+
+impl Flushes {
+    /// Returns the `flush_id` that each active session must send, if a flush is pending.
+    pub fn get_pending_id(&self) -> Option<u64> {
+        self.pending.front().map(|_| self.last_id)
+    }
+
+    pub fn is_complete(&self, flush_id: u64) -> bool {
+        self.pending.front().is_none_or(|flush| flush.id > flush_id)
+    }
+
+    /// Returns whether a flush was requested, and none is pending.
+    pub fn are_all_complete(&self) -> bool {
+        self.last_write_count.is_some() && self.pending.is_empty()
+    }
+}
+
+impl Publisher {
+    /// Returns the `flush_id` that covers the writes so far.
+    pub fn request_flush(&mut self, context: &mut Context) -> u64 {
+        let (flushes, write_count) = (&mut self.flushes, self.written.write_count);
+        if flushes.last_write_count.replace(write_count) != Some(write_count) {
+            flushes.last_id += 1;
+            let expires_at = (write_count > 0).then(|| self.written.time + context.timers.retention);
+            flushes.pending.push_back(Flush { id: flushes.last_id, requested_at: context.now, expires_at });
+            self.client.mark_changed();
+        }
+        flushes.last_id
+    }
+
+    /// Requires a new `CONFIRM` from the session in `slot`, because an earlier one excludes the shares that it has gained.
+    pub(super) fn restart_flush(&mut self, context: &mut Context, slot: Slot) {
+        self.flushes.last_id += 1;
+        get_session(&mut self.sessions, slot).confirmations.min_flush_id = self.flushes.last_id;
+        self.client.wake_sessions(context);
+    }
+
+    /// Completes each flush whose records have expired and are confirmed, or that has timed out.
+    pub(super) fn check_flushes(&mut self, node: &mut Node) {
+        self.check_origin_change(node);
+        if self.flushes.pending.is_empty() {
+            return;
+        }
+        let (now, timers) = (node.now(), node.timers());
+        let (timeout, lag_margin) = (timers.retention / 2, timers.retention - timers.get_default_max_lag());
+        let confirmed_id = self.find_confirmed_id(node, |_| true);
+        if confirmed_id >= self.flushes.last_confirmation.0 {
+            self.flushes.last_confirmation = (confirmed_id, now);
+        }
+        while let Some(&Flush { id, requested_at, expires_at }) = self.flushes.pending.front() {
+            let end = expires_at.unwrap_or_default().max(requested_at);
+            let (last_id, confirmed_at) = self.flushes.last_confirmation;
+            let confirm_deadline = end.max(if id <= last_id { confirmed_at } else { requested_at } + timeout);
+            // After a pause of this process, a session with a dead relay still counts as working.
+            let is_current = |session: &Session| session.detector.get_last_round_trip() + lag_margin >= end;
+            let is_confirmed = now >= end && id <= self.find_confirmed_id(node, is_current);
+            let has_timed_out = !is_confirmed && now >= end + timeout;
+            self.has_lost_records |=
+                expires_at.is_some() && (has_timed_out || (id > confirmed_id && now >= confirm_deadline));
+            // A failed flush continues too: a relay that returns still gets the names of the tracks (P4).
+            if !is_confirmed && !has_timed_out {
+                let deadlines = [end, confirm_deadline, end + timeout].into_iter().filter(|time| *time > now);
+                return deadlines
+                    .for_each(|time| node.context.timer_table.set_if_earlier(Timer::Release, time));
+            }
+            self.flushes.pending.pop_front();
+        }
+    }
+
+    /// Returns the highest `flush_id` that, for each share, a working session that passes `filter` has confirmed.
+    fn find_confirmed_id(&self, node: &Node, filter: impl Fn(&Session) -> bool) -> u64 {
+        let find_for_share = |share: Share| {
+            let slots = self.client.iter_active_slots();
+            let slots =
+                slots.filter(|slot| node.sessions[*slot].is_working() && filter(&node.sessions[*slot]));
+            let carriers =
+                slots.map(|slot| &self.sessions[&slot]).filter(|session| session.shares[share.index()]);
+            carriers.filter_map(|session| session.confirmations.get_confirmed_id()).max()
+        };
+        Share::iter_all().map(find_for_share).min().flatten().unwrap_or(0)
+    }
+
+    /// Reports a loss if records expired between two origin processes, because a subscriber within `max_lag`
+    /// may have lacked them. Without a pending flush, only the last record before a silence counts.
+    fn check_origin_change(&mut self, node: &Node) {
+        let primary = self.client.get_primary().map(|slot| &node.sessions[slot]);
+        let Some(session) = primary.filter(|session| session.is_working()) else { return };
+        let (now, timers, store) = (node.now(), node.timers(), self.tracks.get_store());
+        let contact = OriginContact {
+            origin: session.get_peer().origin,
+            time: now.min(session.detector.get_last_round_trip() + timers.unusable_timeout),
+            written_at: self.written.time,
+        };
+        let previous = self.flushes.last_contact.replace(contact);
+        let Some(previous) = previous.filter(|previous| previous.origin != contact.origin) else { return };
+        let subtract_lag = |time: Timestamp| time.saturating_sub(timers.get_default_max_lag());
+        let expired_span = subtract_lag(previous.time)..now.saturating_sub(timers.retention);
+        let mut last_writes = self.ended_tracks.iter().map(|(end, _)| end.time).chain([previous.written_at]);
+        let outage_start = match last_writes.any(|time| expired_span.contains(&time)) {
+            true => Some(previous.time),
+            false => self.flushes.pending.front().map(|flush| flush.requested_at.max(previous.time)),
+        };
+        self.has_lost_records |= outage_start.map(subtract_lag).is_some_and(|time| {
+            // A cache that is smaller than one retention evicts records at every change.
+            time < expired_span.end && store.has_evicted_since(time)
+        });
+    }
+}
