@@ -98,8 +98,11 @@ def main() -> int:
     ]
     if not cases:
         parser.error(f"no case matches {options.patterns}")
+    # The cases in exclusive/ saturate cores, which would change the results of others.
+    parallel_cases = [case for case in cases if not case.command[0].startswith("exclusive/")]
     with ThreadPoolExecutor(options.jobs) as executor:
-        results = dict(zip(cases, executor.map(run_case, cases)))
+        results = dict(zip(parallel_cases, executor.map(run_case, parallel_cases)))
+    results |= {case: run_case(case) for case in cases if case not in results}
     # A set-up can time out beside other cases. Only a case without a verdict is repeated, alone and once.
     results |= {case: run_case(case) for case, result in results.items() if result == "ERROR"}
     failed_ids = dict.fromkeys(case.bug_id for case, result in results.items() if result in ("FAIL", "ERROR"))
