@@ -1,0 +1,7 @@
+# 102: A confirmed clip vanished in a subscriber's short break
+
+- **Found by** independent model testing (delivery, history).
+- **Symptom.** A clip was confirmed during a 4 s break, its origin crashed, and the subscriber got no event for it.
+- **Cause.** The origin had the only copy once the publisher had left.
+- **Fix.** A flush lasts until its records have expired, so the publisher's cache serves every recovery ([design and costs](flush-duration.md)).
+- **Test.** `confirmations::relay_crash_at_any_time_of_a_flush_loses_nothing`.

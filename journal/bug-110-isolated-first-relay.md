@@ -1,0 +1,7 @@
+# 110: An isolated relay confirmed a short publisher
+
+- **Found by** independent model testing (clients).
+- **Symptom.** `pub` exited with 0 within 60 ms, before it had reached its healthy fallback.
+- **Cause.** A relay with no link had no neighbour to wait for.
+- **Fix.** An isolated relay confirms nothing, and the publisher stays long enough to activate its fallback.
+- **Test.** `confirmations::isolated_relay_confirms_nothing`.

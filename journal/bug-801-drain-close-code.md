@@ -1,0 +1,7 @@
+# 801: A real relay's drain was not recognised
+
+- **Found by** independent model testing (routing, delivery).
+- **Symptom.** A lossless drain and a restart 8 s later gave a `prefix_gap`, and an edge's drain delayed `pub`.
+- **Cause.** Real relays close with `draining`. Neighbours tested for `shutdown`, which only the simulator sent.
+- **Fix.** Neighbours test for `draining`, and the simulator's relays send it.
+- **Test.** `prefix_gaps::drained_origin_causes_no_gap_however_late_it_restarts`.
