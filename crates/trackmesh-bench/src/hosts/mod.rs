@@ -147,11 +147,12 @@ impl Deployment {
 
     fn compute_fingerprint(&self) -> u64 {
         let mut hasher = rustc_hash::FxHasher::default();
-        (&self.hosts, &self.relay_hosts, self.trace.end).hash(&mut hasher);
-        self.trace.events.iter().for_each(|event| event.at.hash(&mut hasher));
-        for publication in &self.trace.publications {
-            (&publication.track, publication.frame_count).hash(&mut hasher);
-        }
+        let Trace { relays, links, publishers, subscribers, publications, events, end } = &*self.trace;
+        (&self.hosts, &self.relay_hosts, end).hash(&mut hasher);
+        // `Debug` covers every field, including the floats, which lack `Hash`.
+        format!("{relays:?}{links:?}{publishers:?}{subscribers:?}").hash(&mut hasher);
+        publications.iter().for_each(|publication| format!("{publication:?}").hash(&mut hasher));
+        events.iter().for_each(|event| format!("{event:?}").hash(&mut hasher));
         hasher.finish()
     }
 }
