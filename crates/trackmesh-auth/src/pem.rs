@@ -37,7 +37,13 @@ impl Pem {
         let path = path.as_ref();
         let mode = if self.text.contains("PRIVATE KEY-----") { 0o600 } else { 0o644 };
         let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
-        file.and_then(|mut file| file.write_all(self.text.as_bytes())).map_err(|cause| match cause.kind() {
+        let write_text = |mut file: fs::File| {
+            file.write_all(self.text.as_bytes()).inspect_err(|_| {
+                // An incomplete file would block the retry. The write error is the one to report.
+                let _ = fs::remove_file(path);
+            })
+        };
+        file.and_then(write_text).map_err(|cause| match cause.kind() {
             io::ErrorKind::AlreadyExists => AuthError::AlreadyExists { path: path.into() },
             _ => AuthError::Write { path: path.into(), cause },
         })

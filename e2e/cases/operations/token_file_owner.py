@@ -1,8 +1,8 @@
 """C3, O22: a changed `--token-file` renews the token.
 
 `sub` runs as a service user who owns its token file, as the gateway does under deploy/trackmesh-gateway.service.
-Root renews the token with `token issue --output`. The subscriber must outlive the first token, or at least log
-that it cannot read the file. `control` restores the owner after the renewal. The script needs root and `setpriv`.
+Root renews the token with `token issue --output`. The subscriber must outlive the first token.
+`control` restores the owner after the renewal. The script needs root and `setpriv`.
 """
 import os
 import shutil
@@ -30,7 +30,7 @@ def run(mesh):
     has_warned = "token" in subscriber.process.log_path.read_text()
     time.sleep(5)
     status = subscriber.process.poll()
-    return status is None or has_warned, f"file owner {token_path.stat().st_uid}, warning before expiry: {has_warned}, exit status {status}"
+    return status is None, f"file owner {token_path.stat().st_uid}, warning before expiry: {has_warned}, exit status {status}"
 
 
 run_case(run)

@@ -1,6 +1,8 @@
 //! `trackmesh token`
 
-use std::io::Write;
+use std::fs::{self, File, Metadata};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -145,16 +147,30 @@ pub fn run(args: Args) -> Result<(), CliError> {
     }
 }
 
-/// Replaces `path` atomically, because a running client may be reading it. The file has mode 0600.
+/// Replaces `path` atomically, because a running client may be reading it. A new file has mode 0600.
 fn write_token_file(path: &Path, token: &str) -> anyhow::Result<()> {
     // `eyJ` is the base64 of the first bytes of a JWT's header.
     let is_token = |content: Vec<u8>| {
         content.is_empty() || trim_token(&String::from_utf8_lossy(&content)).starts_with("eyJ")
     };
-    let is_replaceable = !path.exists() || path.is_file() && is_token(std::fs::read(path)?);
+    let is_replaceable = !path.exists() || path.is_file() && is_token(fs::read(path)?);
     anyhow::ensure!(is_replaceable, "it exists and does not contain a token");
     let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
     writeln!(file, "{token}")?;
+    if let Ok(previous) = path.metadata()
+        && let Err(error) = copy_ownership(&previous, file.as_file())
+    {
+        tracing::warn!(%error, ?path, "cannot keep the owner and group of the token file");
+    }
     file.persist(path)?;
+    Ok(())
+}
+
+/// Keeps `file` readable by the service that read `previous` as its owner, or through a mode such as 0640.
+fn copy_ownership(previous: &Metadata, file: &File) -> io::Result<()> {
+    fchown(file, Some(previous.uid()), Some(previous.gid()))?;
+    if previous.mode() & 0o044 == 0o040 {
+        file.set_permissions(fs::Permissions::from_mode(0o640))?;
+    }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! Credentials made with the `cert` and `token` commands, for the other modules' tests.
 
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
 use tempfile::TempDir;
 
 use crate::harness::{Relay, run_command};
@@ -65,4 +67,22 @@ impl Credentials {
             files.iter().map(|(flag, file_name)| format!("--{flag}={}", self.get_path(file_name))).collect(),
         )
     }
+}
+
+#[test]
+fn keeps_a_renewed_token_file_readable_by_its_owner_and_group() {
+    let credentials = Credentials::generate();
+    credentials.issue_token("service", &["--admin"]);
+    let path = credentials.get_path("service.jwt");
+    let get_access = || std::fs::metadata(&path).map(|file| (file.uid(), file.gid(), file.mode())).unwrap();
+    // Only root can change the owner.
+    if get_access().0 == 0 {
+        chown(&path, Some(65534), Some(65534)).unwrap();
+    }
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+    let expected_access = get_access();
+
+    credentials.issue_token("service", &["--admin"]);
+
+    assert_eq!(get_access(), expected_access);
 }
