@@ -9,14 +9,14 @@ use std::str::FromStr;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use toml::de::DeTable;
 use trackmesh_proto::{CloseCode, CloseReason, Prefix, PrefixSet, RelayId, TokenIdentity};
 
-use crate::file::read_text_file;
+use crate::deny_list_recovery::{decode_lossily, split_entries};
+use crate::file::{decode_text, read_bytes, read_text_file};
 use crate::{AuthError, PeerCertificate};
 
-/// About 100,000 token ids.
-const MAX_FILE_BYTES: u64 = 4 << 20;
+/// About 750,000 token ids.
+const MAX_FILE_BYTES: u64 = 32 << 20;
 
 /// The content of a deny list file. The default denies nothing.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -43,16 +43,17 @@ impl DenyList {
 
     /// Replaces the list with the file's. An invalid file lifts nothing, and its valid entries are added.
     pub(crate) fn reload_file(&mut self, path: &Path) -> Result<(), AuthError> {
-        let text = read_text_file(path, MAX_FILE_BYTES)?;
-        *self = Self::parse_text(path, &text).inspect_err(|_| self.add_valid_entries(&text))?;
+        let bytes = read_bytes(path, MAX_FILE_BYTES)?;
+        *self = decode_text(path, &bytes, MAX_FILE_BYTES)
+            .and_then(|text| Self::parse_text(path, &text))
+            .inspect_err(|_| self.add_valid_entries(&decode_lossily(&bytes)))?;
         Ok(())
     }
 
-    /// Parses each entry by itself, because error recovery would read an unterminated `"/league/match-1` as a prefix.
+    /// Parses each entry by itself, so that an invalid one affects no other.
     fn add_valid_entries(&mut self, text: &str) {
         let mut prefixes = Vec::from_iter(self.prefixes.iter().cloned());
-        // Recovery drops a repeated key, which is what appending a line to the file gives.
-        let documents = std::iter::once(text).chain(text.lines()).flat_map(split_entries);
+        let documents = split_entries(text).into_iter().map(|(key, entry)| format!("{key} = [{entry}]"));
         for list in documents.filter_map(|document| toml::from_str::<Self>(&document).ok()) {
             self.token_ids.extend(list.token_ids);
             self.subjects.extend(list.subjects);
@@ -98,18 +99,6 @@ impl DenyList {
         }
         Ok(())
     }
-}
-
-/// Returns a TOML document for each array entry that the parser can locate in the invalid document `text`.
-fn split_entries(text: &str) -> Vec<String> {
-    let (get_text, mut documents) = (|span| text.get(span).unwrap_or(""), Vec::new());
-    for (key, value) in DeTable::parse_recoverable(text).0.get_ref() {
-        let entries = value.get_ref().as_array().map_or(std::slice::from_ref(value), |array| array);
-        documents.extend(
-            entries.iter().map(|entry| format!("{} = [{}]", get_text(key.span()), get_text(entry.span()))),
-        );
-    }
-    documents
 }
 
 fn build_refusal(entry: &str) -> CloseReason {

@@ -1,7 +1,7 @@
 //! Errors in making and loading credentials. No message contains key material or a token.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use trackmesh_proto::limits::MAX_TOKEN_BYTES;
 use trackmesh_transport::RELAY_SERVER_NAME;
@@ -10,7 +10,7 @@ use trackmesh_transport::RELAY_SERVER_NAME;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum AuthError {
-    #[error("cannot read {}: {cause}", path.display())]
+    #[error("cannot read {}: {cause}", redact_path(path).display())]
     Read { path: PathBuf, cause: io::Error },
     #[error("cannot write {}: {cause}", path.display())]
     Write { path: PathBuf, cause: io::Error },
@@ -30,4 +30,30 @@ pub enum AuthError {
     Generate(#[from] rcgen::Error),
     #[error("cannot sign the token")]
     Sign(#[from] jsonwebtoken::errors::Error),
+}
+
+/// Returns `path`, or a placeholder if it is a PEM document or a JWT that was given in place of a file name.
+pub fn redact_path(path: &Path) -> &Path {
+    let text = path.to_string_lossy();
+    // `LS0tLS1CRUdJT` is the base64 of `-----BEGIN`, and `eyJ` begins the header and the claims of a JWT.
+    let is_pem = text.contains("-----BEGIN") || text.contains("LS0tLS1CRUdJT");
+    let is_jwt = text.split_once("eyJ").is_some_and(|(_, rest)| rest.contains(".eyJ"));
+    if is_pem || is_jwt { Path::new("<a credential in place of a file name>") } else { path }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use crate::{Pem, Permissions, TokenSigner};
+
+    #[test]
+    fn omits_a_credential_that_is_given_as_a_path() {
+        let signer = TokenSigner::generate().unwrap();
+        let token = signer.issue_token(&Permissions::all_tracks(), Duration::from_secs(60)).unwrap();
+        for secret in [signer.private_key.as_str(), &token] {
+            let message = Pem::read_file(secret).unwrap_err().to_string();
+            assert!(message.starts_with("cannot read <a credential in place of a file name>: "), "{message}");
+        }
+    }
 }

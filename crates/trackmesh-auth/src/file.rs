@@ -7,12 +7,23 @@ use std::path::Path;
 use crate::AuthError;
 
 pub(crate) fn read_text_file(path: &Path, max_bytes: u64) -> Result<String, AuthError> {
-    let text = File::open(path)
-        .and_then(|file| io::read_to_string(file.take(max_bytes + 1)))
+    decode_text(path, &read_bytes(path, max_bytes)?, max_bytes)
+}
+
+/// Reads up to `max_bytes + 1` bytes, so that [`decode_text`] detects a larger file.
+pub(crate) fn read_bytes(path: &Path, max_bytes: u64) -> Result<Vec<u8>, AuthError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(max_bytes + 1).read_to_end(&mut bytes))
         .map_err(|cause| AuthError::Read { path: path.into(), cause })?;
-    if text.len() as u64 > max_bytes {
+    Ok(bytes)
+}
+
+/// Fails unless `bytes`, the content of `path`, is UTF-8 of at most `max_bytes`.
+pub(crate) fn decode_text(path: &Path, bytes: &[u8], max_bytes: u64) -> Result<String, AuthError> {
+    if bytes.len() as u64 > max_bytes {
         let cause = format!("the file exceeds {max_bytes} bytes");
         return Err(AuthError::InvalidContent { file_name: path.display().to_string(), cause });
     }
-    Ok(text)
+    io::read_to_string(bytes).map_err(|cause| AuthError::Read { path: path.into(), cause })
 }

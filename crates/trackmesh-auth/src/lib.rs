@@ -22,6 +22,7 @@ mod access;
 mod certificate;
 mod chain;
 mod deny_list;
+mod deny_list_recovery;
 mod error;
 mod file;
 mod pem;
@@ -34,7 +35,7 @@ pub use access::{AccessPolicy, AccessSettings};
 pub use certificate::{CertificateAuthority, CertificatePair, parse_relay_id};
 pub use chain::{PeerCertificate, find_chain_expiry};
 pub use deny_list::DenyList;
-pub use error::AuthError;
+pub use error::{AuthError, redact_path};
 pub use pem::Pem;
 pub use tls::{RelayTls, get_server_name, parse_certified_key};
 pub use token::{

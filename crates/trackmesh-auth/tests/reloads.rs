@@ -7,14 +7,14 @@ use tempfile::TempDir;
 use trackmesh_auth::{AccessPolicy, AccessSettings, Permissions, TokenSigner};
 use trackmesh_proto::Authorizer;
 
-fn write_file(directory: &TempDir, name: &str, content: &str) -> std::path::PathBuf {
+fn write_file(directory: &TempDir, name: &str, content: &(impl AsRef<[u8]> + ?Sized)) -> std::path::PathBuf {
     let path = directory.path().join(name);
     fs::write(&path, content).unwrap();
     path
 }
 
 /// Returns the denied prefixes and the error after `content` has replaced a list that denies `/old`.
-fn reload_deny_list(content: &str) -> (String, Option<String>) {
+fn reload_deny_list(content: &(impl AsRef<[u8]> + ?Sized)) -> (String, Option<String>) {
     let directory = TempDir::new().unwrap();
     let deny_list = Some(write_file(&directory, "deny.toml", "prefixes = ['/old']"));
     let settings = AccessSettings { deny_list, ..AccessSettings::default() };
@@ -54,6 +54,38 @@ fn adds_the_valid_entries_of_an_invalid_list_and_lifts_none() {
     ] {
         let (prefixes, error) = reload_deny_list(content);
         assert_eq!((&*prefixes, error.is_some()), ("/new /old", true), "{content}");
+    }
+}
+
+#[test]
+fn adds_no_fragment_of_a_damaged_entry_and_no_commented_entry() {
+    for content in [
+        "prefixes = ['/league'/match-17', '/new']",
+        "prefixes = [/league'/match-17', '/new']",
+        "prefixes = ['/league''/match-17', '/new']",
+        "prefixes = [\n// '/a', '/b',\n'/new', ; '/c'\n]",
+        "prefixes = [\n/*\n'/a',\n*/\n'/new']",
+        "// prefixes = ['/a', '/b']\nprefixes = ['/new']",
+        "prefixes = ['/new'\nsubjects: ['/a', '/b']",
+    ] {
+        assert_eq!(reload_deny_list(content).0, "/new /old", "{content}");
+    }
+}
+
+#[test]
+fn adds_valid_entries_despite_a_repeated_key_or_the_encoding_or_size() {
+    let utf16 = Vec::from_iter("\u{feff}prefixes = ['/new']".encode_utf16().flat_map(u16::to_le_bytes));
+    let oversized = format!("prefixes = ['/new']\n{}", "#".repeat(32 << 20));
+    let contents: [&[u8]; 6] = [
+        b"prefixes = []\nprefixes = [\n  { literal = '/new' },\n]",
+        b"subjects = [\n'fan-7',\nprefixes = [\n'/new',\n]",
+        b"subjects = []prefixes = ['/new']",
+        b"# J\xfcrgen\nprefixes = ['/new', '/m\xfcnchen']",
+        &utf16,
+        oversized.as_bytes(),
+    ];
+    for (index, content) in contents.into_iter().enumerate() {
+        assert_eq!(reload_deny_list(content).0, "/new /old", "content {index}");
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use trackmesh::transport::{AddressError, validate_address};
 use trackmesh::{ClientOptions, CloseReason, Error, TlsConfig};
-use trackmesh_auth::{parse_unverified_expiry, trim_token};
+use trackmesh_auth::{parse_unverified_expiry, redact_path, trim_token};
 use trackmesh_service::{ReloadTarget, set_reload_failed};
 
 use crate::error::CliError;
@@ -93,8 +93,8 @@ impl CredentialArgs {
         let Some(path) = &self.token_file else {
             return Ok(self.token.as_deref().map(|token| trim_token(token).into()));
         };
-        let text =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read token file {path:?}"))?;
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read token file {:?}", redact_path(path)))?;
         let token = trim_token(&text);
         ensure!(!token.is_empty(), "token file {path:?} is empty");
         Ok(Some(token.to_owned()))
