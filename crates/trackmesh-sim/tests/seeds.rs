@@ -70,3 +70,21 @@ fn saved_scenarios_pass() -> anyhow::Result<()> {
     assert!(report.seed_count > 0 && report.failures.is_empty(), "{report}");
     Ok(())
 }
+
+// Bugs 612 (seed 602951) and 620 are open.
+#[test]
+#[should_panic(expected = "scenarios of open bugs fail")]
+fn scenarios_of_avoidable_loss_and_traffic_pass() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../journal/failing-scenarios");
+    let names = [
+        "needless-gap-602951",
+        "needless-gap-721851",
+        "needless-gap-722815",
+        "needless-gap-727429",
+        "forwarded-backup-903501",
+    ];
+    let scenarios =
+        names.map(|name| Scenario::load_file(format!("{directory}/{name}.ron").as_ref()).unwrap());
+    let report = run_scenarios(Vec::from(scenarios));
+    assert!(report.failures.is_empty(), "scenarios of open bugs fail: {report}");
+}

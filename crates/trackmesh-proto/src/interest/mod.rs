@@ -3,6 +3,7 @@
 mod cut;
 mod direction;
 mod interest_set;
+mod parking;
 mod prefix_set;
 mod routes;
 #[cfg(test)]
@@ -11,5 +12,6 @@ pub(crate) mod tests;
 pub(crate) use self::cut::{Cut, CutStep};
 pub(crate) use self::direction::DirectionState;
 pub(crate) use self::interest_set::InterestSet;
+pub(crate) use self::parking::ParkingQueue;
 pub use self::prefix_set::{EditError, PrefixSet};
 pub(crate) use self::routes::{Availability, RouteKey, Routes};

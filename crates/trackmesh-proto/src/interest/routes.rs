@@ -116,11 +116,15 @@ impl Routes {
         self.0.iter().any(|route| route.1 == RouteState::Parked)
     }
 
-    /// Iterates over the active routes, the most recently announced last.
-    pub fn find_parked(&self) -> Option<Scope> {
-        self.0.iter().find(|(_, state)| !state.is_active()).map(|route| route.0)
+    pub fn iter_parked(&self) -> impl Iterator<Item = Scope> {
+        self.0.iter().filter(|(_, state)| !state.is_active()).map(|route| route.0)
     }
 
+    pub fn find_parked(&self) -> Option<Scope> {
+        self.iter_parked().next()
+    }
+
+    /// Iterates over the active routes, the most recently announced last.
     pub fn iter_active(&self) -> impl Iterator<Item = (Scope, RouteState)> {
         self.0.iter().copied().filter(|route| route.1.is_active())
     }

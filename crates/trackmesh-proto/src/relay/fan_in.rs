@@ -74,9 +74,9 @@ impl FanIn {
         self.iter_suppliers(id).for_each(|(_, inbound)| store.observe_inbound_route(id, inbound.next_seq));
     }
 
-    /// Calls `change` with each requester that has a route of a track.
-    pub fn update_suppliers(&mut self, id: TrackId, mut change: impl FnMut(&mut Requester)) {
-        self.suppliers[id].iter().for_each(|(slot, _)| change(&mut self.requesters[*slot]));
+    /// Calls `change` with each requester that has a route of a track, and the track's entry there.
+    pub fn update_suppliers(&mut self, id: TrackId, mut change: impl FnMut(&mut Requester, EntryId)) {
+        self.suppliers[id].iter().for_each(|(slot, entry)| change(&mut self.requesters[*slot], *entry));
     }
 }
 

@@ -216,10 +216,13 @@ impl Supply {
                 && self.upstreams.is_previous(scope, slot)
                 && self.fan_in.is_usable(slot)
         };
+        // Routes-only interest gets no `OVERDUE`, so its notice is the withdrawal.
+        let awaits_listing = || {
+            (scope.has_records() || !self.overdue_scopes.contains_key(&scope))
+                && !self.has_upstream_listing(scope, path)
+        };
         self.demand.get(scope).find_outermost(path).is_some()
-            // Routes-only interest gets no `OVERDUE`, so its notice is the withdrawal.
-            && (scope.has_records() || !self.overdue_scopes.contains_key(&scope))
-            && (!self.has_upstream_listing(scope, path) || self.fan_in.iter_suppliers(id).any(is_previous))
+            && (awaits_listing() || self.fan_in.iter_suppliers(id).any(is_previous))
             && self.iter_accepted_routes(id, &[scope]).next().is_none()
     }
 }

@@ -18,6 +18,8 @@ use crate::{EditId, Path, Scope, Timestamp};
 /// Bounds the edits that await markers.
 const MAX_SENT_EDITS: usize = 65_536;
 const MAX_FORWARDED_CURSORS: usize = 4096;
+/// This many resume cursors take about 0.5 s at 1 Mbit/s.
+const LARGE_CURSOR_COUNT: usize = 1024;
 /// A part of an edit is closed at this size, which leaves capacity for one more prefix and the fields.
 const EDIT_PART_BYTES: usize = MAX_MESSAGE_BYTES - 2 * MAX_PATH_BYTES;
 
@@ -32,6 +34,10 @@ pub(super) struct EditQueue {
     /// Edits that await their markers, with the time at which each was sent.
     sent_edits: VecDeque<(Edit, Timestamp)>,
     last_sent_id: EditId,
+    /// The resume cursors that have been written for `outgoing`.
+    cursor_count: usize,
+    /// The latest edit that had over [`LARGE_CURSOR_COUNT`] resume cursors.
+    large_edit_id: Option<EditId>,
     /// The prefixes of all these edits.
     prefix_count: usize,
 }
@@ -83,6 +89,11 @@ impl OutgoingEdit {
 }
 
 impl super::Requester {
+    /// Returns whether edits wait behind many resume cursors that the peer may not have read yet.
+    pub fn has_cursor_backlog(&self) -> bool {
+        self.edits.large_edit_id > Some(self.state.last_edit_id)
+    }
+
     /// Sends `cursor` before the next edit, unless too many are waiting.
     pub fn forward_resume_cursor(&mut self, cursor: Resume) {
         if self.edits.forwarded_cursors.len() < MAX_FORWARDED_CURSORS {
@@ -143,6 +154,10 @@ impl EditQueue {
             {
                 if let Some(cursor) = store.get(id).and_then(|_| build_cursor(id)) {
                     write_cursor(context, batch, cursor);
+                    self.cursor_count += 1;
+                    if self.cursor_count > LARGE_CURSOR_COUNT {
+                        self.large_edit_id = Some(self.last_sent_id + 1);
+                    }
                 }
             } else if build_cursor.is_some()
                 && let Some((_, ids)) = store.get_index().take_slice(&mut outgoing.unvisited_paths)
@@ -175,7 +190,7 @@ impl EditQueue {
                 let ((edit, is_last), edit_id) = (outgoing.take_part(), self.last_sent_id + 1);
                 batch.write_message(TrackMessage::Edit { edit_id, is_last, edit });
                 if let Some(outgoing) = self.outgoing.take_if(|_| is_last) {
-                    self.last_sent_id = edit_id;
+                    (self.last_sent_id, self.cursor_count) = (edit_id, 0);
                     self.sent_edits.push_back((outgoing.edit, context.now));
                     context.statistics.increment(Counter::EditsSent);
                 }

@@ -1,7 +1,6 @@
 //! `MARKER` and `SYNCED`, and the requester's side of the cut (E2, E3, E5).
 
 use crate::wire::RouteState;
-use std::ops::Range;
 
 use super::{Requester, RequesterEvent};
 use crate::budget::{SLICE_LENGTH, Work};
@@ -10,7 +9,7 @@ use crate::interest::{Cut, CutStep};
 use crate::store::TrackStore;
 use crate::timer::Timer;
 use crate::wire::Edit;
-use crate::{CloseCode, CloseReason, EditId, Path, Prefix, Scope};
+use crate::{CloseCode, CloseReason, EditId, Prefix, Scope};
 
 /// An edit whose marker has arrived, and that is partly applied.
 #[derive(Debug)]
@@ -66,7 +65,9 @@ impl Requester {
             context.budget.spend(Work::Visit, 1);
             match self.state.advance_cut(cut)? {
                 None | Some(CutStep::Removed(_)) => {}
-                Some(CutStep::Uncovered(paths)) => self.uncover_paths(store, scope, paths),
+                Some(CutStep::Uncovered(paths)) => {
+                    self.uncovered_paths.push_paths(context, store.get_index(), scope, paths)
+                }
                 Some(CutStep::Added(prefix)) => {
                     *awaits_parking |= !self.uncovered_paths.is_empty()
                         && self.uncovered_paths.overlaps(&prefix.to_scope_range(scope))
@@ -82,27 +83,16 @@ impl Requester {
         Ok(())
     }
 
-    fn uncover_paths(&mut self, store: &TrackStore, scope: Scope, paths: Range<Path>) {
-        let track_count = store.get_index().iter_range(scope, paths.clone()).take(SLICE_LENGTH).count();
-        let paths = (scope, paths.start)..(scope, paths.end);
-        if track_count > 0 {
-            self.uncovered_paths.extend(self.parked_paths.gaps(&paths));
-        }
-        // A burst of wide edits then costs as much as one.
-        if track_count == SLICE_LENGTH {
-            self.parked_paths.insert(paths);
-        }
-    }
-
     /// Parks uncovered routes until the work budget is spent. Returns whether all are parked.
     pub fn park_uncovered_routes(&mut self, context: &mut Context, store: &TrackStore) -> bool {
-        while let Some((scope, ids)) = store.get_index().take_slice(&mut self.uncovered_paths) {
+        while let Some((scope, ids)) = self.uncovered_paths.take_slice(store.get_index()) {
             store.prefetch_tracks(&ids);
             for id in &ids {
                 if let Some(entry) =
                     self.tracks.find(*id).filter(|entry| self.tracks[*entry].routes.is_active(scope))
                 {
                     self.set_route(store, entry, scope, Some(RouteState::Parked));
+                    self.events.push_back(RequesterEvent::RouteParked { track: *id, scope });
                 }
             }
             context.budget.spend(Work::Visit, 1 + ids.len());

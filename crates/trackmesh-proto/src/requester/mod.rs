@@ -7,6 +7,7 @@ mod markers;
 mod records;
 mod repair;
 mod routes;
+mod sampling;
 
 use crate::slot::Slot;
 use crate::wire::GapRange;
@@ -23,8 +24,7 @@ pub(crate) use self::routes::InboundTrack;
 use crate::batch::Batch;
 use crate::collections::ShardedMap;
 use crate::context::Context;
-use crate::interest::DirectionState;
-use crate::path::PathRanges;
+use crate::interest::{DirectionState, ParkingQueue};
 use crate::store::{EntryId, Gaps, Readers, TrackId, TrackMap, TrackStore};
 use crate::wire::{Edit, Resume, TrackMessage};
 use crate::{Alias, CloseReason, Limits, Path, Prefix, PrefixSet, Scope, Seq};
@@ -42,9 +42,9 @@ pub(crate) struct Requester {
     edits: EditQueue,
     cut: Option<Box<InboundCut>>,
     /// Paths that have lost coverage. Until they are parked, their routes are as if the marker were in flight.
-    uncovered_paths: PathRanges,
-    /// The paths that have been cut since a route was last activated.
-    parked_paths: PathRanges,
+    uncovered_paths: ParkingQueue,
+    /// How many of `tracks` have each `rate_bucket`.
+    bucket_counts: [u32; sampling::BUCKET_COUNT],
     tracks: TrackMap<InboundTrack>,
     /// The same tracks, by the peer's alias.
     aliases: ShardedMap<Alias, (TrackId, EntryId)>,
@@ -85,6 +85,8 @@ pub(crate) enum RequesterEvent {
     Synced { scope: Scope, prefix: Prefix, listed_paths: Vec<Range<Path>> },
     /// A route became active, changed its state, or has an ended track.
     RouteActivated { track: TrackId, entry: EntryId, scope: Scope },
+    /// A cut has parked an active route.
+    RouteParked { track: TrackId, scope: Scope },
     /// If `is_last`, the session has no other route of the track.
     RouteWithdrawn { track: TrackId, was_active: bool, is_last: bool },
     /// A gap of the track arrived, or a fetch for it ended.
@@ -93,7 +95,7 @@ pub(crate) enum RequesterEvent {
 
 impl Requester {
     pub fn new(slot: Slot) -> Self {
-        let (policy, state, edits, cut, uncovered_paths, parked_paths, tracks, aliases, fetches, events) =
+        let (policy, state, edits, cut, uncovered_paths, bucket_counts, tracks, aliases, fetches, events) =
             Default::default();
         Self {
             slot,
@@ -103,7 +105,7 @@ impl Requester {
             edits,
             cut,
             uncovered_paths,
-            parked_paths,
+            bucket_counts,
             tracks,
             aliases,
             fetches,
@@ -143,7 +145,10 @@ impl Requester {
 
     /// Removes a track of a closed session.
     pub fn pop_track(&mut self) -> Option<InboundTrack> {
-        self.tracks.pop().inspect(|inbound| _ = self.fetches.remove_track(inbound.id))
+        let inbound = self.tracks.pop()?;
+        self.fetches.remove_track(inbound.id);
+        self.bucket_counts[usize::from(inbound.rate_bucket)] -= 1;
+        Some(inbound)
     }
 
     /// Drops the requester of a closed session.
@@ -283,7 +288,11 @@ impl Requester {
         mut build_edit: impl FnMut(&mut Context, usize) -> Option<smallvec::SmallVec<[Edit; 1]>>,
     ) {
         let build_cursor = |id: TrackId| {
-            let (track, is_required) = (&store[id], is_awaited(id));
+            // A parked route continues from the cursor of another class's live stream (E8).
+            let shares_cursor =
+                |inbound: &InboundTrack| inbound.routes.has_live_stream() && inbound.routes.has_parked();
+            let (track, is_required) =
+                (&store[id], is_awaited(id) && !self.tracks.get(id).is_some_and(shares_cursor));
             let (epoch, seq) = (track.epoch, track.head_seq);
             // An ended track starts at its end record, which is smaller than a resume cursor.
             let is_useful = !track.has_end_record()

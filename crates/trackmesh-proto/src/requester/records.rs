@@ -71,6 +71,9 @@ impl Requester {
                 if self.policy.is_client { (0, self.link_delay) } else { (self.get_lag(chunk), 0) };
             store.set_delays(now, id, queue_delay, publisher_delay);
         }
+        if self.tracks[entry].rate_bucket == 0 {
+            self.set_rate_bucket(entry, Some(store[id].rate));
+        }
         self.state.totals.header_bytes += encoded_bytes as u64;
         Ok(entry)
     }
@@ -81,8 +84,16 @@ impl Requester {
         chunk.queue_delay.saturating_add(self.link_delay)
     }
 
-    pub fn handle_rate(&self, store: &mut TrackStore, alias: Alias, rate: Rate) -> Result<(), CloseReason> {
-        self.resolve_alias(alias).map(|(id, _)| store.set_upstream_rate(id, rate))
+    pub fn handle_rate(
+        &mut self,
+        store: &mut TrackStore,
+        alias: Alias,
+        rate: Rate,
+    ) -> Result<(), CloseReason> {
+        let (id, entry) = self.resolve_alias(alias)?;
+        store.set_upstream_rate(id, rate);
+        self.set_rate_bucket(entry, Some(rate));
+        Ok(())
     }
 
     /// Handles `PAUSED`. A reader that needs a skipped record, because that has since been evicted, now fetches it.

@@ -20,6 +20,8 @@ pub(crate) struct InboundTrack {
     /// The `seq` of the next live record.
     pub next_seq: Seq,
     pub routes: Routes,
+    /// See [`Requester::update_rate_bucket`].
+    pub(super) rate_bucket: u8,
 }
 
 impl TrackEntry for InboundTrack {
@@ -57,8 +59,14 @@ impl Requester {
                     self.policy.max_source_priority,
                 )?;
                 self.tracks.find(id).is_none().then(|| {
-                    let entry =
-                        self.tracks.insert(InboundTrack { id, alias, next_seq, routes: Routes::default() });
+                    let entry = self.tracks.insert(InboundTrack {
+                        id,
+                        alias,
+                        next_seq,
+                        routes: Routes::default(),
+                        rate_bucket: 0,
+                    });
+                    self.bucket_counts[0] += 1;
                     self.aliases.insert(alias, (id, entry));
                     entry
                 })
@@ -141,7 +149,7 @@ impl Requester {
         *next_seq = min_next_seq.max(*next_seq);
         store.observe_inbound_route(*id, *next_seq);
         self.fetches.clear_cache_misses(*id);
-        self.parked_paths.clear();
+        self.uncovered_paths.record_activation(store.get_index(), scope, &store[*id].path);
         self.events.push_back(RequesterEvent::RouteActivated { track: *id, entry, scope });
     }
 
@@ -155,7 +163,7 @@ impl Requester {
         self.set_route(store, entry, scope, None);
         let is_last = self.tracks[entry].routes.is_empty();
         if is_last {
-            self.tracks.remove(entry);
+            self.bucket_counts[usize::from(self.tracks.remove(entry).rate_bucket)] -= 1;
             self.aliases.remove(&alias);
             store.keep_withdrawn_gaps(id, self.fetches.remove_track(id));
         }

@@ -15,7 +15,7 @@ use crate::limits::MAX_FRAGMENT_BYTES;
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
 use crate::wire::{AgeTiming, TrackMessage, UnparkRun};
-use crate::{Prefix, Scope, Seq};
+use crate::{Alias, Prefix, Scope, Seq};
 
 /// The epochs of its paths can extend a slice without limit. `UNPARK` takes at most 39 bytes for a
 /// track, so this bounds both the work of a call and the excess of its batch.
@@ -33,7 +33,15 @@ struct RouteOutput<'a, 'b> {
 }
 
 impl RouteOutput<'_, '_> {
-    fn finish(mut self) {
+    /// Writes a `message` about the track with `alias`, after any `UNPARK` that is pending for that track.
+    fn write_message(&mut self, alias: Alias, message: TrackMessage) {
+        if self.unparked.iter().any(|(_, run)| run.alias == alias) {
+            self.write_unparks();
+        }
+        self.batch.write_message(message);
+    }
+
+    fn write_unparks(&mut self) {
         self.unparked.sort_unstable_by_key(|(key, run)| (*key, run.alias));
         for routes in self.unparked.chunk_by(|left, right| left.0 == right.0) {
             let mut runs: Vec<UnparkRun> = Vec::new();
@@ -50,6 +58,7 @@ impl RouteOutput<'_, '_> {
             let (scope, state) = routes[0].0;
             self.batch.write_message(TrackMessage::Unpark { scope, state, runs });
         }
+        self.unparked.clear();
     }
 }
 
@@ -132,7 +141,7 @@ impl Responder {
             self.reconcile_routes(context, provider, id, is_sorted, &mut output);
             visit_count += 1;
         }
-        output.finish();
+        output.write_unparks();
         self.write_synced(context, provider, batch);
         if !self.listings.has_output() {
             self.scheduled_epochs.clear();
@@ -202,7 +211,7 @@ impl Responder {
                 self.events.push_back(ResponderEvent::RouteRefused { scope, path: track.path.clone() });
                 continue;
             }
-            if old_state.is_none()
+            if !old_state.is_some_and(RouteState::is_active)
                 && !is_sorted
                 && self.schedule_older_epochs(provider.get_store(), id, scope)
             {
@@ -210,20 +219,18 @@ impl Responder {
             }
             let entry =
                 *entry.get_or_insert_with(|| self.cursors.insert(Cursor { track: id, ..Cursor::default() }));
-            // `UNPARK` is written later, so it must be the track's only message in this slice.
-            let is_unused = |other: &Scope| {
-                self.cursors[entry].routes.get(*other).is_none()
-                    && !self.state.get_interest().get(*other).covers(&track.path)
-            };
             // A slice may visit a track twice, and would then announce it to revoke a cache miss.
             let may_unpark = old_state == Some(RouteState::Parked)
-                && self.cursors[entry].announced_extent != AnnouncedExtent::CacheMiss
-                && scopes.iter().all(|other| *other == scope || is_unused(other));
+                && self.cursors[entry].announced_extent != AnnouncedExtent::CacheMiss;
             let unpark_run =
                 self.position_cursor(context, provider, track, entry, scope).filter(|_| may_unpark);
             let next_seq = self.cursors[entry].next_seq;
             if let Some(run) = unpark_run {
                 output.unparked.push(((scope, state), run));
+                // The epochs of one path must keep their order (S3).
+                if track.path_id.is_some() {
+                    output.write_unparks();
+                }
                 context.statistics.increment(Counter::RoutesUnparked);
             } else {
                 self.cursors[entry].announced_extent =
@@ -235,13 +242,14 @@ impl Responder {
                 if std::mem::replace(&mut output.last_timing, announce.timing) == announce.timing {
                     announce.timing = None;
                 }
-                output.batch.write_message(TrackMessage::Announce(announce));
+                output.write_message(track.alias, TrackMessage::Announce(announce));
                 context.statistics.increment(Counter::RoutesAnnounced);
             }
             if next_seq < track.known_end {
                 self.enqueue_cursor(context, entry, Class::Join);
             }
             self.set_route(context.now, track, entry, scope, Some(state));
+            self.uncovered_paths.record_activation(provider.get_store().get_index(), scope, &track.path);
             if has_expired {
                 self.listings.insert_changed_track(id);
             }
@@ -251,7 +259,7 @@ impl Responder {
         for (scope, availability) in remaining {
             if self.try_withdraw_route(context, provider, entry, scope, availability) {
                 self.write_denial(track, scope, output.batch);
-                output.batch.write_message(TrackMessage::Withdraw { scope, alias: track.alias });
+                output.write_message(track.alias, TrackMessage::Withdraw { scope, alias: track.alias });
             }
         }
     }
@@ -390,9 +398,11 @@ impl Responder {
         scope: Scope,
         availability: Availability,
     ) -> bool {
-        let Cursor { track: id, ref routes, changed_at, .. } = self.cursors[entry];
+        let Cursor { track: id, ref routes, .. } = self.cursors[entry];
         let counter = match routes.get(scope) {
-            Some(RouteState::Parked) if context.now >= changed_at + context.timers.park_duration => {
+            Some(RouteState::Parked)
+                if self.has_parking_expired(context, &provider.get_store()[id], entry, scope) =>
+            {
                 Counter::RoutesForgotten
             }
             Some(state) if state.is_active() && availability == Availability::Gone => {

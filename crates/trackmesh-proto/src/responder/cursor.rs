@@ -16,7 +16,7 @@ pub(crate) struct Cursor {
     /// The `seq` of the next live record.
     pub next_seq: Seq,
     pub routes: Routes,
-    /// When `routes` last changed, other than between two states with live records.
+    /// When `routes` last changed, other than while a live stream continued.
     pub(super) changed_at: Timestamp,
     pub(super) state: CursorState,
     pub(super) queue_state: QueueState,
@@ -143,14 +143,42 @@ impl Responder {
             state,
         );
         // The lag of a reader counts from the start of its live stream, whatever is announced meanwhile (D11).
-        if has_changed
-            && (state == Some(RouteState::Parked) || !(had_live_stream && cursor.routes.has_live_stream()))
-        {
+        if has_changed && !(had_live_stream && cursor.routes.has_live_stream()) {
             cursor.changed_at = now;
             self.skip_starts.remove(&cursor.track);
             self.repair_waits.remove(&cursor.track);
         }
+        if state == Some(RouteState::Parked) {
+            self.restart_park_timer(now, entry);
+        } else if !cursor.routes.has_parked() {
+            self.park_times.remove(&cursor.track);
+        }
         self.report_cursor(entry);
+    }
+
+    pub(super) fn restart_park_timer(&mut self, now: Timestamp, entry: EntryId) {
+        let cursor = &mut self.cursors[entry];
+        if cursor.routes.has_live_stream() {
+            self.park_times.insert(cursor.track, now);
+        } else {
+            cursor.changed_at = now;
+        }
+    }
+
+    /// Returns whether the parked route of `track` in `scope` has been uncovered for `park_duration`.
+    pub(super) fn has_parking_expired(
+        &self,
+        context: &Context,
+        track: &Track,
+        entry: EntryId,
+        scope: Scope,
+    ) -> bool {
+        let cursor = &self.cursors[entry];
+        let has_expired = |time: Timestamp| context.now >= time + context.timers.park_duration;
+        has_expired(cursor.changed_at)
+            && self.park_times.get(&cursor.track).copied().is_none_or(has_expired)
+            && (!track.has_inbound_route
+                || self.uncovered_paths.find_cut_time(scope, &track.path).is_none_or(has_expired))
     }
 
     /// Parks or removes a route. Its fetches are then cancelled (D5).
@@ -193,7 +221,7 @@ impl Responder {
         if context.now < cursor.changed_at + context.timers.park_duration {
             return false;
         }
-        if cursor.routes.has_parked() {
+        if cursor.routes.iter_parked().any(|scope| self.has_parking_expired(context, track, entry, scope)) {
             self.listings.insert_changed_track(cursor.track);
             context.deferred.push(self.slot);
         }

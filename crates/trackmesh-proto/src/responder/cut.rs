@@ -4,6 +4,8 @@ use crate::PrefixSet;
 use crate::wire::RouteState;
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::{Responder, ResponderEvent};
 use crate::batch::Batch;
 use crate::budget::{SLICE_LENGTH, Work};
@@ -11,7 +13,7 @@ use crate::context::Context;
 use crate::interest::{Cut, CutStep};
 use crate::scope::Share;
 use crate::statistics::Counter;
-use crate::store::{TrackId, TrackStore};
+use crate::store::{EntryId, TrackId, TrackStore};
 use crate::timer::Timer;
 use crate::wire::{Edit, TrackMessage};
 use crate::{CloseReason, EditId, Path, Scope, Timestamp};
@@ -57,7 +59,7 @@ impl Responder {
             }
             self.classes.insert(edit.scope.get_class());
             self.edit_parameters = edit.parameters.clone();
-            (self.cut, self.last_edit_at) = (Some((Cut::new(edit), edit_id).into()), context.now);
+            self.cut = Some((Cut::new(edit), edit_id).into());
             context.statistics.increment(Counter::EditsReceived);
         }
         self.advance_cut(context, store)
@@ -112,12 +114,15 @@ impl Responder {
                 Some(CutStep::Uncovered(paths)) => self.uncover_paths(context, store, scope, paths),
                 Some(CutStep::Added(prefix)) => {
                     self.listings.insert((scope, prefix.clone()), self.state.get_synced().get(scope));
+                    if self.policy.measures_joins && scope.has_records() {
+                        self.request_times.insert_prefix(context.now, scope, &prefix);
+                    }
                     self.events.push_back(ResponderEvent::PrefixAdded { scope, prefix });
                     context.budget.spend(Work::Change, 1);
                 }
                 Some(CutStep::Removed(prefix)) => {
                     if !self.state.get_interest().get(scope).contains(&prefix) {
-                        self.listings.remove(&(scope, prefix.clone()));
+                        self.listings.remove_replaced(&(scope, prefix.clone()));
                     }
                     self.events.push_back(ResponderEvent::PrefixRemoved { scope, prefix });
                     context.budget.spend(Work::Change, 1);
@@ -135,23 +140,38 @@ impl Responder {
 
     /// Parks a few routes at once. The marker does not wait for more.
     fn uncover_paths(&mut self, context: &mut Context, store: &TrackStore, scope: Scope, paths: Range<Path>) {
+        if paths.is_empty() {
+            return;
+        }
+        self.listings.forget_examined_paths(scope, &paths);
+        self.request_times.remove_paths(scope, &paths);
         let ids = Vec::from_iter(store.get_index().iter_range(scope, paths.clone()).take(SLICE_LENGTH));
         if ids.len() < SLICE_LENGTH {
             return self.park_routes(context, store, scope, &ids);
         }
         self.send_buffer.set_open(false);
-        self.uncovered_paths.insert((scope, paths.start)..(scope, paths.end));
+        self.uncovered_paths.push_paths(context, store.get_index(), scope, paths);
     }
 
-    /// Parks uncovered routes. Returns whether all are parked, before which the session gets no record.
+    /// Parks uncovered routes until the work budget is spent.
     #[inline]
-    pub(super) fn park_uncovered_routes(&mut self, context: &mut Context, store: &TrackStore) -> bool {
+    pub(super) fn park_uncovered_routes(&mut self, context: &mut Context, store: &TrackStore) {
         while context.budget.has_capacity()
-            && let Some((scope, ids)) = store.get_index().take_slice(&mut self.uncovered_paths)
+            && let Some((scope, ids)) = self.uncovered_paths.take_slice(store.get_index())
         {
             self.park_routes(context, store, scope, &ids);
         }
-        self.uncovered_paths.is_empty()
+    }
+
+    /// Parks the uncovered routes of one cursor, so that it can be served before the others are parked.
+    #[cold]
+    pub(super) fn park_cursor_routes(&mut self, context: &mut Context, store: &TrackStore, entry: EntryId) {
+        let id = self.cursors[entry].track;
+        for (scope, _) in SmallVec::<[_; 2]>::from_iter(self.cursors[entry].routes.iter_active()) {
+            if self.uncovered_paths.contains(scope, &store[id].path) {
+                self.park_routes(context, store, scope, &[id]);
+            }
+        }
     }
 
     fn park_routes(&mut self, context: &mut Context, store: &TrackStore, scope: Scope, ids: &[TrackId]) {
@@ -167,7 +187,7 @@ impl Responder {
                 // The park duration runs from the last coverage, even one too brief to unpark the route.
                 // A track without an inbound route is exempt, or repeated edits would keep it for ever.
                 Some(RouteState::Parked) if store[*id].has_inbound_route => {
-                    self.cursors[entry].changed_at = context.now
+                    self.restart_park_timer(context.now, entry)
                 }
                 _ => {}
             }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 
+use rangemap::RangeSet;
 use smallvec::SmallVec;
 
 use crate::budget::SLICE_LENGTH;
 use crate::interest::InterestSet;
 use crate::store::{TrackId, TrackKey, TrackStore, to_key_range};
-use crate::{Prefix, PrefixSet, Scope};
+use crate::{Path, Prefix, PrefixSet, Scope};
 
 pub(super) type ScopedPrefix = (Scope, Prefix);
 
@@ -22,6 +23,11 @@ pub(super) struct Listings {
     last_served: Option<ScopedPrefix>,
     /// Tracks that may need a withdrawal, or an announcement within a synced prefix.
     changed_tracks: BTreeSet<TrackId>,
+    /// The parts of the track index that unfinished listings have examined, and that have been covered since.
+    /// The listing of a prefix that replaces theirs skips these.
+    examined_keys: RangeSet<(Scope, TrackKey)>,
+    /// The `new_tracks` of replaced listings, which may lie within `examined_keys`.
+    inherited_tracks: BTreeSet<TrackId>,
     /// The tracks that are being examined.
     slice: VecDeque<TrackId>,
     /// How many tracks at the front of `slice` are sorted epochs.
@@ -36,8 +42,14 @@ struct Listing {
     new_tracks: BTreeSet<TrackId>,
     /// Whether part of the prefix was already synced, and so uses `Listings::changed_tracks`.
     is_partly_synced: bool,
+    /// Whether it skips some of `Listings::examined_keys`, and so uses `Listings::inherited_tracks`.
+    is_partly_examined: bool,
     /// The prefix's origins, once they have all been found synced.
     synced_scopes: Option<SmallVec<[Scope; 2]>>,
+}
+
+fn to_scoped_keys(scope: Scope, keys: Range<TrackKey>) -> Range<(Scope, TrackKey)> {
+    (scope, keys.start)..(scope, keys.end)
 }
 
 impl Listings {
@@ -52,6 +64,32 @@ impl Listings {
     pub fn remove(&mut self, key: &ScopedPrefix) {
         self.by_prefix.remove(key);
         self.runnable.remove(key);
+        if self.by_prefix.is_empty() {
+            self.examined_keys.clear();
+        }
+    }
+
+    /// Removes the listing of a prefix that an edit has removed. The listings that replace it continue its work.
+    pub fn remove_replaced(&mut self, key: &ScopedPrefix) {
+        if self.is_partly_examined(key)
+            && let Some(Listing { new_tracks, .. }) = self.by_prefix.get_mut(key)
+        {
+            if new_tracks.len() > self.inherited_tracks.len() {
+                std::mem::swap(new_tracks, &mut self.inherited_tracks);
+            }
+            self.inherited_tracks.extend(new_tracks.iter());
+        }
+        self.remove(key);
+    }
+
+    /// Follows the loss of coverage of `paths`, which must not be empty.
+    pub fn forget_examined_paths(&mut self, scope: Scope, paths: &Range<Path>) {
+        self.examined_keys.remove(to_scoped_keys(scope, to_key_range(paths.clone())));
+    }
+
+    fn is_partly_examined(&self, (scope, prefix): &ScopedPrefix) -> bool {
+        !self.examined_keys.is_empty()
+            && self.examined_keys.overlaps(&to_scoped_keys(*scope, to_key_range(prefix.to_range())))
     }
 
     /// Starts the listing of an added prefix, unless it has one or `synced` covers it.
@@ -59,11 +97,13 @@ impl Listings {
         if !synced.covers(&key.1) {
             let (keys, is_partly_synced) =
                 (Some(to_key_range(key.1.to_range())), synced.iter_within(&key.1).next().is_some());
+            let is_partly_examined = self.is_partly_examined(&key);
             self.runnable.insert(key.clone());
             self.by_prefix.entry(key).or_insert(Listing {
                 keys,
                 new_tracks: BTreeSet::new(),
                 is_partly_synced,
+                is_partly_examined,
                 synced_scopes: None,
             });
         }
@@ -79,7 +119,10 @@ impl Listings {
 
     #[inline]
     pub fn has_output(&self) -> bool {
-        !(self.slice.is_empty() && self.changed_tracks.is_empty() && self.runnable.is_empty())
+        !(self.slice.is_empty()
+            && self.changed_tracks.is_empty()
+            && self.inherited_tracks.is_empty()
+            && self.runnable.is_empty())
     }
 
     pub fn insert_changed_track(&mut self, id: TrackId) {
@@ -95,7 +138,7 @@ impl Listings {
     }
 
     /// Starts a slice unless one is in progress: some changed tracks, and some of the next listing.
-    /// Returns the number of synced prefixes that it has skipped.
+    /// Returns the number of synced prefixes and examined ranges that it has skipped.
     pub fn fill_slice(&mut self, store: &TrackStore, synced: &InterestSet) -> usize {
         let (slice, mut skipped_count) = (&mut self.slice, 0);
         if !slice.is_empty() {
@@ -110,22 +153,34 @@ impl Listings {
             let new_count = SLICE_LENGTH / if listing.keys.is_none() { 1 } else { 2 };
             slice.extend(std::iter::from_fn(|| listing.new_tracks.pop_first()).take(new_count));
             while skipped_count < SLICE_LENGTH
-                && let Some(Range { start, end }) = listing.keys.take()
+                && let Some(remaining) = listing.keys.take()
             {
-                let next_synced = synced.get(key.0).iter_range(&(start.0.clone()..end.0.clone())).next();
+                let end = remaining.end.clone();
+                let gap = self.examined_keys.gaps(&to_scoped_keys(key.0, remaining)).next();
+                let Some(Range { start: (_, start), end: (_, gap_end) }) = gap else { break };
+                let next_synced = synced.get(key.0).iter_range(&(start.0.clone()..gap_end.0.clone())).next();
                 let synced_keys = next_synced.map(|prefix| to_key_range(prefix.to_range()));
-                let unsynced_end = synced_keys.as_ref().map_or(&end, |keys| &keys.start).clone();
-                let mut keys = store.get_index().iter_keys(key.0, start..unsynced_end);
+                let unsynced_end =
+                    synced_keys.as_ref().map_or(&gap_end, |keys| &keys.start).max(&start).clone();
+                let mut keys = store.get_index().iter_keys(key.0, start.clone()..unsynced_end);
                 slice.extend(keys.by_ref().take(SLICE_LENGTH - slice.len()).map(|track| track.1));
-                if let Some(next_key) = keys.next() {
-                    listing.keys = Some(next_key.clone()..end);
+                let next_key = keys.next().cloned();
+                let is_full = next_key.is_some();
+                let next_start = next_key.or(synced_keys.map(|keys| keys.end)).unwrap_or(gap_end);
+                // The last slice is not recorded, so that a small listing costs no entry.
+                if next_start < end {
+                    let examined = to_scoped_keys(key.0, start..next_start.clone());
+                    self.examined_keys.extend((!examined.is_empty()).then_some(examined));
+                    listing.keys = Some(next_start..end);
+                }
+                if is_full {
                     break;
                 }
-                listing.keys = synced_keys.map(|keys| keys.end..end);
                 skipped_count += 1;
             }
         }
         slice.extend(std::iter::from_fn(|| self.changed_tracks.pop_first()).take(SLICE_LENGTH));
+        slice.extend(std::iter::from_fn(|| self.inherited_tracks.pop_first()).take(SLICE_LENGTH));
         store.prefetch_tracks(slice.make_contiguous());
         skipped_count
     }
@@ -152,7 +207,8 @@ impl Listings {
     pub fn finish_slice(&mut self) -> Option<(ScopedPrefix, SmallVec<[Scope; 2]>)> {
         let key = self.last_served.as_ref().filter(|_| self.slice.is_empty())?;
         let listing = self.by_prefix.get_mut(key)?;
-        let awaits_changes = listing.is_partly_synced && !self.changed_tracks.is_empty();
+        let awaits_changes = (listing.is_partly_synced && !self.changed_tracks.is_empty())
+            || (listing.is_partly_examined && !self.inherited_tracks.is_empty());
         if awaits_changes || listing.keys.is_some() || !listing.new_tracks.is_empty() {
             return None;
         }

@@ -12,6 +12,7 @@ mod fetches;
 mod listings;
 mod overdue;
 mod pauses;
+mod request_times;
 mod resume_cursors;
 mod scheduler;
 mod send;
@@ -41,8 +42,7 @@ pub(crate) use self::send_buffer::NewRecords;
 use self::send_buffer::SendBuffer;
 pub(crate) use self::transmit::RouteChanges;
 use crate::context::Context;
-use crate::interest::{Availability, Cut, DirectionState};
-use crate::path::PathRanges;
+use crate::interest::{Availability, Cut, DirectionState, ParkingQueue};
 use crate::statistics::Statistics;
 use crate::store::{EntryId, PathId, Track, TrackId, TrackMap, TrackStore};
 use crate::wire::{GapRange, TrackMessage};
@@ -72,11 +72,12 @@ pub(crate) struct Responder {
     grant_edits: Vec<Edit>,
     /// The slices of input that are still to yield to route changes which a cut has blocked.
     input_yield_count: usize,
-    /// Paths that have lost coverage, and whose routes are still to be parked.
-    uncovered_paths: PathRanges,
+    uncovered_paths: ParkingQueue,
+    /// When a route last lost coverage, for the cursors that had a live stream then. Others use `changed_at`.
+    park_times: BTreeMap<TrackId, Timestamp>,
     /// Markers are due for the edits after this one.
     last_marker_id: EditId,
-    last_edit_at: Timestamp,
+    request_times: request_times::RequestTimes,
     resume_cursors: ResumeCursors,
     listings: Listings,
     /// The scheduled announcements of paths that have several epochs.
@@ -196,7 +197,7 @@ pub(crate) enum ResponderEvent {
 
 impl Responder {
     pub fn new(slot: Slot) -> Self {
-        let (policy, state, edit_validator, cut, uncovered_paths, last_marker_id, last_edit_at) =
+        let (policy, state, edit_validator, cut, uncovered_paths, last_marker_id, request_times) =
             Default::default();
         let (resume_cursors, listings, cursors, send_buffer, scheduler, fetches, events) = Default::default();
         Self {
@@ -212,11 +213,12 @@ impl Responder {
             grant_edits: Vec::new(),
             link_delay: 0,
             leases: BTreeMap::new(),
+            park_times: BTreeMap::new(),
             overdue_routes: BTreeMap::new(),
             input_yield_count: 0,
             uncovered_paths,
             last_marker_id,
-            last_edit_at,
+            request_times,
             resume_cursors,
             listings,
             scheduled_epochs: BTreeSet::new(),

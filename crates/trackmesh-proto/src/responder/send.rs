@@ -169,7 +169,9 @@ impl Responder {
         if cursor.state == CursorState::Joining && run.frame_count > 0 {
             cursor.state = CursorState::Live;
             if self.policy.measures_joins {
-                let wait = context.now.duration_since(self.last_edit_at);
+                let get_request_time = |scope| self.request_times.get_request_time(scope, &track.path);
+                let requested_at = cursor.routes.iter_live_scopes().map(get_request_time).min();
+                let wait = context.now.duration_since(requested_at.unwrap_or_default());
                 context.statistics.join_time.record(wait.min(track.get_age(context.now)));
             }
         }

@@ -7,7 +7,7 @@ use super::scheduler::Class;
 use super::{Responder, TrackProvider};
 use crate::Rate;
 use crate::batch::Batch;
-use crate::budget::Work;
+use crate::budget::{Work, WorkBudget};
 use crate::context::Context;
 use crate::store::{PREFETCH_LENGTH, TrackStore};
 
@@ -42,12 +42,15 @@ impl Responder {
         batch: &mut Batch<'_>,
         route_changes: RouteChanges,
     ) -> bool {
-        if !self.park_uncovered_routes(context, provider.get_store()) {
-            return true;
+        self.park_uncovered_routes(context, provider.get_store());
+        let is_parking = !self.uncovered_paths.is_empty();
+        if is_parking {
+            // Parking has spent the budget, and must not starve records or `OVERDUE`.
+            context.budget = WorkBudget::default();
         }
         batch.with_limit(batch.count_free_window_bytes(), |batch| {
             self.fill_batch(context, provider, batch, route_changes)
-        })
+        }) || is_parking
     }
 
     #[inline]
@@ -63,7 +66,8 @@ impl Responder {
                 self.write_overdue(context, provider.get_store(), batch)
             });
         }
-        let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting();
+        let is_parking = !self.uncovered_paths.is_empty();
+        let may_write_routes = route_changes == RouteChanges::Allowed && !self.is_cutting() && !is_parking;
         let has_routes = |responder: &Self| may_write_routes && responder.has_route_changes();
         while batch.has_capacity()
             && let Some(class) =
@@ -80,7 +84,7 @@ impl Responder {
             }
         }
         let has_records = self.has_queued_records();
-        self.send_buffer.set_open(batch.has_capacity() && !has_records);
+        self.send_buffer.set_open(batch.has_capacity() && !has_records && !is_parking);
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();
         } else if has_records {
@@ -102,6 +106,9 @@ impl Responder {
         while batch.has_capacity() {
             self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
             let Some(entry) = self.scheduler.pop(class) else { return };
+            if !self.uncovered_paths.is_empty() {
+                self.park_cursor_routes(context, store, entry);
+            }
             if prefetched.next().is_none() && store.exceeds_cpu_cache() {
                 prefetched = 1..self.prefetch_queue(store, class);
             }

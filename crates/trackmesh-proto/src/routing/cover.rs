@@ -81,6 +81,7 @@ impl Cover {
         self.deadline = if recent_claims.is_empty() { Timestamp::MAX } else { now + EXPIRY_INTERVAL };
         let mut set = SizedSet::new(self.claims.clone());
         for claim in self.claims.iter().filter(|claim| recent_claims.find_overlapping(claim).is_none()) {
+            // No claim of the iterator contains another, so a truncated list has no headroom.
             set.replace_within(claim, self.iter_exact_claims(claim).take(MAX_CLAIMS));
             if !set.has_headroom() && set.prefixes.find_overlapping(claim).is_some() {
                 set.replace_within(claim, [claim]);
@@ -108,9 +109,11 @@ impl Cover {
         if set.has_headroom() { set.prefixes } else { PrefixSet::all() }
     }
 
+    /// Iterates over the exact claims within `prefix` that no other exact claim contains.
     fn iter_exact_claims<'a>(&'a self, prefix: &'a Prefix) -> impl Iterator<Item = &'a Prefix> {
-        let claims = self.track_counts.range::<Prefix, _>(prefix..).map(|(claim, _)| claim);
-        claims.take_while(|claim| prefix.contains(claim))
+        let find_from = |start: &Prefix| Some(self.track_counts.range::<Prefix, _>(start..).next()?.0);
+        std::iter::successors(find_from(prefix), move |claim| find_from(&claim.to_upper_bound()))
+            .take_while(|claim| prefix.contains(claim))
     }
 }
 

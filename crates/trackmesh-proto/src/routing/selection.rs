@@ -97,7 +97,10 @@ impl Router {
             }
             let (cost, previous_cost) = (distance + transit_cost, state.feasible_cost);
             // A newer seqno makes backups that have the older one infeasible, so it is adopted on demand.
-            let needs_seqno = state.inbound_request_seqno > state.seqno || cost > state.feasible_cost;
+            // A relay's first path must be feasible for neighbours that already have the origin's seqno.
+            let needs_seqno = state.inbound_request_seqno > state.seqno
+                || cost > state.feasible_cost
+                || previous_cost == u64::MAX;
             if path.seqno > state.seqno && needs_seqno {
                 (state.seqno, state.feasible_cost) = (path.seqno, cost);
             }

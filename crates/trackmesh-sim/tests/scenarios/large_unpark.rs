@@ -1,6 +1,6 @@
 //! Covering thousands of parked epochs again. The world checks each batch against its size limit.
 
-use trackmesh_proto::{PublisherCore, Timestamp, TrackHandle};
+use trackmesh_proto::{Event, PublisherCore, Timestamp, TrackHandle};
 
 use crate::common::*;
 
@@ -46,4 +46,30 @@ fn link_survives_the_return_of_parked_epochs_while_new_ones_start() -> CheckResu
         mesh::check_agreement(world)?;
     }
     Ok(())
+}
+
+#[test]
+fn parked_epoch_precedes_the_later_epoch_of_its_path() {
+    let world = &mut World::new(1);
+    let [origin, edge] =
+        add_chain(world, LinkConfig { bytes_per_second: Some(250_000), ..LinkConfig::default() });
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let subscriber = world.add_subscriber("subscriber", &[edge]);
+    let publish_clips = |core: &mut PublisherCore, now| {
+        for track in start_epochs(core, now) {
+            core.write_frame(now, track, true, &[0]).unwrap();
+            core.end_track(now, track).unwrap();
+        }
+    };
+    request_interest(world, subscriber, &["/league"]);
+    world.run_for(seconds(3));
+    world.cut_link(subscriber, edge);
+    for duration in [seconds(3), millis(500)] {
+        world.update_publisher(publisher, publish_clips);
+        world.run_for(duration);
+    }
+    world.heal_link(subscriber, edge);
+    let observations = collect_observations(world, seconds(5));
+    let is_frame = |event: &Event| matches!(event, Event::Frame(_));
+    assert_eq!(count_events(&observations, subscriber, is_frame), 2 * PATH_COUNT);
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::history::Condition;
-use super::load::{Load, iter_sampled_tracks};
+use super::load::Load;
 use super::sample::SAMPLE_DURATION;
 use crate::budget::Work;
 use crate::client::compute_kept_ratio;
@@ -44,9 +44,8 @@ impl Relay {
     ) {
         let (supply, kept_sources) = (self.forwarder.get_supply(), &mut self.balancer.kept_sources.0);
         kept_sources.retain(|slot, (_, expires_at)| *slot != session.into() && context.now < *expires_at);
-        let (tracks, stride) = iter_sampled_tracks(&supply.fan_in[session.into()]);
         let mut rates = BTreeMap::<u64, f64>::new();
-        for inbound in tracks {
+        for (inbound, stride) in supply.fan_in[session.into()].iter_sampled_tracks() {
             context.budget.spend(Work::Visit, 1);
             if inbound.routes.iter_active().any(|(scope, state)| {
                 scope.has_records()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::load::{find_sending_origin, has_backlog, iter_sampled_tracks};
+use super::load::{find_sending_origin, has_backlog};
 use super::sample::{Measurement, SAMPLE_DURATION};
 use crate::budget::Work;
 use crate::context::Context;
@@ -15,7 +15,7 @@ impl Relay {
     pub(super) fn report_lag(&self, context: &mut Context, slot: Slot, measurement: &Measurement) {
         let (supply, fan_out) = (self.forwarder.get_supply(), self.forwarder.get_fan_out());
         let (requester, mut readers) = (&supply.fan_in[slot], BTreeSet::new());
-        for inbound in iter_sampled_tracks(requester).0 {
+        for (inbound, _) in requester.iter_sampled_tracks() {
             let track = &supply.store[inbound.id];
             let is_silent =
                 track.log.get_last_write().is_none_or(|time| context.now > time + SAMPLE_DURATION);

@@ -15,8 +15,6 @@ use crate::store::{Track, TrackId};
 use crate::wire::RouteState;
 use crate::{OriginId, Scope, SessionId, Timestamp};
 
-/// Bounds the work for one sample. Of more tracks, evenly spaced ones stand for the others.
-const MAX_VISITED_TRACKS: usize = 2048;
 /// The part of a full path's capacity that stays in use. The rest drains its queue.
 pub(super) const TARGET_UTILISATION: f64 = 0.85;
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,12 +32,6 @@ pub(super) struct Load {
 
 /// The shares of each origin that go to each other session.
 pub(super) type Moves = BTreeMap<(OriginId, SessionId), Vec<Share>>;
-
-/// Returns evenly spaced tracks of `requester`, and how many each stands for.
-pub(super) fn iter_sampled_tracks(requester: &Requester) -> (impl Iterator<Item = &InboundTrack>, usize) {
-    let stride = requester.count_tracks().div_ceil(MAX_VISITED_TRACKS) | 1;
-    (requester.iter_tracks().step_by(stride), stride)
-}
 
 /// Returns the origin in `measurement` from which the session in `slot` is to bring records of track `id`.
 ///
@@ -94,9 +86,11 @@ impl Load {
     ) -> Self {
         let mut demands = BTreeMap::<_, [i64; Share::COUNT]>::new();
         for listing_slot in [slot].into_iter().chain(source_slot) {
-            let (tracks, stride) = iter_sampled_tracks(&supply.fan_in[listing_slot]);
-            let ids = tracks.map(|inbound| inbound.id);
-            for id in ids.filter(|id| listing_slot == slot || supply.fan_in[slot].get_track(*id).is_none()) {
+            let tracks = supply.fan_in[listing_slot].iter_sampled_tracks();
+            let ids = tracks.map(|(inbound, stride)| (inbound.id, stride));
+            for (id, stride) in
+                ids.filter(|(id, _)| listing_slot == slot || supply.fan_in[slot].get_track(*id).is_none())
+            {
                 context.budget.spend(Work::Visit, 1);
                 if let Some(origin) = find_sending_origin(context.now, supply, slot, id, measurement) {
                     let track = &supply.store[id];

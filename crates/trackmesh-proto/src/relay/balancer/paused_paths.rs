@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::load::{IDLE_TIMEOUT, iter_sampled_tracks};
+use super::load::IDLE_TIMEOUT;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::prober::{ProbePath, Prober};
@@ -60,9 +60,8 @@ impl PausedPaths {
 
 /// Returns the bytes per second that the session in `slot` would carry without pauses.
 fn measure_demand(context: &mut Context, supply: &Supply, slot: Slot) -> f64 {
-    let (tracks, stride) = iter_sampled_tracks(&supply.fan_in[slot]);
     let mut demand = 0;
-    for inbound in tracks {
+    for (inbound, stride) in supply.fan_in[slot].iter_sampled_tracks() {
         context.budget.spend(Work::Visit, 1);
         let track = &supply.store[inbound.id];
         if inbound.routes.has_live_stream()

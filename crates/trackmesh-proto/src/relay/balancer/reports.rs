@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::load::{IDLE_TIMEOUT, Load, iter_sampled_tracks};
+use super::load::{IDLE_TIMEOUT, Load};
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::client::{ANY_SOURCE_ID, MIN_OVERLOAD_LAG};
 use crate::context::Context;
@@ -58,7 +58,7 @@ impl Relay {
     pub(super) fn report_overload(&self, context: &mut Context, slot: Slot, load: &Load) {
         let (supply, mut reports) = (self.forwarder.get_supply(), Reports::default());
         let (requester, origins) = (&supply.fan_in[slot], BTreeSet::from_iter(load.list_origins()));
-        for inbound in iter_sampled_tracks(requester).0 {
+        for (inbound, _) in requester.iter_sampled_tracks() {
             context.budget.spend(Work::Visit, 1);
             let track = &supply.store[inbound.id];
             if self.balancer.kept_sources.contains(context.now, slot, track.metadata.source.id) {

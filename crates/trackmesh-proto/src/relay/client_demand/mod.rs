@@ -60,8 +60,9 @@ impl ClientDemand {
         self.prefixes.get(prefix).map_or(&[], |entry| &entry.scopes)
     }
 
-    pub fn push_change(&mut self, slot: Slot, prefix: Prefix, change: Change) {
-        self.queues.entry(slot).or_default().push(prefix, change);
+    pub fn push_change(&mut self, supply: &Supply, slot: Slot, prefix: Prefix, change: Change) {
+        let has_tracks = removes_tracks(supply, &prefix, change);
+        self.queues.entry(slot).or_default().push(prefix, change, has_tracks);
     }
 
     pub fn has_changes(&self, slot: Slot) -> bool {
@@ -105,6 +106,7 @@ impl ClientDemand {
             context.budget.spend(Work::Change, 1);
             if queue.is_paced(context.now)
                 && scopes.iter().any(|scope| supply.is_upstream_congested(*scope, change))
+                && !removes_tracks(supply, &prefix, change)
             {
                 return Expansion::Congested;
             }
@@ -135,6 +137,11 @@ impl ClientDemand {
         }
         Expansion::Finished
     }
+}
+
+/// Returns whether `change` removes a `prefix` that has tracks. It then waits for no upstream (P3).
+fn removes_tracks(supply: &Supply, prefix: &Prefix, change: Change) -> bool {
+    change == Change::Remove && supply.store.get_index().has_tracks(Scope::ANY, &prefix.to_range())
 }
 
 /// Returns whether the demand may grow by `entry_count`. The margin is for removals that are still unsent.

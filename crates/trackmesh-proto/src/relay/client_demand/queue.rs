@@ -32,12 +32,13 @@ impl ChangeQueue {
     }
 
     /// A removal cancels a queued addition. An addition cancels nothing, because it has a new listing.
-    pub fn push(&mut self, prefix: Prefix, change: Change) {
+    /// The removal of a prefix that `has_tracks` precedes the others, because it stops records (P3).
+    pub fn push(&mut self, prefix: Prefix, change: Change, has_tracks: bool) {
         self.prefix_count = if change == Change::Add { self.prefix_count + 1 } else { self.prefix_count - 1 };
         if change == Change::Add {
             *self.additions.entry(prefix).or_default() += 1;
         } else if !self.remove_addition(&prefix) {
-            self.removals.push_back(prefix);
+            self.removals.insert(if has_tracks { 0 } else { self.removals.len() }, prefix);
         }
     }
 

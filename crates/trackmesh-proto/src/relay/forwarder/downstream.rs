@@ -120,7 +120,12 @@ impl Forwarder {
         let class = key.scope.get_class();
         self.add_class(context, class);
         let Some(origin) = key.scope.get_origin() else {
-            return self.client_demands.entry(class).or_default().push_change(key.slot, key.prefix, change);
+            return self.client_demands.entry(class).or_default().push_change(
+                &self.supply,
+                key.slot,
+                key.prefix,
+                change,
+            );
         };
         if origin != self.supply.local_origin {
             self.supply.change_demand(context, key.scope, &key.prefix, change);

@@ -10,11 +10,25 @@ use crate::relay::forwarder::ForwarderEvent;
 use crate::relay::scans::Scan;
 use crate::relay::supply::Supply;
 use crate::relay::upstream::UpstreamEvent;
+use crate::requester::Requester;
 use crate::routing::Router;
 use crate::routing::Upstream;
 use crate::slot::Slot;
 use crate::timer::Timer;
 use std::collections::btree_map::Entry;
+
+/// The typical size of one route's `RESUME` and `ANNOUNCE`.
+const LISTED_ROUTE_BYTES: i64 = 128;
+/// The listing of fewer routes takes at most about 1 s at 1 Mbit/s.
+const MIN_LARGE_LISTING_ROUTES: usize = 1024;
+
+/// Returns whether listing the routes of `requester` on another session takes more bytes than their records do in 1 s.
+/// A link that can carry the records may then need seconds for the listing, during which they must not stop (R8).
+fn is_listing_slow(requester: &Requester) -> bool {
+    let route_count = requester.get_state().count_active_routes();
+    route_count >= MIN_LARGE_LISTING_ROUTES
+        && route_count as i64 * LISTED_ROUTE_BYTES > requester.estimate_total_rate()
+}
 
 impl Forwarder {
     /// Follows the router's decisions for the remote `origin`.
@@ -31,10 +45,14 @@ impl Forwarder {
         self.supply.upstreams.set_next_hop(context, origin, router.get_upstream(origin));
         for class in self.supply.upstreams.iter_classes() {
             let target = self.select_upstream(router, origin, class);
-            let (scope, Supply { demand, upstreams, .. }) = (Scope::new(origin, class), &mut self.supply);
+            let (scope, Supply { demand, upstreams, fan_in, .. }) =
+                (Scope::new(origin, class), &mut self.supply);
             match (upstreams.get_upstream(scope), target) {
                 (Upstream::Session(old), target @ Upstream::Session(new))
-                    if old != new && class.has_records() && router.has_path_through(origin, old) =>
+                    if old != new
+                        && class.has_records()
+                        && router.has_path_through(origin, old)
+                        && !is_listing_slow(&fan_in[old.into()]) =>
                 {
                     upstreams.start_handover(context, demand, scope, old.into(), target)
                 }
@@ -70,6 +88,7 @@ impl Forwarder {
         while let Some(event) = self.supply.upstreams.poll_event() {
             match event {
                 UpstreamEvent::Changed(scope) => {
+                    self.progress_times.remove(&scope);
                     let has_demand = self.supply.demand.get(scope).len() > 0;
                     if has_demand || scope.get_class() == InterestClass::ALL_RECORDS {
                         self.start_scan(context, Scan::Refresh, scope, Prefix::root().to_range());
@@ -97,12 +116,36 @@ impl Forwarder {
             .set_if_earlier(Timer::Failover(scope), context.now + context.timers.get_pending_timeout());
     }
 
+    /// Returns whether the upstream of `scope` has been reading resume cursors or activating routes within the
+    /// pending timeout. It records the former.
+    fn poll_listing_progress(&mut self, context: &Context, scope: Scope) -> bool {
+        if self
+            .supply
+            .upstreams
+            .get_slot(scope)
+            .is_some_and(|slot| self.supply.fan_in[slot].has_cursor_backlog())
+        {
+            self.progress_times.insert(scope, context.now);
+        }
+        let advanced_at = self.progress_times.get(&scope);
+        advanced_at.is_some_and(|time| context.now < *time + context.timers.get_pending_timeout())
+    }
+
+    /// Returns whether the previous upstream in `old_slot` has many routes, and their new listing advances.
+    pub(super) fn poll_move_progress(&mut self, context: &Context, scope: Scope, old_slot: Slot) -> bool {
+        self.supply.fan_in[old_slot].get_state().count_routes() >= MIN_LARGE_LISTING_ROUTES
+            && self.poll_listing_progress(context, scope)
+    }
+
     /// Handles [`Timer::Failover`].
     pub fn check_failover(&mut self, context: &mut Context, scope: Scope) {
         if self.supply.has_listed_demand(context, scope) {
             return self.finish_failover(context, scope);
         }
-        if let Entry::Vacant(entry) = self.supply.overdue_scopes.entry(scope) {
+        // An overdue routes-only listing withdraws its pending routes, which a watcher takes for ended tracks.
+        if (scope.has_records() || !self.poll_listing_progress(context, scope))
+            && let Entry::Vacant(entry) = self.supply.overdue_scopes.entry(scope)
+        {
             entry.insert(context.now);
             self.start_scan(context, Scan::RefreshUnlisted, scope, Prefix::root().to_range());
         }

@@ -36,6 +36,7 @@ use super::supply::Supply;
 use super::upstream::{Pauses, UpstreamSelector};
 use crate::budget::Work;
 use crate::cache::MAX_SEGMENT_BYTES;
+use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::requester::Requester;
@@ -60,6 +61,8 @@ pub(super) struct Forwarder {
     pending_tracks: BTreeSet<TrackId>,
     /// The last period in which some track was overdue by half a retention (D12).
     lag_period: Option<Range<Timestamp>>,
+    /// When the upstream of each scope last advanced its listing.
+    progress_times: HashMap<Scope, Timestamp>,
     samples: Samples,
     assignments: BTreeMap<OriginId, Assignment>,
     /// The closed sessions whose state is being removed, each with its peer if that is a relay.
@@ -112,6 +115,7 @@ impl Forwarder {
             pauses: Pauses::default(),
             pending_tracks: BTreeSet::new(),
             lag_period: None,
+            progress_times: HashMap::default(),
             samples: Samples::default(),
             chunk_buffer: Vec::new(),
             assignments: BTreeMap::new(),

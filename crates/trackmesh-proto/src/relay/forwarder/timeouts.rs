@@ -30,6 +30,11 @@ impl Forwarder {
     }
 
     pub fn park_routes(&mut self, context: &mut Context, slot: Slot) {
+        self.advance_parking(context, slot);
+        self.handle_requester_events(context, slot);
+    }
+
+    pub(super) fn advance_parking(&mut self, context: &mut Context, slot: Slot) {
         if !self.supply.fan_in[slot].park_uncovered_routes(context, &self.supply.store) {
             context.schedule_work(Timer::Park(slot));
         }
@@ -42,7 +47,8 @@ impl Forwarder {
 
     pub fn check_previous_upstream(&mut self, context: &mut Context, scope: Scope, slot: Slot) {
         let Some(mut previous) = self.supply.upstreams.start_check(scope, slot) else { return };
-        let verdict = previous.check(context, &self.supply, &self.fan_out);
+        let is_advancing = self.poll_move_progress(context, scope, slot);
+        let verdict = previous.check(context, &self.supply, &self.fan_out, is_advancing);
         self.supply.upstreams.finish_check(context, &self.supply.demand, previous, verdict);
         self.handle_upstream_events(context);
     }
@@ -95,9 +101,10 @@ impl Forwarder {
         self.report_lagging_suppliers(context, id);
         self.fan_out.expire_cursors(context, id, &self.supply.store[id]);
         self.supply.store.expire_records(context, &self.fan_out, id);
-        self.supply
-            .fan_in
-            .update_suppliers(id, |requester| requester.expire_gaps(context, &self.fan_out, id));
+        self.supply.fan_in.update_suppliers(id, |requester, entry| {
+            requester.expire_gaps(context, &self.fan_out, id);
+            requester.update_rate_bucket(context, &self.supply.store[id], entry);
+        });
         if self.supply.store[id].origins.len() > 1 {
             for origin in self.supply.store[id].origins.clone().iter() {
                 self.remove_origin_if_unused(id, *origin);

@@ -194,13 +194,13 @@ impl Forwarder {
         Ok(())
     }
 
-    fn handle_requester_events(&mut self, context: &mut Context, slot: Slot) {
+    pub(super) fn handle_requester_events(&mut self, context: &mut Context, slot: Slot) {
         while let Some(event) = self.supply.fan_in[slot].poll_event() {
             let Supply { local_origin, store, fan_in, .. } = &mut self.supply;
             match event {
                 RequesterEvent::EditApplied { scope } => {
                     // The uncovered routes are pending downstream (E7).
-                    self.park_routes(context, slot);
+                    self.advance_parking(context, slot);
                     if self.supply.upstreams.get_interest(slot).has_large_changes() {
                         context.urgent.push(slot);
                     }
@@ -224,7 +224,20 @@ impl Forwarder {
                     if fan_in.insert_supplier(track, slot, entry) {
                         self.add_published_track(context, slot, track);
                     }
+                    if self.supply.upstreams.get_slot(scope) == Some(slot) {
+                        self.progress_times.insert(scope, context.now);
+                    }
                     self.refresh_track(context, track);
+                }
+                RequesterEvent::RouteParked { track, scope } => {
+                    // A client still covers the track if the demand has ended with a claim of the origin (R6).
+                    let client_scope = Scope::ANY.with_class(scope.get_class());
+                    let has_client = self.fan_out.iter_readers(track).any(|(_, cursor)| {
+                        client_scope.iter_enclosing().any(|scope| cursor.routes.is_active(scope))
+                    });
+                    if has_client {
+                        self.refresh_track(context, track);
+                    }
                 }
                 RequesterEvent::RouteWithdrawn { track, was_active, is_last } => {
                     if is_last {

@@ -74,8 +74,15 @@ impl PreviousUpstream {
     /// Decides whether some track still needs the session.
     ///
     /// Such interest can form a cycle that keeps its own routes active. It therefore has a timeout,
-    /// which only the arrival of records that no upstream offers renews.
-    pub fn check(&mut self, context: &mut Context, supply: &Supply, fan_out: &FanOut) -> Verdict {
+    /// which only the arrival of records that no upstream offers renews. It does not apply to the wait for
+    /// the upstream's listing while `is_listing_advancing`.
+    pub fn check(
+        &mut self,
+        context: &mut Context,
+        supply: &Supply,
+        fan_out: &FanOut,
+        is_listing_advancing: bool,
+    ) -> Verdict {
         let is_unreachable = supply.upstreams.get_upstream(self.scope) == Upstream::Unreachable;
         let timeout = if is_unreachable && self.is_loop_free {
             context.timers.retention
@@ -87,7 +94,9 @@ impl PreviousUpstream {
         };
         let has_timed_out = context.now >= self.renewed_at + timeout;
         let prefixes = supply.upstreams.get_interest(self.slot).get_requested(self.scope);
-        for prefix in prefixes.iter_range(&self.unsynced_paths).take_while(|_| !has_timed_out) {
+        for prefix in
+            prefixes.iter_range(&self.unsynced_paths).take_while(|_| !has_timed_out || is_listing_advancing)
+        {
             self.unsynced_paths.start = prefix.clone();
             if !supply.is_synced(self.scope, prefix) {
                 return self.schedule_check(context);

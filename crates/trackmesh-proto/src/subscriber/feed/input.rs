@@ -134,6 +134,7 @@ impl Feed {
                     self.recount_routes(track);
                     self.events.extend(was_active.then_some(FeedEvent::TrackChanged(track)));
                 }
+                RequesterEvent::RouteParked { .. } => {}
                 RequesterEvent::RepairProgressed(track) => {
                     self.events.push_back(FeedEvent::TrackReadable(track))
                 }

@@ -1,0 +1,103 @@
+//! Changes of upstream on links whose routes are mostly idle (E7, R8, R9).
+
+use trackmesh_proto::{Event, ListingEvent, TrackHandle};
+
+use crate::common::*;
+use crate::grid::*;
+
+/// Writes 25 frames of `frame_bytes` a second to each of `tracks`. Returns the frames that arrive in each second.
+fn run_cameras(
+    world: &mut World,
+    [publisher, viewer]: [NodeId; 2],
+    tracks: &[TrackHandle],
+    frame_bytes: usize,
+    duration_s: usize,
+) -> Vec<usize> {
+    let mut frame_counts = vec![0; duration_s];
+    for (second, index) in iproduct!(0..duration_s, 0..25) {
+        world.update_publisher(publisher, |core, now| {
+            for track in tracks {
+                core.write_frame(now, *track, index == 0, &vec![0; frame_bytes]).unwrap();
+            }
+        });
+        let observations = collect_observations(world, millis(40));
+        frame_counts[second] += count_events(&observations, viewer, |event| matches!(event, Event::Frame(_)));
+    }
+    frame_counts
+}
+
+#[test]
+fn relay_leaves_a_full_link_whichever_of_its_routes_have_the_load() {
+    run_cases(iproduct!([2_100, 30_000], 0..3), |Simulation { world, .. }, &(track_count, offset)| {
+        let [origin, primary, _, edge] = add_diamond(world);
+        let clients @ [publisher, viewer] =
+            [world.add_publisher("publisher", &[origin]), world.add_subscriber("viewer", &[edge])];
+        let tracks = create_idle_tracks(world, publisher, "/league", track_count);
+        request_interest(world, viewer, &["/league"]);
+        world.run_for(seconds(5));
+        world.update_link(primary, edge, |link| link.bytes_per_second = Some(125_000));
+        let frame_count: usize =
+            run_cameras(world, clients, &tracks[offset..=offset], 14_400, 15).into_iter().sum();
+        check_at_most("undelivered frames", 25 * 15 - frame_count, 5)
+    });
+}
+
+/// Returns a diamond whose edge needs several seconds for a listing of the returned tracks, and their publisher.
+fn start_slow_diamond(world: &mut World) -> ([NodeId; 4], NodeId, Vec<TrackHandle>) {
+    let relays @ [origin, primary, backup, edge] = add_diamond(world);
+    for hub in [primary, backup] {
+        world.update_link(hub, edge, |link| link.bytes_per_second = Some(125_000));
+    }
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let tracks = create_idle_tracks(world, publisher, "/league", 10_000);
+    world.update_publisher(publisher, |core, now| {
+        tracks.iter().for_each(|track| _ = core.write_frame(now, *track, true, &[0]).unwrap())
+    });
+    (relays, publisher, tracks)
+}
+
+fn raise_link_cost(world: &mut World, relay: NodeId, peer: NodeId) {
+    let session = world.list_session_ids(relay, peer)[0];
+    world.update_relay(relay, |core, now| core.set_link_cost(now, session, Some(1_000)));
+}
+
+#[test]
+fn planned_move_keeps_a_running_track_until_the_new_path_has_listed_it() {
+    let world = &mut World::new(1);
+    let ([_, primary, backup, edge], publisher, tracks) = start_slow_diamond(world);
+    let [viewer, recorder] = ["viewer", "recorder"].map(|name| world.add_subscriber(name, &[edge]));
+    world.run_for(seconds(5));
+    request_interest(world, viewer, &[&format_track_path("/league", 9_999)]);
+    request_interest(world, recorder, &["/league"]);
+    run_cameras(world, [publisher, viewer], &tracks[9_999..], 200, 20);
+    raise_link_cost(world, edge, primary);
+    let frame_counts = run_cameras(world, [publisher, viewer], &tracks[9_999..], 200, 25);
+    assert!(frame_counts.iter().all(|count| *count >= 20), "`frame_counts` is {frame_counts:?}");
+    assert_eq!([primary, backup].map(|hub| get_session(world, edge, hub).inbound.route_count), [0, 10_000]);
+}
+
+#[test]
+fn watcher_keeps_live_tracks_while_a_slow_listing_advances() {
+    run_cases(
+        iproduct!([false, true], [false, true]),
+        |Simulation { world, .. }, &(has_crash, has_recorder)| {
+            let ([_, primary, _, edge], ..) = start_slow_diamond(world);
+            let (watcher, recorder) =
+                (world.add_watcher("watcher", &[edge]), world.add_subscriber("recorder", &[edge]));
+            world.run_for(seconds(5));
+            world.update_watcher(watcher, |core, now| core.set_interest(now, parse_prefixes(&["/league"])));
+            request_interest(world, recorder, if has_recorder { &["/league"] } else { &[] });
+            world.run_for(seconds(30));
+            if has_crash {
+                world.crash_node(primary);
+            } else {
+                raise_link_cost(world, edge, primary);
+            }
+            let observations = collect_observations(world, seconds(30));
+            let removals = observations.iter().filter(|(_, observation)| {
+                matches!(observation, Observation::Watcher(ListingEvent::Removed { .. }))
+            });
+            check_at_most("removed tracks", removals.count(), 0)
+        },
+    );
+}
