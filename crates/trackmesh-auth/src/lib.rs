@@ -40,7 +40,7 @@ pub use pem::Pem;
 pub use tls::{RelayTls, get_server_name, parse_certified_key};
 pub use token::{
     Permissions, TokenLabels, TokenSigner, TokenVerifier, VerifiedToken, compute_default_source_priority,
-    parse_unverified_expiry, parse_unverified_permissions, trim_token,
+    has_complete_signature, parse_unverified_expiry, parse_unverified_permissions, trim_token,
 };
 
 /// Bounds the lifetime of a certificate or token at 100 years, so that its expiry is a valid date.

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use trackmesh::transport::{AddressError, validate_address};
 use trackmesh::{ClientOptions, CloseReason, Error, TlsConfig};
-use trackmesh_auth::{parse_unverified_expiry, redact_path, trim_token};
+use trackmesh_auth::{has_complete_signature, parse_unverified_expiry, redact_path, trim_token};
 use trackmesh_service::{ReloadTarget, set_reload_failed};
 
 use crate::error::CliError;
@@ -60,6 +60,15 @@ impl CredentialArgs {
         self.ca.as_ref().map(TlsConfig::from_ca_file).transpose().map_err(CliError::usage)
     }
 
+    /// Runs [`Self::follow_token_file`] in a task of its own, because a command may block on stdout.
+    pub fn spawn_token_renewal(
+        self,
+        token: Option<String>,
+        renew_token: impl Fn(&str) -> Result<(), Error> + Send + 'static,
+    ) {
+        tokio::spawn(async move { self.follow_token_file(token, renew_token).await });
+    }
+
     /// Calls `renew_token` whenever the content of `--token-file` differs from `token`, the last value.
     pub async fn follow_token_file(
         &self,
@@ -104,6 +113,7 @@ impl CredentialArgs {
 /// Fails for a token whose renewal would close the session at once.
 fn check_expiry(token: &str) -> anyhow::Result<()> {
     let expiry = parse_unverified_expiry(token).context("the token is not a JWT with an `exp` claim")?;
+    ensure!(has_complete_signature(token), "the signature of the token is incomplete");
     ensure!(UNIX_EPOCH.elapsed()? < expiry, "the token has expired");
     Ok(())
 }

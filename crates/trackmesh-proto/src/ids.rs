@@ -11,7 +11,7 @@ use crate::limits::MAX_RELAY_ID_BYTES;
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct SessionId(pub u64);
 
-/// One publication of a path. The publisher picks it at random; it has no meaningful order.
+/// One publication of a path. The publisher picks it; it has no meaningful order.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct Epoch(pub u64);
 

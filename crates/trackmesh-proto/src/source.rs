@@ -1,6 +1,8 @@
 //! Sources, and their order (S1).
 
-use crate::{CloseCode, CloseReason};
+use std::hash::Hasher;
+
+use crate::{CloseCode, CloseReason, Epoch, Path};
 
 /// The `source_priority` of a source, and the `priority` of a track, unless one is given.
 pub const DEFAULT_PRIORITY: u8 = 128;
@@ -16,6 +18,29 @@ pub fn check_source_priority(priority: u8, max_priority: u8) -> Result<(), Close
     let detail =
         format!("source priority {priority} exceeds the token's `max_source_priority` {max_priority}");
     Err(CloseReason::new(CloseCode::Unauthorized, detail))
+}
+
+/// The low bits of an epoch, which distinguish the publications of one path and source priority.
+const EPOCH_SERIAL_BITS: u32 = 36;
+
+fn compute_epoch_mask(path: &Path) -> u64 {
+    let mut hasher = fnv::FnvHasher::default();
+    hasher.write(path.as_str().as_bytes());
+    hasher.finish()
+}
+
+/// A path and an epoch identify a track in the whole mesh. An epoch therefore encodes its source priority, so that
+/// every origin can tell who may publish it.
+impl Epoch {
+    pub(crate) fn from_source_priority(path: &Path, priority: u8, serial: u64) -> Self {
+        let serial = serial % (1 << EPOCH_SERIAL_BITS);
+        Self(compute_epoch_mask(path) ^ (u64::from(priority) << EPOCH_SERIAL_BITS | serial))
+    }
+
+    /// Returns 0 for an epoch that encodes none.
+    pub(crate) fn get_source_priority(self, path: &Path) -> u8 {
+        u8::try_from((self.0 ^ compute_epoch_mask(path)) >> EPOCH_SERIAL_BITS).unwrap_or(0)
+    }
 }
 
 /// One encoder: a publisher, or one broadcast at a gateway. Of two live sources of a path, the greater is delivered.

@@ -68,6 +68,7 @@ fn unknown_parameters_are_limited_in_the_largest_edit_and_announce() {
                 priority: u8::MAX,
                 predecessor: Some(Predecessor { epoch, end: join }),
                 is_continuous: true,
+                first_allowed: Default::default(),
                 parameters,
             },
             ..Announce::new(scope, Alias(MAX_SEQ - 1), build_longest_path(), epoch)

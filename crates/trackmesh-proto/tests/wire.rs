@@ -280,6 +280,7 @@ fn encodes_announce_in_each_state() {
             predecessor: Some(Predecessor { epoch: Epoch(3), end: JOIN }),
             predecessor_runs: Box::default(),
             is_continuous: true,
+            first_allowed: Default::default(),
             parameters: Parameters::new(200, b"xy"),
         },
         ..Announce::new(SCOPE, Alias(4), parse_path("/a"), Epoch(5))

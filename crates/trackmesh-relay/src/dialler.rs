@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use trackmesh_proto::dial::DialPolicy;
 use trackmesh_proto::{CloseCode, CloseReason, SessionId, SessionOptions};
 use trackmesh_service::log_limited;
-use trackmesh_transport::{Connector, DialEvent};
+use trackmesh_transport::{Connector, DialEvent, Resolver};
 
 use crate::config::{PeerConfig, RemoteAddress};
 use crate::handshake::{PeerIdentity, dial_peer};
@@ -50,6 +50,7 @@ struct Dialler {
 impl Dialler {
     async fn run(mut self) {
         let address = self.peer.borrow().address.0.clone();
+        let resolver = Resolver::new(&address);
         let mut connector = Connector::new(DialPolicy::for_peer(fastrand::u64(..)));
         let (mut peer_id, mut logged_error) = (String::new(), None);
         loop {
@@ -57,7 +58,7 @@ impl Dialler {
                 biased;
                 // The wait fails once the peer is removed from the configuration.
                 _ = self.peer.wait_for(|_| false) => return,
-                event = connector.receive_event(|_| dial_peer(self.relay.watch_config(), address.clone())) => event,
+                event = connector.receive_event(|_| dial_peer(self.relay.watch_config(), resolver.clone())) => event,
             };
             match event {
                 DialEvent::Connected { target, stream: (connection, identity), .. } => {
@@ -69,7 +70,9 @@ impl Dialler {
                     }
                     let reason;
                     (peer_id, reason) = self.supervise_session(session).await;
-                    if !peer_id.is_empty() {
+                    if peer_id.is_empty() {
+                        resolver.record_refusal();
+                    } else {
                         connector.handle_established(target);
                         logged_error = None;
                     }

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use trackmesh_auth::PeerCertificate;
 use trackmesh_proto::{CloseReason, Credential};
-use trackmesh_transport::{configure_socket, dial_plaintext, dial_tls};
+use trackmesh_transport::{Resolver, configure_socket};
 
 use crate::Config;
 use crate::io::Connection;
@@ -55,16 +55,20 @@ pub(crate) async fn accept_peer(
     prepare_connection(configs, stream, Some(tls.into()))
 }
 
+/// Resolves a peer's address, and returns the future of the handshakes.
 pub(crate) async fn dial_peer(
     configs: ConfigReceiver,
-    address: String,
-) -> io::Result<(Connection, PeerIdentity)> {
-    let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.client_config.clone());
-    let Some(tls_config) = tls_config else {
-        return prepare_connection(configs, dial_plaintext(&address).await?, None);
-    };
-    let (stream, tls) = dial_tls(&address, &tls_config.into()).await?.into_inner();
-    prepare_connection(configs, stream, Some(tls.into()))
+    resolver: Resolver,
+) -> io::Result<impl Future<Output = io::Result<(Connection, PeerIdentity)>>> {
+    let targets = resolver.list_targets().await?;
+    Ok(async move {
+        let tls_config = configs.borrow().tls.as_ref().map(|tls| tls.client_config.clone());
+        let Some(tls_config) = tls_config else {
+            return prepare_connection(configs, resolver.dial_plaintext(targets).await?, None);
+        };
+        let (stream, tls) = resolver.dial_tls(targets, &tls_config.into()).await?.into_inner();
+        prepare_connection(configs, stream, Some(tls.into()))
+    })
 }
 
 /// Takes `stream` out of the tokio runtime. `tls` is `None` only on a relay without credentials,

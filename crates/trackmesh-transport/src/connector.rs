@@ -35,8 +35,11 @@ pub enum DialEvent<S> {
     Stopped(StopReason),
 }
 
+type IoFuture<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
+
 enum Attempt<S> {
-    Pending(Pin<Box<dyn Future<Output = io::Result<S>> + Send>>),
+    Resolving(IoFuture<IoFuture<S>>),
+    Pending(IoFuture<S>),
     Connected(Box<S>),
     Failed(io::Error),
 }
@@ -47,16 +50,21 @@ impl<S> Connector<S> {
         Self { policy, clock_zero: Instant::now(), attempts: BTreeMap::new() }
     }
 
-    /// Dials with `connect`, which takes a target, until the caller has to act. Cancel-safe.
-    pub async fn receive_event<F>(&mut self, connect: impl Fn(usize) -> F) -> DialEvent<S>
+    /// Dials until the caller has to act. `connect` resolves a target, and then returns the future of its handshakes.
+    /// Cancel-safe.
+    pub async fn receive_event<R, F>(&mut self, connect: impl Fn(usize) -> R) -> DialEvent<S>
     where
+        R: Future<Output = io::Result<F>> + Send + 'static,
         F: Future<Output = io::Result<S>> + Send + 'static,
     {
         loop {
             match self.policy.poll_action() {
                 None => self.wait_for_progress().await,
                 Some(DialAction::Connect { target }) => {
-                    self.attempts.insert(target, Attempt::Pending(Box::pin(connect(target))));
+                    let lookup = connect(target);
+                    let lookup = async move { Ok(Box::pin(lookup.await?) as IoFuture<S>) };
+                    self.attempts.insert(target, Attempt::Resolving(Box::pin(lookup)));
+                    self.policy.handle_lookup_started(target);
                 }
                 Some(DialAction::TimeOut { target, timeout }) => {
                     let error =
@@ -121,6 +129,13 @@ impl<S> Connector<S> {
     fn poll_attempts(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let now = self.read_clock();
         for (target, attempt) in &mut self.attempts {
+            if let Attempt::Resolving(lookup) = attempt
+                && let Poll::Ready(result) = lookup.as_mut().poll(context)
+            {
+                *attempt = Attempt::Pending(result.unwrap_or_else(|error| Box::pin(async { Err(error) })));
+                self.policy.handle_lookup_finished(now, *target);
+                return Poll::Ready(());
+            }
             let Attempt::Pending(future) = attempt else { continue };
             let Poll::Ready(result) = future.as_mut().poll(context) else { continue };
             *attempt = match result {

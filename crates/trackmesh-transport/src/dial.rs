@@ -7,27 +7,47 @@ use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use trackmesh_proto::dial::DialPolicy;
 
-use crate::{Connector, DialEvent, RELAY_SERVER_NAME, TlsConfig, configure_socket, create_socket};
+use crate::{Connector, DialEvent, RELAY_SERVER_NAME, Resolver, TlsConfig, configure_socket, create_socket};
 
 /// Resolves `address` and connects without TLS to the first of its loopback addresses that answers.
 pub async fn dial_plaintext(address: &str) -> io::Result<TcpStream> {
-    let is_loopback = |target: &SocketAddr| target.ip().to_canonical().is_loopback();
-    let targets: Vec<_> = lookup_host(address).await?.filter(is_loopback).collect();
-    if targets.is_empty() {
-        return Err(io::Error::other("a non-loopback address requires TLS, and no CA is configured"));
-    }
-    connect_first(&targets, connect_tcp).await
+    let resolver = Resolver::new(address);
+    resolver.dial_plaintext(resolver.list_targets().await?).await
 }
 
 /// Resolves `address` and connects to the first of its addresses that completes a TLS handshake.
 pub async fn dial_tls(address: &str, tls: &TlsConfig) -> io::Result<TlsStream<TcpStream>> {
-    let targets: Vec<_> = lookup_host(address).await?.collect();
-    connect_first(&targets, |target| connect_tls(target, tls.clone())).await
+    let resolver = Resolver::new(address);
+    resolver.dial_tls(resolver.list_targets().await?, tls).await
+}
+
+impl Resolver {
+    /// Connects without TLS to the first loopback address of `targets` that answers.
+    pub async fn dial_plaintext(&self, mut targets: Vec<SocketAddr>) -> io::Result<TcpStream> {
+        targets.retain(|target| target.ip().to_canonical().is_loopback());
+        if targets.is_empty() {
+            return Err(io::Error::other("a non-loopback address requires TLS, and no CA is configured"));
+        }
+        let (target, stream) = connect_first(&targets, connect_tcp).await?;
+        self.record_connection(target);
+        Ok(stream)
+    }
+
+    /// Connects to the first of `targets` that completes a TLS handshake.
+    pub async fn dial_tls(
+        &self,
+        targets: Vec<SocketAddr>,
+        tls: &TlsConfig,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let (target, stream) = connect_first(&targets, |target| connect_tls(target, tls.clone())).await?;
+        self.record_connection(target);
+        Ok(stream)
+    }
 }
 
 async fn connect_tcp(target: SocketAddr) -> io::Result<TcpStream> {
@@ -58,16 +78,16 @@ async fn connect_tls(target: SocketAddr, tls: TlsConfig) -> io::Result<TlsStream
     })
 }
 
-/// Returns the stream of the first of `targets` that connects, or the error of each.
-async fn connect_first<T: Copy + Display, S, F>(targets: &[T], connect: impl Fn(T) -> F) -> io::Result<S>
+/// Returns the first of `targets` that connects with its stream, or the error of each.
+async fn connect_first<T: Copy + Display, S, F>(targets: &[T], connect: impl Fn(T) -> F) -> io::Result<(T, S)>
 where
     F: Future<Output = io::Result<S>> + Send + 'static,
 {
     let mut connector = Connector::new(DialPolicy::for_addresses(targets.len()));
-    if let DialEvent::Connected { stream, .. } =
-        connector.receive_event(|index| connect(targets[index])).await
+    if let DialEvent::Connected { target, stream } =
+        connector.receive_event(|index| std::future::ready(Ok(connect(targets[index])))).await
     {
-        return Ok(stream);
+        return Ok((targets[target], stream));
     }
     let mut errors = connector.take_failures();
     if errors.len() == 1 {
@@ -84,6 +104,16 @@ where
 mod tests {
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn name_resolution_does_not_count_toward_the_connect_timeout() {
+        let mut connector = Connector::new(DialPolicy::for_addresses(1));
+        let resolve = async |_| {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            Ok(async { Ok(()) })
+        };
+        assert!(matches!(connector.receive_event(resolve).await, DialEvent::Connected { .. }));
+    }
+
     /// A refusing address costs no time, and a silent one costs one attempt delay.
     #[tokio::test(start_paused = true)]
     async fn reaches_an_address_listed_after_a_refusing_and_a_silent_one() {
@@ -96,7 +126,7 @@ mod tests {
 
         let connected_target = connect_first(&["refusing", "silent", "live", "unused"], connect).await;
 
-        assert_eq!(connected_target.unwrap(), "live");
+        assert_eq!(connected_target.unwrap().1, "live");
         assert_eq!(start.elapsed(), Duration::from_millis(250));
     }
 }

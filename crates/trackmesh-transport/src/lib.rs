@@ -15,6 +15,7 @@ mod cpu_limit;
 mod cpu_monitor;
 mod dial;
 mod memory;
+mod resolver;
 mod socket;
 mod tls;
 
@@ -27,6 +28,7 @@ pub use cpu_limit::read_cpu_limit;
 pub use cpu_monitor::report_cpu_shortage;
 pub use dial::{dial_plaintext, dial_tls};
 pub use memory::{compute_default_cache_bytes, read_memory_limit};
+pub use resolver::Resolver;
 pub use socket::{configure_socket, create_socket};
 pub use tls::{
     RELAY_SERVER_NAME, TlsConfig, TlsError, build_client_config, create_crypto_provider, normalize_pem,

@@ -97,7 +97,7 @@ impl WatcherHandle {
         self.shared.update_source(|core, _| core.enable_source_events());
     }
 
-    /// Replaces the token, on the active session and on later ones.
+    /// Replaces the token, on every session. A relay that refuses it gets the previous one.
     pub fn renew_token(&self, token: impl Into<String>) -> Result<(), Error> {
         Ok(self.shared.update_source(|core, now| core.renew_token(now, token.into()))?)
     }

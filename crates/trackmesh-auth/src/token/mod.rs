@@ -56,6 +56,12 @@ pub fn parse_unverified_expiry(token: &str) -> Option<Duration> {
     decode_claims(token)?.parse_time("exp").ok()?
 }
 
+/// Returns whether the signature of `token` has a length that some algorithm produces. It verifies nothing.
+pub fn has_complete_signature(token: &str) -> bool {
+    let byte_count = trim_token(token).rsplit('.').next().map_or(0, |base64| base64.len() * 3 / 4);
+    byte_count == 64 || byte_count >= 256
+}
+
 /// Returns the source priority of a publisher that sets none: 128, or the `max_source_priority` of its `token`
 /// if that is lower. It verifies nothing.
 pub fn compute_default_source_priority(token: Option<&str>) -> u8 {

@@ -45,39 +45,37 @@ pub fn run(args: Args) -> Result<(), CliError> {
     run_client(async {
         let mut watcher =
             Watcher::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
-        watcher.set_interest(args.select_prefixes(options.token.as_deref()));
+        let prefixes = args.select_prefixes(options.token.as_deref());
+        watcher.set_interest(prefixes.clone());
         let result = if args.watch {
             let handle = watcher.handle();
-            let renew_token = |token: &str| {
+            args.client.credentials.clone().spawn_token_renewal(options.token, move |token| {
                 handle.renew_token(token)?;
                 if args.prefix.is_none() {
                     handle.set_interest(args.select_prefixes(Some(token)));
                 }
                 Ok(())
-            };
-            tokio::select! {
-                result = print_changes(&mut watcher) => result,
-                never = args.client.credentials.follow_token_file(options.token, renew_token) => match never {},
-            }
+            });
+            print_changes(&mut watcher).await
         } else {
-            print_listing(&mut watcher).await
+            print_listing(&mut watcher, prefixes).await
         };
         watcher.close().await;
         result
     })
 }
 
-/// Prints the sorted listing once it is complete.
-async fn print_listing(watcher: &mut Watcher) -> Result<(), CliError> {
+/// Prints the sorted listing once it is complete for each of the `unsynced` prefixes.
+async fn print_listing(watcher: &mut Watcher, mut unsynced: PrefixSet) -> Result<(), CliError> {
     let mut tracks = BTreeSet::new();
-    loop {
+    while !unsynced.is_empty() {
         match receive_event(watcher).await? {
-            ListingEvent::Added { track, .. } => tracks.insert(track),
-            ListingEvent::Removed { track, .. } => tracks.remove(&track),
-            ListingEvent::Synced { .. } => break,
-            ListingEvent::SourceChanged { .. } => continue,
+            ListingEvent::Added { track, .. } => _ = tracks.insert(track),
+            ListingEvent::Removed { track, .. } => _ = tracks.remove(&track),
+            ListingEvent::Synced { prefix, .. } => _ = unsynced.remove_within(&prefix),
+            ListingEvent::SourceChanged { .. } => {}
             event => unreachable!("`event` is {event:?}, which has no match arm"),
-        };
+        }
     }
     let mut paths: Vec<_> = tracks.iter().map(Path::as_str).collect();
     paths.sort();

@@ -17,7 +17,7 @@ pub(crate) struct GroupIndex {
 impl GroupIndex {
     /// Ignores a `start` that precedes another. Where starts are missing, [`Self::find_group`] is a lower bound.
     pub fn push(&mut self, start: JoinPoint) {
-        if self.runs.back().is_some_and(|run| start.seq <= run.first.seq + run.stride * (run.count - 1)) {
+        if Some(start.seq) <= self.get_newest_seq() {
             return;
         }
         if let Some(run) = self.runs.back_mut().filter(|run| run.first.group + run.count == start.group) {
@@ -49,6 +49,10 @@ impl GroupIndex {
     /// Returns the oldest group start that the index still has.
     pub fn get_oldest(&self) -> JoinPoint {
         self.runs.front().map(|run| run.first).unwrap_or_default()
+    }
+
+    pub fn get_newest_seq(&self) -> Option<Seq> {
+        self.runs.back().map(|run| run.first.seq + run.stride * (run.count - 1))
     }
 
     pub fn find_group(&self, seq: Seq) -> Option<u64> {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::segment::{CachedRecord, Segment};
-use crate::wire::{JoinPoint, Record, RecordKind};
+use crate::wire::{JoinPoint, Record};
 use crate::{Seq, Timestamp};
 
 /// A bit rate is measured over three groups of video, but over a bounded number of segments.
@@ -70,17 +70,22 @@ impl Log {
     /// Iterates over the cached group starts and the end record from `first_seq`, with their arrival times.
     pub fn iter_boundaries(&self, first_seq: Seq) -> impl Iterator<Item = (JoinPoint, Timestamp)> {
         let segments = self.segments.range(self.count_segments_through(first_seq).saturating_sub(1)..);
-        segments.flat_map(move |segment| {
-            (segment.seqs().start.max(first_seq).0..segment.seqs().end.0).map(Seq).filter_map(|seq| {
-                let record = segment.get(seq).filter(|record| record.is_boundary())?;
-                match record.decode().kind {
-                    RecordKind::Continuation => None,
-                    RecordKind::GroupStart { group } | RecordKind::End { group_count: group } => {
-                        Some((JoinPoint { seq, group }, record.get_arrival()))
-                    }
-                }
-            })
-        })
+        segments.flat_map(move |segment| segment.iter_boundaries(first_seq))
+    }
+
+    /// Returns the last of the leading boundaries for which `is_match` holds. It searches only one segment.
+    pub fn find_last_boundary(
+        &self,
+        is_match: impl Fn(&(JoinPoint, Timestamp)) -> bool,
+    ) -> Option<JoinPoint> {
+        let first_boundaries =
+            self.segments.iter().filter_map(|segment| segment.iter_boundaries(Seq::ZERO).next());
+        let (start, _) = first_boundaries.take_while(&is_match).last()?;
+        self.iter_boundaries(start.seq).take_while(&is_match).last().map(|(start, _)| start)
+    }
+
+    pub fn count_segments(&self) -> usize {
+        self.segments.len()
     }
 
     /// Stores `record`. Returns the bytes newly allocated, or `None` if `seq` is already cached.

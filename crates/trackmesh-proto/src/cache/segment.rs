@@ -5,7 +5,7 @@ use crate::wire::Chunk;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::wire::{Reader, Record, RecordKind};
+use crate::wire::{JoinPoint, Reader, Record, RecordKind};
 use crate::{Seq, Timestamp};
 
 /// An offset in a segment fits in 16 bits.
@@ -35,10 +35,14 @@ struct Entry {
     offset: u16,
     /// Milliseconds after `Segment::first_arrival`.
     arrival_ms: u16,
-    payload_bytes: u16,
-    is_boundary: bool,
-    completes_frame: bool,
+    /// The size of the payload, and [`COMPLETES_FRAME`].
+    payload_field: u16,
+    /// The records of the segment up to this one that start a group or end the track. Each takes 2 bytes or more.
+    boundary_count: u16,
 }
+
+const COMPLETES_FRAME: u16 = 1 << 15;
+const _: () = assert!(crate::limits::MAX_FRAGMENT_BYTES < COMPLETES_FRAME as usize);
 
 /// A position in a segment.
 #[derive(Clone, Copy)]
@@ -100,7 +104,29 @@ impl Segment {
 
     /// Returns whether any record starts a group or ends the track.
     pub fn has_boundary(&self) -> bool {
-        self.entries.iter().any(|entry| entry.is_boundary)
+        self.count_boundaries_before(self.entries.len()) > 0
+    }
+
+    #[inline]
+    fn count_boundaries_before(&self, index: usize) -> u16 {
+        index.checked_sub(1).map_or(0, |index| self.entries[index].boundary_count)
+    }
+
+    /// Iterates over the group starts and the end record from `first_seq`, without visiting the other records.
+    pub(super) fn iter_boundaries(&self, first_seq: Seq) -> impl Iterator<Item = (JoinPoint, Timestamp)> {
+        let first_index = (first_seq.clamp(self.first_seq, self.seqs().end) - self.first_seq) as usize;
+        let counts =
+            self.count_boundaries_before(first_index)..self.count_boundaries_before(self.entries.len());
+        counts.map(|count| {
+            let index = self.entries.partition_point(|entry| entry.boundary_count <= count);
+            let record = CachedRecord { segment: self, index };
+            let (RecordKind::GroupStart { group } | RecordKind::End { group_count: group }) =
+                record.decode().kind
+            else {
+                unreachable!("only a boundary increases `boundary_count`")
+            };
+            (JoinPoint { seq: self.first_seq + index as u64, group }, record.get_arrival())
+        })
     }
 
     #[inline]
@@ -123,9 +149,10 @@ impl Segment {
         if self.first_arrival() >= time {
             return self.bytes.len();
         }
-        let index = (0..self.entries.len())
-            .find(|index| CachedRecord { segment: self, index: *index }.get_arrival() >= time);
-        index.map_or(0, |index| self.bytes.len() - usize::from(self.entries[index].offset))
+        let age = time.duration_since(self.first_arrival);
+        let index =
+            self.entries.partition_point(|entry| Duration::from_millis(entry.arrival_ms.into()) < age);
+        self.entries.get(index).map_or(0, |entry| self.bytes.len() - usize::from(entry.offset))
     }
 
     /// Loads the cache lines that the next append writes to.
@@ -147,9 +174,10 @@ impl Segment {
         self.entries.push(Entry {
             offset: self.bytes.len() as u16,
             arrival_ms: (arrival.as_micros().saturating_sub(self.first_arrival.as_micros()) / 1000) as u16,
-            payload_bytes: record.payload.len() as u16,
-            is_boundary: record.kind != RecordKind::Continuation,
-            completes_frame: record.completes_frame(),
+            payload_field: record.payload.len() as u16
+                | (COMPLETES_FRAME * u16::from(record.completes_frame())),
+            boundary_count: self.count_boundaries_before(self.entries.len())
+                + u16::from(record.kind != RecordKind::Continuation),
         });
         record.encode(&mut self.bytes);
         self.written_at = now;
@@ -182,7 +210,7 @@ impl<'a> CachedRecord<'a> {
     /// Returns whether the record starts a group or ends the track.
     #[inline]
     pub fn is_boundary(self) -> bool {
-        self.segment.entries[self.index].is_boundary
+        self.segment.entries[self.index].boundary_count > self.segment.count_boundaries_before(self.index)
     }
 
     #[inline]
@@ -202,13 +230,14 @@ impl<'a> CachedRecord<'a> {
         let mut run = RecordRun { bytes: &bytes[start..], record_count: 0, frame_count: 0, payload_bytes: 0 };
         for entry in &entries[self.index..] {
             let length = usize::from(entry.offset) - start;
-            if length > 0 && (entry.is_boundary || length >= byte_quota || run.record_count == max_records) {
+            let is_next_group = entry.boundary_count > entries[self.index].boundary_count;
+            if length > 0 && (is_next_group || length >= byte_quota || run.record_count == max_records) {
                 run.bytes = &run.bytes[..length];
                 break;
             }
             run.record_count += 1;
-            run.frame_count += u64::from(entry.completes_frame);
-            run.payload_bytes += u64::from(entry.payload_bytes);
+            run.frame_count += u64::from(entry.payload_field >= COMPLETES_FRAME);
+            run.payload_bytes += u64::from(entry.payload_field & !COMPLETES_FRAME);
         }
         run
     }

@@ -19,9 +19,9 @@ use self::overloads::Overloads;
 pub(crate) use self::shared_bottleneck::compute_kept_ratio;
 pub(crate) use self::split::ShareSlots;
 use self::split::Splitter;
-use self::token::Renewal;
 pub use self::token::TokenSizeError;
 pub(crate) use self::token::check_token;
+use self::token::{Renewal, Tokens};
 use crate::ClientConfig;
 use crate::CloseCode;
 use crate::CloseReason;
@@ -58,7 +58,7 @@ pub(crate) struct Client {
     /// The active sessions come first, in the order of their activation.
     links: Vec<Link>,
     primary: Option<Slot>,
-    renewal: Renewal,
+    tokens: Tokens,
     has_changed: bool,
     overloads: Overloads,
     /// When the client returns to its first relay, unless there is another overload.
@@ -92,6 +92,9 @@ struct Link {
     path_throughput: f64,
     /// That of its relay's `HELLO`.
     max_share_prefixes: Option<u64>,
+    renewal: Renewal,
+    /// That of the last token that it has presented.
+    token_version: u64,
 }
 
 impl Link {
@@ -116,7 +119,7 @@ impl Client {
             config,
             links: Vec::new(),
             primary: None,
-            renewal: Renewal::Done,
+            tokens: Tokens::default(),
             has_changed: false,
             overloads: Overloads::default(),
             return_at: None,
@@ -149,9 +152,9 @@ impl Client {
         self.iter_active_slots().for_each(|slot| context.urgent.push(slot));
     }
 
-    pub fn build_hello(&self) -> Hello {
-        let ClientConfig { name, token, max_lag, .. } = &self.config;
-        Hello { max_lag: *max_lag, token: Token(token.clone()), ..Hello::new(self.kind, name) }
+    pub fn build_hello(&self, relay_index: usize) -> Hello {
+        let (ClientConfig { name, max_lag, .. }, (_, token)) = (&self.config, self.select_token(relay_index));
+        Hello { max_lag: *max_lag, token: Token(token.into()), ..Hello::new(self.kind, name) }
     }
 
     pub fn handle_opened(&mut self, node: &mut Node, slot: Slot) {
@@ -170,19 +173,18 @@ impl Client {
             throughput: 0.0,
             path_throughput: f64::INFINITY,
             max_share_prefixes: None,
+            renewal: Renewal::Done,
+            token_version: self.select_token(node.sessions[slot].options.relay_index).0,
         });
         self.has_changed = true;
     }
 
-    pub fn handle_closed(&mut self, context: &mut Context, slot: Slot) {
+    pub fn handle_closed(&mut self, slot: Slot) {
         self.links.retain(|link| link.slot != slot);
         if self.is_in_split(slot) {
             self.splitter.split = None;
         }
         self.primary.take_if(|primary| *primary == slot);
-        if matches!(self.renewal, Renewal::Sent { slot: other, .. } if other == slot) {
-            self.schedule_renewal(context);
-        }
         self.has_changed = true;
     }
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::overloads::REPORT_LIFETIME;
 use super::shared_bottleneck::Deferral;
-use super::token::Renewal;
 use super::{Client, Link, Overloads, RETURN_DELAY, close_unused_session};
 use crate::node::Node;
 use crate::statistics::Counter;
@@ -28,10 +27,8 @@ impl Client {
             (0..self.links.len()).for_each(|index| self.reconcile_link(node, index));
             let deadline = self.links.iter().filter_map(|link| link.change_at).min();
             node.context.timer_table.set(Timer::Standby, deadline.unwrap_or(Timestamp::MAX));
-            self.primary = match self.renewal {
-                Renewal::Sent { slot, .. } => Some(slot),
-                _ => self.iter_active_slots().min_by_key(|slot| !node.sessions[*slot].is_working()),
-            };
+            self.primary = self.iter_active_slots().min_by_key(|slot| !node.sessions[*slot].is_working());
+            self.abandon_stalled_renewals(node);
             self.wake_sessions(&mut node.context);
             self.probe_standbys(node);
         }
@@ -145,6 +142,7 @@ impl Client {
     }
 
     pub(super) fn activate_link(&mut self, node: &mut Node, index: usize) {
+        self.request_due_grant(index);
         let is_overloaded = self.links.iter().any(|link| {
             link.is_active()
                 && self.overloads.has_reports(link.relay_index)

@@ -159,8 +159,7 @@ impl Client {
     }
 
     fn may_split(&self, node: &Node, links: [&Link; 2]) -> bool {
-        !self.is_renewing()
-            && is_in_same_partition(node, links[0], links[1])
+        is_in_same_partition(node, links[0], links[1])
             && links.iter().all(|link| !link.is_draining && self.accepts_shares(link.slot))
     }
 

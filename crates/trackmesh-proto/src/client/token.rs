@@ -1,15 +1,16 @@
 //! A client's token, and its renewal.
 
-use crate::CloseReason;
-use crate::SessionId;
+use std::collections::BTreeSet;
+
 use crate::batch::Batch;
-use crate::client::Client;
+use crate::client::{Client, Link};
 use crate::context::Context;
 use crate::limits::MAX_TOKEN_BYTES;
 use crate::node::Node;
 use crate::slot::Slot;
 use crate::wire::SessionMessage;
 use crate::wire::Token;
+use crate::{CloseCode, CloseReason, PeerKind};
 
 /// A token that no relay would accept. The client keeps its previous one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
@@ -22,57 +23,141 @@ pub(crate) fn check_token(token: &str) -> Result<(), TokenSizeError> {
     if token.len() <= MAX_TOKEN_BYTES { Ok(()) } else { Err(TokenSizeError { byte_count: token.len() }) }
 }
 
-/// The progress of a token renewal. No edit is in flight while the relay cuts the interest set.
+/// What a client knows of its tokens. The newest is that of its configuration.
+#[derive(Default)]
+pub(super) struct Tokens {
+    /// The number of renewals, which identifies the newest token.
+    version: u64,
+    /// Whether some relay has answered the newest token with `GRANT`.
+    is_accepted: bool,
+    /// Whether no active session has done so, so that the interest set may exceed the grant.
+    is_cut_due: bool,
+    /// The last accepted token before the newest, with its version.
+    previous: Option<(u64, String)>,
+    /// The indexes of the relays that have refused the newest token, and get `previous`.
+    refusing_relays: BTreeSet<usize>,
+}
+
+/// The progress of a token renewal on one session. No edit is in flight while the relay cuts the interest set.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Renewal {
     Done,
     Due,
-    /// `GRANT` is awaited on `slot`. `is_outdated` if the application has supplied another token since.
+    /// `GRANT` is awaited. The session has no interest set to cut unless it `was_active` at its `TOKEN`.
     Sent {
-        slot: Slot,
-        is_outdated: bool,
+        was_active: bool,
     },
 }
 
 impl Client {
+    /// Returns the version and the text of the token for the relay at `relay_index`.
+    pub(super) fn select_token(&self, relay_index: usize) -> (u64, &str) {
+        match &self.tokens.previous {
+            Some((version, token)) if self.tokens.refusing_relays.contains(&relay_index) => (*version, token),
+            _ => (self.tokens.version, &self.config.token),
+        }
+    }
+
+    /// Iterates over the active sessions whose renewal is unfinished.
+    pub fn iter_renewing_slots(&self) -> impl Iterator<Item = Slot> {
+        self.links
+            .iter()
+            .filter(|link| link.is_active() && link.renewal != Renewal::Done)
+            .map(|link| link.slot)
+    }
+
     pub fn is_renewing(&self) -> bool {
-        self.renewal != Renewal::Done
+        self.iter_renewing_slots().next().is_some()
     }
 
     pub fn renew_token(&mut self, context: &mut Context, token: String) {
-        self.config.token = token;
-        match &mut self.renewal {
-            Renewal::Done | Renewal::Due => self.schedule_renewal(context),
-            Renewal::Sent { is_outdated, .. } => *is_outdated = true,
+        let (tokens, old_token) = (&mut self.tokens, std::mem::replace(&mut self.config.token, token));
+        if std::mem::take(&mut tokens.is_accepted) || tokens.version == 0 {
+            tokens.previous = Some((tokens.version, old_token));
+        }
+        (tokens.version, tokens.is_cut_due) = (tokens.version + 1, true);
+        tokens.refusing_relays.clear();
+        for link in self.links.iter_mut().filter(|link| link.renewal == Renewal::Done) {
+            link.renewal = Renewal::Due;
+            context.urgent.push(link.slot);
         }
     }
 
-    pub(super) fn schedule_renewal(&mut self, context: &mut Context) {
-        self.renewal = Renewal::Due;
-        self.has_changed |= self.splitter.split.is_some();
-        self.wake_sessions(context);
-    }
-
-    /// Writes `TOKEN` if it is due on the session in `slot`, which has no edit in flight.
-    pub fn write_token(&mut self, slot: Slot, batch: &mut Batch<'_>) {
-        if self.renewal == Renewal::Due && self.get_primary() == Some(slot) && batch.has_capacity() {
-            self.renewal = Renewal::Sent { slot, is_outdated: false };
-            batch.write_session_message(SessionMessage::Token(Token(self.config.token.clone())));
+    /// Precedes the activation of the link at `index`. A relay does not answer the token of `HELLO` with `GRANT`.
+    pub(super) fn request_due_grant(&mut self, index: usize) {
+        let link = &mut self.links[index];
+        if self.tokens.is_cut_due && !link.is_active() && link.renewal == Renewal::Done {
+            link.renewal = Renewal::Due;
         }
     }
 
-    /// Accepts only the `GRANT` that answers `TOKEN`. The other sessions are redialled with the new token.
-    pub fn handle_grant(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
-        match self.renewal {
-            Renewal::Sent { slot, is_outdated: true } if slot == session.into() => {
-                self.schedule_renewal(&mut node.context)
+    /// Closes a subscriber's silent sessions whose `GRANT` would delay the edits of a working one.
+    pub(super) fn abandon_stalled_renewals(&self, node: &mut Node) {
+        if self.kind == PeerKind::Subscriber
+            && self.primary.is_some_and(|slot| node.sessions[slot].is_working())
+        {
+            for slot in self.iter_renewing_slots() {
+                if !node.sessions[slot].is_working() {
+                    self.redial_for_renewal(node, slot);
+                }
             }
-            Renewal::Sent { slot, .. } if slot == session.into() => self.renewal = Renewal::Done,
-            _ => return Err(CloseReason::unexpected_message("GRANT")),
         }
-        for other in self.links.iter().filter(|link| link.slot != session.into()) {
-            super::close_unused_session(node, other.slot, "the token is renewed");
+    }
+
+    /// Replaces a session that cannot follow a renewal.
+    pub fn redial_for_renewal(&self, node: &mut Node, slot: Slot) {
+        super::close_unused_session(node, slot, "the token is renewed");
+    }
+
+    /// Writes `TOKEN` if it is due on the session in `slot`. An active session waits while it `has_edits_in_flight`.
+    pub fn write_token(&mut self, slot: Slot, has_edits_in_flight: bool, batch: &mut Batch<'_>) {
+        let link = self.get_link(slot);
+        let (was_active, relay_index) = (link.is_active(), link.relay_index);
+        if link.renewal == Renewal::Due && !(was_active && has_edits_in_flight) && batch.has_capacity() {
+            let (version, token) = self.select_token(relay_index);
+            batch.write_session_message(SessionMessage::Token(Token(token.into())));
+            let link = self.get_link(slot);
+            (link.renewal, link.token_version) = (Renewal::Sent { was_active }, version);
         }
-        Ok(())
+    }
+
+    /// Accepts only the `GRANT` that answers `TOKEN`. Returns whether it is the marker of a cut.
+    pub fn handle_grant(&mut self, context: &mut Context, slot: Slot) -> Result<bool, CloseReason> {
+        let Link { renewal: Renewal::Sent { was_active }, token_version, relay_index, activated_at, .. } =
+            *self.get_link(slot)
+        else {
+            return Err(CloseReason::unexpected_message("GRANT"));
+        };
+        if token_version == self.tokens.version {
+            self.tokens.is_accepted = true;
+            self.tokens.is_cut_due &= !was_active;
+        }
+        let is_due = token_version != self.select_token(relay_index).0
+            || (self.tokens.is_cut_due && !was_active && activated_at.is_some());
+        self.get_link(slot).renewal = if is_due { Renewal::Due } else { Renewal::Done };
+        context.urgent.push(slot);
+        Ok(was_active)
+    }
+
+    /// Returns `reason`, or else one that is no refusal if the relay in `slot` may accept another token.
+    pub fn review_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
+        if !matches!(reason.code, CloseCode::Unauthenticated | CloseCode::TokenExpired) {
+            return reason;
+        }
+        let Link { renewal, token_version, relay_index, .. } = *self.get_link(slot);
+        let (is_established, tokens) = (node.sessions[slot].peer.is_some(), &mut self.tokens);
+        let has_other_token = if token_version != tokens.version {
+            // Only the refusal of both tokens in succession is final.
+            !tokens.refusing_relays.remove(&relay_index) || is_established
+        } else if is_established {
+            // The reason may concern either token. The next `HELLO` has only the newest.
+            renewal != Renewal::Done
+        } else {
+            tokens.previous.is_some() && tokens.refusing_relays.insert(relay_index)
+        };
+        match has_other_token {
+            true => CloseReason::new(CloseCode::ConnectionLost, format!("a token was refused: {reason}")),
+            false => reason,
+        }
     }
 }

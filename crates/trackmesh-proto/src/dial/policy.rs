@@ -7,7 +7,7 @@ use super::backoff::{Backoff, CLIENT_CLOSED_PORT_CEILING, RELAY_CLOSED_PORT_CEIL
 use super::{ConnectFailure, DialAction, Precondition, StopReason};
 use crate::{CloseCode, CloseReason, Timers, Timestamp};
 
-/// Bounds name resolution, the TCP handshake and the TLS handshake together.
+/// Bounds the TCP handshake and the TLS handshake together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one address of a name is tried before the next is tried beside it (RFC 8305).
 const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -69,6 +69,16 @@ impl DialPolicy {
     /// Returns the policy within one attempt: it tries the addresses of a name once, until one connects.
     pub fn for_addresses(address_count: usize) -> Self {
         Self::new(Role::Resolver, address_count, ADDRESS_ATTEMPT_DELAY, 0)
+    }
+
+    /// Stops the timeout of the attempt on `target`. The system's resolver has its own, for each name server.
+    pub fn handle_lookup_started(&mut self, target: usize) {
+        self.targets[target].state = TargetState::Connecting { deadline: Timestamp::MAX };
+    }
+
+    /// Starts the timeout of the attempt on `target` again.
+    pub fn handle_lookup_finished(&mut self, now: Timestamp, target: usize) {
+        self.targets[target].state = TargetState::Connecting { deadline: now + CONNECT_TIMEOUT };
     }
 
     /// Records that the attempt on `target` has connected.

@@ -140,6 +140,7 @@ impl<R: Role> Engine<R> {
             self.write_replies(slot, &mut Batch::new(&mut final_output, 2 * crate::limits::MAX_BATCH_BYTES));
             SessionMessage::Close(reason.clone()).encode(&mut final_output);
         }
+        let reason = self.role.review_close(&self.node, slot, reason);
         let mut session = self.node.sessions.remove(slot);
         session.is_closed_by_peer = is_remote;
         self.role.handle_closed(&mut self.node, &session, &reason);

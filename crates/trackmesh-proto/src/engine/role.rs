@@ -45,6 +45,11 @@ pub(crate) trait Role {
         context.timers.close_timeout
     }
 
+    /// Returns the reason that [`Self::handle_closed`] and the driver get for the close of the session in `slot`.
+    fn review_close(&mut self, _node: &Node, _slot: Slot, reason: CloseReason) -> CloseReason {
+        reason
+    }
+
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
 
     /// See [`crate::Endpoint::handle_refused_dial`].

@@ -21,6 +21,26 @@ use std::time::Duration;
 const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Publisher {
+    /// Handles `PUBLISH_GRANT`. A relay would refuse the tracks outside `grant` that had ended before the renewal.
+    pub(super) fn withdraw_revoked_tracks(&mut self, context: &mut Context, grant: &crate::PrefixSet) {
+        for index in 0..self.ended_tracks.len() {
+            let (end, id) = self.ended_tracks[index];
+            if end.write_count <= self.renewal_write_count && !grant.covers(&self.get_tracks()[id].path) {
+                self.withdraw_track(context, id);
+            }
+        }
+    }
+
+    fn withdraw_track(&mut self, context: &mut Context, id: crate::store::TrackId) {
+        self.tracks.release_track(id);
+        for PublisherSession { responder, .. } in self.sessions.values_mut() {
+            if let Some(entry) = responder.find_cursor(id) {
+                responder.schedule_withdrawal(context, entry, Scope::ANY);
+                responder.wake_cursor(context, &self.tracks.get_store()[id], entry);
+            }
+        }
+    }
+
     /// Sends the page from `cursor`, because an earlier origin may have been cut off from the subscribers (D12).
     pub(super) fn send_tombstones(&self, context: &mut Context, slot: Slot, cursor: u64) {
         if self.tombstones.len() > 0 {
@@ -67,16 +87,10 @@ impl Publisher {
                     .set(Timer::Release, (end.time + timers.retention).max(now + RELEASE_INTERVAL));
             }
             self.ended_tracks.pop_front();
-            self.tracks.release_track(id);
             self.tombstones
                 .insert(&mut node.context, Tombstone::from_track(now, &self.tracks.get_store()[id]));
             self.has_lost_records |= !is_read;
-            for PublisherSession { responder, .. } in self.sessions.values_mut() {
-                if let Some(entry) = responder.find_cursor(id) {
-                    responder.schedule_withdrawal(&mut node.context, entry, Scope::ANY);
-                    responder.wake_cursor(&mut node.context, &self.tracks.get_store()[id], entry);
-                }
-            }
+            self.withdraw_track(&mut node.context, id);
             node.context.budget.spend(Work::Visit, 1);
             if !node.context.budget.has_capacity() {
                 return node.context.schedule_work(Timer::Release);

@@ -182,7 +182,10 @@ impl PublisherCore {
     /// Presents a new token on the current session and on later ones.
     pub fn renew_token(&mut self, now: Timestamp, token: String) -> Result<(), TokenSizeError> {
         check_token(&token)?;
-        self.0.update(now, |publisher, node| publisher.client.renew_token(&mut node.context, token));
+        self.0.update(now, |publisher, node| {
+            publisher.renewal_write_count = publisher.written.write_count;
+            publisher.client.renew_token(&mut node.context, token)
+        });
         Ok(())
     }
 

@@ -67,6 +67,8 @@ pub(super) struct Publisher {
     pub flushes: Flushes,
     pub has_lost_records: bool,
     pub last_denied_path: Option<Path>,
+    /// The `write_count` at the latest renewal of the token.
+    pub renewal_write_count: u64,
     pub running_track_count: usize,
     /// Ended tracks that are still announced, oldest first (D6).
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
@@ -146,6 +148,7 @@ impl Publisher {
             flushes,
             has_lost_records,
             last_denied_path: None,
+            renewal_write_count: 0,
             running_track_count,
             ended_tracks,
             tombstones: TombstoneLog::default(),
@@ -291,8 +294,12 @@ impl Role for Publisher {
         );
     }
 
-    fn build_hello(&self, _session: &Session) -> Hello {
-        self.client.build_hello()
+    fn build_hello(&self, session: &Session) -> Hello {
+        self.client.build_hello(session.options.relay_index)
+    }
+
+    fn review_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
+        self.client.review_close(node, slot, reason)
     }
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
@@ -318,7 +325,7 @@ impl Role for Publisher {
             // A proxy accepts a connection before its own dial is refused.
             self.handle_refused_dial(&mut node.context, session.options.relay_index);
         }
-        self.client.handle_closed(&mut node.context, session.id.into());
+        self.client.handle_closed(session.id.into());
         self.sessions.remove(&session.id.into());
     }
 
@@ -351,7 +358,8 @@ impl Role for Publisher {
     ) -> Result<(), CloseReason> {
         let (slot, store) = (session.into(), self.tracks.get_store());
         match message {
-            SessionMessage::Grant(_) => self.client.handle_grant(node, session)?,
+            SessionMessage::Grant(_) => _ = self.client.handle_grant(&mut node.context, slot)?,
+            SessionMessage::PublishGrant(grant) => self.withdraw_revoked_tracks(&mut node.context, &grant),
             SessionMessage::Confirm { flush_id, .. } => {
                 let confirmations = &mut get_session(&mut self.sessions, slot).confirmations;
                 confirmations.confirmed_id = flush_id.min(confirmations.flush_id);
@@ -461,7 +469,7 @@ impl Role for Publisher {
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
         let (slot, context) = (Slot::from(session), &mut node.context);
-        self.client.write_token(slot, batch);
+        self.client.write_token(slot, false, batch);
         let PublisherSession { responder, confirmations, activated_at, announced_shares, start_seqs, .. } =
             get_session(&mut self.sessions, slot);
         responder.write_cancellations(context, batch);
@@ -477,8 +485,12 @@ impl Role for Publisher {
         };
         let (was_synced, old_cursor_count) =
             (!responder.get_state().get_synced().is_empty(), responder.count_cursors());
+        // A listing may contain ended tracks that the new token no longer covers.
+        let awaits_grant =
+            responder.count_cursors() == 0 && self.client.iter_renewing_slots().any(|other| other == slot);
+        let route_changes = if awaits_grant { RouteChanges::Blocked } else { RouteChanges::Allowed };
         let has_more =
-            responder.poll_transmit(context, &tracks, batch, RouteChanges::Allowed) || !batch.has_capacity();
+            responder.poll_transmit(context, &tracks, batch, route_changes) || !batch.has_capacity();
         let has_listed = !was_synced && responder.count_cursors() > old_cursor_count;
         self.has_lost_records |=
             has_listed && self.tracks.get_store().has_evicted_since(self.acknowledged.time);

@@ -37,6 +37,8 @@ pub(super) struct PublishedTracks {
     default_source: Option<Source>,
     /// The latest start time of a source or an epoch.
     last_start_time: u64,
+    /// It starts at a random value, and counts so that no two epochs of this publisher are equal.
+    epoch_serial: u64,
 }
 
 /// The tracks as one session offers them.
@@ -55,7 +57,17 @@ impl PublishedTracks {
         let ClientConfig { source_priority, clock_offset, .. } = *config;
         let (is_offered, default_source, last_start_time) = Default::default();
         let (store, rng) = (TrackStore::new(context, MAX_SEGMENT_BYTES), fastrand::Rng::with_seed(seed));
-        Self { store, is_offered, rng, source_priority, clock_offset, default_source, last_start_time }
+        let epoch_serial = fastrand::Rng::with_seed(!seed).u64(..u64::MAX / 2);
+        Self {
+            epoch_serial,
+            store,
+            is_offered,
+            rng,
+            source_priority,
+            clock_offset,
+            default_source,
+            last_start_time,
+        }
     }
 
     #[inline]
@@ -88,6 +100,8 @@ impl PublishedTracks {
         let previous = epochs.max_by_key(|id| store[*id].start_offset).filter(|id| store[*id].is_ended);
         let predecessor = previous.map(|id| Predecessor { epoch: store[id].epoch, end: store[id].join });
         let predecessor_runs = previous.map(|id| store.list_group_runs(id)).unwrap_or_default();
+        self.epoch_serial += 1;
+        let epoch = Epoch::from_source_priority(&path, source.priority, self.epoch_serial);
         let announce = Announce {
             start_offset: self.take_start_time(context.now).saturating_sub(source.start_time),
             metadata: TrackMetadata {
@@ -96,9 +110,10 @@ impl PublishedTracks {
                 predecessor,
                 predecessor_runs,
                 is_continuous: options.continuous,
+                first_allowed: Default::default(),
                 parameters: Parameters::default(),
             },
-            ..Announce::new(Scope::ANY, Alias::default(), path, Epoch(self.rng.u64(..)))
+            ..Announce::new(Scope::ANY, Alias::default(), path, epoch)
         };
         let id = self.store.insert(context, &announce);
         self.is_offered[id] = true;

@@ -12,17 +12,23 @@ use crate::path::PathRanges;
 use crate::responder::DenialPolicy;
 use crate::slot::Slot;
 use crate::wire::{SessionMessage, TrackMessage};
-use crate::{OriginId, Path, PeerKind, PrefixSet, Scope};
+use crate::{CloseReason, OriginId, Path, PeerKind, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
     /// For each session, the paths whose denial it has yet to be told about.
     unreviewed_paths: BTreeMap<Slot, PathRanges>,
+    /// The prefixes that were denied until each recent change. Some cache may still have their records from then.
+    former_prefixes: Vec<(Timestamp, PrefixSet)>,
 }
 
 impl Denials {
     pub fn new(prefixes: &PrefixSet) -> Self {
-        Self { prefixes: Arc::new(prefixes.clone()), unreviewed_paths: BTreeMap::new() }
+        Self {
+            prefixes: Arc::new(prefixes.clone()),
+            unreviewed_paths: BTreeMap::new(),
+            former_prefixes: Vec::new(),
+        }
     }
 
     /// A neighbour still gets other origins' tracks, because its own deny list governs its clients.
@@ -32,9 +38,10 @@ impl Denials {
     }
 
     /// Replaces the prefixes. Each session's policy must be rebuilt before its next output.
-    pub fn set_prefixes(&mut self, node: &mut Node, forwarder: &Forwarder, prefixes: &PrefixSet) {
+    pub fn set_prefixes(&mut self, node: &mut Node, forwarder: &mut Forwarder, prefixes: &PrefixSet) {
         let (removed, added) = self.prefixes.compute_edit(prefixes);
         self.prefixes = Arc::new(prefixes.clone());
+        self.lift_prefixes(&node.context, forwarder, removed.iter().cloned().collect());
         let index = forwarder.get_supply().store.get_index();
         let changed = PrefixSet::from_iter(
             removed
@@ -60,9 +67,54 @@ impl Denials {
         }
     }
 
+    /// Keeps what was published below `prefixes` until now from being delivered.
+    fn lift_prefixes(&mut self, context: &Context, forwarder: &mut Forwarder, prefixes: PrefixSet) {
+        for prefix in prefixes.iter() {
+            let index = forwarder.get_supply().store.get_index();
+            for id in Vec::from_iter(index.iter_range(Scope::ANY, prefix.to_range())) {
+                forwarder.withhold_past_groups(id);
+            }
+        }
+        if !prefixes.is_empty() {
+            self.former_prefixes.push((context.now, prefixes));
+        }
+    }
+
+    /// Passes `message` to `forwarder`, and applies present and lifted denials to a track that it announces.
+    #[inline]
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        forwarder: &mut Forwarder,
+        slot: Slot,
+        message: TrackMessage,
+    ) -> Result<(), CloseReason> {
+        self.observe_message(context, forwarder, slot, &message);
+        // A segment expires as a whole, so a record can outlive its retention.
+        let max_age =
+            context.timers.retention.max(context.timers.cache_duration) + context.timers.retention / 2;
+        self.former_prefixes.retain(|(lifted_at, _)| context.now < *lifted_at + max_age);
+        let TrackMessage::Announce(announce) = &message else {
+            return forwarder.handle_message(context, slot, message);
+        };
+        let lift = self.former_prefixes.iter().rfind(|(_, prefixes)| prefixes.covers(&announce.path));
+        let lift = lift.map(|(lifted_at, _)| (*lifted_at, announce.path.clone(), announce.epoch));
+        forwarder.handle_message(context, slot, message)?;
+        // A relay that did not carry the track at the time of the change did not know its newest group.
+        let store = &forwarder.get_supply().store;
+        if let Some((lifted_at, path, epoch)) = lift
+            && let Some(id) = store.find(&path, epoch)
+            && lifted_at + store[id].get_age(context.now) > context.now
+            && (!store.is_past_withheld(id) || store[id].get_join_time(context.now) <= lifted_at)
+        {
+            forwarder.withhold_past_groups(id);
+        }
+        Ok(())
+    }
+
     /// Schedules `DENY` if `message` is a publisher's announcement of a denied track.
     #[inline]
-    pub fn observe_message(
+    fn observe_message(
         &mut self,
         context: &mut Context,
         forwarder: &Forwarder,

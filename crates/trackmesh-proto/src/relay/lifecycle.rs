@@ -42,7 +42,7 @@ impl Relay {
         (node.context.timers, node.context.limits) = (self.config.timers.clone(), self.config.limits.clone());
         self.schedule_isolation(&mut node.context);
         self.forwarder.enforce_cache_limit(&mut node.context);
-        self.denials.set_prefixes(node, &self.forwarder, &self.config.denied_prefixes);
+        self.denials.set_prefixes(node, &mut self.forwarder, &self.config.denied_prefixes);
         for session in node.sessions.iter().filter(|session| session.peer.is_some()) {
             self.apply_policy(node, session.id);
         }

@@ -134,6 +134,11 @@ impl Relay {
                 format!("track {path} is outside the renewed publish grant"),
             ));
         }
+        let message = SessionMessage::PublishGrant(grant.publish.clone());
+        if supply.fan_in.is_publisher(slot) && message.count_body_bytes() <= crate::limits::MAX_MESSAGE_BYTES
+        {
+            node.context.send_message(slot, message);
+        }
         self.forwarder.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
         self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));
         // A signature check, or a visit of every track, takes as long as a whole slice of other input.

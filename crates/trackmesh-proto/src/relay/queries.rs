@@ -73,17 +73,18 @@ impl SeekAllowance {
 /// Returns whether `target` is old, and `cache_duration` has kept groups of `track` that its publisher may have dropped.
 fn is_in_extended_cache(context: &Context, track: &Track, target: SeekTarget) -> bool {
     let Timers { retention, cache_duration, .. } = context.timers;
-    let mut ages = track
-        .log
-        .iter_boundaries(Seq::ZERO)
-        .map(|(start, arrival)| (start.group, context.now.duration_since(arrival)))
-        .peekable();
+    let get_age = |arrival| context.now.duration_since(arrival);
     cache_duration > retention
-        && ages.peek().is_some_and(|(_, age)| *age >= retention)
+        && track
+            .log
+            .iter_boundaries(Seq::ZERO)
+            .next()
+            .is_some_and(|(_, arrival)| get_age(arrival) >= retention)
         && match target {
             SeekTarget::Age(age) => age >= retention / 2,
-            SeekTarget::Group(target) => {
-                ages.take_while(|(_, age)| *age >= retention / 2).any(|(group, _)| group >= target)
+            SeekTarget::Group(group) => {
+                let newest = track.log.find_last_boundary(|(_, arrival)| get_age(*arrival) >= retention / 2);
+                newest.is_some_and(|start| start.group >= group)
             }
         }
 }
@@ -214,8 +215,8 @@ impl Relay {
                     .find(|slot| supply.stall_detector.has_source(*slot, *source_id))
             }
             (QueryBody::Overload { .. }, PeerKind::Relay) => self.route_overload(context.now, &mut query),
-            (QueryBody::Position { path, .. }, PeerKind::Publisher)
-                if !supply.fan_in[slot].may_publish(path) =>
+            (QueryBody::Position { path, epoch, .. }, PeerKind::Publisher)
+                if !supply.fan_in[slot].may_publish_epoch(path, *epoch) =>
             {
                 return Ok(());
             }
@@ -254,7 +255,7 @@ impl Relay {
                     }
                 }
             } else if !path.is_root()
-                && supply.fan_in[slot].may_publish(path)
+                && supply.fan_in[slot].may_publish_epoch(path, *epoch)
                 && !self.config.denied_prefixes.covers(path)
                 && supply.store.find(path, *epoch).is_none_or(|id| !supply.is_local(id))
                 && self.origin_tracks.tombstones.import(context, &mut self.router, entry.clone())

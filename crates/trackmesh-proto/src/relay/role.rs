@@ -346,8 +346,7 @@ impl Role for Relay {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
-        self.denials.observe_message(context, &self.forwarder, slot, &message);
-        self.forwarder.handle_message(context, slot, message)
+        self.denials.handle_message(context, &mut self.forwarder, slot, message)
     }
 
     fn handle_ack(&mut self, context: &mut Context, slot: Slot, bytes_read: u64) {

@@ -135,6 +135,11 @@ impl Requester {
         } else {
             return Err(CloseReason::violation(format!("record `seq` reaches the limit of {MAX_SEQ}")));
         };
+        if self.policy.is_client && store[id].contradicts_end(seq, record.kind) {
+            let detail =
+                format!("the record with `seq` {seq} contradicts the end of track {}", store[id].path);
+            return Err(CloseReason::violation(detail));
+        }
         let is_new = store.insert_record(context.now, id, seq, record);
         let (frame_count, payload_bytes) = (u64::from(record.completes_frame()), record.payload.len() as u64);
         let totals = &mut self.state.totals;

@@ -8,7 +8,7 @@ use crate::interest::{RouteKey, Routes};
 use crate::store::{EntryId, TrackEntry, TrackId, TrackStore};
 use crate::wire::RouteState;
 use crate::wire::{Announce, UnparkRun};
-use crate::{Alias, CloseCode, CloseReason, Scope, Seq};
+use crate::{Alias, CloseCode, CloseReason, Epoch, Path, Scope, Seq};
 
 /// A track's inbound state on one session. It exists while it has a route, and is read-only outside
 /// its requester.
@@ -86,9 +86,14 @@ impl Requester {
         Ok(())
     }
 
+    /// Returns whether the peer may make statements about the track with `path` and `epoch`.
+    pub fn may_publish_epoch(&self, path: &Path, epoch: Epoch) -> bool {
+        self.may_publish(path) && epoch.get_source_priority(path) <= self.policy.max_source_priority
+    }
+
     fn check_announce(
         &self,
-        Announce { scope, path, alias, metadata, .. }: &Announce,
+        Announce { scope, path, epoch, alias, metadata, .. }: &Announce,
     ) -> Result<(), CloseReason> {
         let (code, detail) = if path.is_root() {
             (CloseCode::MalformedPath, "`/` is not a track path".into())
@@ -104,7 +109,8 @@ impl Requester {
                 format!("track {path} exceeds the limit of {} routes", self.policy.max_routes),
             )
         } else {
-            return crate::check_source_priority(metadata.source.priority, self.policy.max_source_priority);
+            let priority = metadata.source.priority.max(epoch.get_source_priority(path));
+            return crate::check_source_priority(priority, self.policy.max_source_priority);
         };
         Err(CloseReason::new(code, detail))
     }

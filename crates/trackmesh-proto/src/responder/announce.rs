@@ -193,7 +193,7 @@ impl Responder {
                 && entry.is_none()
                 && !track.origins.is_empty()
                 && self.stopped_tracks.contains(&id)
-                && !self.is_denied(scope, &track.path)
+                && !self.is_withheld(provider.get_store(), id, scope)
                 && scope.has_records();
             let availability = if has_expired { Availability::Detached } else { availability };
             let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
@@ -236,6 +236,7 @@ impl Responder {
                 self.cursors[entry].announced_extent =
                     if track.is_ended { AnnouncedExtent::End } else { AnnouncedExtent::Unknown };
                 let mut announce = track.to_announce(context.now, scope, state, next_seq);
+                announce.metadata.first_allowed = self.get_first_allowed(provider.get_store(), id);
                 if scope.has_records() {
                     announce.group_runs = provider.get_store().list_group_runs(id);
                 }
@@ -302,6 +303,7 @@ impl Responder {
     ) -> Option<UnparkRun> {
         let ResumeCursor { seq: resume_seq, required_until } =
             self.resume_cursors.remove(track).unwrap_or_default();
+        let first_allowed = self.get_first_allowed(provider.get_store(), self.cursors[entry].track);
         let cursor = &mut self.cursors[entry];
         let (old_seq, join) = (cursor.next_seq, track.join);
         if !cursor.routes.has_live_stream() {
@@ -309,7 +311,7 @@ impl Responder {
             let is_copy = self.policy.names_origins
                 && !track.is_ended
                 && provider.get_availability(cursor.track, scope) == Availability::Detached;
-            let start_seq = old_seq.max(if is_copy {
+            let start_seq = old_seq.max(first_allowed.seq).max(if is_copy {
                 track.known_end
             } else if context.now < required_until {
                 resume_seq
@@ -407,7 +409,7 @@ impl Responder {
             }
             Some(state) if state.is_active() && availability == Availability::Gone => {
                 if !provider.has_other_origin(id, scope)
-                    && !self.is_denied(scope, &provider.get_store()[id].path)
+                    && !self.is_withheld(provider.get_store(), id, scope)
                     && self.defer_withdrawal(context, entry, scope)
                 {
                     return false;

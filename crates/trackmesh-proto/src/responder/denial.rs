@@ -7,8 +7,8 @@ use crate::batch::Batch;
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::store::{Track, TrackId, TrackStore};
-use crate::wire::{Resume, SessionMessage};
-use crate::{OriginId, Path, PrefixSet, Scope};
+use crate::wire::{GapRange, JoinPoint, Resume, SessionMessage};
+use crate::{GapReason, OriginId, Path, PrefixSet, Scope, Seq};
 
 /// The tracks that one peer may not have.
 #[derive(Clone, Debug)]
@@ -26,6 +26,26 @@ impl Responder {
         })
     }
 
+    pub(super) fn get_first_allowed(&self, store: &TrackStore, id: TrackId) -> JoinPoint {
+        store.get_first_allowed(id, self.policy.names_origins)
+    }
+
+    /// Returns whether track `id` is denied, or had ended when its denial was lifted.
+    #[inline]
+    pub fn is_withheld(&self, store: &TrackStore, id: TrackId, scope: Scope) -> bool {
+        let track = &store[id];
+        self.is_denied(scope, &track.path)
+            || (track.is_ended && self.get_first_allowed(store, id).seq >= track.join.seq.max(Seq(1)))
+    }
+
+    /// Returns the gap that replaces the record `seq` of track `id`, if a lifted denial withholds it.
+    pub(super) fn find_withheld_gap(&self, store: &TrackStore, id: TrackId, seq: Seq) -> Option<GapRange> {
+        let start = Some(self.get_first_allowed(store, id)).filter(|start| seq < start.seq)?;
+        let last_group = start.group.saturating_sub(1);
+        let first_group = store.get_min_group(id, seq).min(last_group);
+        Some(GapRange { seqs: seq..start.seq, first_group, last_group, reason: GapReason::Expired })
+    }
+
     /// Schedules the announcement or withdrawal that a change of the denied prefixes requires.
     pub fn review_denial(&mut self, id: TrackId) {
         self.listings.insert_changed_track(id);
@@ -38,7 +58,7 @@ impl Responder {
         id: TrackId,
         scope: Scope,
     ) -> Availability {
-        match self.is_denied(scope, &provider.get_store()[id].path) {
+        match self.is_withheld(provider.get_store(), id, scope) {
             true => Availability::Gone,
             false => provider.get_availability(id, scope),
         }

@@ -129,7 +129,9 @@ impl Responder {
         let id = self.cursors[entry].track;
         let (track, fetch_id) = (&provider.get_store()[id], job.fetch_id);
         while !job.seqs.is_empty() && batch.has_capacity() {
-            if let Some(record) = track.log.get(job.seqs.start) {
+            if let Some(gap) = self.find_withheld_gap(provider.get_store(), id, job.seqs.start) {
+                job.seqs.start = self.write_gap(context, (entry, track), Some(fetch_id), gap, batch);
+            } else if let Some(record) = track.log.get(job.seqs.start) {
                 let run = record.get_run(job.seqs.end - job.seqs.start, batch.count_free_bytes());
                 let seqs = job.seqs.start..job.seqs.start + run.record_count;
                 job.seqs.start = seqs.end;

@@ -28,6 +28,11 @@ const MAX_PROTECTED_COUNT: usize = 2048;
 /// Freeing this much takes about as long as [`Work::Read`].
 const BYTES_PER_READ: usize = 256;
 
+/// Bounds the work for one hole of a track, which grows with the number of its other holes.
+const MAX_HOLE_COUNT: usize = 512;
+/// The holes of a track are counted once for this many new segments.
+const HOLE_CHECK_INTERVAL: usize = 64;
+
 /// The positions of a store's readers, which eviction and expiry spare. `()` has no reader.
 pub(crate) trait Readers {
     /// Appends the next `seq` of each reader of `track` that lacks records, and of each open fetch.
@@ -297,6 +302,18 @@ impl TrackStore {
         self.cache_bytes -= freed_bytes;
         self.update_tier(id);
         freed_bytes
+    }
+
+    /// Follows a new segment of track `id`. Above [`MAX_HOLE_COUNT`], it evicts the records between the older holes.
+    pub(super) fn limit_holes(&mut self, id: TrackId) {
+        let log = &self[id].log;
+        if log.count_segments().is_multiple_of(HOLE_CHECK_INTERVAL)
+            && log.iter_holes().nth(MAX_HOLE_COUNT).is_some()
+        {
+            let hole = log.iter_holes().nth(MAX_HOLE_COUNT / 2).expect("the log has more holes");
+            self.evict_before(id, hole.start);
+            self.tracks[id.index()].eviction = Some(Eviction::Budget);
+        }
     }
 
     /// Evicts the segments that end at or before `seq`.

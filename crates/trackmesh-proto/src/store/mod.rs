@@ -65,6 +65,8 @@ pub(crate) struct TrackStore {
     withdrawn_gaps: BTreeMap<TrackId, Gaps>,
     /// For each track that has begun a group at this publisher or origin, or has ended.
     group_indexes: ShardedMap<TrackId, GroupIndex>,
+    /// For other origins' tracks that this relay has denied to its clients, and allows again.
+    first_allowed_to_clients: BTreeMap<TrackId, JoinPoint>,
     evictor: Evictor,
     /// The next track that the sweep visits.
     sweep_index: usize,
@@ -86,6 +88,7 @@ impl TrackStore {
             carried_track_count: 0,
             withdrawn_gaps,
             group_indexes: ShardedMap::default(),
+            first_allowed_to_clients: BTreeMap::new(),
             evictor,
             sweep_index,
         }
@@ -107,9 +110,11 @@ impl TrackStore {
     #[cold]
     pub fn index_cached_groups(&mut self, context: &mut Context, id: TrackId) {
         let track = &self.tracks[id.index()];
-        context.budget.spend(crate::budget::Work::Read, track.log.count_records());
-        for (start, _) in track.log.iter_boundaries(Seq::ZERO) {
-            self.group_indexes.get_or_insert_default(id).push(start);
+        let index = self.group_indexes.get_or_insert_default(id);
+        // An origin of an earlier version passes on any number of end records.
+        for (start, _) in track.log.iter_boundaries(index.get_newest_seq().unwrap_or_default()) {
+            context.budget.spend(crate::budget::Work::Read, 1);
+            index.push(start);
         }
     }
 
@@ -208,6 +213,33 @@ impl TrackStore {
         }
         self.observe_join_point(id, announce.join, now.saturating_sub(announce.join_age));
         self.observe_group_runs(id, &announce.group_runs);
+        self.raise_first_allowed(id, announce.metadata.first_allowed);
+    }
+
+    fn raise_first_allowed(&mut self, id: TrackId, start: JoinPoint) {
+        if start.seq > self[id].metadata.first_allowed.seq {
+            Arc::make_mut(&mut self.tracks[id.index()].metadata).first_allowed = start;
+        }
+    }
+
+    /// Withholds the groups before the newest of track `id` from clients, and also from relays if it `is_local` (D14).
+    pub fn withhold_past_groups(&mut self, id: TrackId, is_local: bool) {
+        if is_local {
+            self.raise_first_allowed(id, self[id].join);
+        } else {
+            self.first_allowed_to_clients.insert(id, self[id].join);
+        }
+    }
+
+    pub fn is_past_withheld(&self, id: TrackId) -> bool {
+        self.first_allowed_to_clients.contains_key(&id) || self[id].metadata.first_allowed.seq > Seq::ZERO
+    }
+
+    /// Returns the first group of track `id` that a relay, or else a client, may have.
+    pub fn get_first_allowed(&self, id: TrackId, is_relay: bool) -> JoinPoint {
+        let start = self[id].metadata.first_allowed;
+        let client_start = self.first_allowed_to_clients.get(&id);
+        client_start.filter(|other| !is_relay && other.seq > start.seq).copied().unwrap_or(start)
     }
 
     /// Records the announced group starts of track `id`. `runs` has the newest first.
@@ -268,8 +300,12 @@ impl TrackStore {
     /// Encodes `record` once. Returns false if it was already cached.
     #[inline]
     pub fn insert_record(&mut self, now: Timestamp, id: TrackId, seq: Seq, record: &Record<'_>) -> bool {
+        let old_segment_count = self[id].log.count_segments();
         let allocated_bytes = self.tracks[id.index()].insert_record(now, seq, record, self.max_segment_bytes);
         self.cache_bytes += allocated_bytes.unwrap_or(0);
+        if self[id].log.count_segments() > old_segment_count {
+            self.limit_holes(id);
+        }
         if self[id].tier != Some(Tier::ClosedGroups) {
             self.update_tier(id);
         }

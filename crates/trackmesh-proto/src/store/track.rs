@@ -198,12 +198,15 @@ impl Track {
     pub fn answer_seek(&self, context: &mut Context, target: SeekTarget) -> QueryBody {
         context.budget.spend(Work::Read, self.log.count_records());
         let now = context.now;
-        let boundaries = || self.log.iter_boundaries(Seq::ZERO);
         let found = match target {
-            SeekTarget::Age(age) => boundaries().take_while(|(_, arrival)| *arrival + age <= now).last(),
-            SeekTarget::Group(group) => boundaries().find(|(start, _)| start.group == group),
+            SeekTarget::Age(age) => self.log.find_last_boundary(|(_, arrival)| *arrival + age <= now),
+            SeekTarget::Group(group) => self
+                .log
+                .find_last_boundary(|(start, _)| start.group <= group)
+                .filter(|start| start.group == group),
         };
-        let start = found.or_else(|| boundaries().next()).map_or(self.join, |(start, _)| start);
+        let start =
+            found.or_else(|| Some(self.log.iter_boundaries(Seq::ZERO).next()?.0)).unwrap_or(self.join);
         QueryBody::Position {
             path: self.path.clone(),
             epoch: self.epoch,
@@ -215,6 +218,13 @@ impl Track {
 
     pub fn is_cached_whole(&self) -> bool {
         self.has_end_record() && self.log.iter_holes().next().is_none()
+    }
+
+    /// Returns whether a record of `kind` at `seq` follows the end, or is an end that other records follow.
+    #[inline]
+    pub fn contradicts_end(&self, seq: Seq, kind: RecordKind) -> bool {
+        (self.is_ended && seq > self.join.seq)
+            || (matches!(kind, RecordKind::End { .. }) && seq + 1 < self.head_seq)
     }
 
     pub fn has_end_record(&self) -> bool {

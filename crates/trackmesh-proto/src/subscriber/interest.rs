@@ -101,7 +101,7 @@ impl Interest {
 
     /// Cuts the applied set to `grant`, and returns that change if there is one. Queued requests
     /// lose the revoked coverage too; whatever else they ask for is left for the relay to judge.
-    /// That relay has made the same cut, and the other sessions are closing.
+    /// That relay has made the same cut, and each other session follows with its own `GRANT`.
     pub fn restrict(&mut self, now: Timestamp, grant: &PrefixSet) -> Option<Request> {
         let permitted = self.applied.intersect(grant);
         if permitted == self.applied {

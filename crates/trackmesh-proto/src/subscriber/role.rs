@@ -146,8 +146,9 @@ impl<C: Consumer> Receiver<C> {
     /// Gives each active session its shares of a split, or else all tracks.
     fn assign_shares(&mut self, context: &mut Context) {
         self.client.set_prefix_count(self.interest.requested.len().max(self.interest.applied.len()));
-        for slot in self.client.iter_active_slots() {
-            let accepts_shares = self.client.accepts_shares(slot) && !self.client.is_renewing();
+        // A change of shares is an edit, which must wait for `GRANT`.
+        for slot in self.client.iter_active_slots().filter(|_| !self.client.is_renewing()) {
+            let accepts_shares = self.client.accepts_shares(slot);
             if accepts_shares && self.client.needs_rates() {
                 self.feed.request_rates(context, slot);
             }
@@ -186,6 +187,27 @@ impl<C: Consumer> Receiver<C> {
         self.unsynced.is_empty()
             && self.unfinished_cut.is_none()
             && !self.client.iter_active_slots().any(|slot| self.interest.has_edits_in_flight(slot))
+    }
+
+    fn handle_grant(&mut self, node: &mut Node, slot: Slot, grant: &PrefixSet) -> Result<(), CloseReason> {
+        let context = &mut node.context;
+        if self.client.handle_grant(context, slot)? {
+            self.feed.apply_grant(context, slot, grant)?;
+            if let Some(request) = self.interest.restrict(context.now, grant) {
+                self.start_cut(context, request);
+                self.finish_cut(context);
+            }
+            // The cuts differ if a session has missed a token, or if its relay ignores tokens.
+            for slot in self.client.iter_active_slots() {
+                if self.client.iter_renewing_slots().all(|other| other != slot)
+                    && !self.feed.has_interest(slot, &self.interest.build_sent_set(slot))
+                {
+                    self.client.redial_for_renewal(node, slot);
+                }
+            }
+        }
+        self.client.mark_changed();
+        Ok(())
     }
 
     fn start_cut(&mut self, context: &mut Context, request: Request) {
@@ -229,8 +251,12 @@ impl<C: Consumer> Role for Receiver<C> {
         self.client.handle_opened(node, session.into());
     }
 
-    fn build_hello(&self, _session: &Session) -> Hello {
-        self.client.build_hello()
+    fn build_hello(&self, session: &Session) -> Hello {
+        self.client.build_hello(session.options.relay_index)
+    }
+
+    fn review_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
+        self.client.review_close(node, slot, reason)
     }
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
@@ -247,7 +273,7 @@ impl<C: Consumer> Role for Receiver<C> {
         self.finish_cut(context);
         self.recalls.handle_closed(context, session);
         self.is_refused = !session.is_standby && reason.code.is_refusal();
-        self.client.handle_closed(context, slot);
+        self.client.handle_closed(slot);
         self.interest.handle_closed(slot);
         self.feed.remove_link(context, slot);
     }
@@ -314,16 +340,7 @@ impl<C: Consumer> Role for Receiver<C> {
             );
         }
         match message {
-            SessionMessage::Grant(grant) => {
-                self.client.handle_grant(node, session)?;
-                let context = &mut node.context;
-                self.feed.apply_grant(context, session.into(), &grant)?;
-                if let Some(request) = self.interest.restrict(context.now, &grant) {
-                    self.start_cut(context, request);
-                    self.finish_cut(context);
-                }
-                self.advance_requests(context);
-            }
+            SessionMessage::Grant(grant) => self.handle_grant(node, session.into(), &grant)?,
             SessionMessage::Query(answer) if matches!(answer.body, QueryBody::Padding { .. }) => {
                 self.client.handle_padding(&mut node.context, session.into(), &answer)
             }
@@ -425,9 +442,9 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
-        if !self.interest.has_edits_in_flight(session.into()) && !self.feed.has_shares(session.into()) {
-            self.client.write_token(session.into(), batch);
-        }
+        let has_edits_in_flight =
+            self.interest.has_edits_in_flight(session.into()) || self.feed.awaits_markers(session.into());
+        self.client.write_token(session.into(), has_edits_in_flight, batch);
         self.feed.write_requests(&mut node.context, session.into(), batch);
         !batch.has_capacity()
     }

@@ -15,6 +15,9 @@ const PREDECESSOR: u8 = 0;
 const CONTINUOUS: u8 = 1;
 const GROUP_RUNS: u8 = 2;
 const PREDECESSOR_RUNS: u8 = 3;
+const FIRST_ALLOWED: u8 = 4;
+
+const MAX_JOIN_POINT_BYTES: usize = 16;
 
 /// Activates a route (D3), changes the state of an active one, or says that its track has ended (S3).
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -51,7 +54,7 @@ pub struct AgeTiming {
     pub max_error_ms: u16,
 }
 
-/// The constant facts of a track. Most tracks of one source have the same.
+/// The facts of a track, all constant but `first_allowed`. Most tracks of one source have the same.
 #[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
 pub struct TrackMetadata {
     pub source: Source,
@@ -62,6 +65,8 @@ pub struct TrackMetadata {
     pub predecessor_runs: Box<[GroupRun]>,
     /// Whether a pause of this track alone is a failure of its source (S2).
     pub is_continuous: bool,
+    /// The group that was the newest when a denial was lifted. No earlier record is delivered (D14).
+    pub first_allowed: JoinPoint,
     /// Relays pass them on.
     pub parameters: Parameters,
 }
@@ -138,6 +143,7 @@ impl Announce {
             predecessor,
             ref predecessor_runs,
             is_continuous,
+            first_allowed,
             ref parameters,
         } = self.metadata;
         body.write_u64(self.scope.0);
@@ -166,8 +172,12 @@ impl Announce {
             body.write_join_point(predecessor.end);
         });
         write_parameter(body, CONTINUOUS, is_continuous.then_some(()), |_, ()| {});
+        let first_allowed = Some(first_allowed)
+            .filter(|start| start.seq > Seq::ZERO && parameters.count_free_bytes(3) >= MAX_JOIN_POINT_BYTES);
+        write_parameter(body, FIRST_ALLOWED, first_allowed, Vec::write_join_point);
+        let max_run_bytes = parameters.count_free_bytes(2 + usize::from(first_allowed.is_some()));
         for (parameter_type, runs) in [(GROUP_RUNS, &self.group_runs), (PREDECESSOR_RUNS, predecessor_runs)] {
-            let value = encode_group_runs(runs, parameters.count_free_bytes(2));
+            let value = encode_group_runs(runs, max_run_bytes);
             write_parameter(body, parameter_type, value.as_deref(), Vec::extend_from_slice);
         }
         parameters.encode(body);
@@ -217,7 +227,7 @@ fn read_metadata(
         start_time: reader.read_bounded("start_time", MAX_SEQ)?,
         id: reader.read_u64()?,
     };
-    let mut predecessor_runs = Box::default();
+    let (mut predecessor_runs, mut first_allowed) = Default::default();
     let parameters = Parameters::decode(reader, MAX_PARAMETER_BYTES, |parameter_type, value| {
         match parameter_type {
             PREDECESSOR => {
@@ -227,9 +237,18 @@ fn read_metadata(
             CONTINUOUS => is_continuous = true,
             GROUP_RUNS => *group_runs = decode_group_runs(value)?,
             PREDECESSOR_RUNS => predecessor_runs = decode_group_runs(value)?,
+            FIRST_ALLOWED => first_allowed = value.read_join_point()?,
             _ => return Ok(false),
         }
         Ok(true)
     })?;
-    Ok(TrackMetadata { source, priority, predecessor, predecessor_runs, is_continuous, parameters })
+    Ok(TrackMetadata {
+        source,
+        priority,
+        predecessor,
+        predecessor_runs,
+        is_continuous,
+        first_allowed,
+        parameters,
+    })
 }

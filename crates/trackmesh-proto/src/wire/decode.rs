@@ -167,6 +167,9 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Ack => Message::Session(SessionMessage::Ack { bytes_read: reader.read_varint()? }),
         MessageType::Ping => Message::Session(SessionMessage::Ping),
         MessageType::Token => Message::Session(SessionMessage::Token(read_token(reader)?)),
+        MessageType::PublishGrant => {
+            Message::Session(SessionMessage::PublishGrant(reader.read_list(Reader::read_path)?))
+        }
         MessageType::Grant => Message::Session(SessionMessage::Grant(reader.read_list(Reader::read_path)?)),
         MessageType::LinkCost => Message::Session(SessionMessage::LinkCost(read_link_cost(reader)?)),
         MessageType::Routing => Message::Session(SessionMessage::Routing(reader.read_remaining())),
@@ -217,7 +220,10 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
     body.finish()?;
     // Normalisation can lengthen a path, and these lists cannot be split when they are encoded again.
     if let Message::Session(
-        list @ (SessionMessage::Grant(_) | SessionMessage::Query(_) | SessionMessage::PrefixGap { .. }),
+        list @ (SessionMessage::Grant(_)
+        | SessionMessage::PublishGrant(_)
+        | SessionMessage::Query(_)
+        | SessionMessage::PrefixGap { .. }),
     ) = &message
         && let byte_count = list.count_body_bytes()
         && byte_count > MAX_MESSAGE_BYTES

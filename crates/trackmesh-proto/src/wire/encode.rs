@@ -66,6 +66,10 @@ impl SessionMessage<'_> {
                 write_prefixes(body, prefixes.len(), prefixes.iter());
                 MessageType::Grant
             }
+            Self::PublishGrant(prefixes) => {
+                write_prefixes(body, prefixes.len(), prefixes.iter());
+                MessageType::PublishGrant
+            }
             Self::LinkCost(cost) => {
                 body.write_varint(cost.map_or(0, u64::from));
                 MessageType::LinkCost

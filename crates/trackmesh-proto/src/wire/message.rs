@@ -65,12 +65,14 @@ pub(super) enum MessageType {
     LinkLag = 0x5a,
     Split = 0x5b,
     Overdue = 0x5f,
+    PublishGrant = 0x68,
     Probe = 0x51,
     Padding = 0x52,
     UplinkProbe = 0x53,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each `ANNOUNCE`")]
 pub enum Message<'a> {
     Chunk(Chunk<'a>),
     Session(SessionMessage<'a>),
@@ -156,6 +158,8 @@ pub enum SessionMessage<'a> {
     LinkLag(Duration),
     /// Whether the publisher sends some of its tracks only to another origin (L8).
     Split(bool),
+    /// Precedes a publisher's `GRANT`, and has the prefixes below which it may publish.
+    PublishGrant(PrefixSet),
     Overdue(Overdue),
     /// Only from a relay. It holds until the next one.
     Health(Health),

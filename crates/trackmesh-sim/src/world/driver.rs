@@ -11,7 +11,7 @@ use trackmesh_proto::{
 
 use super::cpu_cost::{ITERATION_COST, TRANSFER_COST, Transfer};
 use super::pipe::{compute_segment_bytes, compute_transfer_time};
-use super::{Core, LinkConfig, NodeId, Observation, SocketId, Task, World};
+use super::{Core, LinkConfig, NodeConfig, NodeId, Observation, SocketId, Task, World};
 
 /// A state machine that needs more iterations than this in one instant is in a busy loop.
 const MAX_ITERATIONS: usize = 1_000_000;
@@ -86,9 +86,14 @@ impl World {
 
     fn open_session(&mut self, node: NodeId, socket: SocketId) {
         let config = if socket.is_listener { LinkConfig::default() } else { self.get_link(socket).config };
+        let has_token = matches!(
+            self.get_config(self.get_link(socket).nodes[0]),
+            NodeConfig::Publisher(dialler) | NodeConfig::Subscriber(dialler) | NodeConfig::Watcher(dialler)
+                if !dialler.token.is_empty()
+        );
         let options = SessionOptions {
             is_dialler: !socket.is_listener,
-            credential: Credential::Trusted,
+            credential: if has_token { Credential::Anonymous } else { Credential::Trusted },
             link_cost: config.cost,
             max_lag: config.max_lag,
             relay_index: self.nodes[node.0]

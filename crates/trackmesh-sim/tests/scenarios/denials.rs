@@ -87,6 +87,52 @@ fn only_the_list_of_an_origin_applies_beyond_its_own_clients() {
     }
 }
 
+#[test]
+fn lifted_denial_delivers_nothing_before_the_newest_group() {
+    for (denying_indexes, rewind, join_group) in [&[0][..], &[2], &[0, 1, 2]]
+        .into_iter()
+        .flat_map(|indexes| [(0, 0), (0, 3), (8, 3), (8, 7)].map(|case| (indexes, seconds(case.0), case.1)))
+    {
+        let world = &mut World::new(1);
+        let relays @ [origin, _, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let config = ClientConfig { name: "subscriber".into(), rewind, ..ClientConfig::default() };
+        let subscriber = world.add_node(NodeConfig::Subscriber(config));
+        world.add_link(subscriber, edge, LinkConfig::default());
+        denying_indexes.iter().for_each(|index| deny_prefixes(world, relays[*index], &["/league"]));
+        world.run_for(seconds(2));
+        let mut tracks = Vec::new();
+        for group in 0..10 {
+            if group == join_group {
+                request_interest(world, subscriber, &["/"]);
+            }
+            world.run_for(millis(500));
+            if group == 0 {
+                tracks = create_idle_tracks(world, publisher, "/league", 2);
+            }
+            world.update_publisher(publisher, |core, now| {
+                tracks.iter().for_each(|track| core.write_frame(now, *track, true, b"frame").unwrap());
+                if group == 4 {
+                    core.end_track(now, tracks.pop().unwrap()).unwrap();
+                }
+            });
+            world.run_for(millis(500));
+            if group == 6 {
+                denying_indexes.iter().for_each(|index| deny_prefixes(world, relays[*index], &[]));
+            }
+        }
+
+        let case = format!("denied at {denying_indexes:?}, `rewind` {rewind:?}, `join_group` {join_group}");
+        let observations = collect_observations(world, seconds(1));
+        let groups = Vec::from_iter(observations.iter().filter_map(|(_, observation)| match observation {
+            Observation::Subscriber(Event::Frame(frame)) => Some(frame.group),
+            Observation::Subscriber(Event::Gap(gap)) => panic!("{case}: {gap:?}"),
+            _ => None,
+        }));
+        assert_eq!(groups, [6, 7, 8, 9], "{case}");
+    }
+}
+
 fn is_denial(event: &Event) -> bool {
     matches!(event, Event::TrackEnded { reason: EndReason::Denied, .. })
 }

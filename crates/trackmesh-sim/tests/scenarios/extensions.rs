@@ -136,6 +136,7 @@ fn relays_pass_on_the_metadata_of_a_track_with_its_unknown_parameters() {
         priority: 3,
         predecessor: Some(Predecessor { epoch: Epoch(2), end: JoinPoint { seq: Seq(50), group: 2 } }),
         is_continuous: true,
+        first_allowed: Default::default(),
         parameters: Parameters::new(200, &[7; 253]),
     };
     let chain =

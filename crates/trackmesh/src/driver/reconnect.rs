@@ -101,6 +101,9 @@ impl<R: Role> Reconnector<R> {
         let (relay, CloseReason { code, detail, .. }) = (&self.relays[target].address, &reason);
         tracing::debug!(relay, %code, detail, is_standby, "session closed");
         self.connector.handle_session_closed(target, &reason, is_standby);
+        if !was_established {
+            self.relays[target].resolver.record_refusal();
+        }
         // The application receives a refusal as the terminal error instead.
         if was_established && !is_standby && !self.connector.is_stopped() {
             self.shared.lock().role.record_close(reason);

@@ -44,6 +44,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
         let mut subscriber =
             Subscriber::connect(&args.client.relays, options.clone()).await.map_err(convert_error)?;
         let handle = subscriber.handle();
+        args.client.credentials.spawn_token_renewal(options.token, move |token| handle.renew_token(token));
         let print_events = async {
             let prefixes = args.prefixes.into_iter().collect();
             if args.json {
@@ -54,10 +55,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
                 text::print_events(&mut subscriber).await
             }
         };
-        let Err(error) = tokio::select! {
-            result = print_events => result,
-            never = args.client.credentials.follow_token_file(options.token, |token| handle.renew_token(token)) => Ok(never),
-        };
+        let Err(error) = print_events.await;
         subscriber.close().await;
         Err(error)
     })

@@ -146,6 +146,31 @@ fn bounds_listings_and_watches_by_the_grant() {
 }
 
 #[test]
+fn lists_every_prefix_of_the_grant() {
+    let mesh = SecuredMesh::start();
+    let grant = ["--subscribe", "/cup", "--subscribe", "/league/match-1", "--subscribe", "/league/match-17"];
+    let flags = mesh.credentials.issue_token("lister", &grant);
+
+    let stdout = run_command(&flags.append_to(&["ls", "--relay", &mesh.edge.address])).assert_success();
+
+    assert_eq!(Vec::from_iter(stdout.lines()), TRACKS);
+}
+
+#[test]
+fn ignores_a_token_file_that_ends_inside_the_signature() {
+    let mesh = SecuredMesh::start();
+    let mut viewer = mesh.spawn_subscriber("viewer", &["--subscribe", "/league"], &["/league"]);
+    viewer.wait_for_frames(&TRACKS);
+    let token = mesh.credentials.read_file("viewer.jwt");
+
+    std::fs::write(mesh.credentials.get_path("viewer.jwt"), &token[..token.len() - 10]).unwrap();
+
+    viewer.process.wait_for_stderr("keeping the previous token");
+    viewer.apply_interest(&["/league/match-1"]);
+    viewer.wait_for_frames(&TRACKS[..1]);
+}
+
+#[test]
 fn watches_the_whole_grant_of_each_token_if_no_prefix_is_given() {
     let mesh = SecuredMesh::start();
     let flags = mesh.credentials.issue_token("lister", &["--subscribe", "/league/match-1"]);

@@ -143,6 +143,11 @@ impl Forwarder {
         self.supply.store.observe_denial(path, epoch, is_denied);
     }
 
+    /// Follows the end of a denial of track `id`.
+    pub fn withhold_past_groups(&mut self, id: TrackId) {
+        self.supply.store.withhold_past_groups(id, self.supply.is_local(id));
+    }
+
     /// Limits the prefixes that are requested on a session (E10).
     pub fn set_max_prefixes(&mut self, slot: Slot, max_prefixes: usize) {
         self.supply.upstreams.set_max_prefixes(slot, max_prefixes);

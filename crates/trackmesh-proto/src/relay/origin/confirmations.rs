@@ -188,7 +188,7 @@ impl Flush {
                 if self.awaits_session(&node.context, session)
                     && !responder.has_sent(id, end)
                     && (!is_released || has_route())
-                    && !responder.is_denied(supply.local_origin.into(), &track.path)
+                    && !responder.is_withheld(&supply.store, id, supply.local_origin.into())
                 {
                     return false;
                 }

@@ -26,14 +26,18 @@ impl Feed {
         slot: Slot,
         grant: &PrefixSet,
     ) -> Result<(), CloseReason> {
+        let scopes = self.links.iter().find(|link| link.slot == slot).map(|link| link.scopes.clone());
         let requester = find_requester(&mut self.links, slot)?;
-        let edit = Edit::restrict(self.scope, requester.get_state().get_interest().get(self.scope), grant);
         // The application must not request an edit while the cut is partly applied.
         let budget = std::mem::replace(&mut context.budget, WorkBudget::UNLIMITED);
-        let result = requester.start_cut(context, &self.store, edit);
+        let result = scopes.into_iter().flatten().try_for_each(|scope| {
+            let edit = Edit::restrict(scope, requester.get_state().get_interest().get(scope), grant);
+            let result = requester.start_cut(context, &self.store, edit);
+            // The cut answers no request.
+            requester.poll_event();
+            result
+        });
         context.budget = budget;
-        // The cut answers no request.
-        requester.poll_event();
         result
     }
 

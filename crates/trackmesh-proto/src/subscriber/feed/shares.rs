@@ -70,11 +70,14 @@ impl Feed {
         }
     }
 
-    /// Returns whether the session in `slot` may have interest in the class of a share.
-    pub fn has_shares(&self, slot: Slot) -> bool {
-        self.links.iter().any(|link| {
-            link.slot == slot
-                && (link.scopes[0] != self.scope || (link.has_requested_rates && !link.markers.is_empty()))
+    pub fn awaits_markers(&self, slot: Slot) -> bool {
+        self.links.iter().any(|link| link.slot == slot && !link.markers.is_empty())
+    }
+
+    /// Returns whether `prefixes` are the interest set in each scope of the session in `slot`.
+    pub fn has_interest(&self, slot: Slot, prefixes: &PrefixSet) -> bool {
+        self.links.iter().filter(|link| link.slot == slot).all(|link| {
+            link.scopes.iter().all(|scope| link.requester.get_state().get_interest().get(*scope) == prefixes)
         })
     }
 

@@ -63,6 +63,7 @@ impl ScriptedAnnounce {
                     end: build_join_point(end),
                 }),
                 is_continuous: priority % 2 == 1,
+                first_allowed: Default::default(),
                 parameters: build_parameters(self.parameters),
             },
             ..Announce::new(scope, Alias(self.alias.to_u64()), path, epoch)

@@ -1,0 +1,154 @@
+//! A renewed token reaches every session, and a refused one ends no client whose previous token is valid.
+
+use std::sync::Arc;
+
+use trackmesh_proto::*;
+
+use crate::common::*;
+
+/// Accepts `PREFIX` and `PREFIX SECONDS`, except for the one token that it holds.
+struct TextAuthorizer(&'static str);
+
+impl Authorizer for TextAuthorizer {
+    fn authorize(&self, token: &str) -> Result<Grant, CloseReason> {
+        if token == self.0 {
+            return Err(CloseReason::new(CloseCode::Unauthenticated, "invalid signature"));
+        }
+        let mut words = token.split(' ');
+        let prefixes = parse_prefixes(&[words.next().unwrap()]);
+        let lifetime = words.next().map(|text| seconds(text.parse().unwrap()));
+        Ok(Grant { publish: prefixes.clone(), subscribe: prefixes, lifetime, ..Grant::unrestricted() })
+    }
+}
+
+/// A publisher and a subscriber, each of which lists both relays.
+struct Mesh {
+    world: World,
+    relays: [NodeId; 2],
+    publisher: NodeId,
+    subscriber: NodeId,
+}
+
+impl Mesh {
+    fn start(token: &str, refused_tokens: [&'static str; 2]) -> Self {
+        let mut world = World::new(1);
+        let relays = add_chain(&mut world, LinkConfig::default());
+        for (relay, token) in relays.into_iter().zip(refused_tokens) {
+            world.update_relay(relay, |core, _| core.set_authorizer(Arc::new(TextAuthorizer(token))));
+        }
+        let build_config =
+            |name: &str| ClientConfig { name: name.into(), token: token.into(), ..ClientConfig::default() };
+        let configs = [
+            NodeConfig::Publisher(build_config("publisher")),
+            NodeConfig::Subscriber(build_config("subscriber")),
+        ];
+        let [publisher, subscriber] = configs.map(|config| {
+            let client = world.add_node(config);
+            relays.iter().for_each(|relay| world.add_link(client, *relay, LinkConfig::default()));
+            client
+        });
+        request_interest(&mut world, subscriber, &[token.split(' ').next().unwrap()]);
+        collect_observations(&mut world, seconds(3));
+        Self { world, relays, publisher, subscriber }
+    }
+
+    fn renew_tokens(&mut self, token: &str) {
+        self.world.update_publisher(self.publisher, |core, now| core.renew_token(now, token.into())).unwrap();
+        self.world
+            .update_subscriber(self.subscriber, |core, now| core.renew_token(now, token.into()))
+            .unwrap();
+    }
+
+    /// Publishes a new track below `prefix` for 6 s, and asserts that all of it arrives.
+    #[track_caller]
+    fn assert_delivery(&mut self, prefix: &str) {
+        request_interest(&mut self.world, self.subscriber, &[prefix]);
+        self.world.run_for(millis(50));
+        let track = create_idle_tracks(&mut self.world, self.publisher, prefix, 1)[0];
+        for _ in 0..60 {
+            self.world
+                .update_publisher(self.publisher, |core, now| core.write_frame(now, track, true, b""))
+                .unwrap();
+            self.world.run_for(millis(100));
+        }
+        let observations = collect_observations(&mut self.world, seconds(1));
+        assert_eq!(
+            count_events(&observations, self.subscriber, |event| matches!(event, Event::Frame(_))),
+            60
+        );
+    }
+}
+
+#[test]
+fn renewal_closes_no_session() {
+    for is_partitioned in [false, true] {
+        let mut mesh = Mesh::start("/ 12", [""; 2]);
+        if is_partitioned {
+            mesh.world.cut_link(mesh.relays[0], mesh.relays[1]);
+        }
+        mesh.assert_delivery("/league");
+        request_interest(&mut mesh.world, mesh.subscriber, &["/"]);
+        mesh.renew_tokens("/league");
+        mesh.assert_delivery("/league/final");
+        for client in [mesh.publisher, mesh.subscriber] {
+            assert_eq!(mesh.world.get_metrics(client).closes.values().sum::<u64>(), 0);
+        }
+    }
+}
+
+#[test]
+fn renewal_while_the_first_relay_is_silent_reaches_the_fallback() {
+    for (old_token, new_token) in [("/league", "/"), ("/cup 4", "/cup"), ("/", "/cup")] {
+        let mut mesh = Mesh::start(old_token, [""; 2]);
+        mesh.world.power_off_node(mesh.relays[0]);
+        mesh.renew_tokens(new_token);
+        mesh.assert_delivery("/cup");
+    }
+}
+
+#[test]
+fn ended_track_outside_a_renewed_grant_does_not_stop_a_failover() {
+    for delay in [millis(0), seconds(1)] {
+        let mut mesh = Mesh::start("/league", [""; 2]);
+        create_idle_tracks(&mut mesh.world, mesh.publisher, "/league", 1);
+        mesh.world.update_publisher(mesh.publisher, PublisherCore::end_all_tracks);
+        mesh.world.run_for(seconds(1));
+        mesh.renew_tokens("/cup");
+        mesh.world.run_for(delay);
+        mesh.world.crash_node(mesh.relays[0]);
+        mesh.assert_delivery("/cup");
+    }
+}
+
+#[test]
+fn refused_renewal_leaves_the_previous_token_in_use_until_that_is_refused() {
+    let mut mesh = Mesh::start("/league", ["truncated"; 2]);
+    mesh.renew_tokens("truncated");
+    mesh.assert_delivery("/league");
+
+    struct RefusingAuthorizer;
+    impl Authorizer for RefusingAuthorizer {
+        fn authorize(&self, _: &str) -> Result<Grant, CloseReason> {
+            Err(CloseReason::new(CloseCode::TokenExpired, ""))
+        }
+    }
+    for relay in mesh.relays {
+        mesh.world.update_relay(relay, |core, _| core.set_authorizer(Arc::new(RefusingAuthorizer)));
+        mesh.world.reset_connections(relay, mesh.subscriber);
+    }
+    let observations = collect_observations(&mut mesh.world, seconds(5));
+    let is_final_refusal = |(_, observation): &(NodeId, Observation)| {
+        matches!(observation, Observation::Session(SessionEvent::Closed { reason, is_remote: true, is_standby: false, .. })
+            if reason.code.is_refusal())
+    };
+    assert!(observations.iter().any(is_final_refusal));
+}
+
+#[test]
+fn relay_with_a_stale_key_does_not_undo_a_renewal() {
+    for refused_tokens in [["/league", ""], ["", "/league"]] {
+        let mut mesh = Mesh::start("/league 5", refused_tokens);
+        mesh.renew_tokens("/league");
+        mesh.assert_delivery("/league");
+    }
+}
