@@ -78,7 +78,7 @@ impl Relay {
 
     /// Must follow each change of the usable links.
     pub fn update_isolation(&mut self, node: &mut Node) {
-        self.has_had_link = true;
+        (self.has_had_link, self.has_neighbour_drained) = (true, false);
         if !self.iter_neighbours(node).any(|session| session.is_usable) {
             self.isolated_at.get_or_insert(node.now());
             self.schedule_isolation(&mut node.context);

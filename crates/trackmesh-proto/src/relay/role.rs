@@ -54,6 +54,8 @@ pub(super) struct Relay {
     /// Since when the relay has had no usable link.
     pub isolated_at: Option<Timestamp>,
     pub has_had_link: bool,
+    /// Whether the latest change of the links was a neighbour's drain.
+    pub has_neighbour_drained: bool,
     /// Only a subscriber's session has one.
     pub route_windows: SlotTable<Option<RouteWindow>>,
 }
@@ -78,6 +80,7 @@ impl Relay {
             partition: None,
             isolated_at: Some(node.now()),
             has_had_link: false,
+            has_neighbour_drained: false,
             origin_tracks: OriginTracks::default(),
             route_windows: SlotTable::default(),
         };
@@ -414,6 +417,7 @@ impl Role for Relay {
             }
 
             if reason.code == CloseCode::Draining && session.is_closed_by_peer {
+                self.has_neighbour_drained = true;
                 self.recalls.handle_shutdown(node, &self.router, session.id, origin);
             }
             self.router.remove_neighbour(node.now(), session.id);
@@ -458,8 +462,9 @@ impl Role for Relay {
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),
             Timer::Confirm(slot) => {
-                // Neighbours that dial a starting relay may not have arrived yet.
-                let is_standalone = self.is_standalone() && !matches!(self.phase, Phase::Starting);
+                // Neighbours that dial a starting relay may not have arrived yet. One that drains leaves on purpose.
+                let is_standalone = (self.is_standalone() && !matches!(self.phase, Phase::Starting))
+                    || (self.isolated_at.is_some() && self.has_neighbour_drained);
                 self.origin_tracks.confirmations.advance(node, &mut self.forwarder, slot, is_standalone);
             }
             // No subscriber could recall them, and their claims are the only sign of them (D12).
