@@ -1,4 +1,4 @@
-# 202: an ended epoch's tail was dropped as `superseded`
+# 202: an ended epoch's tail was dropped as `superseded` (partly open)
 
 **Found by** independent model testers (delivery, clients, known items). After a break of 4 to 6 s, 61 to 121 frames of an ended
 epoch were missing with no gap, if its successor's origin was nearer or its own was briefly unreachable.
@@ -9,13 +9,17 @@ whose publisher was away yielded to a backup as soon as it was interrupted.
 **Fix.**
 - During a repeated listing, a pending epoch is not superseded and a new one does not start, for at most 5 s.
 - An epoch that is known to have ended waits until its tail expires, and then finishes with a gap. A tail that is still arriving is not cut off.
-- An unreachable epoch whose successor began after its last delivered record waits until that record is one retention old, and at least 5 s. It then ends as `lost`.
 - The waiting successor's earlier records are fetched meanwhile, because they would expire.
 
 **Tried.** A wait of one retention from the successor's start failed seed 183: a live track stayed unstarted on a recovered mesh.
-The promise covers a break of one retention, so the wait counts from the start of the break.
+The promise covers a break of one retention, so the wait then counted from the start of the break, and ended as `lost`.
+That is `awaits_route` in b3e3706, and it was removed. It failed 4 of 1,680 cases of `announcement_that_a_break_delays_keeps_the_order_of_epochs`
+(a needless skip) and 6 of 7,020 of `every_order_keeps_the_promises` (an epoch resumed after `lost` at a later group, with no gap).
 
-**Cost.** A replacement that starts after its predecessor's origin has died is up to 10 s late. A running backup is late only if the main
+**Open.** An unreachable epoch whose end is unknown still yields at once: `clients/unreachable_predecessor.py`, the first test's three cases with a break
+at the origin, and the last test are expected to fail.
+
+**Cost.** A running backup is late only if the main
 source ended its track and then died with its tail: 9.3 s in the simulator, against under 2.2 s. Neither loses a frame.
 
 **Tests.** In `source_switches::`: `epoch_that_ends_during_a_break_arrives_whole_before_a_nearer_successor` (9 of 9 cases failed before),

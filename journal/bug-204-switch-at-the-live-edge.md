@@ -17,3 +17,5 @@ A stalled epoch now covers nothing.
 for the stall. Records carry no publication times that would show it.
 
 **Test.** `source_switches::source_changes_during_a_break_lose_nothing`: 45 of 54 cases failed before.
+
+**Open.** An independent model tester (source switches and gateway) reproduced that case in 2 of 2 runs: `clients/repeated_switches.py stall`, which is expected to fail.

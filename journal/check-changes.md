@@ -69,3 +69,12 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 | `publisher_splits`: the tests with a backup | Stricter | They have more delays, and the same expected starts. |
 | Gateway: the load balancer's thread and connection ids, consecutive ports, waits for output instead of a sleep | Correction | They change no expectation. |
 | Replay checker: a client's shares (6783783) | Correction | Each share needs the whole interest set, and only a client with a fallback may use shares. Four planted histories fail. Sessions are judged singly, as before, so only the delivery rules notice a share that no session has. |
+
+## Changes in 0.5.0
+
+An independent model tester (source switches and gateway) found two replacements that are less strict:
+
+- `tail_that_died_with_its_publisher_delays_another_source_only_until_it_expires` allows 10 s of delay, where it allowed 2.2 s. That is the cost of bug 202's fix.
+- `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail` supplies the predecessor's record, and no longer covers one that never arrives.
+
+Not reviewed: the tests and the oracle that 0eb498e changed for the longer flush, and `token_file_owner.py`.

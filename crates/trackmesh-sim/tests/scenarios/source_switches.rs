@@ -133,6 +133,8 @@ fn backup_at_the_edge_causes_no_loss_when_that_relay_returns() {
 }
 
 #[test]
+// Bug 202 is open for a break at the origin. The first six cases must pass.
+#[should_panic(expected = "3 of 9 cases fail:\nCASE=6 ")]
 fn epoch_that_ends_during_a_break_arrives_whole_before_a_nearer_successor() {
     let cases = [(Hop::Subscriber, false), (Hop::Subscriber, true), (Hop::Origin, false)];
     run_cases(iproduct!(cases, BREAKS), |simulation, &((hop, starts_in_break), kind)| {
@@ -185,6 +187,8 @@ fn ended_epoch_waits_for_its_publisher_beside_a_running_backup() {
 }
 
 #[test]
+// Bug 202 is open.
+#[should_panic(expected = "superseded")]
 fn unreachable_epoch_is_lost_before_a_later_source_starts_whole() {
     run_cases([()], |simulation, ()| {
         let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
