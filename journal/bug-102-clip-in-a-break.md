@@ -5,3 +5,5 @@
 - **Cause.** The origin had the only copy once the publisher had left.
 - **Fix.** A flush lasts until its records have expired, so the publisher's cache serves every recovery ([design and costs](flush-duration.md)).
 - **Test.** `confirmations::relay_crash_at_any_time_of_a_flush_loses_nothing`.
+
+**Scripts that assume an early exit, and still need a replacement.** `confirmed_clip_in_short_break.py` holds its break until `pub` exits, now for 14 s, and loses the clip with a `prefix_gap`.

@@ -5,3 +5,5 @@
 - **Cause.** Each flush waited for the newest, and the relay restarted its check at each `FLUSH` and each relay's return.
 - **Fix.** Each flush has its own id and deadline. The relay runs up to 20 for a session and restarts none. `ABSENCE` is no longer sent.
 - **Test.** `confirmations::each_flush_completes_at_its_own_deadline`.
+
+**Scripts that assume an early exit, and still need a replacement.** Both scripts bound the flush below its new 10.0 s.

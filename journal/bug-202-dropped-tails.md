@@ -24,3 +24,5 @@ source ended its track and then died with its tail: 9.3 s in the simulator, agai
 
 **Tests.** In `source_switches::`: `epoch_that_ends_during_a_break_arrives_whole_before_a_nearer_successor` (9 of 9 cases failed before),
 `ended_epoch_waits_for_its_publisher_beside_a_running_backup` and `unreachable_epoch_is_lost_before_a_later_source_starts_whole`.
+
+**Scripts that assume an early exit, and still need a replacement.** `clients/confirmed_tail_dropped.py` allows 3 s for the exit, so it is not in `cases.txt`.

@@ -5,3 +5,5 @@
 - **Cause.** Real relays close with `draining`. Neighbours tested for `shutdown`, which only the simulator sent.
 - **Fix.** Neighbours test for `draining`, and the simulator's relays send it.
 - **Test.** `prefix_gaps::drained_origin_causes_no_gap_however_late_it_restarts`.
+
+**Scripts that assume an early exit, and still need a replacement.** `drained_edge_blocks_finish.py` bounds the exit below its new 10.0 s.

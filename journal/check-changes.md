@@ -77,4 +77,10 @@ An independent model tester (source switches and gateway) found two replacements
 - `tail_that_died_with_its_publisher_delays_another_source_only_until_it_expires` allows 10 s of delay, where it allowed 2.2 s. That is the cost of bug 202's fix.
 - `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail` supplies the predecessor's record, and no longer covers one that never arrives.
 
-Not reviewed: the tests and the oracle that 0eb498e changed for the longer flush, and `token_file_owner.py`.
+Another (clients and gateway) found three in 0eb498e:
+
+- `tail_that_a_crashed_origin_has_read_goes_to_the_fallback` accepts a flush that times out (bug 819).
+- `new_origin_fetches_what_only_the_old_one_confirmed` no longer checks that the flush completes.
+- The oracle does not require a flushed frame that only a relay holds after the publisher's deadline (bug 112).
+
+All five remain. `token_file_owner.py` now requires the renewal, which is not reviewed.

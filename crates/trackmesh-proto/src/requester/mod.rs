@@ -125,10 +125,6 @@ impl Requester {
         self.link_delay
     }
 
-    pub fn count_tracks(&self) -> usize {
-        self.tracks.len()
-    }
-
     pub fn get_state(&self) -> &DirectionState {
         &self.state
     }

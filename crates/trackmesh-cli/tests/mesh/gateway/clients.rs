@@ -95,14 +95,25 @@ impl Gateway {
         &self,
         scheme: &str,
         path_and_query: &str,
+        config: moq_tokio::connect::Config,
+    ) -> MoqClient {
+        self.connect_with_origin(scheme, path_and_query, config, moq_tokio::origin::spawn())
+    }
+
+    /// Sessions that share `viewed` are one viewer, which moves between them.
+    pub fn connect_with_origin(
+        &self,
+        scheme: &str,
+        path_and_query: &str,
         mut config: moq_tokio::connect::Config,
+        viewed: origin::Producer,
     ) -> MoqClient {
         // Another test may have installed the provider.
         let _ = moq_tokio::crypto::install_default();
         config.bind = Some("127.0.0.1:0".parse().unwrap());
         config.once = Some(true);
         config.websocket.enabled = Some(scheme.starts_with("ws"));
-        let (published, viewed) = (moq_tokio::origin::spawn(), moq_tokio::origin::spawn());
+        let published = moq_tokio::origin::spawn();
         let client = config
             .init(Default::default())
             .unwrap()

@@ -9,5 +9,6 @@ mod ingest;
 mod isolation;
 mod media;
 mod migration;
+mod open_bugs;
 mod operations;
 mod sources;

@@ -1,0 +1,7 @@
+# 516: a viewer that moves to a cold track skips frames (open)
+
+- **Found by:** this project's journal ([gateway restarts](gateway-restarts.md)).
+- **Symptom:** The second viewer of a native track named group 8, and began at 9. The other two cases were not run.
+- **Cause:** Only the first subscription's start is fetched, and a native track has no prefetch.
+- **Tried:** No fix yet.
+- **Test:** `gateway::open_bugs::second_viewer_of_a_native_track_starts_at_the_group_that_it_names`, which is expected to fail, and did in 9 of 9 runs.
