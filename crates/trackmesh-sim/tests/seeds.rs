@@ -71,10 +71,10 @@ fn saved_scenarios_pass() -> anyhow::Result<()> {
     Ok(())
 }
 
-// Bugs 612 (seed 602951) and 620 are open.
+// Bugs 211 (the silent ones), 612 (seed 602951) and 620 are open.
 #[test]
 #[should_panic(expected = "scenarios of open bugs fail")]
-fn scenarios_of_avoidable_loss_and_traffic_pass() {
+fn scenarios_of_open_bugs_pass() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../journal/failing-scenarios");
     let names = [
         "needless-gap-602951",
@@ -82,6 +82,8 @@ fn scenarios_of_avoidable_loss_and_traffic_pass() {
         "needless-gap-722815",
         "needless-gap-727429",
         "forwarded-backup-903501",
+        "silent-epoch-723347",
+        "silent-stall-4005727",
     ];
     let scenarios =
         names.map(|name| Scenario::load_file(format!("{directory}/{name}.ron").as_ref()).unwrap());
