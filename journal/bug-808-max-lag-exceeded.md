@@ -7,3 +7,5 @@
 **Fix.** A running delivery whose repair has taken `max_lag` skips to the newest group, with an `overload` gap. The driver stops reading while its oldest event is half of `max_lag` old.
 
 **Test.** `subscriber_recovery::max_lag_bounds_the_delay_after_a_reconnect`, which failed before, and `e2e/cases/clients/max_lag_exceeded.py reader`.
+
+**Open.** `max_lag_exceeded.py reader` still had 18.3 s of lag on a release build, and is expected to fail. That is undiagnosed.

@@ -23,10 +23,11 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 impl Publisher {
     /// Handles `PUBLISH_GRANT`. A relay would refuse the tracks outside `grant` that had ended before the renewal.
     pub(super) fn withdraw_revoked_tracks(&mut self, context: &mut Context, grant: &crate::PrefixSet) {
-        for index in 0..self.ended_tracks.len() {
-            let (end, id) = self.ended_tracks[index];
+        for (end, id) in std::mem::take(&mut self.ended_tracks) {
             if end.write_count <= self.renewal_write_count && !grant.covers(&self.get_tracks()[id].path) {
                 self.withdraw_track(context, id);
+            } else {
+                self.ended_tracks.push_back((end, id));
             }
         }
     }

@@ -39,7 +39,7 @@ fn distant_subscriber_of_many_tracks_has_no_gap() {
             request_interest(world, viewer, &["/league"]);
         } else if step % 2 == 0 {
             world.update_publisher(publisher, |core, now| {
-                tracks.iter().for_each(|track| _ = core.write_frame(now, *track, true, &[0]).unwrap())
+                tracks.iter().for_each(|track| core.write_frame(now, *track, true, &[0]).unwrap())
             });
         }
         let observations = collect_observations(world, millis(500));

@@ -51,7 +51,7 @@ fn start_slow_diamond(world: &mut World) -> ([NodeId; 4], NodeId, Vec<TrackHandl
     let publisher = world.add_publisher("publisher", &[origin]);
     let tracks = create_idle_tracks(world, publisher, "/league", 10_000);
     world.update_publisher(publisher, |core, now| {
-        tracks.iter().for_each(|track| _ = core.write_frame(now, *track, true, &[0]).unwrap())
+        tracks.iter().for_each(|track| core.write_frame(now, *track, true, &[0]).unwrap())
     });
     (relays, publisher, tracks)
 }

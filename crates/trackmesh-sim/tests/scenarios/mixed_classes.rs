@@ -12,7 +12,7 @@ fn widen_beside_another_class_announces_no_route_again() {
         let publisher = world.add_publisher("publisher", &[origin]);
         let tracks = create_idle_tracks(world, publisher, "/league", 1_000);
         world.update_publisher(publisher, |core, now| {
-            tracks.iter().for_each(|track| _ = core.write_frame(now, *track, true, &[0]).unwrap())
+            tracks.iter().for_each(|track| core.write_frame(now, *track, true, &[0]).unwrap())
         });
         if is_watcher {
             let watcher = world.add_watcher("watcher", &[edge]);
