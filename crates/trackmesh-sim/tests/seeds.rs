@@ -71,22 +71,43 @@ fn saved_scenarios_pass() -> anyhow::Result<()> {
     Ok(())
 }
 
-// Bugs 211 (the silent ones), 612 (seed 602951) and 620 are open.
+fn run_failing_scenario(name: &str) {
+    let path = format!("{}/../../journal/failing-scenarios/{name}.ron", env!("CARGO_MANIFEST_DIR"));
+    let report = run_scenarios(vec![Scenario::load_file(path.as_ref()).unwrap()]);
+    assert!(report.failures.is_empty(), "the scenario of an open bug fails: {report}");
+}
+
+// Bug 211 is open.
 #[test]
-#[should_panic(expected = "scenarios of open bugs fail")]
-fn scenarios_of_open_bugs_pass() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../journal/failing-scenarios");
-    let names = [
-        "needless-gap-602951",
-        "needless-gap-721851",
-        "needless-gap-722815",
-        "needless-gap-727429",
-        "forwarded-backup-903501",
-        "silent-epoch-723347",
-        "silent-stall-4005727",
-    ];
-    let scenarios =
-        names.map(|name| Scenario::load_file(format!("{directory}/{name}.ron").as_ref()).unwrap());
-    let report = run_scenarios(Vec::from(scenarios));
-    assert!(report.failures.is_empty(), "scenarios of open bugs fail: {report}");
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_silent_stall_4005727_passes() {
+    run_failing_scenario("silent-stall-4005727");
+}
+
+// Bug 612 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_needless_gap_602951_passes() {
+    run_failing_scenario("needless-gap-602951");
+}
+
+// Bug 620 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_needless_gap_721851_passes() {
+    run_failing_scenario("needless-gap-721851");
+}
+
+// Bug 620 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_needless_gap_722815_passes() {
+    run_failing_scenario("needless-gap-722815");
+}
+
+// Bug 620 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_forwarded_backup_903501_passes() {
+    run_failing_scenario("forwarded-backup-903501");
 }
