@@ -1,6 +1,7 @@
 //! The relay: it connects the router to the forwarder, and admits peers.
 
 mod admission;
+mod awaited_demand;
 mod balancer;
 mod client_demand;
 mod demand;

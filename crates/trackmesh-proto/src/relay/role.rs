@@ -479,7 +479,7 @@ impl Role for Relay {
                     &self.forwarder,
                     self.isolated_at.filter(|_| !self.is_standalone()),
                 );
-                self.recalls.advance(node, &self.forwarder, &self.router, &self.origin_tracks)
+                self.recalls.advance(node, &mut self.forwarder, &self.router, &self.origin_tracks)
             }
             Timer::Balance => self.balance_load(node),
             Timer::Split(origin) => self.forwarder.advance_split(context, &self.router, origin),

@@ -1,6 +1,7 @@
 //! What a relay can offer: the state of each route, and who can supply a
 //! missing record (E5, E7, D2).
 
+use super::awaited_demand::AwaitedDemand;
 use super::demand::{Change, Demand};
 use super::fan_in::FanIn;
 use super::local_tracks::{LocalState, LocalTracks};
@@ -35,6 +36,7 @@ pub(super) struct Supply {
     pub store: TrackStore,
     pub fan_in: FanIn,
     pub demand: Demand,
+    pub awaited_demand: AwaitedDemand,
     pub upstreams: UpstreamSelector,
     pub local_tracks: LocalTracks,
     pub scans: Scans,
@@ -60,6 +62,9 @@ impl Supply {
         context.budget.spend(Work::Visit, 2);
         if self.demand.apply_change(scope, prefix, change) {
             self.upstreams.mark_changed(context, &self.demand, scope, prefix);
+            if change == Change::Remove {
+                self.awaited_demand.handle_removal(context, self.demand.get(scope), scope, prefix);
+            }
             if self.demand.is_prefix_split(scope, prefix) {
                 self.change_share_demand(context, scope, prefix, change);
             }
@@ -196,7 +201,7 @@ impl Supply {
         self.get_availability(id, Scope::ANY) >= Availability::Pending
     }
 
-    fn has_upstream_listing(&self, scope: Scope, prefix: &Prefix) -> bool {
+    pub fn has_upstream_listing(&self, scope: Scope, prefix: &Prefix) -> bool {
         match self.upstreams.get_upstream(scope) {
             Upstream::Session(session) => {
                 self.fan_in[session.into()].get_state().get_synced().get(scope).covers(prefix)

@@ -52,6 +52,11 @@ impl Interest {
             || self.sessions.get(&slot).is_some_and(|session| session.ignored_marker_count > 0)
     }
 
+    /// Returns whether a request from `time` or earlier has yet to be applied.
+    pub fn has_request_until(&self, time: Timestamp) -> bool {
+        self.requests.front().is_some_and(|request| request.requested_at <= time)
+    }
+
     /// Brings the active session in `slot` up to date.
     pub fn send_edits(&mut self, slot: Slot, mut send_edit: impl FnMut(Edit)) {
         let session = self.sessions.entry(slot).or_insert_with(|| {

@@ -4,66 +4,131 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::feed::Feed;
-use super::interest::Request;
+use super::interest::{Interest, Request};
 use crate::client::Client;
 use crate::context::Context;
 use crate::session::{Session, SessionTable};
 use crate::slot::Slot;
 use crate::wire::{Query, QueryBody, SessionMessage};
-use crate::{OriginId, PrefixSet, Scope, Timestamp};
+use crate::{OriginId, Prefix, PrefixSet, Scope, Timestamp};
 
 /// The previous relay may have been in a break that its subscribers could not see, so every session that follows
-/// or joins another sends one `RECALL`, as does the first if its listing is late. It sends another after edits whose
-/// listing took one retention, because tracks may have expired before those reached the origin.
+/// or joins another sends one `RECALL`, as does the first if its listing is late. It sends another after an edit whose
+/// listing took one retention, because tracks may have expired before that reached the origin. Edits may never stop, so
+/// each wait and each time applies only to the paths that have stayed covered.
 #[derive(Debug, Default)]
 pub(super) struct Recalls {
     /// Since when no relay has been known to serve the interest, unless a session has recalled since.
     absent_since: Option<Timestamp>,
     /// Since when the interest set has not been empty.
     interested_since: Option<Timestamp>,
-    /// When the oldest added prefix was requested, until every edit is listed.
-    unlisted_since: Option<Timestamp>,
-    /// The active sessions that need no further `RECALL`, each with the absence that its own has covered.
-    sessions: BTreeMap<Slot, Option<Range<Timestamp>>>,
+    /// The covered prefixes, possibly nested, that await their first listing, each with the time of its request.
+    unlisted_prefixes: BTreeMap<Prefix, Timestamp>,
+    /// The active sessions whose `RECALL` waits for a listing.
+    waits: BTreeMap<Slot, Wait>,
+    /// Whether a wait may have begun or ended since [`Self::send_recalls`].
+    has_changes: bool,
+    /// The active sessions that need no further `RECALL`.
+    sessions: BTreeMap<Slot, FinishedWait>,
     /// The last partition that the primary session has had (L5), and when.
     partition: Option<(OriginId, Range<Timestamp>)>,
     /// The last `partition` that lasted for one `retention`, by when its relays have reported their gaps.
     settled_partition: Option<OriginId>,
 }
 
+#[derive(Debug)]
+struct Wait {
+    started_at: Timestamp,
+    /// What is unlisted of the interest set. It is `None` until the edits from before `started_at` are applied.
+    prefixes: Option<PrefixSet>,
+}
+
+#[derive(Debug)]
+struct FinishedWait {
+    started_at: Timestamp,
+    /// What its `RECALL` has covered, if it needed one.
+    absence: Option<Range<Timestamp>>,
+}
+
+impl Wait {
+    fn poll_listing(&mut self, interest: &Interest, feed: &Feed, slot: Slot) -> bool {
+        if interest.applied.is_empty() || interest.has_request_until(self.started_at) {
+            self.prefixes = None;
+            return false;
+        }
+        let prefixes = self.prefixes.get_or_insert_with(|| interest.applied.clone());
+        while let Some(prefix) = { prefixes.iter().next().cloned() } {
+            if !feed.is_session_synced(slot, &prefix) {
+                return false;
+            }
+            prefixes.remove(&prefix);
+        }
+        true
+    }
+}
+
+/// Iterates over the part of `prefix` that `interest` covers.
+fn iter_covered_parts<'a>(interest: &'a PrefixSet, prefix: &'a Prefix) -> impl Iterator<Item = Prefix> {
+    let is_covered = interest.covers(prefix);
+    is_covered
+        .then_some(prefix)
+        .into_iter()
+        .chain(interest.iter_within(prefix).filter(move |_| !is_covered))
+        .cloned()
+}
+
 impl Recalls {
     /// `interest` is the set after `request`.
-    pub fn handle_applied(&mut self, request: &Request, interest: &PrefixSet) {
-        let requested_at = request.requested_at;
-        self.unlisted_since = self.unlisted_since.or((!request.edit.add.is_empty()).then_some(requested_at));
-        self.interested_since = (!interest.is_empty()).then(|| self.interested_since.unwrap_or(requested_at));
+    pub fn handle_applied(&mut self, Request { requested_at, edit, .. }: &Request, interest: &PrefixSet) {
+        self.interested_since =
+            (!interest.is_empty()).then(|| self.interested_since.unwrap_or(*requested_at));
+        self.has_changes |= !self.waits.is_empty();
+        let mut entries = Vec::from_iter(edit.add.iter().map(|prefix| (prefix.clone(), *requested_at)));
+        for removed in edit.remove.iter().filter(|prefix| !interest.covers(prefix)) {
+            for (prefix, time) in self.unlisted_prefixes.extract_if(removed.to_range(), |_, _| true) {
+                entries.extend(iter_covered_parts(interest, &prefix).map(|part| (part, time)));
+            }
+            for prefixes in self.waits.values_mut().filter_map(|wait| wait.prefixes.as_mut()) {
+                for prefix in prefixes.remove_within(removed) {
+                    iter_covered_parts(interest, &prefix).for_each(|part| _ = prefixes.insert(part));
+                }
+            }
+        }
+        for (prefix, time) in entries {
+            let oldest_time = self.unlisted_prefixes.entry(prefix).or_insert(time);
+            *oldest_time = time.min(*oldest_time);
+        }
     }
 
     #[inline]
-    pub fn has_unlisted_edits(&self) -> bool {
-        self.unlisted_since.is_some()
+    pub fn has_changes(&self) -> bool {
+        self.has_changes
     }
 
-    /// Records that every requested edit is applied and listed. Returns whether the sessions must recall again.
-    pub fn handle_edits_listed(&mut self, context: &Context) -> bool {
-        let is_late = |time: &Timestamp| context.now >= *time + context.timers.retention;
-        let Some(unlisted_since) = self.unlisted_since.take().filter(is_late) else { return false };
-        // A new session's `RECALL` may have followed the same listing.
-        let is_covered =
-            |absence: &Range<Timestamp>| absence.start <= unlisted_since && absence.end == context.now;
-        if self.sessions.values().flatten().any(is_covered) {
-            return false;
+    /// Follows a listing within `ancestor`. If it is late, the sessions recall again. Each then waits for all earlier
+    /// edits, so its waits start at least one retention apart, which is the rate that a relay serves.
+    pub fn handle_listing(&mut self, context: &Context, feed: &Feed, ancestor: &Prefix) {
+        for (_, time) in
+            self.unlisted_prefixes.extract_if(ancestor.to_range(), |prefix, _| feed.is_synced(prefix))
+        {
+            if context.now >= time + context.timers.retention
+                && self.sessions.values().all(|wait| wait.started_at < time)
+            {
+                self.absent_since = self.absent_since.into_iter().chain([time]).min();
+                self.sessions.clear();
+                self.waits.retain(|_, wait| time <= wait.started_at);
+                self.has_changes = true;
+            }
         }
-        self.absent_since = self.absent_since.into_iter().chain([unlisted_since]).min();
-        self.sessions.clear();
-        true
     }
 
     pub fn handle_closed(&mut self, context: &Context, session: &Session) {
-        let (absence, last_round_trip) =
-            (self.sessions.remove(&session.id.into()), session.detector.get_last_round_trip());
-        if absence.is_some() && self.sessions.is_empty() {
-            let absence = absence.flatten().filter(|Range { start, end }| {
+        self.waits.remove(&session.id.into());
+        if let Some(FinishedWait { absence, .. }) = self.sessions.remove(&session.id.into())
+            && self.sessions.is_empty()
+        {
+            let last_round_trip = session.detector.get_last_round_trip();
+            let absence = absence.filter(|Range { start, end }| {
                 // The relay answers at once. After a long absence the origins may add a gap, and no message marks the last.
                 let timeout = context.timers.retention / 2;
                 last_round_trip <= if *start + timeout < *end { *end + timeout } else { *end }
@@ -72,14 +137,16 @@ impl Recalls {
         }
     }
 
-    /// Sends `RECALL` on each new active session that has listed all that is live.
+    /// Sends `RECALL` on each new active session that has listed the interest from the start of its wait.
     pub fn send_recalls(
         &mut self,
         context: &mut Context,
         sessions: &SessionTable,
         client: &Client,
+        interest: &Interest,
         feed: &Feed,
     ) {
+        self.has_changes = false;
         let primary = client.get_primary().filter(|slot| self.sessions.contains_key(slot));
         self.update_partition(context, primary.map(|slot| &sessions[slot]));
         let scope = feed.get_scope();
@@ -87,10 +154,12 @@ impl Recalls {
             if self.sessions.contains_key(&slot) {
                 continue;
             }
-            let Some(prefix) = feed.get_listed_interest(slot).and_then(PrefixSet::find_common_ancestor)
-            else {
+            let wait = self.waits.entry(slot).or_insert(Wait { started_at: context.now, prefixes: None });
+            if !wait.poll_listing(interest, feed, slot) {
                 continue;
-            };
+            }
+            let started_at = self.waits.remove(&slot).expect("`slot` has a wait").started_at;
+            let prefix = interest.applied.find_common_ancestor().expect("a listed interest set is not empty");
             let round_trips =
                 self.sessions.keys().map(|other| sessions[*other].detector.get_last_round_trip());
             let absent_since = self.absent_since.take().or(round_trips.max());
@@ -101,7 +170,12 @@ impl Recalls {
                     self.interested_since.filter(|time| context.now >= *time + context.timers.retention / 2)
                 }
             };
-            self.sessions.insert(slot, absent_since.map(|time| time..context.now));
+            // Another session may have yet to list them, and will cause no further `RECALL` of these.
+            let late_times = (self.unlisted_prefixes.values().copied())
+                .filter(|time| *time <= started_at && context.now >= *time + context.timers.retention);
+            let absent_since = late_times.chain(absent_since).min();
+            let absence = absent_since.map(|time| time..context.now);
+            self.sessions.insert(slot, FinishedWait { started_at, absence });
             if let Some(time) = absent_since {
                 let until = self.partition.as_ref().map(|(_, span)| span.end).max(self.interested_since);
                 let (partition, age) =

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::engine::{Engine, Role};
 use crate::node::Node;
 use crate::requester::Requester;
-use crate::session::Session;
+use crate::session::{Session, SessionTable};
 use crate::slot::Slot;
 use crate::store::{TrackId, TrackStore};
 use crate::timer::Timer;
@@ -176,6 +176,7 @@ impl<C: Consumer> Receiver<C> {
 
     /// Reports the added prefixes within `ancestor` whose listings are complete.
     fn report_synced(&mut self, context: &mut Context, ancestor: &Prefix) {
+        self.recalls.handle_listing(context, &self.feed, ancestor);
         for prefix in Vec::from_iter(
             self.unsynced.extract_if(ancestor.to_range(), |prefix| self.feed.is_synced(prefix)),
         ) {
@@ -183,10 +184,8 @@ impl<C: Consumer> Receiver<C> {
         }
     }
 
-    fn are_edits_listed(&self) -> bool {
-        self.unsynced.is_empty()
-            && self.unfinished_cut.is_none()
-            && !self.client.iter_active_slots().any(|slot| self.interest.has_edits_in_flight(slot))
+    fn send_recalls(&mut self, context: &mut Context, sessions: &SessionTable) {
+        self.recalls.send_recalls(context, sessions, &self.client, &self.interest, &self.feed);
     }
 
     fn handle_grant(&mut self, node: &mut Node, slot: Slot, grant: &PrefixSet) -> Result<(), CloseReason> {
@@ -235,6 +234,7 @@ impl<C: Consumer> Receiver<C> {
                     self.consumer.handle_track_changed(context, &mut self.feed, id, &self.interest.applied);
                 }
             }
+            self.recalls.handle_listing(context, &self.feed, &prefix);
             if self.feed.is_synced(&prefix) {
                 self.consumer.handle_synced(context, &mut self.feed, prefix);
             } else {
@@ -403,7 +403,7 @@ impl<C: Consumer> Role for Receiver<C> {
             } else {
                 self.advance_requests(&mut node.context);
             }
-            self.recalls.send_recalls(&mut node.context, &node.sessions, &self.client, &self.feed);
+            self.send_recalls(&mut node.context, &node.sessions);
         }
         let context = &mut node.context;
         while let Some(event) = self.feed.poll_event() {
@@ -429,15 +429,12 @@ impl<C: Consumer> Role for Receiver<C> {
                 FeedEvent::Synced(prefix) => {
                     // A session that lags behind another may list an ancestor of the applied prefixes.
                     self.report_synced(context, &prefix);
-                    self.recalls.send_recalls(context, &node.sessions, &self.client, &self.feed);
+                    self.send_recalls(context, &node.sessions);
                 }
             }
         }
-        if self.recalls.has_unlisted_edits()
-            && self.are_edits_listed()
-            && self.recalls.handle_edits_listed(context)
-        {
-            self.recalls.send_recalls(context, &node.sessions, &self.client, &self.feed);
+        if self.recalls.has_changes() {
+            self.send_recalls(context, &node.sessions);
         }
     }
 

@@ -74,6 +74,7 @@ mod publisher_splits;
 mod rare_cases;
 mod raw_publisher;
 mod recalls;
+mod recalls_during_edits;
 mod reception;
 mod refusals;
 mod repeated_pauses;

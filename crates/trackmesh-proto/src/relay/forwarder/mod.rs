@@ -101,6 +101,7 @@ impl Forwarder {
             store,
             fan_in,
             demand,
+            awaited_demand: Default::default(),
             upstreams,
             local_tracks,
             scans,
@@ -155,6 +156,10 @@ impl Forwarder {
 
     pub fn get_supply(&self) -> &Supply {
         &self.supply
+    }
+
+    pub fn get_supply_mut(&mut self) -> &mut Supply {
+        &mut self.supply
     }
 
     pub fn get_samples(&self) -> &Samples {

@@ -3,7 +3,7 @@
 mod outages;
 mod pages;
 
-use self::outages::Outages;
+use self::outages::{Outages, get_min_break};
 use crate::OriginId;
 use crate::Prefix;
 use crate::PrefixGapReason;
@@ -16,7 +16,7 @@ use crate::node::Node;
 use crate::relay::forwarder::Forwarder;
 use crate::relay::origin::OriginTracks;
 use crate::relay::supply::Supply;
-use crate::routing::Router;
+use crate::routing::{Router, Upstream};
 use crate::timer::Timer;
 use crate::wire::Query;
 use crate::wire::QueryBody;
@@ -50,6 +50,7 @@ pub(super) struct Recalls {
 struct Recall {
     /// It is 0 until the first page is requested.
     query_id: u64,
+    listing: Listing,
     /// Contains the prefix of each request.
     prefix: Prefix,
     /// When the oldest required tombstone was created. Without it, all are listed.
@@ -65,7 +66,28 @@ struct Recall {
     delayed_since: Option<Timestamp>,
 }
 
+/// The listing of the demand, which precedes a recall. A track that expires before it then has its tombstone.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Listing {
+    Due,
+    Awaited,
+    Complete,
+}
+
 impl Recall {
+    /// Returns whether the upstreams have listed the demand for `origin` that existed at the first call.
+    fn poll_listing(&mut self, context: &mut Context, supply: &mut Supply, origin: OriginId) -> bool {
+        let mut is_complete = true;
+        for scope in iter_record_scopes(supply, origin).filter(|_| self.listing != Listing::Complete) {
+            if self.listing == Listing::Due {
+                supply.awaited_demand.start_wait(scope);
+            }
+            is_complete &= supply.poll_awaited_demand(context, scope);
+        }
+        self.listing = if is_complete { Listing::Complete } else { Listing::Awaited };
+        is_complete
+    }
+
     /// `listed` is the origin's entry in `Recalls::listed_cursors`.
     fn select_first_page(&mut self, listed: Option<&(Prefix, u64)>) {
         let cursors = self.requests.values_mut().map(|request| {
@@ -85,20 +107,21 @@ struct Request {
     absent_since: Option<Timestamp>,
     /// That of the first required page. Without it, the request continues the latest recall for all subscribers.
     cursor: Option<u64>,
-    /// Whether its subscriber has been left without a page, so that it is a gap if the origin is lost.
-    was_paused: bool,
+    /// Whether its subscriber may lack a tombstone, so that it is a gap if the origin is lost before the last page.
+    needs_answer: bool,
 }
 
 impl Request {
     fn new(prefix: Prefix, since: Option<Timestamp>, absent_since: Option<Timestamp>) -> Self {
-        Self { prefix, since, absent_since, cursor: Some(0), was_paused: false }
+        Self { prefix, since, absent_since, cursor: Some(0), needs_answer: false }
     }
 
     /// Returns the request for the demand for `origin`, whose routes have been missing for `duration`.
     fn from_outage(context: &Context, supply: &Supply, origin: OriginId, duration: Duration) -> Option<Self> {
         // The break began before it was noticed, and the link may have lagged.
         let since = Some(context.now.saturating_sub(duration.saturating_add(context.timers.retention)));
-        Some(Self::new(find_demand_ancestor(supply, origin)?, since, since))
+        let needs_answer = duration >= get_min_break(context);
+        Some(Self { needs_answer, ..Self::new(find_demand_ancestor(supply, origin)?, since, since) })
     }
 
     fn merge(self, other: Self) -> Self {
@@ -107,7 +130,7 @@ impl Request {
             since: self.since.min(other.since),
             absent_since: self.absent_since.into_iter().chain(other.absent_since).min(),
             cursor: self.cursor.into_iter().chain(other.cursor).min(),
-            was_paused: self.was_paused || other.was_paused,
+            needs_answer: self.needs_answer || other.needs_answer,
         }
     }
 }
@@ -122,7 +145,7 @@ struct Gap {
 }
 
 /// Iterates over the scopes in which subscribers can want the records of `origin`.
-fn iter_record_scopes(supply: &Supply, origin: OriginId) -> impl Iterator<Item = Scope> {
+fn iter_record_scopes(supply: &Supply, origin: OriginId) -> impl Iterator<Item = Scope> + use<> {
     let classes = supply.upstreams.iter_classes().filter(|class| class.has_records());
     classes.map(move |class| Scope::new(origin, class))
 }
@@ -207,19 +230,22 @@ impl Recalls {
         request: Request,
     ) {
         let (recalls, since) = (self.recalls.entry(origin).or_default(), request.since);
-        let mut recall = recalls.pop_back_if(|recall| recall.query_id == 0).unwrap_or_else(|| {
-            let (query_id, requests, cursor, examined_count, retry_at) = Default::default();
-            Recall {
-                query_id,
-                prefix: request.prefix.clone(),
-                since,
-                requests,
-                cursor,
-                examined_count,
-                retry_at,
-                delayed_since: None,
-            }
-        });
+        let mut recall = recalls
+            .pop_back_if(|recall| recall.query_id == 0 && recall.listing == Listing::Due)
+            .unwrap_or_else(|| {
+                let (query_id, requests, cursor, examined_count, retry_at) = Default::default();
+                Recall {
+                    query_id,
+                    listing: Listing::Due,
+                    prefix: request.prefix.clone(),
+                    since,
+                    requests,
+                    cursor,
+                    examined_count,
+                    retry_at,
+                    delayed_since: None,
+                }
+            });
         (recall.prefix, recall.since) =
             (recall.prefix.find_common_ancestor(&request.prefix), recall.since.min(since));
         let request = recall.requests.remove(&session).into_iter().fold(request, Request::merge);
@@ -288,7 +314,10 @@ impl Recalls {
         let context = &mut node.context;
         let absent_since = context.now.saturating_sub(absence);
         for origin in router.find_origins(prefix) {
-            let request = Request::new(prefix.clone(), None, Some(absent_since));
+            // The history of an unreachable origin decides its gap.
+            let needs_answer =
+                absence >= get_min_break(context) && router.get_upstream(origin) != Upstream::Unreachable;
+            let request = Request { needs_answer, ..Request::new(prefix.clone(), None, Some(absent_since)) };
             self.add_request(context, (origin, Some(session)), request);
         }
         self.outages.send_absence_gaps(node, forwarder, (session, prefix), absence);
@@ -317,7 +346,7 @@ impl Recalls {
     pub fn advance(
         &mut self,
         node: &mut Node,
-        forwarder: &Forwarder,
+        forwarder: &mut Forwarder,
         router: &Router,
         origin_tracks: &OriginTracks,
     ) {
@@ -325,14 +354,13 @@ impl Recalls {
         self.report_changed_origins(node, forwarder);
         self.resume_requests(&mut node.context);
         self.remove_obsolete_recalls(node, forwarder, router);
-        let (context, supply, mut answers) = (&mut node.context, forwarder.get_supply(), Vec::new());
+        let (context, supply, mut answers) = (&mut node.context, forwarder.get_supply_mut(), Vec::new());
         let mut delays = Vec::new();
         for (origin, recalls) in &mut self.recalls {
             let (scope, recall) = (Scope::from(*origin), &mut recalls[0]);
-            // A track that expires before the listing must have its tombstone by the time of the recall.
             if context.now < recall.retry_at
                 || !context.budget.has_capacity()
-                || !iter_record_scopes(supply, *origin).all(|scope| supply.has_listed_demand(context, scope))
+                || !recall.poll_listing(context, supply, *origin)
             {
                 continue;
             }
@@ -346,7 +374,8 @@ impl Recalls {
                 self.last_query_id += 1;
                 recall.query_id = self.last_query_id;
             }
-            recall.retry_at = context.now + RETRY_INTERVAL;
+            // A retry may go to another upstream.
+            (recall.retry_at, recall.listing) = (context.now + RETRY_INTERVAL, Listing::Due);
             let max_age = recall.since.map_or(Duration::MAX, |time| context.now.duration_since(time));
             let (prefix, cursor) = (recall.prefix.clone(), recall.cursor);
             let to_query = |body| Query::new(recall.query_id, scope, body);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Gap;
-use super::{Recall, Recalls, Request, send_prefix_gap};
+use super::{Listing, Recall, Recalls, Request, send_prefix_gap};
 use crate::budget::Work;
 use crate::context::Context;
 use crate::limits::{MAX_BATCH_BYTES, MAX_TOMBSTONES};
@@ -111,7 +111,7 @@ impl Recalls {
             // It lacks no tombstone older than the first of `entries`, whose page may have lagged by `retention`.
             let max_age = complete_age.min(entries[0].end_age.saturating_add(node.timers().retention));
             request.absent_since = request.absent_since.max(Some(node.now().saturating_sub(max_age)));
-            (request.cursor, request.was_paused) = (request.cursor.max(Some(recall.cursor)), true);
+            (request.cursor, request.needs_answer) = (request.cursor.max(Some(recall.cursor)), true);
             self.paused_requests
                 .insert((session, origin), paused_request.into_iter().fold(request, Request::merge));
         }
@@ -120,8 +120,8 @@ impl Recalls {
         // An origin that gains tombstones faster than they are listed has no last page. Those cause another recall.
         if next_cursor > 0 && recall.examined_count < MAX_TOMBSTONES {
             let required_cursor = recall.requests.values().filter_map(|request| request.cursor).min();
-            (recall.cursor, recall.retry_at) =
-                (next_cursor.max(required_cursor.unwrap_or(0)), Timestamp::ZERO);
+            recall.cursor = next_cursor.max(required_cursor.unwrap_or(0));
+            (recall.retry_at, recall.listing) = (Timestamp::ZERO, Listing::Complete);
             return self.recalls.entry(origin).or_default().push_front(recall);
         }
         for (session, request) in recall.requests {
@@ -154,7 +154,7 @@ impl Recalls {
             router.get_claims(*origin).is_none() || recalls.is_empty()
         });
         let requests = obsolete_recalls.flat_map(|(_, recalls)| recalls).flat_map(|recall| recall.requests);
-        for (session, Request { prefix, .. }) in requests.filter(|(_, request)| request.was_paused) {
+        for (session, Request { prefix, .. }) in requests.filter(|(_, request)| request.needs_answer) {
             let (time, reason) = (node.now(), PrefixGapReason::OriginLost);
             send_prefix_gap(
                 node,

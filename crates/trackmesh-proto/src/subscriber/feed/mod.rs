@@ -6,7 +6,6 @@ mod shares;
 
 use crate::CloseReason;
 use crate::Prefix;
-use crate::PrefixSet;
 use crate::Scope;
 use crate::Seq;
 use crate::Timestamp;
@@ -167,12 +166,9 @@ impl Feed {
         })
     }
 
-    /// Returns the interest set in force on the session in `slot`, if its listing there is complete.
-    pub fn get_listed_interest(&self, slot: Slot) -> Option<&PrefixSet> {
-        let link = self.links.iter().find(|link| link.slot == slot)?;
-        let state = link.requester.get_state();
-        let interest = state.get_interest().get(link.scopes[0]);
-        link.scopes.iter().all(|scope| interest == state.get_synced().get(*scope)).then_some(interest)
+    /// Returns whether the session in `slot` has listed every live route within `prefix`.
+    pub fn is_session_synced(&self, slot: Slot, prefix: &Prefix) -> bool {
+        self.links.iter().any(|link| link.slot == slot && self.is_link_synced(link, prefix))
     }
 
     fn is_link_synced(&self, link: &Link, prefix: &Prefix) -> bool {

@@ -19,7 +19,7 @@ pub(super) fn get_time(context: &Context) -> Timestamp {
 
 /// Returns the shortest break that counts. A track stays announced for one `retention` after its end, and a break
 /// begins before it is detected.
-pub(super) fn get_min_break(context: &Context) -> Duration {
+pub(in crate::relay::recalls) fn get_min_break(context: &Context) -> Duration {
     context.timers.retention / 2
 }
 

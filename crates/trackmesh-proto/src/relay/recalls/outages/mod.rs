@@ -9,7 +9,8 @@ mod resets;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use self::history::{OriginHistory, get_min_break, get_time};
+pub(super) use self::history::get_min_break;
+use self::history::{OriginHistory, get_time};
 use self::reports::flood_message;
 use self::resets::Resets;
 use super::{Gap, Recalls, find_demand_ancestor, send_prefix_gap};
