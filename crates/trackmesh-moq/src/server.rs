@@ -35,7 +35,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The time in which closes reach the clients, before the UDP port is released.
 const CLOSE_DURATION: Duration = Duration::from_millis(100);
-/// Bounds the delivery of encoders' last frames at shutdown, which delays a restart.
+/// Bounds the delivery of encoders' last frames at a stop without a drain, which delays a restart.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A gateway that is listening and connected to its relay.
@@ -94,7 +94,8 @@ impl Gateway {
     }
 
     /// Serves clients until SIGTERM or SIGINT, or until the relay refuses the gateway's own token or
-    /// prefixes. After SIGTERM, clients have `drain_timeout` to move to another gateway.
+    /// prefixes. After SIGTERM, clients have `drain_timeout` to move to another gateway. A drain then lasts until
+    /// no relay's crash can lose a frame of its encoders.
     pub async fn serve_clients(
         mut self,
         mut signals: Signals,
@@ -103,16 +104,25 @@ impl Gateway {
         let context = self.context.clone();
         let result = tokio::select! {
             Err(error) = self.accept_connections() => Err(error),
-            () = follow_signals(&context, &mut signals, drain_timeout) => Ok(()),
+            is_drained = follow_signals(&context, &mut signals, drain_timeout) => Ok(is_drained),
         };
         context.phase.send_replace(Phase::Stopping);
         drop((self.tcp_listener, self.services));
         sleep(CLOSE_DURATION).await;
         self.endpoint.close(0_u32.into(), b"draining");
         drop(self.endpoint);
-        let _ = timeout(LINGER_TIMEOUT, self.connections.join_all()).await;
+        let wait_for_exit = async {
+            if result == Ok(true) {
+                signals.wait_for_stop().await;
+            }
+            sleep(LINGER_TIMEOUT).await;
+        };
+        tokio::select! {
+            _ = self.connections.join_all() => {}
+            () = wait_for_exit => {}
+        }
         tracing::info!("stopped");
-        result
+        result.map(drop)
     }
 
     async fn accept_connections(&mut self) -> Result<Infallible, trackmesh::Error> {
@@ -150,8 +160,13 @@ impl Gateway {
         }
         // The box frees the handshake's state when it ends.
         let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake));
-        let task = async {
-            match handshake.await.unwrap_or_else(|error| Err(error.into())) {
+        let mut phase = self.context.phase.subscribe();
+        let task = async move {
+            let result = tokio::select! {
+                result = handshake => result,
+                _ = phase.wait_for(|phase| *phase == Phase::Stopping) => return,
+            };
+            match result.unwrap_or_else(|error| Err(error.into())) {
                 Ok(Some(session)) => session.run_session().await,
                 Ok(None) => {}
                 Err(error) => log_limited!(debug, 100, error = error.to_string(), "handshake failed"),
@@ -161,10 +176,10 @@ impl Gateway {
     }
 }
 
-/// Returns when the gateway is to stop.
-async fn follow_signals(context: &Context, signals: &mut Signals, drain_timeout: Duration) {
+/// Returns when the gateway is to close its sessions: true after a drain, and false if it is to exit at once.
+async fn follow_signals(context: &Context, signals: &mut Signals, drain_timeout: Duration) -> bool {
     if reload_until_stop(context, signals).await == Signal::Stop || drain_timeout.is_zero() {
-        return;
+        return false;
     }
     context.phase.send_replace(Phase::Draining(drain_timeout));
     tracing::info!(?drain_timeout, "draining");
@@ -174,8 +189,8 @@ async fn follow_signals(context: &Context, signals: &mut Signals, drain_timeout:
         }
     };
     tokio::select! {
-        _ = timeout(drain_timeout, wait_until_drained) => {}
+        _ = timeout(drain_timeout, wait_until_drained) => true,
         // A draining gateway still serves clients, so it still applies revocations.
-        _ = reload_until_stop(context, signals) => {}
+        _ = reload_until_stop(context, signals) => false,
     }
 }

@@ -9,7 +9,7 @@ use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group, rea
 use crate::harness::{JsonPublisher, JsonSubscriber, Relay, wait_until};
 
 /// Returns a gateway that can reach `relay` only while the result is true.
-async fn start_gateway_behind_proxy(relay: &Relay) -> (Gateway, watch::Sender<bool>) {
+async fn start_gateway_behind_proxy(relay: &Relay, flags: &[&str]) -> (Gateway, watch::Sender<bool>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, relay_address) = (listener.local_addr().unwrap().to_string(), relay.address.clone());
     let (sender, is_connected) = watch::channel(true);
@@ -26,7 +26,7 @@ async fn start_gateway_behind_proxy(relay: &Relay) -> (Gateway, watch::Sender<bo
             });
         }
     });
-    (Gateway::start_with_address(&address, &[]), sender)
+    (Gateway::start_with_address(&address, flags), sender)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -47,7 +47,7 @@ async fn break_does_not_retract_a_broadcast_that_has_a_backup() {
             wait_until("the catalogs", || relay.list_tracks().len() == track_count);
         }
     }
-    let (gateway, link) = start_gateway_behind_proxy(&relay).await;
+    let (gateway, link) = start_gateway_behind_proxy(&relay, &[]).await;
     wait_until("readiness", || gateway.request_admin("/readyz").is_ok());
     let (viewer, mut tracks) = (gateway.connect_client(), Vec::new());
     for name in &names {
@@ -71,7 +71,8 @@ async fn break_does_not_retract_a_broadcast_that_has_a_backup() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn delivers_the_tail_of_an_encoder_that_is_replaced_during_a_break() {
     let relay = Relay::start("r0", &[]);
-    let (ingest, (egress, link)) = (Gateway::start(&relay, &[]), start_gateway_behind_proxy(&relay).await);
+    let (ingest, (egress, link)) =
+        (Gateway::start(&relay, &[]), start_gateway_behind_proxy(&relay, &[]).await);
     let [old_encoder, new_encoder, viewer] = [&ingest, &ingest, &egress].map(Gateway::connect_client);
     let (old_camera, _other_camera) =
         (old_encoder.publish_camera("cam"), new_encoder.publish_camera("unviewed"));
@@ -109,4 +110,30 @@ async fn delivers_the_tail_of_an_encoder_that_is_replaced_during_a_break() {
     }
     assert_eq!(sequences, BTreeSet::from_iter(1..=20));
     await_with_timeout("the retraction", broadcast.closed()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn drain_delivers_the_last_frames_of_an_encoder_that_has_left() {
+    let relay = Relay::start("r0", &[]);
+    let (mut ingest, link) = start_gateway_behind_proxy(&relay, &["--drain-timeout=1s"]).await;
+    let egress = Gateway::start(&relay, &[]);
+    let (encoder, viewer) = (ingest.connect_client(), egress.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    camera.start_group(0, "first").finish().unwrap();
+    expect_group(&mut track, 0, "first").await;
+
+    link.send_replace(false);
+    wait_until("the break", || ingest.request_admin("/readyz").is_err());
+    let group = camera.start_group(1, "last");
+    await_with_timeout("the start of the transfer", group.used()).await.unwrap();
+    group.finish().unwrap();
+    await_with_timeout("the acknowledgement", group.unused()).await.unwrap();
+    ingest.process.send_signal(nix::sys::signal::Signal::SIGTERM);
+    drop(await_with_timeout("the close", encoder.connection.closed()).await);
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    link.send_replace(true);
+
+    expect_group(&mut track, 1, "last").await;
+    ingest.process.wait_for_exit().assert_success();
 }
