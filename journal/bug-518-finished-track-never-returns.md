@@ -1,7 +1,8 @@
-# 518: finished track never returns (open)
+# 518: a finished track that is created again returns late (partly fixed)
 
 - **Found by:** an independent model tester (source switches and gateway).
-- **Symptom:** A MoQ track that is finished and created again is not served to new viewers.
-- **Cause:** By reading, `follow_track` never retries after `Finished`. A cache in the encoder's MoQ library is not ruled out, because moq-relay was not compared.
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 518`, which is expected to fail.
+- **Symptom:** An encoder finished `audio` and created it again. New viewers got the old track's end for ever.
+- **Cause:** The gateway never requested a finished track again. Also, the encoder's own MoQ library answers from the finished track until nobody has requested it for 30 s.
+- **Fix:** The gateway requests a finished track every 32 s. If its newest group has another number or another first frame, it starts a new epoch.
+- **What remains:** Those 32 s. With a viewer at the track's end (`stock viewed`), moq-relay 0.17.10 delivered 0 of 90 frames after 3 s, and 90 after 34 s. It needs no wait for a track that nobody viewed, whereas the gateway always subscribes. By reading, all sessions of an encoder share that cache, so a `GOAWAY` would not clear it. An encoder avoids it with a new track name.
+- **Test:** `gateway::catalogs::copies_a_finished_track_again_only_if_it_is_created_again`, which fails with the old gateway. `e2e/cases/run.sh 518` is expected to fail; with `duration=34` it holds for three triggers.

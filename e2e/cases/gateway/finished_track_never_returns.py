@@ -4,6 +4,7 @@
 `trigger=quick`: it finishes audio, removes it from the catalog, and at once creates and names it again.
 `trigger=same`: it finishes audio, and 1 s later creates it again and repeats the catalog.
 `trigger=slow`: as `quick`, with 1 s between. `control` ends no track.
+The new viewer comes after `duration` seconds. `stock` uses moq-relay, which subscribes to the first track only with `viewed`.
 """
 import time
 
@@ -14,6 +15,8 @@ def run_case():
     ingest, egress = start_two_sites()
     camera = Camera(MoqClient(ingest, "publisher"))
     trigger = get_option("trigger", "empty")
+    if has_argument("viewed"):
+        MoqClient(egress).request_track("audio")
     time.sleep(3)
     if not has_argument("control"):
         with camera.client.lock:

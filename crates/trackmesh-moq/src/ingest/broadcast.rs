@@ -15,6 +15,7 @@ use trackmesh_auth::AccessPolicy;
 use super::DRAIN_TIMEOUT;
 use super::catalog::{CATALOG_NAMES, NamedTracks, is_catalog_name};
 use super::mesh_track::MeshTrack;
+use super::recreation::wait_for_recreation;
 use super::track::{CopyOutcome, copy_track};
 use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
 use crate::refusal::Refusal;
@@ -117,7 +118,9 @@ impl BroadcastCopy {
         };
         let (mut output, mut was_served) =
             (MeshTrack::new(self.publisher.clone(), self.source, path.clone()), false);
-        while let Some(Ok(track)) = broadcast.as_ref().map(|broadcast| broadcast.track(&name)) {
+        while let Some(broadcast) = &broadcast
+            && let Ok(track) = broadcast.track(&name)
+        {
             let result = tokio::select! {
                 biased;
                 _ = policy.wait_for(is_denied) => None,
@@ -144,6 +147,10 @@ impl BroadcastCopy {
                 _ = self.broadcast.closed() => break,
                 () = self.wait_for_catalogs(|tracks| !is_expected(tracks)) => break,
                 _ = policy.wait_for(is_denied), if is_finished => continue,
+                () = wait_for_recreation(broadcast, &name, &output), if is_finished => {
+                    output.end_epoch();
+                    continue;
+                }
                 () = sleep(retry_delay), if !is_finished => {}
             }
             // The last catalog stays valid until the client sends another.

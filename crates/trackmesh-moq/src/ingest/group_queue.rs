@@ -49,14 +49,11 @@ impl GroupQueue {
         }
     }
 
-    /// Returns the queued group with the lowest sequence.
-    ///
-    /// A late group waits until a newer one follows it or the track has ended. Subscribers join
-    /// at the last group written, which must therefore be the newest.
+    /// Returns the queued group with the lowest sequence, unless it waits for a missing predecessor.
     pub(super) fn pop_group(&mut self, has_track_ended: bool) -> Option<group::Consumer> {
-        let is_late = *self.groups.last_key_value()?.0 < self.next_sequence;
+        let is_late = *self.groups.first_key_value()?.0 < self.next_sequence;
         let is_early = self.get_reorder_deadline().is_some_and(|deadline| Instant::now() < deadline);
-        if (is_late || is_early) && !has_track_ended {
+        if is_early && !is_late && !has_track_ended {
             return None;
         }
         let (sequence, (_, group)) = self.groups.pop_first()?;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use moq_net::{Datagram, track};
+use bytes::Bytes;
+use moq_net::{Datagram, frame, track};
 use tokio::time::Instant;
 use trackmesh::{Error, Path, Publisher, Source, TrackHandle, TrackOptions};
 
@@ -24,6 +25,8 @@ struct EpochState {
     first_group_end: Option<Instant>,
     /// The highest MoQ group.
     last_sequence: Option<u64>,
+    /// That of the first frame of group `last_sequence`.
+    last_group_payload: Option<Bytes>,
     /// Whether the last mesh group says that the client has aborted the track.
     is_aborted: bool,
 }
@@ -36,6 +39,10 @@ impl MeshTrack {
 
     pub(super) fn get_last_sequence(&self) -> Option<u64> {
         self.epoch.last_sequence
+    }
+
+    pub(super) fn get_last_group_payload(&self) -> Option<&Bytes> {
+        self.epoch.last_group_payload.as_ref()
     }
 
     fn open_epoch(&mut self, options: TrackOptions) -> Result<(), Error> {
@@ -82,9 +89,26 @@ impl MeshTrack {
         Ok(())
     }
 
+    /// A late group continues the open mesh group. Subscribers join there, so it must begin with the newest MoQ group.
     pub(super) fn start_group(&mut self, sequence: u64) -> Result<(), Error> {
-        self.epoch.last_sequence = self.epoch.last_sequence.max(Some(sequence));
-        self.write_join_point(&Message::GroupStart { sequence })
+        let message = Message::GroupStart { sequence };
+        if self.is_late(sequence) {
+            return self.write_message(&message);
+        }
+        (self.epoch.last_sequence, self.epoch.last_group_payload) = (Some(sequence), None);
+        self.write_join_point(&message)
+    }
+
+    pub(super) fn is_late(&self, sequence: u64) -> bool {
+        Some(sequence) < self.epoch.last_sequence
+    }
+
+    /// Writes a frame of the open MoQ group `sequence`.
+    pub(super) fn write_group_frame(&mut self, sequence: u64, frame: frame::Frame) -> Result<(), Error> {
+        if !self.is_late(sequence) {
+            self.epoch.last_group_payload.get_or_insert_with(|| frame.payload.clone());
+        }
+        self.write_message(&Message::Frame { timestamp: frame.timestamp.value(), payload: frame.payload })
     }
 
     pub(super) fn write_datagram(

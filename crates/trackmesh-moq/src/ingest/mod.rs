@@ -4,6 +4,7 @@ mod broadcast;
 mod catalog;
 mod group_queue;
 mod mesh_track;
+mod recreation;
 mod source_ids;
 mod track;
 mod track_start;

@@ -108,6 +108,10 @@ pub(super) async fn copy_track(
         if open_group.is_none() {
             open_group = queue.pop_group(track_result.is_some());
             match (&open_group, &track_result) {
+                (Some(group), _) if is_catalog && output.is_late(group.sequence) => {
+                    open_group = None;
+                    continue;
+                }
                 (Some(group), _) => {
                     output.start_group(group.sequence)?;
                     outcome = CopyOutcome::Aborted;
@@ -149,17 +153,18 @@ pub(super) async fn copy_track(
                 }
                 result => track_result = Some(result),
             },
-            Some((index, result)) = read_frame(open_group.as_mut(), &queue) => match result {
-                Ok(Some(frame::Frame { timestamp, payload })) => {
+            Some((sequence, index, result)) = read_frame(open_group.as_mut(), &queue) => match result {
+                Ok(Some(frame)) => {
                     if let Some(catalog) = &mut catalog {
-                        let tracks = catalog.apply_frame(index, &payload)?;
+                        let tracks = catalog.apply_frame(index, &frame.payload)?;
                         broadcast.named_tracks.send_modify(|named| named.replace_catalog(input.name(), tracks));
                     }
-                    output.write_message(&Message::Frame { timestamp: timestamp.value(), payload })?;
+                    output.write_group_frame(sequence, frame)?;
                 }
                 result => {
-                    if let (Some(group), Err(error)) = (open_group.take(), &result) {
-                        tracing::debug!(track = input.name(), group.sequence, index, ?error, "aborted a group");
+                    open_group = None;
+                    if let Err(error) = &result {
+                        tracing::debug!(track = input.name(), sequence, index, ?error, "aborted a group");
                     }
                     output.write_message(&result.map_or(Message::GroupAbort, |_| Message::GroupEnd))?;
                 }
@@ -208,18 +213,18 @@ async fn remove_age_limit(input: &track::Consumer, group: group::Consumer) -> gr
     }
 }
 
-/// Returns the index and the result of the next read from `group`, or `None` if there is no group.
+/// Returns the sequence of `group`, and the index and the result of the next read from it, or `None` if there is no group.
 async fn read_frame(
     group: Option<&mut group::Consumer>,
     queue: &GroupQueue,
-) -> Option<(u64, moq_net::Result<Option<frame::Frame>>)> {
+) -> Option<(u64, u64, moq_net::Result<Option<frame::Frame>>)> {
     let group = group?;
     let index = group.index();
     let result = match queue.get_deadline(group.sequence) {
         Some(deadline) => timeout_at(deadline, group.read_frame()).await.unwrap_or(Err(Error::Timeout)),
         None => group.read_frame().await,
     };
-    Some((index, result))
+    Some((group.sequence, index, result))
 }
 
 #[cfg(test)]

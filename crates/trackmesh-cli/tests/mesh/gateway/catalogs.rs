@@ -139,3 +139,53 @@ async fn ends_a_silent_rendition_that_the_catalog_has_removed() {
 
     assert_eq!(subscriber.wait_for_event("track_ended")["track"], "/cam/video%2Fhd");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_a_finished_track_again_only_if_it_is_created_again() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--track=replaced", "--track=unchanged", "--track=dropped"]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/"]);
+    let [encoder, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let mut camera = encoder.publish_camera("cam");
+    camera.start_group(7, "old").finish().unwrap();
+    let [replaced, unchanged, dropped] = ["replaced", "unchanged", "dropped"].map(|name| {
+        let mut track = camera.broadcast.create_track(name, None).unwrap();
+        track.write_frame(Timestamp::now(), "old").unwrap();
+        track
+    });
+    let mut info = Vec::new();
+    for producer in [&camera.video, &replaced, &unchanged, &dropped] {
+        let mut track = viewer.subscribe_track("cam", producer.name()).await.unwrap();
+        await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap();
+        producer.finish().unwrap();
+        assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
+        info.push(track.info().clone());
+    }
+    drop((camera.video, replaced, dropped));
+
+    camera.video = camera.broadcast.create_track(VIDEO_TRACK, info[0].clone()).unwrap();
+    camera.video.write_frame(Timestamp::from_scale(0, info[0].timescale.as_u64()).unwrap(), "new").unwrap();
+    let mut replaced = camera.broadcast.create_track("replaced", None).unwrap();
+    replaced.write_frame(Timestamp::now(), "new").unwrap();
+
+    // Until then the encoder's MoQ library answers from the finished tracks.
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let mut paths = [(); 2].map(|()| subscriber.wait_for_event("track_ended")["track"].to_string());
+    paths.sort();
+    assert_eq!(paths, [r#""/cam/replaced""#, r#""/cam/video%2Fhd""#]);
+    for (name, expected) in
+        [(VIDEO_TRACK, "new"), ("replaced", "new"), ("unchanged", "old"), ("dropped", "old")]
+    {
+        let read_payload = async || {
+            let new_viewer = gateway.connect_client();
+            let mut track = new_viewer.subscribe_track("cam", name).await.ok()?;
+            Some(read_frame(&mut track.recv_group().await.ok()??).await.ok()??.payload)
+        };
+        await_with_timeout(&format!("the {expected} group of {name}"), async {
+            while read_payload().await.is_none_or(|payload| payload != expected) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        })
+        .await;
+    }
+}
