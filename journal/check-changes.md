@@ -13,7 +13,6 @@ checks, and did not run them. Of new test files, only later edits after b64ff31 
 | Playback and round trip: `moq` has no WebSocket fallback (6a65dba) | They run in another configuration than the documented one. On a loaded host the default falls back, and `moq` can then exit without ending its tracks. |
 | Playback: a viewer's drain (6a65dba) | The former workload accepted no discontinuity. It now accepts a repeated audio frame and skips of up to 20, any number of times, and no video loss. Two exact cases remain, but first pause the old gateway's input for 300 ms. That tests the backfill, and avoids the moq crates' loss of groups in flight. No case moves both clients without that pause. |
 | Browser: latency of 5 s instead of 1 s across the transit kill (6a65dba, fdd7cc1) | Every frame must still be decoded, but a failover may stall for 5 s. The first camera switches keep 1 s. |
-| Gateway: `read_label` (6a65dba) | Another encoder's frame under the old catalog failed at once. It now passes if the broadcast is then retracted, which every switch does, so a player can still get such a frame. The cause is inferred from reading. A new unit test covers the binding, but not the path to a viewer. |
 | Playback: limits and workload | 2 damaged frames instead of 0, observation for 60 frames instead of 120, a drain timeout of 10 s (the shipped value) instead of 4 s, `--max-age` of 5 s instead of 2 s, at most three cases at once, and a switch from frame 100 instead of 150. |
 | Playback: timing | A restart comes at 3.3 s instead of 14 s. The switch to a backup is timed only in the simulator (`continuous_tracks`). |
 
@@ -37,6 +36,7 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 | `partial-listing-506658` had left `tests/saved` | It is back, unchanged. |
 | `wire` had no fixture of the 9-byte `SeqnoRequest` | Its decoding is tested (dfae197). |
 | A drain of the encoder's gateway could repeat audio frames, and skip up to 20 frames | No discontinuity is accepted (5dc0db7). |
+| Gateway: `read_label` accepted another encoder's frame before a retraction (6a65dba) | It fails at once again. |
 | The recipes ran without the WebSocket fallback | They use the default (6a65dba). |
 | The oracle counted every link of a simulated host as slow | Only while a thread at one end has been runnable for 100 ms without sleeping (13b416a). A backlog that the product's own waste causes still counts. |
 

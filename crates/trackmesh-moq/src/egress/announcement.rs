@@ -25,7 +25,8 @@ pub(super) struct TrackRequest {
 pub(super) struct Announcement {
     producer: broadcast::Producer,
     prefix: Prefix,
-    route: origin::Route,
+    /// `None` while the broadcast is withdrawn.
+    route: Option<origin::Route>,
     request_sender: mpsc::Sender<TrackRequest>,
     descendants_task: Option<AbortHandle>,
 }
@@ -34,24 +35,36 @@ impl Announcement {
     pub(super) fn create(
         origin: &origin::Producer,
         prefix: Prefix,
-        first_hop: Hop,
         request_sender: mpsc::Sender<TrackRequest>,
     ) -> Option<Self> {
         let producer = origin.create_broadcast(get_broadcast_name(&prefix)).ok()?;
-        let requests = producer.dynamic();
-        let route = origin::Route::default().with_hops(vec![first_hop].try_into().ok()?);
-        producer.announce(route.clone()).ok()?;
-        tokio::spawn(forward_requests(requests, prefix.clone(), request_sender.clone()));
-        Some(Self { producer, prefix, route, request_sender, descendants_task: None })
+        tokio::spawn(forward_requests(producer.dynamic(), prefix.clone(), request_sender.clone()));
+        Some(Self { producer, prefix, route: None, request_sender, descendants_task: None })
+    }
+
+    pub(super) fn is_announced(&self) -> bool {
+        self.route.is_some()
+    }
+
+    pub(super) fn announce_route(&mut self, first_hop: Hop) {
+        let route = vec![first_hop].try_into().ok().map(|hops| origin::Route::default().with_hops(hops));
+        self.route = route.filter(|route| self.producer.announce(route.clone()).is_ok());
+    }
+
+    /// Retracts the broadcast. The next route serves the same running tracks.
+    pub(super) fn withdraw_route(&mut self) {
+        self.descendants_task.take().iter().for_each(AbortHandle::abort);
+        self.producer.unannounce();
+        self.route = None;
     }
 
     /// Starts or stops accepting requests for names below this one, which an IETF announcement covers.
     pub(super) fn serve_descendants(&mut self, origin: &origin::Producer, is_enabled: bool) {
         if !is_enabled {
             self.descendants_task.take().iter().for_each(AbortHandle::abort);
-        } else if self.descendants_task.is_none() {
+        } else if let (None, Some(route)) = (&self.descendants_task, &self.route) {
             // The cost leaves requests for this name itself to `producer`.
-            let requests = origin.dynamic(get_broadcast_name(&self.prefix), self.route.clone().with_cost(1));
+            let requests = origin.dynamic(get_broadcast_name(&self.prefix), route.clone().with_cost(1));
             let task =
                 requests.map(|requests| forward_descendant_requests(requests, self.request_sender.clone()));
             self.descendants_task = task.ok().map(|task| tokio::spawn(task).abort_handle());

@@ -54,8 +54,10 @@ pub(super) enum Binding {
     Serve,
     /// The mesh has yet to switch the track to the selected source.
     Wait,
-    /// It needs a new announcement.
+    /// It needs a new announcement, because another source is selected.
     Replace,
+    /// It needs a new announcement, because the track has another epoch.
+    Restart,
 }
 
 impl Broadcast {
@@ -172,7 +174,7 @@ impl Broadcast {
             self.bound_source = source;
         }
         let is_bound = *self.bound_epochs.entry(track.clone()).or_insert(epoch) == epoch;
-        if is_bound { Binding::Serve } else { Binding::Replace }
+        if is_bound { Binding::Serve } else { Binding::Restart }
     }
 
     /// Returns whether another source is selected and live. An idle one does not count, because a break removes the

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use moq_net::{kio, origin};
 use tokio::sync::mpsc;
@@ -13,6 +14,12 @@ use super::announcement::{Announcement, TrackRequest};
 use super::broadcast::Broadcast;
 use super::switches::SwitchCounters;
 use crate::names::{TrackName, get_broadcast_name, get_broadcast_prefix};
+
+/// The least time between the retraction of a requested broadcast and its next announcement: a long round trip.
+///
+/// A request names no announcement, so one that crosses the retraction must find none. A client without hop ids also
+/// takes an announcement that directly follows a retraction for a change of route, and would splice two encoders.
+const RETRACTION_DURATION: Duration = Duration::from_millis(200);
 
 pub(super) struct Directory {
     pub origin: origin::Producer,
@@ -25,7 +32,7 @@ pub(super) struct Directory {
     /// The retracted broadcasts that the MoQ library has yet to close. Until its task has done so, it would give the
     /// old broadcast to the viewers of a new one with the same name.
     closing_prefixes: HashSet<Prefix>,
-    /// Each task returns one of `closing_prefixes` when that has closed.
+    /// Each task returns one of `closing_prefixes` when that has closed, and [`RETRACTION_DURATION`] has passed.
     closes: JoinSet<Prefix>,
 }
 
@@ -93,31 +100,33 @@ impl Directory {
         let (broadcast, announcement) = self.broadcasts.entry(prefix.clone()).or_default();
         let result = update(broadcast);
         self.switches.observe_broadcast(prefix, broadcast);
-        if let Some(announcement) = announcement {
+        if let Some(announcement) = announcement.as_mut().filter(|announcement| announcement.is_announced()) {
             announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
         } else {
             self.unannounced_prefixes.push(prefix.clone());
         }
         if broadcast.is_empty() {
-            self.retract_announcement(prefix);
+            self.withdraw_route(prefix);
             self.broadcasts.remove(prefix);
         }
         result
     }
 
-    fn retract_announcement(&mut self, prefix: &Prefix) {
-        if let Some((_, announcement @ Some(_))) = self.broadcasts.get_mut(prefix) {
+    fn withdraw_route(&mut self, prefix: &Prefix) {
+        if let Some((_, Some(announcement))) = self.broadcasts.get_mut(prefix)
+            && announcement.is_announced()
+        {
             // A request that is not answered at once has no broadcast to close. It could resolve to an ancestor's.
             let request = self.origin.consume().request_broadcast(get_broadcast_name(prefix));
             if let Poll::Ready(Ok(broadcast)) = request.poll_ok(&kio::Waiter::noop()) {
                 let prefix = prefix.clone();
                 self.closing_prefixes.insert(prefix.clone());
                 self.closes.spawn(async move {
-                    broadcast.closed().await;
+                    tokio::join!(broadcast.closed(), tokio::time::sleep(RETRACTION_DURATION));
                     prefix
                 });
             }
-            *announcement = None;
+            announcement.withdraw_route();
         }
     }
 
@@ -131,14 +140,17 @@ impl Directory {
 
     pub(super) fn announce_broadcasts(&mut self) {
         for prefix in self.unannounced_prefixes.drain(..) {
-            if let Some((broadcast, announcement @ None)) = self.broadcasts.get_mut(&prefix)
+            if let Some((broadcast, announcement)) = self.broadcasts.get_mut(&prefix)
+                && !announcement.as_ref().is_some_and(Announcement::is_announced)
                 && !self.denied_prefixes.covers(&prefix)
                 && !self.closing_prefixes.contains(&prefix)
                 && let Some(first_hop) = broadcast.choose_first_hop(&prefix)
             {
-                *announcement =
-                    Announcement::create(&self.origin, prefix, first_hop, self.request_sender.clone());
+                if announcement.is_none() {
+                    *announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());
+                }
                 if let Some(announcement) = announcement {
+                    announcement.announce_route(first_hop);
                     announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
                 }
             }
@@ -147,8 +159,19 @@ impl Directory {
 
     /// Retracts a broadcast and announces it anew, which makes players start again.
     pub(super) fn replace_announcement(&mut self, prefix: &Prefix) {
-        self.retract_announcement(prefix);
+        self.withdraw_route(prefix);
+        if let Some((_, announcement)) = self.broadcasts.get_mut(prefix) {
+            *announcement = None;
+        }
         self.update_broadcast(prefix, Broadcast::clear_bindings);
+    }
+
+    /// Retracts the broadcast of `track` and announces it anew, so that MoQ libraries forget that track. The subscriptions
+    /// to its other tracks continue, and stay bound.
+    pub(super) fn renew_announcement(&mut self, track: &Path) {
+        let prefix = get_broadcast_prefix(track);
+        self.withdraw_route(&prefix);
+        self.update_broadcast(&prefix, |broadcast| broadcast.bound_epochs.remove(track));
     }
 }
 
@@ -157,6 +180,25 @@ mod tests {
     use trackmesh::SourceState::{Absent, Live};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn refuses_requests_for_a_round_trip_after_a_retraction() {
+        let mut directory = Directory::new(moq_tokio::origin::spawn(), mpsc::channel(1).0);
+        let (viewer, prefix) = (directory.origin.consume(), "/cam".parse::<Prefix>().unwrap());
+        directory.update_broadcast(&prefix, |broadcast| {
+            broadcast.sources.update_track(Default::default(), Absent, Live)
+        });
+        directory.announce_broadcasts();
+        let _old_broadcast = viewer.request_broadcast("cam").await.unwrap();
+
+        directory.replace_announcement(&prefix);
+
+        for (delay_ms, is_announced) in [(190, false), (20, true)] {
+            let _ = tokio::time::timeout(Duration::from_millis(delay_ms), directory.wait_for_close()).await;
+            directory.announce_broadcasts();
+            assert_eq!(viewer.request_broadcast("cam").await.is_ok(), is_announced);
+        }
+    }
 
     /// On this single thread, the MoQ library's task runs only while the test waits.
     #[tokio::test]

@@ -73,7 +73,9 @@ impl Fetcher {
         requests: track::Dynamic,
         mut newest_group: watch::Receiver<GroupNumbers>,
     ) {
+        let mut writer_presence = newest_group.clone();
         let mut first_request = tokio::select! {
+            _ = writer_presence.wait_for(|_| false) => return,
             Ok(request) = requests.requested_group() => Some(request),
             _ = producer.subscription_changed() => None,
         };

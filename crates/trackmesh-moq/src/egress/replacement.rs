@@ -67,14 +67,34 @@ impl Egress {
     pub(super) fn bind_track(&mut self, path: &Path, epoch: Epoch, source: Option<Source>) -> Binding {
         let prefix = get_broadcast_prefix(path);
         let binding = self.directory.update_broadcast(&prefix, |entry| entry.bind_track(path, epoch, source));
-        if binding == Binding::Replace
-            && !self.directory.get_broadcast(path).is_some_and(|entry| self.awaits_tail(&prefix, entry))
-        {
+        let (Binding::Replace | Binding::Restart, Some(broadcast)) =
+            (&binding, self.directory.get_broadcast(path))
+        else {
+            return binding;
+        };
+        // A catalog describes the other tracks, so they restart with it.
+        if binding == Binding::Restart && !is_catalog(path) && self.has_continuing_track(&prefix, broadcast) {
+            self.restart_track(path);
+        } else if !self.awaits_tail(&prefix, broadcast) {
             let delivered = source.is_none().then(|| (self.get_track(path).source.id, Instant::now()));
             self.directory.update_broadcast(&prefix, |entry| entry.delivered_source_id = delivered);
             self.replace_announcement(&prefix);
         }
         binding
+    }
+
+    /// Returns whether viewers receive a track whose epoch the mesh is not about to replace.
+    fn has_continuing_track(&self, prefix: &Prefix, broadcast: &Broadcast) -> bool {
+        self.iter_viewed_tracks(prefix)
+            .any(|(path, track)| track.is_receiving() && !broadcast.has_successor(path, track.source))
+    }
+
+    /// Lets viewers request the next epoch of `path`, once sessions have sent the previous one.
+    fn restart_track(&mut self, path: &Path) {
+        if !self.get_track(path).is_ending() {
+            self.directory.renew_announcement(path);
+            self.get_track(path).close_ended_track();
+        }
     }
 
     /// The listing overtakes frames, so it shows a switch before the subscriber has delivered what precedes it.

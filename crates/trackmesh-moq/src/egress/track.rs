@@ -4,14 +4,13 @@ use std::time::{Duration, Instant};
 
 use moq_net::{Error, kio, track};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 use trackmesh::{EndReason, Epoch, Frame, Source};
 
 use super::fetch::FetcherRequest;
 use super::group_log::GroupLog;
 use super::open_group::OpenGroup;
 use super::tail::Tail;
-use super::writer::{TrackWriter, decode_track_info};
+use super::writer::{FinishedTrack, TrackWriter, decode_track_info};
 use crate::ingest::may_be_same_encoder;
 use crate::message::Message;
 
@@ -29,8 +28,8 @@ pub(super) struct EgressTrack {
     pub writer: Option<TrackWriter>,
     /// One that is aborted once sessions have sent its tail.
     ending_writer: Option<Box<TrackWriter>>,
-    /// Runs for as long as the MoQ library answers requests from the finished track, and passes none on.
-    finish_task: Option<JoinHandle<()>>,
+    /// `Some` for as long as the MoQ library answers requests from it, and passes none on.
+    finished_track: Option<FinishedTrack>,
     /// That of the last frame that a writer had.
     served_epoch: Option<Epoch>,
     pub tail: Tail,
@@ -51,7 +50,7 @@ struct LostSource {
 
 impl EgressTrack {
     pub(super) fn has_viewers(&self) -> bool {
-        self.request.is_some() || self.is_writing() || self.finish_task.is_some()
+        self.request.is_some() || self.is_writing() || self.finished_track.is_some()
     }
 
     /// Returns whether a timeout is pending, apart from those that only release memory.
@@ -98,7 +97,7 @@ impl EgressTrack {
     /// Returns the epoch that can serve the waiting request, if there are both, and its source unless it is native.
     /// A finished track stands for the requests that the MoQ library answers from it.
     pub(super) fn get_acceptable_epoch(&self) -> Option<(Epoch, Option<Source>)> {
-        let has_request = self.request.is_some() || self.finish_task.is_some();
+        let has_request = self.request.is_some() || self.finished_track.is_some();
         let frame = self.open_group.get_frames().first().filter(|_| has_request && !self.is_aborted())?;
         self.find_start()?;
         let is_native = decode_track_info(frame).is_none();
@@ -133,7 +132,7 @@ impl EgressTrack {
     pub(super) fn accept_request(&mut self, fetch_sender: mpsc::UnboundedSender<FetcherRequest>) {
         let Some(first_frame) = self.open_group.get_frames().first() else { return };
         if self.served_epoch.replace(first_frame.epoch) != Some(first_frame.epoch) {
-            self.finish_task = None;
+            self.finished_track = None;
         }
         let Some((start_index, start_sequence)) = self.find_start() else { return };
         let Some((request, _)) = self.request.take() else { return };
@@ -215,11 +214,22 @@ impl EgressTrack {
         self.abort_writers();
     }
 
+    /// Returns whether sessions may still be sending the last groups of an epoch that has ended.
+    pub(super) fn is_ending(&self) -> bool {
+        self.is_sending_tail() || self.finished_track.as_ref().is_some_and(FinishedTrack::is_sending)
+    }
+
+    /// Frees the name of the track in its MoQ broadcast, and rejects a request that may resume the ended epoch.
+    pub(super) fn close_ended_track(&mut self) {
+        self.finished_track.take().into_iter().for_each(FinishedTrack::close_track);
+        self.abort_viewers(Error::Dropped);
+    }
+
     fn abort_writers(&mut self) {
         for writer in self.writer.take().into_iter().chain(self.ending_writer.take().map(|writer| *writer)) {
             writer.end_track(false);
         }
-        self.finish_task = None;
+        self.finished_track = None;
     }
 
     pub(super) fn end_writer(&mut self, is_finished: bool) {
@@ -228,7 +238,7 @@ impl EgressTrack {
             Some(writer) if is_sending_tail && !writer.ends_cleanly(is_finished) => {
                 self.ending_writer = Some(writer.into())
             }
-            Some(writer) => self.finish_task = writer.end_track(is_finished),
+            Some(writer) => self.finished_track = writer.end_track(is_finished),
             None => {}
         }
     }
@@ -240,9 +250,9 @@ impl EgressTrack {
         if !self.is_sending_tail()
             && let Some(writer) = self.ending_writer.take()
         {
-            self.finish_task = writer.end_track(false);
+            self.finished_track = writer.end_track(false);
         }
-        self.finish_task.take_if(|task| task.is_finished());
+        self.finished_track.take_if(|track| track.is_released());
         self.lost_sources.retain(|lost| lost.lost_at.elapsed() < NEXT_GROUP_TIMEOUT);
         self.open_group
             .retain_suspended(|suspended_at| is_listed || suspended_at.elapsed() < SUSPENSION_TIMEOUT);

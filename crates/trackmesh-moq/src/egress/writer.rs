@@ -49,11 +49,37 @@ fn is_used(group: &group::Producer) -> bool {
     pin!(group.unused()).poll(&mut Context::from_waker(Waker::noop())).is_pending()
 }
 
+/// A MoQ track that ends cleanly.
+pub(super) struct FinishedTrack {
+    producer: track::Producer,
+    /// Runs until the end is declared.
+    finish_task: JoinHandle<()>,
+}
+
+impl FinishedTrack {
+    pub(super) fn is_sending(&self) -> bool {
+        !self.finish_task.is_finished()
+    }
+
+    /// Returns whether the MoQ library has stopped answering requests from it.
+    pub(super) fn is_released(&self) -> bool {
+        !self.is_sending() && !self.producer.is_used()
+    }
+
+    /// Removes it from its broadcast. After a declared end, its readers still get every group and a clean end.
+    pub(super) fn close_track(self) {
+        // Aborting fails only if the track is already closed.
+        let _ = self.producer.abort(Error::Cancel);
+    }
+}
+
 pub(super) struct TrackWriter {
     producer: track::Producer,
     /// `None` for a native track, which no gateway published. Its payloads are not [`Message`]s.
     timescale: Option<Timescale>,
     open_group: Option<group::Producer>,
+    /// The successor of a native group that exceeded a limit of the MoQ library, until it begins.
+    next_group: Option<group::Producer>,
     /// That of a group which is created with its first frame. A viewer that changes sessions skips a group that it has empty.
     pending_sequence: Option<u64>,
     /// Whether the last [`Message::GroupStart`] has had no [`Message::GroupEnd`].
@@ -110,6 +136,7 @@ impl TrackWriter {
             producer,
             timescale,
             open_group: None,
+            next_group: None,
             pending_sequence: None,
             has_incomplete_group: false,
             migration_sequence: None,
@@ -242,16 +269,30 @@ impl TrackWriter {
         if frame.index == 0 {
             self.start_group(frame.group, frame)?;
         }
+        let was_open = self.open_group.is_some();
         self.append_payload(Timestamp::now(), frame.payload.clone());
+        // The MoQ libraries report an abort only once a later group exists, and a group this large may be the last.
+        if was_open && self.open_group.is_none() {
+            self.next_group = self.producer.create_group(group::Info { sequence: frame.group + 1 }).ok();
+        }
         Ok(())
     }
 
+    fn abort_next_group(&mut self) {
+        // Aborting fails only if the group is already closed.
+        let _ = self.next_group.take().map(|group| group.abort(INCOMPLETE_GROUP_ERROR));
+    }
+
     fn start_group(&mut self, sequence: u64, frame: &Frame) -> moq_net::Result<()> {
-        self.newest_group.send_replace(GroupNumbers {
-            sequence,
-            mesh_group: frame.group,
-            epoch: frame.epoch,
+        self.newest_group.send_modify(|newest| {
+            let sequence = sequence.max(newest.sequence);
+            *newest = GroupNumbers { sequence, mesh_group: frame.group, epoch: frame.epoch };
         });
+        if let Some(group) = self.next_group.take_if(|group| group.sequence == sequence) {
+            self.open_group = Some(group);
+            return Ok(());
+        }
+        self.abort_next_group();
         if let Some(info) = self.prefetch_info.take() {
             self.prefetch = Prefetch::new(self.producer.clone(), &info, sequence, frame);
         }
@@ -347,14 +388,15 @@ impl TrackWriter {
         self.has_end_message || is_finished && self.is_native()
     }
 
-    /// Ends the MoQ track. If it [ends cleanly](Self::ends_cleanly), returns a task that runs until the MoQ library has
-    /// released it.
-    pub(super) fn end_track(mut self, is_finished: bool) -> Option<JoinHandle<()>> {
+    /// Ends the MoQ track. Returns it if it [ends cleanly](Self::ends_cleanly).
+    pub(super) fn end_track(mut self, is_finished: bool) -> Option<FinishedTrack> {
         self.release_held_frames();
         self.is_interrupted |= !is_finished;
         self.end_mesh_group();
+        self.abort_next_group();
         if self.ends_cleanly(is_finished) {
-            return Some(tokio::spawn(self.finish_track()));
+            let producer = self.producer.clone();
+            return Some(FinishedTrack { producer, finish_task: tokio::spawn(self.finish_track()) });
         }
         // Aborting fails only if the track is already closed.
         let _ = self.producer.abort(Error::Cancel);
@@ -373,9 +415,6 @@ impl TrackWriter {
         }
         // Finishing fails only if the track was aborted as malformed.
         let _ = self.producer.finish();
-        let producer = self.producer.clone();
-        drop(self);
-        drop(producer.unused().await);
     }
 
     /// Releases held frames that are due. Closes the MoQ track and returns `None` if it has no viewer.

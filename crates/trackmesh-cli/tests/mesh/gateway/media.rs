@@ -231,3 +231,88 @@ async fn serves_the_next_epoch_of_a_native_track_that_has_finished() {
     await_with_timeout("the retraction", broadcast.closed()).await;
     expect_group(&mut viewer.subscribe_track("cam", "720p").await.unwrap(), 0, "second").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn restarted_track_does_not_interrupt_its_siblings() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    for version in ["moq-lite-06", "moq-lite-04", "moq-transport-22"] {
+        let mut config = moq_tokio::connect::Config::default();
+        config.version = vec![version.parse().unwrap()];
+        let viewer = gateway.connect_with_config("http", "/", config);
+        let [video_path, replay_path] = ["video", "replay"].map(|name| format!("/{version}/{name}"));
+        let [mut camera, mut publisher] = [(); 2].map(|()| JsonPublisher::spawn(&[&relay], &[]));
+        camera.write_frame(&video_path, true, b"key");
+        publisher.write_frame(&replay_path, true, b"first");
+        let mut video = viewer.subscribe_track(version, "video").await.unwrap();
+        let mut video_group = expect_group(&mut video, 0, "key").await;
+        let mut replay = viewer.subscribe_track(version, "replay").await.unwrap();
+        expect_group(&mut replay, 0, "first").await;
+
+        // The second clip follows a clean end, and the third supersedes it.
+        for payload in ["second", "third"] {
+            let broadcast = viewer.viewed.routed_broadcast(version).await.unwrap();
+            let mut other_publisher = JsonPublisher::spawn(&[&relay], &[]);
+            if payload == "second" {
+                publisher.end_track(&replay_path);
+                publisher.write_frame(&replay_path, true, payload.as_bytes());
+            } else {
+                other_publisher.write_frame(&replay_path, true, payload.as_bytes());
+            }
+            await_with_timeout("the retraction", broadcast.closed()).await;
+            replay = viewer.subscribe_track(version, "replay").await.unwrap();
+            expect_group(&mut replay, 0, payload).await;
+            camera.write_frame(&video_path, false, payload.as_bytes());
+            assert_eq!(read_frame(&mut video_group).await.unwrap().unwrap().payload, payload, "{version}");
+        }
+
+        camera.write_frame(&video_path, true, b"next key");
+        expect_group(&mut video, 1, "next key").await;
+        let new_viewer = gateway.connect_client();
+        let broadcast =
+            await_with_timeout("the broadcast", new_viewer.viewed.routed_broadcast(version)).await;
+        let mut video = broadcast.unwrap().track("video").unwrap().subscribe(None).await.unwrap();
+        expect_group(&mut video, 1, "next key").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn forwards_a_late_group_before_the_next_and_joins_at_the_newest() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
+    let (encoder, viewer) = (ingest.connect_client(), ingest.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    camera.start_group(0, "first").finish().unwrap();
+    expect_group(&mut track, 0, "first").await;
+    // The groups of the first 2 s share mesh group 0.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+
+    for (sequence, payload) in [(2, "newest"), (1, "late")] {
+        camera.start_group(sequence, payload).finish().unwrap();
+        expect_group(&mut track, sequence, payload).await;
+    }
+
+    let new_viewer = egress.connect_client();
+    let mut track = new_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    while await_with_timeout("group 2", track.recv_group()).await.unwrap().unwrap().sequence != 2 {}
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn aborts_a_native_group_above_the_frame_limit_before_the_next_group() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    publisher.write_frame("/match/log", true, b"first");
+    let mut track = viewer.subscribe_track("match", "log").await.unwrap();
+    let mut group = expect_group(&mut track, 0, "first").await;
+
+    (0..moq_tokio::moq_net::group::MAX_GROUP_FRAMES)
+        .for_each(|_| publisher.write_frame("/match/log", false, b"entry"));
+
+    while let Ok(frame) = read_frame(&mut group).await {
+        assert!(frame.is_some(), "the truncated group has a clean end");
+    }
+    publisher.write_frame("/match/log", true, b"second");
+    expect_group(&mut track, 1, "second").await;
+}

@@ -115,6 +115,7 @@ async fn request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder() {
     let new_camera = new_encoder.publish_camera("cam");
     new_camera.start_group(0, "new").finish().unwrap();
     await_with_timeout("the retraction", observed_broadcast.closed()).await;
+    await_with_timeout("the next announcement", observer.viewed.routed_broadcast("cam")).await.unwrap();
     let input = old_broadcast.track(VIDEO_TRACK).unwrap();
     let reader = tokio::spawn(async move {
         let mut track = input.subscribe(None).await.ok()?;
@@ -128,4 +129,29 @@ async fn request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder() {
 
     let frame = await_with_timeout("the answer", reader).await.unwrap();
     assert!(frame.is_none(), "the old broadcast has a frame of the new encoder");
+}
+
+/// Bug 523.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the second announcement has closed the session")]
+async fn moq_lite_02_viewer_follows_a_broadcast_that_precedes_its_session() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [mut old_publisher, mut new_publisher] = [(); 2].map(|()| JsonPublisher::spawn(&[&relay], &[]));
+    old_publisher.write_frame("/cam/video", true, b"old");
+    gateway.connect_client().wait_for_announcement("cam").await;
+    let mut config = moq_tokio::connect::Config::default();
+    config.version = vec!["moq-lite-02".parse().unwrap()];
+    let viewer = gateway.connect_with_config("http", "/", config);
+    let mut track = viewer.subscribe_track("cam", "video").await.unwrap();
+    expect_group(&mut track, 0, "old").await;
+    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+
+    new_publisher.write_frame("/cam/video", true, b"new");
+
+    await_with_timeout("the retraction", broadcast.closed()).await;
+    tokio::select! {
+        _ = viewer.connection.closed() => panic!("the second announcement has closed the session"),
+        Ok(_) = viewer.subscribe_track("cam", "video") => {}
+    }
 }

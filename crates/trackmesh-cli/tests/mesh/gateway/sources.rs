@@ -57,15 +57,7 @@ async fn read_label(broadcast: &broadcast::Consumer) -> Option<String> {
     let catalog: serde_json::Value = serde_json::from_slice(&read_payload("catalog.json").await?).unwrap();
     let label = catalog["track"].as_str().unwrap();
     for name in ["video", label] {
-        // A request names no announcement, so the next one serves a request that crosses the retraction.
-        if read_payload(name).await? != label {
-            await_with_timeout(
-                &format!("a retraction, since track {name} is not from {label}"),
-                broadcast.closed(),
-            )
-            .await;
-            return None;
-        }
+        assert_eq!(read_payload(name).await?, label, "track {name} is not from the catalog's encoder");
     }
     Some(label.into())
 }
