@@ -52,6 +52,8 @@ pub(crate) enum Timer {
     Hold(TrackId),
     /// The publisher's flush may be complete (D9).
     Confirm(Slot),
+    /// The interest of lost links is examined (D9).
+    LostInterest,
     /// Upstreams that lag are examined, or interest returns to a cheaper path (R9).
     Balance,
     /// The demand for the origin is being copied to its shares, or removed from them.

@@ -152,6 +152,8 @@ fn encodes_session_messages() {
         ),
         (SessionMessage::LinkLag(AGE), b"\x5a\x01\x64"),
         (SessionMessage::Split(true), b"\x5b\x01\x01"),
+        (SessionMessage::Leaf(true), b"\x6c\x01\x01"),
+        (SessionMessage::Undelivered, b"\x6d\x00"),
         (
             SessionMessage::Health(Health {
                 is_short_of_cpu: true,

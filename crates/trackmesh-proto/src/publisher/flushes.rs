@@ -3,15 +3,16 @@
 //! All recovery fetches from the publisher's cache, so a flush lasts until its records have expired.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::role::{Publisher, get_session};
+use crate::Timestamp;
 use crate::context::Context;
 use crate::node::Node;
 use crate::scope::Share;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::timer::Timer;
-use crate::{OriginId, Timestamp};
 
 #[derive(Debug, Default)]
 pub(super) struct Flushes {
@@ -23,24 +24,14 @@ pub(super) struct Flushes {
     last_write_count: Option<u64>,
     /// The highest `flush_id` that was confirmed for every share, and the last time at which that held.
     last_confirmation: (u64, Timestamp),
-    last_contact: Option<OriginContact>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Flush {
     id: u64,
     requested_at: Timestamp,
-    /// When its last record expires, or `None` if it has none.
-    expires_at: Option<Timestamp>,
-}
-
-/// The last time at which a relay process was known to have a working session.
-#[derive(Clone, Copy, Debug)]
-struct OriginContact {
-    origin: Option<OriginId>,
-    time: Timestamp,
-    /// The time of the latest write by then.
-    written_at: Timestamp,
+    /// The time of its last record, or `None` if it has none.
+    written_at: Option<Timestamp>,
 }
 
 impl Flushes {
@@ -65,8 +56,8 @@ impl Publisher {
         let (flushes, write_count) = (&mut self.flushes, self.written.write_count);
         if flushes.last_write_count.replace(write_count) != Some(write_count) {
             flushes.last_id += 1;
-            let expires_at = (write_count > 0).then(|| self.written.time + context.timers.retention);
-            flushes.pending.push_back(Flush { id: flushes.last_id, requested_at: context.now, expires_at });
+            let written_at = (write_count > 0).then_some(self.written.time);
+            flushes.pending.push_back(Flush { id: flushes.last_id, requested_at: context.now, written_at });
             self.client.mark_changed();
         }
         flushes.last_id
@@ -81,7 +72,7 @@ impl Publisher {
 
     /// Completes each flush whose records have expired and are confirmed, or that has timed out.
     pub(super) fn check_flushes(&mut self, node: &mut Node) {
-        self.check_origin_change(node);
+        self.check_origin(node);
         if self.flushes.pending.is_empty() {
             return;
         }
@@ -91,19 +82,27 @@ impl Publisher {
         if confirmed_id >= self.flushes.last_confirmation.0 {
             self.flushes.last_confirmation = (confirmed_id, now);
         }
-        while let Some(&Flush { id, requested_at, expires_at }) = self.flushes.pending.front() {
-            let end = expires_at.unwrap_or_default().max(requested_at);
+        while let Some(&Flush { id, requested_at, written_at }) = self.flushes.pending.front() {
+            let get_end = |extension| {
+                written_at.map_or(requested_at, |time| requested_at.max(time + timers.retention + extension))
+            };
+            let extension = self.outages.get_extension(now, timers, written_at.unwrap_or_default());
+            let end = get_end(extension.min(timeout));
+            let final_deadline = get_end(Duration::ZERO) + timeout;
             let (last_id, confirmed_at) = self.flushes.last_confirmation;
-            let confirm_deadline = end.max(if id <= last_id { confirmed_at } else { requested_at } + timeout);
+            let wait_start =
+                if id <= last_id { confirmed_at.max(self.outages.ended_at) } else { requested_at };
+            let confirm_deadline = end.max(wait_start + timeout);
             // After a pause of this process, a session with a dead relay still counts as working.
             let is_current = |session: &Session| session.detector.get_last_round_trip() + lag_margin >= end;
             let is_confirmed = now >= end && id <= self.find_confirmed_id(node, is_current);
-            let has_timed_out = !is_confirmed && now >= end + timeout;
+            let has_timed_out = !is_confirmed && now >= final_deadline;
             self.has_lost_records |=
-                expires_at.is_some() && (has_timed_out || (id > confirmed_id && now >= confirm_deadline));
+                written_at.is_some() && (has_timed_out || (id > confirmed_id && now >= confirm_deadline));
             // A failed flush continues too: a relay that returns still gets the names of the tracks (P4).
             if !is_confirmed && !has_timed_out {
-                let deadlines = [end, confirm_deadline, end + timeout].into_iter().filter(|time| *time > now);
+                let deadlines =
+                    [end, confirm_deadline, final_deadline].into_iter().filter(|time| *time > now);
                 return deadlines
                     .for_each(|time| node.context.timer_table.set_if_earlier(Timer::Release, time));
             }
@@ -124,29 +123,11 @@ impl Publisher {
         Share::iter_all().map(find_for_share).min().flatten().unwrap_or(0)
     }
 
-    /// Reports a loss if records expired between two origin processes, because a subscriber within `max_lag`
-    /// may have lacked them. Without a pending flush, only the last record before a silence counts.
-    fn check_origin_change(&mut self, node: &Node) {
-        let primary = self.client.get_primary().map(|slot| &node.sessions[slot]);
-        let Some(session) = primary.filter(|session| session.is_working()) else { return };
-        let (now, timers, store) = (node.now(), node.timers(), self.tracks.get_store());
-        let contact = OriginContact {
-            origin: session.get_peer().origin,
-            time: now.min(session.detector.get_last_round_trip() + timers.unusable_timeout),
-            written_at: self.written.time,
-        };
-        let previous = self.flushes.last_contact.replace(contact);
-        let Some(previous) = previous.filter(|previous| previous.origin != contact.origin) else { return };
-        let subtract_lag = |time: Timestamp| time.saturating_sub(timers.get_default_max_lag());
-        let expired_span = subtract_lag(previous.time)..now.saturating_sub(timers.retention);
-        let mut last_writes = self.ended_tracks.iter().map(|(end, _)| end.time).chain([previous.written_at]);
-        let outage_start = match last_writes.any(|time| expired_span.contains(&time)) {
-            true => Some(previous.time),
-            false => self.flushes.pending.front().map(|flush| flush.requested_at.max(previous.time)),
-        };
-        self.has_lost_records |= outage_start.map(subtract_lag).is_some_and(|time| {
-            // A cache that is smaller than one retention evicts records at every change.
-            time < expired_span.end && store.has_evicted_since(time)
-        });
+    /// Handles `UNDELIVERED`. Another origin that has the same tracks may reach the subscribers.
+    pub(super) fn handle_undelivered(&mut self, node: &Node, slot: Slot) {
+        get_session(&mut self.sessions, slot).has_undelivered_records = true;
+        let mut slots = self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working());
+        self.has_lost_records |=
+            self.sessions[&slot].is_split || slots.all(|slot| self.sessions[&slot].has_undelivered_records);
     }
 }

@@ -73,7 +73,7 @@ impl Publisher {
             let (store, is_read) =
                 (self.tracks.get_store(), end.write_count <= self.acknowledged.write_count);
             let deadline = if is_read && is_listed {
-                end.time + timers.retention
+                end.time + timers.retention + self.outages.get_extension(now, &timers, end.time)
             } else if self.ended_tracks.len() > MAX_TOMBSTONES
                 || store.has_epochs(&store[id].path, MAX_EPOCHS_PER_PATH / 2)
             {

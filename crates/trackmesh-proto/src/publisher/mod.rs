@@ -4,6 +4,7 @@ mod confirmations;
 mod flushes;
 mod health;
 mod lifecycle;
+mod outages;
 mod resets;
 mod role;
 mod shares;
@@ -158,7 +159,7 @@ impl PublisherCore {
     }
 
     /// Starts a flush of all records written so far, and returns its id. It completes one retention after the
-    /// last write, or up to half a retention later if it lacks a confirmation (D9).
+    /// last write, or up to half a retention later after an outage or without a confirmation (D9).
     pub fn request_flush(&mut self, now: Timestamp) -> u64 {
         self.0.update(now, |publisher, node| publisher.request_flush(&mut node.context))
     }

@@ -2,6 +2,7 @@
 
 use super::confirmations::{Checkpoint, Confirmations};
 use super::flushes::Flushes;
+use super::outages::Outages;
 use super::resets::Resets;
 use super::shares::{NO_SHARES, ShareSet};
 use super::tracks::{PublishedTracks, SessionTracks};
@@ -65,6 +66,7 @@ pub(super) struct Publisher {
     /// The earliest of `acknowledged_by_share`.
     pub acknowledged: Checkpoint,
     pub flushes: Flushes,
+    pub outages: Outages,
     pub has_lost_records: bool,
     pub last_denied_path: Option<Path>,
     /// The `write_count` at the latest renewal of the token.
@@ -87,6 +89,8 @@ pub(super) struct PublisherSession {
     pub announced_shares: ShareSet,
     /// The value of the last `SPLIT`.
     pub is_split: bool,
+    /// Whether its relay has sent `UNDELIVERED`.
+    pub has_undelivered_records: bool,
     /// The cursors of the session that it replaces, until its own routes are announced (L8).
     pub start_seqs: HashMap<Epoch, Seq>,
 }
@@ -146,6 +150,7 @@ impl Publisher {
             acknowledged_by_share,
             acknowledged,
             flushes,
+            outages: Outages::default(),
             has_lost_records,
             last_denied_path: None,
             renewal_write_count: 0,
@@ -289,6 +294,7 @@ impl Role for Publisher {
                 shares: NO_SHARES,
                 announced_shares: NO_SHARES,
                 is_split: false,
+                has_undelivered_records: false,
                 start_seqs: HashMap::default(),
             },
         );
@@ -365,6 +371,7 @@ impl Role for Publisher {
                 confirmations.confirmed_id = flush_id.min(confirmations.flush_id);
                 self.check_flushes(node);
             }
+            SessionMessage::Undelivered => self.handle_undelivered(node, slot),
             SessionMessage::PublisherCount(count) => self.resets.insert_origin(&node.sessions[slot], count),
             SessionMessage::Deny { path, epoch, is_denied } => {
                 self.tracks.observe_denial(&path, epoch, is_denied);
@@ -515,7 +522,10 @@ impl Role for Publisher {
 
     fn handle_timer(&mut self, node: &mut Node, timer: Timer) {
         match timer {
-            Timer::Sweep => self.tracks.advance_sweep(&mut node.context, &mut self.sessions),
+            Timer::Sweep => {
+                self.update_cache_duration(node);
+                self.tracks.advance_sweep(&mut node.context, &mut self.sessions);
+            }
             Timer::Release => {
                 self.release_ended_tracks(node);
                 self.check_flushes(node);

@@ -116,6 +116,7 @@ impl Relay {
         let old_rights =
             self.admission.get_grant(id).map(|grant| (grant.publish.clone(), grant.max_source_priority));
         self.admission.authorize_client(&mut node.context, &mut node.sessions[slot], token)?;
+        self.origin_tracks.expired_publishers.remove_session(slot);
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
         let supply = self.forwarder.get_supply();

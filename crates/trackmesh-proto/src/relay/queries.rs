@@ -171,6 +171,7 @@ impl Relay {
             // Relays before 0.5.0 send it.
             (QueryBody::Absence { .. }, PeerKind::Relay) => return Ok(()),
             (QueryBody::Tombstones { entries, next_cursor, .. }, PeerKind::Publisher) => {
+                self.origin_tracks.expired_publishers.check_session(slot)?;
                 self.import_tombstones(node, slot, entries, *next_cursor);
                 return Ok(());
             }

@@ -12,7 +12,7 @@ use super::admission::Admission;
 use super::denials::Denials;
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
-use super::origin::OriginTracks;
+use super::origin::{LinkLoss, OriginTracks};
 use super::route_window::RouteWindow;
 use crate::batch::Batch;
 use crate::context::Context;
@@ -54,8 +54,6 @@ pub(super) struct Relay {
     /// Since when the relay has had no usable link.
     pub isolated_at: Option<Timestamp>,
     pub has_had_link: bool,
-    /// Whether the latest change of the links was a neighbour's drain.
-    pub has_neighbour_drained: bool,
     /// Only a subscriber's session has one.
     pub route_windows: SlotTable<Option<RouteWindow>>,
 }
@@ -80,7 +78,6 @@ impl Relay {
             partition: None,
             isolated_at: Some(node.now()),
             has_had_link: false,
-            has_neighbour_drained: false,
             origin_tracks: OriginTracks::default(),
             route_windows: SlotTable::default(),
         };
@@ -279,6 +276,7 @@ impl Role for Relay {
             (SessionMessage::Split(is_split), _) if session.get_peer().kind == PeerKind::Publisher => {
                 self.forwarder.set_publisher_split(id.into(), is_split)
             }
+            (SessionMessage::Leaf(is_leaf), true) => self.origin_tracks.leaves.set_leaf(id, is_leaf),
             (SessionMessage::Pause(pause), true) => {
                 self.forwarder.handle_pause(&mut node.context, id.into(), &pause)
             }
@@ -349,6 +347,7 @@ impl Role for Relay {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
+        self.origin_tracks.expired_publishers.check_message(slot, &message)?;
         self.denials.handle_message(context, &mut self.forwarder, slot, message)
     }
 
@@ -361,6 +360,12 @@ impl Role for Relay {
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
+        if self.isolated_at.is_some()
+            && !self.is_standalone()
+            && self.origin_tracks.leaves.last_loss == LinkLoss::Transit
+        {
+            self.origin_tracks.lost_interest.insert_isolation(&mut node.context);
+        }
         self.origin_tracks.publisher_count.send_changes(node, self.is_standalone());
     }
 
@@ -391,7 +396,11 @@ impl Role for Relay {
     }
 
     fn handle_usability_change(&mut self, node: &mut Node, session: SessionId, is_usable: bool) {
-        if self.is_neighbour(&node.sessions[Slot::from(session)]) {
+        let link = &node.sessions[Slot::from(session)];
+        if self.is_neighbour(link) {
+            if !is_usable {
+                self.origin_tracks.handle_lost_link(&mut node.context, &self.forwarder, link, None);
+            }
             self.router.set_neighbour_usable(node.now(), session, is_usable);
             self.apply_routing_events(node);
             self.update_isolation(node);
@@ -406,23 +415,32 @@ impl Role for Relay {
         self.forget_session_load(session.id);
         self.seek_allowances.remove(&session.id);
         self.origin_tracks.confirmations.remove_session(session.id.into());
+        self.origin_tracks.expired_publishers.remove_session(session.id.into());
         self.origin_tracks.publisher_count.remove_session(&node.context, session.id, reason.code);
         let neighbour = self.get_neighbour(session);
         if let Some(origin) = neighbour {
             self.neighbours.remove(&origin);
             self.update_isolation(node);
+            if session.is_usable {
+                self.origin_tracks.handle_lost_link(
+                    &mut node.context,
+                    &self.forwarder,
+                    session,
+                    Some(reason.code),
+                );
+            }
             if reason.code.is_timeout() {
                 self.hold_down_deadlines.retain(|_, deadline| node.now() < *deadline);
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
             }
 
             if reason.code == CloseCode::Draining && session.is_closed_by_peer {
-                self.has_neighbour_drained = true;
                 self.recalls.handle_shutdown(node, &self.router, session.id, origin);
             }
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }
+        self.origin_tracks.leaves.set_leaf(session.id, false);
         self.recalls.remove_session(session.id);
         self.forwarder.start_close(&mut node.context, session.id.into(), neighbour);
         self.advance_session(&mut node.context, session.id.into());
@@ -462,11 +480,13 @@ impl Role for Relay {
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),
             Timer::Confirm(slot) => {
-                // Neighbours that dial a starting relay may not have arrived yet. One that drains leaves on purpose.
+                // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = (self.is_standalone() && !matches!(self.phase, Phase::Starting))
-                    || (self.isolated_at.is_some() && self.has_neighbour_drained);
+                    || (self.isolated_at.is_some()
+                        && self.origin_tracks.leaves.last_loss == LinkLoss::StoppedLeaf);
                 self.origin_tracks.confirmations.advance(node, &mut self.forwarder, slot, is_standalone);
             }
+            Timer::LostInterest => self.origin_tracks.lost_interest.advance(node, &self.forwarder),
             // No subscriber could recall them, and their claims are the only sign of them (D12).
             Timer::Tombstones if self.isolated_at.is_some() && !self.is_standalone() => {}
             Timer::Tombstones => {
@@ -493,10 +513,11 @@ impl Role for Relay {
             }
             Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
             Timer::Phase => self.advance_phase(node),
-            Timer::Token(session) => node.pending_closes.push((
-                session,
-                CloseReason::new(CloseCode::TokenExpired, "the token expired and was not renewed"),
-            )),
+            Timer::Token(session) => {
+                let result =
+                    self.origin_tracks.expired_publishers.handle_expiry(context, &self.forwarder, session);
+                node.pending_closes.extend(result.err().map(|reason| (session, reason)));
+            }
             Timer::Routing => {
                 self.router.handle_timeout(context.now);
                 self.apply_routing_events(node);

@@ -96,6 +96,8 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         }
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
         MessageType::Split => Message::Session(SessionMessage::Split(reader.read_bool("is_split")?)),
+        MessageType::Leaf => Message::Session(SessionMessage::Leaf(reader.read_bool("is_leaf")?)),
+        MessageType::Undelivered => Message::Session(SessionMessage::Undelivered),
         MessageType::Overdue => {
             let (scope, mut tracks) = (reader.read_scope()?, Vec::new());
             // Further tracks remain unread, which makes the message malformed.

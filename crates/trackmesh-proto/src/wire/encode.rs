@@ -136,6 +136,11 @@ impl SessionMessage<'_> {
                 body.push((*is_split).into());
                 MessageType::Split
             }
+            Self::Leaf(is_leaf) => {
+                body.push((*is_leaf).into());
+                MessageType::Leaf
+            }
+            Self::Undelivered => MessageType::Undelivered,
             Self::Overdue(overdue) => {
                 body.write_u64(overdue.scope.0);
                 for (alias, delay) in &overdue.tracks {

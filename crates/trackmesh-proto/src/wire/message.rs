@@ -66,6 +66,8 @@ pub(super) enum MessageType {
     Split = 0x5b,
     Overdue = 0x5f,
     PublishGrant = 0x68,
+    Leaf = 0x6c,
+    Undelivered = 0x6d,
     Probe = 0x51,
     Padding = 0x52,
     UplinkProbe = 0x53,
@@ -158,6 +160,10 @@ pub enum SessionMessage<'a> {
     LinkLag(Duration),
     /// Whether the publisher sends some of its tracks only to another origin (L8).
     Split(bool),
+    /// Whether the sending relay has no other link (D9).
+    Leaf(bool),
+    /// Records of the publisher expire, and the peer that requested them is still unreachable (D9).
+    Undelivered,
     /// Precedes a publisher's `GRANT`, and has the prefixes below which it may publish.
     PublishGrant(PrefixSet),
     Overdue(Overdue),

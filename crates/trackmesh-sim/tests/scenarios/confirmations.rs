@@ -77,9 +77,7 @@ fn relay_crash_at_any_time_of_a_flush_loses_nothing() {
             simulation.run_for(millis(100))?;
         }
         Reception::new(simulation, chain.subscriber, clip)?.check_complete()?;
-        // The publisher cannot tell that the subscriber had a clip which has expired without an origin.
-        let may_expire_in_outage = relay_index == 0 && !has_fallback && (7_000..=9_000).contains(&crash_ms);
-        if may_expire_in_outage { Ok(()) } else { check_flushed(simulation) }
+        check_flushed(simulation)
     });
 }
 

@@ -152,3 +152,35 @@ fn relay_with_a_stale_key_does_not_undo_a_renewal() {
         mesh.assert_delivery("/league");
     }
 }
+
+#[test]
+fn expiry_lets_a_publisher_flush_its_ended_tracks_and_start_no_other() {
+    for (ends_track, starts_track) in [(true, false), (true, true), (false, false)] {
+        let Mesh { mut world, publisher, .. } = Mesh::start("/a 8", ["", ""]);
+        let track = create_idle_tracks(&mut world, publisher, "/a", 1)[0];
+        world.update_publisher(publisher, |core, now| {
+            core.write_frame(now, track, true, b"").unwrap();
+            if ends_track {
+                core.end_track(now, track).unwrap();
+            }
+            core.request_flush(now);
+        });
+        world.run_for(millis(5_010));
+        if starts_track {
+            create_idle_tracks(&mut world, publisher, "/a/later", 1);
+        }
+        let is_expiry = |observation: &(NodeId, Observation)| match observation {
+            (node, Observation::Session(SessionEvent::Closed { reason, is_standby: false, .. })) => {
+                *node == publisher && reason.code == CloseCode::TokenExpired
+            }
+            _ => false,
+        };
+        let is_closed = collect_observations(&mut world, seconds(6)).iter().any(is_expiry);
+        assert_eq!(is_closed, starts_track || !ends_track);
+        if !is_closed {
+            let core = world.get_publisher(publisher);
+            assert!(core.is_flushed() && !core.has_lost_records());
+            assert!(collect_observations(&mut world, seconds(10)).iter().any(is_expiry));
+        }
+    }
+}

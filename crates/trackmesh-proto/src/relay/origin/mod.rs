@@ -1,24 +1,33 @@
 //! The relay as an origin: its claims (R5), holds (S2), confirmations (D9) and tombstones (D12).
 
 mod confirmations;
+mod expired_publishers;
 mod holds;
+mod leaves;
 mod local_watch;
+mod lost_interest;
 mod publisher_count;
 mod switches;
 mod tombstones;
 
 pub(super) use self::confirmations::Confirmations;
+use self::expired_publishers::ExpiredPublishers;
 use self::holds::Holds;
+use self::leaves::Leaves;
+pub(super) use self::leaves::LinkLoss;
 use self::local_watch::LocalWatch;
+use self::lost_interest::LostInterest;
 use self::publisher_count::PublisherCount;
 use self::switches::Switches;
 use self::tombstones::Tombstones;
+use crate::CloseCode;
 use crate::Prefix;
 use crate::Seq;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
 use crate::routing::Router;
+use crate::session::Session;
 use crate::source::OVERLAP_TIMEOUT;
 use crate::store::TrackColumn;
 use crate::store::TrackId;
@@ -31,12 +40,27 @@ pub(super) struct OriginTracks {
     local_watch: LocalWatch,
     pub holds: Holds,
     pub confirmations: Confirmations,
+    pub expired_publishers: ExpiredPublishers,
+    pub leaves: Leaves,
+    pub lost_interest: LostInterest,
     pub publisher_count: PublisherCount,
     pub switches: Switches,
     pub tombstones: Tombstones,
 }
 
 impl OriginTracks {
+    /// Follows the close of a usable `link` with `code`, or without one its becoming unusable.
+    pub fn handle_lost_link(
+        &mut self,
+        context: &mut Context,
+        forwarder: &Forwarder,
+        link: &Session,
+        code: Option<CloseCode>,
+    ) {
+        self.leaves.record_loss(link.id, code);
+        self.lost_interest.insert_link(context, forwarder, link);
+    }
+
     pub fn handle_watch_synced(&mut self, context: &mut Context, prefix: &Prefix) {
         self.local_watch
             .mark_synced(prefix)

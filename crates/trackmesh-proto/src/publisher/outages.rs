@@ -1,0 +1,77 @@
+//! The time that a publisher spends without an origin, which does not count toward the retention of its records (D9).
+
+use std::time::Duration;
+
+use super::role::Publisher;
+use crate::node::Node;
+use crate::{OriginId, Timers, Timestamp};
+
+#[derive(Debug, Default)]
+pub(super) struct Outages {
+    last_contact: Option<OriginContact>,
+    is_in_progress: bool,
+    /// The start of the latest one that has ended.
+    started_at: Timestamp,
+    pub ended_at: Timestamp,
+    /// The total length of that one, and of those that it closely followed.
+    duration: Duration,
+}
+
+/// The last time at which a relay process was known to have a working session.
+#[derive(Clone, Copy, Debug)]
+struct OriginContact {
+    origin: Option<OriginId>,
+    time: Timestamp,
+}
+
+impl Outages {
+    /// Returns how much longer than one retention a record from `written_at` is kept, which is at most another.
+    /// An outage that outlasts the retention has lost records in any case, and adds nothing.
+    pub fn get_extension(&self, now: Timestamp, timers: &Timers, written_at: Timestamp) -> Duration {
+        match self.last_contact.filter(|_| self.is_in_progress) {
+            Some(contact) if now < contact.time + timers.retention => timers.retention,
+            None if written_at <= self.started_at => self.duration.min(timers.retention),
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn end_outage(&mut self, now: Timestamp, timers: &Timers, start: Timestamp) {
+        let earlier = self.duration * u32::from(start < self.ended_at + timers.retention);
+        let duration = now.duration_since(start);
+        self.duration = if duration < timers.retention { earlier + duration } else { Duration::ZERO };
+        (self.started_at, self.ended_at) = (start, now);
+    }
+}
+
+impl Publisher {
+    /// Sets the age at which the sweep expires records.
+    pub(super) fn update_cache_duration(&self, node: &mut Node) {
+        let (now, timers) = (node.now(), &mut node.context.timers);
+        let extension = self.outages.get_extension(now, timers, now.saturating_sub(timers.retention * 2));
+        timers.cache_duration =
+            self.client.get_config().timers.cache_duration.max(timers.retention + extension);
+    }
+
+    /// Follows the start or end of an outage. Reports a loss if records expired between two origin processes, because a
+    /// subscriber within `max_lag` may have lacked them.
+    pub(super) fn check_origin(&mut self, node: &Node) {
+        let primary = self.client.get_primary().map(|slot| &node.sessions[slot]);
+        let session = primary.filter(|session| session.is_working());
+        let was_in_outage = std::mem::replace(&mut self.outages.is_in_progress, session.is_none());
+        let Some(session) = session else { return };
+        let (now, timers, store) = (node.now(), node.timers(), self.tracks.get_store());
+        let contact = OriginContact {
+            origin: session.get_peer().origin,
+            time: now.min(session.detector.get_last_round_trip() + timers.unusable_timeout),
+        };
+        let Some(previous) = self.outages.last_contact.replace(contact) else { return };
+        if was_in_outage {
+            self.outages.end_outage(now, timers, previous.time);
+        }
+        let needed_since = previous.time.saturating_sub(timers.get_default_max_lag());
+        // A cache that is smaller than one retention evicts records at every change.
+        self.has_lost_records |= previous.origin != contact.origin
+            && needed_since + timers.retention < now
+            && store.has_evicted_since(needed_since);
+    }
+}

@@ -1,0 +1,207 @@
+//! A flush fails if a lost link has cost a subscriber frames, and succeeds if a relay's stop has cost none (D9).
+
+use std::time::Duration;
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+use crate::publisher_exit::{FLUSH_TIMEOUT, check_flushed, flush_and_exit, wait_for_exit};
+use crate::reception::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Stop {
+    Crash,
+    Drain,
+}
+
+impl Stop {
+    fn inject(self, simulation: &mut Simulation, relay: NodeId) -> Result<()> {
+        match self {
+            Self::Crash => simulation.world.crash_node(relay),
+            Self::Drain => simulation.world.drain_relay(relay, seconds(2)),
+        }
+        while simulation.world.has_process(relay) {
+            simulation.run_for(millis(10))?;
+        }
+        Ok(())
+    }
+}
+
+/// Ends `track` and flushes. Requires both the flush's success and a whole delivery to equal `is_lossless`.
+fn check_flush_result(
+    simulation: &mut Simulation,
+    [publisher, subscriber]: [NodeId; 2],
+    track: TrackId,
+    is_lossless: bool,
+) -> Result<()> {
+    simulation.end_track(track);
+    let is_flushed = flush_and_exit(simulation, publisher).is_ok();
+    let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
+    ensure!(
+        (is_flushed, is_complete) == (is_lossless, is_lossless),
+        "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
+    );
+    Ok(())
+}
+
+#[test]
+fn survivor_of_two_relays_confirms() {
+    let cases = iproduct!([Stop::Crash, Stop::Drain], [0, 1], [false, true]);
+    run_cases(cases, |simulation, &(stop, stopped_index, starts_after_stop)| {
+        let relays: [NodeId; 2] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("publisher", &relays);
+        let subscriber = simulation.world.add_subscriber("subscriber", &[relays[1], relays[0]]);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        if starts_after_stop {
+            stop.inject(simulation, relays[stopped_index])?;
+            simulation.run_for(seconds(30))?;
+        }
+        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        stop.inject(simulation, relays[stopped_index])?;
+        simulation.run_for(seconds(4))?;
+        check_flush_result(simulation, [publisher, subscriber], track, true)
+    });
+}
+
+#[test]
+fn relay_whose_only_hub_has_stopped_confirms_nothing() {
+    run_cases([Stop::Crash, Stop::Drain], |simulation, stop| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        stop.inject(simulation, chain.relays[1])?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        check_flush_result(simulation, [chain.publisher, chain.subscriber], track, false)
+    });
+}
+
+#[test]
+fn flush_fails_exactly_if_the_outage_of_a_hub_outlasts_retention() {
+    let cases = iproduct!([4, 7, 12, 30], [1, 6, 35], [false, true], [false, true]);
+    run_cases(cases, |simulation, &(outage_seconds, end_second, has_idle_neighbour, is_silent)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        if has_idle_neighbour {
+            let relay = simulation.world.add_relay("idle");
+            simulation.world.add_link(relay, chain.relays[0], LinkConfig::default());
+        }
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        let inject_fault = if is_silent { World::power_off_node } else { World::crash_node };
+        inject_fault(&mut simulation.world, chain.relays[1]);
+        for second in 0..55 {
+            if second == outage_seconds {
+                simulation.world.restart_node(chain.relays[1]);
+            } else if second == end_second {
+                simulation.end_track(track);
+                simulation.world.flush_publisher(chain.publisher, FLUSH_TIMEOUT);
+            }
+            simulation.run_for(seconds(1))?;
+        }
+        let is_flushed = check_flushed(simulation).is_ok();
+        let is_complete = Reception::new(simulation, chain.subscriber, track)?.check_complete().is_ok();
+        ensure!(is_flushed == (outage_seconds < 10), "`is_flushed` is {is_flushed}");
+        ensure!(is_complete || !is_flushed, "the flush has succeeded after a loss");
+        Ok(())
+    });
+}
+
+/// What keeps a subscriber whole after the origin's link to its hub is lost for good.
+#[derive(Clone, Copy, Debug)]
+enum Detour {
+    OtherHub,
+    PublisherFallback,
+    SubscriberFallback,
+}
+
+#[test]
+fn lost_link_with_a_detour_fails_no_flush() {
+    let detours = [Detour::OtherHub, Detour::PublisherFallback, Detour::SubscriberFallback];
+    run_cases(iproduct!(detours, BREAKS, [1, 25].map(seconds)), |simulation, &(detour, kind, end_delay)| {
+        let world = &mut simulation.world;
+        let [spare, origin, hub, edge] = add_chain(world, LinkConfig::default());
+        let (publisher_relays, subscriber_relays) = match detour {
+            Detour::OtherHub => (vec![origin], vec![edge]),
+            Detour::PublisherFallback => (vec![origin, hub], vec![edge]),
+            Detour::SubscriberFallback => (vec![origin], vec![edge, origin]),
+        };
+        let publisher = world.add_publisher("publisher", &publisher_relays);
+        let subscriber = world.add_subscriber("subscriber", &subscriber_relays);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        kind.inject(&mut simulation.world, [origin, hub]);
+        if let Detour::OtherHub = detour {
+            simulation.world.add_link(spare, edge, LinkConfig::default());
+        }
+        simulation.run_for(end_delay)?;
+        check_flush_result(simulation, [publisher, subscriber], track, true)
+    });
+}
+
+#[test]
+fn restart_of_the_only_origin_during_a_flush_loses_nothing_and_succeeds() {
+    let cases = iproduct!((0..10_000).step_by(700), [1_000, 2_000], [false, true], [false, true]);
+    run_cases(cases, |simulation, &(crash_ms, outage_ms, is_silent, has_break)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(15))?;
+        // The subscriber lacks the last second until the origin is down.
+        let has_break = has_break && crash_ms < 7_000;
+        if has_break {
+            Break::Reset.inject(&mut simulation.world, chain.get_ends(Hop::Transit));
+        }
+        simulation.run_for(seconds(1))?;
+        simulation.end_track(track);
+        simulation.world.flush_publisher(chain.publisher, FLUSH_TIMEOUT);
+        simulation.run_for(millis(crash_ms))?;
+        let inject_fault = if is_silent { World::power_off_node } else { World::crash_node };
+        inject_fault(&mut simulation.world, chain.relays[0]);
+        if has_break {
+            Break::Reset.repair(&mut simulation.world, chain.get_ends(Hop::Transit));
+        }
+        simulation.run_for(Duration::from_millis(outage_ms))?;
+        simulation.world.restart_node(chain.relays[0]);
+        wait_for_exit(simulation, chain.publisher, FLUSH_TIMEOUT)?;
+        Reception::new(simulation, chain.subscriber, track)?.check_complete()?;
+        check_flushed(simulation)
+    });
+}
+
+#[test]
+fn flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention() {
+    run_cases([6, 14], |simulation, &outage_seconds| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.world.crash_node(chain.relays[1]);
+        simulation.run_for(seconds(20))?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(outage_seconds))?;
+        simulation.world.restart_node(chain.relays[1]);
+        simulation.run_for(seconds(15))?;
+        check_flush_result(simulation, [chain.publisher, chain.subscriber], track, outage_seconds < 10)
+    });
+}
+
+#[test]
+fn records_that_a_crashed_origin_had_not_forwarded_outlast_its_restart() {
+    run_cases(iproduct!([2, 5], [1, 4, 7, 12]), |simulation, &(cut_seconds, outage_seconds)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(15))?;
+        Break::Silent.inject(&mut simulation.world, chain.get_ends(Hop::Origin));
+        simulation.run_for(seconds(cut_seconds))?;
+        simulation.world.crash_node(chain.relays[0]);
+        Break::Silent.repair(&mut simulation.world, chain.get_ends(Hop::Origin));
+        simulation.run_for(seconds(outage_seconds))?;
+        simulation.world.restart_node(chain.relays[0]);
+        simulation.run_for(seconds(15))?;
+        check_flush_result(simulation, [chain.publisher, chain.subscriber], track, outage_seconds < 10)
+    });
+}
