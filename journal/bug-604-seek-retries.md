@@ -1,11 +1,16 @@
-# Bug 604: `SEEK` retries of a distant subscriber (open)
+# 604: `SEEK` retries of a distant subscriber
 
-Found by an independent model tester (storms).
+**Found by** an independent model tester (storms). A subscriber of 30,000 tracks, three 250 ms links from their origin, got a gap on 21,267.
 
-**Symptom.** A subscriber of 30,000 tracks, three 250 ms links from their origin, got a gap on 21,267.
+**Cause.** Each track that is listed late needs a `SEEK`. Answers got 32 KiB for each round trip, and the subscriber repeated every `SEEK`
+each 750 ms, although it was still queued or in flight. The copies filled the queues and used up the relay's allowance.
 
-**Cause.** By reading: answers get 32 KiB for each round trip, while the subscriber repeats every `SEEK` each 750 ms and rejects slow answers.
+**Fix.** Beyond 256 retries in 750 ms, a `SEEK` is repeated only once a later one has been answered, or after 3 s (`seek_retries.rs`).
+The query window doubles, up to 512 KiB, while it adds under a quarter to the round trip.
 
-**Fix.** None yet. Doubling the query window up to 512 KiB while it added under a quarter to the round trip was tried and removed: 6,998 gaps remained on 20,000 tracks. Retrying only when answers stop arriving is untried.
+**Tried.** The larger window alone left 6,998 gaps on 20,000 tracks.
 
-**Test.** `distant_subscriber_of_many_tracks_has_no_gap` is expected to fail.
+**Cost.** If over 256 `SEEK`s are dropped together, the rest are repeated one round trip later than before. Answers can queue 512 KiB
+ahead of records once, if a long link loses its capacity during a listing.
+
+**Test.** `distant_links::distant_subscriber_of_many_tracks_has_no_gap` failed before.

@@ -183,7 +183,10 @@ impl<R: Role> Engine<R> {
                 let interval = session.get_heartbeat_interval(&self.node.context.timers);
                 session.detector.handle_ack(now, bytes_read, interval)?;
                 session.link_delay.handle_ack(bytes_read, session.detector.get_last_round_trip());
-                if session.shares.query_window.handle_ack(bytes_read) || session.send_window.is_limited() {
+                let round_trip = session.send_window.get_round_trip();
+                if session.shares.query_window.handle_ack(now, bytes_read, round_trip)
+                    || session.send_window.is_limited()
+                {
                     self.node.context.urgent.push(slot);
                 }
                 session

@@ -118,7 +118,9 @@ impl<R: Role> Engine<R> {
             let has_records = self.role.get_responder(slot).is_some_and(Responder::has_queued_records);
             self.node.context.write_messages(slot, batch, &mut session.shares, has_records);
             let sent_bytes = session.detector.count_sent_bytes() + batch.len() as u64;
-            if !session.has_relay_peer() && session.shares.query_window.try_close(sent_bytes) {
+            if !session.has_relay_peer()
+                && session.shares.query_window.try_close(self.node.context.now, sent_bytes)
+            {
                 batch.write_session_message(SessionMessage::Ping);
             }
         }

@@ -1,10 +1,17 @@
 //! How much of a session the messages that precede its records may take (D11).
 
+use std::time::Duration;
+
+use crate::Timestamp;
 use crate::batch::Batch;
 use crate::limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES};
 
 /// While records wait, each share is one in this many bytes.
 const BYTES_PER_SHARE_BYTE: usize = 5;
+/// The largest query window is 512 KiB, which holds all the queries that an outbox can queue.
+const MAX_QUERY_WINDOW_DOUBLINGS: u32 = 4;
+/// A query window that has not been full for this long shrinks to its minimum, because the capacity may have changed.
+const QUERY_WINDOW_LIFETIME: Duration = Duration::from_secs(3);
 
 /// The shares are separate, so that a flood of queries delays no edit or repair.
 #[derive(Debug, Default)]
@@ -65,10 +72,13 @@ impl LinkShare {
 /// record, and the send window (L7) starts only once the buffers on the path have filled.
 #[derive(Debug, Default)]
 pub(crate) struct QueryWindow {
+    /// The window is [`MAX_MESSAGE_BYTES`], doubled this many times.
+    doubling_count: u32,
     /// The bytes of queries since the window last opened.
     byte_count: usize,
     /// While the window is closed: the `bytes_read` that opens it.
     end_offset: Option<u64>,
+    closed_at: Timestamp,
 }
 
 impl QueryWindow {
@@ -81,16 +91,27 @@ impl QueryWindow {
     }
 
     /// Closes a full window at the stream offset `sent_bytes`. Returns whether it did, so that `PING` is due.
-    pub fn try_close(&mut self, sent_bytes: u64) -> bool {
-        let is_full = self.byte_count >= MAX_MESSAGE_BYTES;
+    pub fn try_close(&mut self, now: Timestamp, sent_bytes: u64) -> bool {
+        if now >= self.closed_at + QUERY_WINDOW_LIFETIME {
+            self.doubling_count = 0;
+        }
+        let is_full = self.byte_count >= MAX_MESSAGE_BYTES << self.doubling_count;
         if is_full {
-            *self = Self { byte_count: 0, end_offset: Some(sent_bytes) };
+            (self.byte_count, self.end_offset, self.closed_at) = (0, Some(sent_bytes), now);
         }
         is_full
     }
 
-    /// Returns whether `bytes_read` opens the window.
-    pub fn handle_ack(&mut self, bytes_read: u64) -> bool {
-        self.end_offset.take_if(|offset| bytes_read >= *offset).is_some()
+    /// Returns whether `bytes_read` opens the window. That doubles if it has added under a quarter to `round_trip`, and
+    /// halves otherwise.
+    pub fn handle_ack(&mut self, now: Timestamp, bytes_read: u64, round_trip: Duration) -> bool {
+        let has_opened = self.end_offset.take_if(|offset| bytes_read >= *offset).is_some();
+        if has_opened {
+            self.doubling_count = match now < self.closed_at + round_trip + round_trip / 4 {
+                true => (self.doubling_count + 1).min(MAX_QUERY_WINDOW_DOUBLINGS),
+                false => self.doubling_count.saturating_sub(1),
+            };
+        }
+        has_opened
     }
 }

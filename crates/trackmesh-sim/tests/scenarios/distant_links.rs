@@ -23,9 +23,7 @@ fn removal_of_many_prefixes_stops_sends_within_one_second() {
     assert_eq!(get_session(world, origin, edge).outbound.route_count, 0);
 }
 
-// Bug 604 is open.
 #[test]
-#[should_panic(expected = "the counts of starts and gaps differ")]
 fn distant_subscriber_of_many_tracks_has_no_gap() {
     let world = &mut World::new(1);
     let link = LinkConfig { send_buffer_bytes: 4 << 20, ..LinkConfig::with_delay(millis(125)) };
