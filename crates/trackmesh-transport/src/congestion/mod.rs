@@ -6,7 +6,9 @@
 //! - BBR sizes the window for the minimum round-trip time. Where other traffic makes the actual one
 //!   several times longer, its rate falls with every round trip. Reno replaces it meanwhile
 //!   (`journal/shared-queues.md`).
+//! - Neither applies to a running BBR on a path that has become longer and loses packets.
 
+mod lossy_path;
 mod saturation;
 mod tcp_info;
 
@@ -14,11 +16,14 @@ use std::time::{Duration, Instant};
 
 use socket2::{SockRef, Socket};
 
+use self::lossy_path::LossyPathDetector;
 use self::saturation::SaturationDetector;
 use self::tcp_info::TcpInfo;
 
 /// Half of BBR's probe interval.
 const RESTART_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a restart that a lossy path has postponed is considered again.
+const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long Reno outlasts a backlog. BBR then keeps its window.
 const RENO_DURATION: Duration = Duration::from_millis(50);
 /// BBR's window is at most 2.89 times its rate times the minimum round-trip time.
@@ -44,6 +49,7 @@ pub struct BbrSupervisor {
     algorithm: Option<Algorithm>,
     next_restart_at: Instant,
     saturation: SaturationDetector,
+    lossy_path: LossyPathDetector,
 }
 
 impl BbrSupervisor {
@@ -55,6 +61,7 @@ impl BbrSupervisor {
             algorithm: is_bbr.then_some(Algorithm::Bbr),
             next_restart_at: now + RESTART_INTERVAL,
             saturation: SaturationDetector::default(),
+            lossy_path: LossyPathDetector::default(),
         }
     }
 
@@ -62,7 +69,14 @@ impl BbrSupervisor {
     pub fn handle_drained<'a>(&mut self, socket: impl Into<SockRef<'a>>) {
         self.saturation.handle_drained();
         if self.algorithm.is_some() && Instant::now() >= self.next_restart_at {
-            self.start_algorithm(&socket.into(), Algorithm::Bbr);
+            let (now, socket) = (Instant::now(), &socket.into());
+            if self.algorithm == Some(Algorithm::Bbr)
+                && TcpInfo::read(socket).is_ok_and(|info| self.lossy_path.add_sample(now, info))
+            {
+                self.next_restart_at = now + LOSS_SAMPLE_INTERVAL;
+            } else {
+                self.start_algorithm(socket, Algorithm::Bbr);
+            }
         }
     }
 
@@ -75,12 +89,16 @@ impl BbrSupervisor {
             && let Some(is_saturated) =
                 self.saturation.add_sample(now, info).or(is_ramping_up(info).then_some(false))
         {
-            let selected = if is_saturated { Algorithm::Bbr } else { select_algorithm(current, info) };
+            let is_lossy =
+                self.lossy_path.add_sample(now, info) && !is_ramping_up(info) && current == Algorithm::Bbr;
+            let selected =
+                if is_saturated || is_lossy { Algorithm::Bbr } else { select_algorithm(current, info) };
             if selected == Algorithm::Reno {
                 self.saturation.has_window_grown = true;
                 self.next_restart_at = now + RENO_DURATION;
             }
-            if selected != current {
+            // Reno starts again at each sample, because one loss ends its slow start.
+            if selected != current || selected == Algorithm::Reno {
                 self.start_algorithm(socket, selected);
             }
         }
@@ -148,7 +166,10 @@ mod tests {
         let [smoothed_rtt, min_rtt] = [160, 100].map(Duration::from_millis);
         for (acknowledged_bytes, expected) in [(RAMP_UP_BYTES - 1, Reno), (RAMP_UP_BYTES, Bbr)] {
             assert_eq!(
-                select_algorithm(Bbr, TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes }),
+                select_algorithm(
+                    Bbr,
+                    TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes, ..TcpInfo::default() }
+                ),
                 expected
             );
         }
@@ -166,7 +187,8 @@ mod tests {
         ];
         for (current, rtt_ms, min_rtt_ms, expected) in cases {
             let [smoothed_rtt, min_rtt] = [rtt_ms, min_rtt_ms].map(Duration::from_millis);
-            let info = TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes: RAMP_UP_BYTES };
+            let info =
+                TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes: RAMP_UP_BYTES, ..TcpInfo::default() };
             assert_eq!(select_algorithm(current, info), expected, "{current:?} with {info:?}");
         }
     }

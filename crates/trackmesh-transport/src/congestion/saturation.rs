@@ -68,7 +68,9 @@ mod tests {
             acknowledged_bytes += byte_count;
             let [smoothed_rtt, min_rtt] = [rtt_ms, 2].map(Duration::from_millis);
             detector.has_window_grown = is_window_growing;
-            detector.add_sample(now, TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes }) == Some(true)
+            detector
+                .add_sample(now, TcpInfo { smoothed_rtt, min_rtt, acknowledged_bytes, ..TcpInfo::default() })
+                == Some(true)
         })
     }
 

@@ -12,11 +12,14 @@ use socket2::Socket;
 /// The part of `tcp_info` that every kernel with BBR has. nix asserts that the whole value is filled.
 const PREFIX_BYTES: usize = offset_of!(tcp_info, tcpi_min_rtt) + size_of::<u32>();
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct TcpInfo {
     pub smoothed_rtt: Duration,
     pub min_rtt: Duration,
     pub acknowledged_bytes: u64,
+    /// Both counts wrap.
+    pub sent_segment_count: u32,
+    pub retransmission_count: u32,
 }
 
 impl TcpInfo {
@@ -24,11 +27,14 @@ impl TcpInfo {
         sockopt_impl!(TcpInfoPrefix, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; PREFIX_BYTES]);
         let bytes = getsockopt(socket, TcpInfoPrefix)?;
         let read_u64 = |offset| u64::from_ne_bytes(copy_field(&bytes, offset));
-        let read_time = |offset| Duration::from_micros(u32::from_ne_bytes(copy_field(&bytes, offset)).into());
+        let read_u32 = |offset| u32::from_ne_bytes(copy_field(&bytes, offset));
+        let read_time = |offset| Duration::from_micros(read_u32(offset).into());
         Ok(Self {
             smoothed_rtt: read_time(offset_of!(tcp_info, tcpi_rtt)),
             min_rtt: read_time(offset_of!(tcp_info, tcpi_min_rtt)),
             acknowledged_bytes: read_u64(offset_of!(tcp_info, tcpi_bytes_acked)),
+            sent_segment_count: read_u32(offset_of!(tcp_info, tcpi_segs_out)),
+            retransmission_count: read_u32(offset_of!(tcp_info, tcpi_total_retrans)),
         })
     }
 }
