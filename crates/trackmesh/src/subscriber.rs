@@ -90,6 +90,12 @@ impl SubscriberHandle {
         self.shared.update_source(|core, now| core.set_interest(now, prefixes))
     }
 
+    /// Like [`set_interest`](Self::set_interest), but follows renewals of the token: it omits what a renewed token does
+    /// not grant, and requests that again when a later one does.
+    pub fn set_granted_interest(&self, prefixes: PrefixSet) {
+        self.shared.update_source(|core, now| core.set_granted_interest(now, prefixes));
+    }
+
     /// Adds `prefix`, which replaces the prefixes within it. Returns the `edit_id`.
     pub fn add_prefix(&self, prefix: Prefix) -> u64 {
         self.modify_interest(|prefixes| _ = prefixes.insert(prefix))

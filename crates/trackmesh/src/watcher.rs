@@ -92,6 +92,12 @@ impl WatcherHandle {
         self.shared.update_source(|core, now| core.set_interest(now, prefixes));
     }
 
+    /// Like [`set_interest`](Self::set_interest), but follows renewals of the token: it omits what a renewed token does
+    /// not grant, and requests that again when a later one does.
+    pub fn set_granted_interest(&self, prefixes: PrefixSet) {
+        self.shared.update_source(|core, now| core.set_granted_interest(now, prefixes));
+    }
+
     /// Requests [`ListingEvent::SourceChanged`]. Call it before [`set_interest`](Self::set_interest).
     pub fn enable_source_events(&self) {
         self.shared.update_source(|core, _| core.enable_source_events());

@@ -25,6 +25,10 @@ pub(super) struct Interest {
     pub applied: PrefixSet,
     /// The set after all valid requests.
     pub requested: PrefixSet,
+    /// The set of which the granted part is requested, if the application has left that to the client.
+    pub target: Option<PrefixSet>,
+    /// That of the last renewal.
+    grant: Option<PrefixSet>,
     requests: VecDeque<Request>,
     sessions: BTreeMap<Slot, SessionInterest>,
     last_edit_id: u64,
@@ -102,6 +106,33 @@ impl Interest {
 
     pub fn handle_closed(&mut self, slot: Slot) {
         self.sessions.remove(&slot);
+    }
+
+    /// Returns the edit that requests the granted part of `target`, if there is a target.
+    pub fn build_target_edit(&self) -> Option<Edit> {
+        let target = self.target.as_ref()?;
+        let granted = self.grant.as_ref().map(|grant| target.intersect(grant));
+        Some(Edit::between(Scope::ANY, &self.requested, granted.as_ref().unwrap_or(target)))
+    }
+
+    /// Follows [`Self::restrict`]. With a target, no request exceeds `grant`, and the last one has all that it allows.
+    pub fn follow_grant(&mut self, now: Timestamp, grant: &PrefixSet) {
+        self.grant = Some(grant.clone());
+        if self.target.is_none() {
+            return;
+        }
+        let mut old_requested = self.applied.clone();
+        self.requested = self.applied.clone();
+        for Request { edit, .. } in &mut self.requests {
+            if old_requested.apply_edit(&edit.remove, &edit.add).is_ok() {
+                let granted = old_requested.intersect(grant);
+                *edit = Edit::between(Scope::ANY, &self.requested, &granted);
+                self.requested = granted;
+            }
+        }
+        if let Some(edit) = self.build_target_edit().filter(|edit| !edit.add.is_empty()) {
+            self.push_request(now, edit);
+        }
     }
 
     /// Cuts the applied set to `grant`, and returns that change if there is one. Queued requests

@@ -46,6 +46,11 @@ impl SubscriberCore {
         self.0.update(now, |client, node| client.set_interest(&mut node.context, &prefixes))
     }
 
+    /// Requests the part of `prefixes` that the last renewed token grants, and again after each renewal.
+    pub fn set_granted_interest(&mut self, now: Timestamp, prefixes: PrefixSet) {
+        self.0.update(now, |client, node| client.set_granted_interest(&mut node.context, prefixes));
+    }
+
     /// Sends an edit to the relay unchecked. Returns the `edit_id` of the matching `EditApplied`.
     pub fn request_raw_edit(&mut self, now: Timestamp, remove: Vec<Prefix>, add: Vec<Prefix>) -> u64 {
         self.0.update(now, |client, node| {

@@ -136,7 +136,14 @@ impl<C: Consumer> Receiver<C> {
     }
 
     pub fn set_interest(&mut self, context: &mut Context, prefixes: &PrefixSet) -> u64 {
+        self.interest.target = None;
         self.request_edit(context, Edit::between(Scope::ANY, &self.interest.requested, prefixes))
+    }
+
+    pub fn set_granted_interest(&mut self, context: &mut Context, prefixes: PrefixSet) {
+        self.interest.target = Some(prefixes);
+        let edit = self.interest.build_target_edit().expect("`target` is set");
+        self.request_edit(context, edit);
     }
 
     pub fn renew_token(&mut self, context: &mut Context, token: String) {
@@ -196,6 +203,7 @@ impl<C: Consumer> Receiver<C> {
                 self.start_cut(context, request);
                 self.finish_cut(context);
             }
+            self.interest.follow_grant(context.now, grant);
             // The cuts differ if a session has missed a token, or if its relay ignores tokens.
             for slot in self.client.iter_active_slots() {
                 if self.client.iter_renewing_slots().all(|other| other != slot)

@@ -29,6 +29,11 @@ impl WatcherCore {
         self.0.update(now, |client, node| client.set_interest(&mut node.context, &prefixes));
     }
 
+    /// Requests the part of `prefixes` that the last renewed token grants, and again after each renewal.
+    pub fn set_granted_interest(&mut self, now: Timestamp, prefixes: PrefixSet) {
+        self.0.update(now, |client, node| client.set_granted_interest(&mut node.context, prefixes));
+    }
+
     /// Requests [`ListingEvent::SourceChanged`]. It must precede the first edit.
     pub fn enable_source_events(&mut self) {
         self.0.role.get_consumer_mut().sources.enable_events();
