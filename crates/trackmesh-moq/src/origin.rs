@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use moq_net::origin;
+use moq_net::{Hop, broadcast, origin};
 
 /// Returns an origin that caches at most about `cache_bytes` of groups.
 pub(crate) fn spawn_origin(cache_bytes: u64) -> origin::Producer {
@@ -11,4 +11,17 @@ pub(crate) fn spawn_origin(cache_bytes: u64) -> origin::Producer {
     // An updated route is another encoder here, and never a transient path through a cluster.
     config.update_hold = Duration::ZERO;
     moq_tokio::origin::spawn_config(config)
+}
+
+/// Resolves `name` to a broadcast that shares no track with the one that earlier requests have received.
+pub(crate) async fn resolve_again(
+    origin: &origin::Producer,
+    name: &str,
+) -> moq_net::Result<broadcast::Consumer> {
+    // The MoQ library starts a new broadcast whenever another publisher has the best route, as a local one does.
+    let hops = vec![Hop::random()].try_into().expect("one hop is a valid route");
+    let placeholder = origin.publish(name, origin::Route::default().with_hops(hops))?;
+    origin.consume().request_broadcast(name).await?;
+    placeholder.close();
+    origin.consume().request_broadcast(name).await
 }

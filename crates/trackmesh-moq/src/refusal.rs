@@ -17,6 +17,9 @@ pub(crate) enum Refusal {
     CatalogTooLarge { byte_count: usize },
     #[error("malformed_path: {0}")]
     MalformedPath(#[from] PathError),
+    #[error("malformed_path: broadcast name {0:?} is not in Unicode NFC, so viewers would not find it")]
+    #[strum(serialize = "malformed_path")]
+    UnnormalizedName(String),
     #[error("too_many_tracks: broadcast {broadcast} exceeds the limit of {MAX_TRACKS} tracks")]
     TooManyTracks { broadcast: Prefix },
     #[error("too_many_broadcasts: the session exceeds the limit of {MAX_BROADCASTS} broadcasts")]
@@ -59,7 +62,7 @@ impl Refusal {
             Self::Unauthorized(_) | Self::ForbiddenOrigin(_) => Error::Unauthorized,
             Self::MalformedCatalog(_) => Error::App(1),
             Self::CatalogTooLarge { .. } => Error::App(2),
-            Self::MalformedPath(_) => Error::App(3),
+            Self::MalformedPath(_) | Self::UnnormalizedName(_) => Error::App(3),
             Self::TooManyTracks { .. } => Error::App(4),
             Self::TooManyBroadcasts => Error::App(5),
             Self::PublishFailed(_) => Error::App(6),

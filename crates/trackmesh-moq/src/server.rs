@@ -58,9 +58,9 @@ impl Gateway {
         let endpoint = quic::create_endpoint(udp_socket, &certificate)
             .map_err(|error| GatewayError::QuicListener(address, error))?;
 
-        let (egress, egress_handle) = Egress::connect(&config, policy.subscribe()).await?;
-        let (phase, sessions, load) = Default::default();
         let token = watch::Sender::new(config.client_options.token.clone());
+        let (egress, egress_handle) = Egress::connect(&config, policy.subscribe(), token.subscribe()).await?;
+        let (phase, sessions, load) = Default::default();
         let context = Arc::new(Context {
             config,
             token,

@@ -15,6 +15,7 @@ use trackmesh::{Epoch, Path, Prefix, Source, SourceState};
 use trackmesh_proto::SourceHistory;
 
 use super::is_catalog;
+use super::retired_hops::RetiredHops;
 use super::sources::{MAX_SOURCE, Sources};
 use crate::ids::derive_id;
 use crate::names::TrackName;
@@ -115,14 +116,23 @@ impl Broadcast {
     }
 
     /// Returns the first hop of a new announcement, which differs from the last, or `None` until a source is known.
-    pub(super) fn choose_first_hop(&mut self, prefix: &Prefix) -> Option<Hop> {
+    pub(super) fn choose_first_hop(
+        &mut self,
+        prefix: &Prefix,
+        retired_hops: &mut RetiredHops,
+    ) -> Option<Hop> {
         let previous_hop = self.announced.take().map(|(_, hop)| hop);
         let source_id = self.select_source_id()?;
         // An announcement covers the names below it, so two broadcasts of one source must not share a hop.
-        let ids = [source_id, !source_id].map(|id| derive_id(id, prefix.as_str()) % MAX_HOP_ID + 1);
-        let hop = ids.into_iter().flat_map(Hop::new).find(|hop| Some(*hop) != previous_hop)?;
+        let seeds = [source_id].into_iter().chain((0..).map(|index| !source_id ^ index));
+        let mut hops = seeds.flat_map(|seed| Hop::new(derive_id(seed, prefix.as_str()) % MAX_HOP_ID + 1));
+        let hop = hops.find(|hop| Some(*hop) != previous_hop && !retired_hops.contains_hop(*hop))?;
         self.announced = Some((source_id, hop));
         Some(hop)
+    }
+
+    pub(super) fn get_first_hop(&self) -> Option<Hop> {
+        self.announced.map(|(_, hop)| hop)
     }
 
     /// Lets the next announcement have the same first hop, because it has the same content.

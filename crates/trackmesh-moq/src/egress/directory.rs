@@ -12,6 +12,7 @@ use trackmesh::{Path, Prefix, PrefixSet};
 
 use super::announcement::{Announcement, TrackRequest};
 use super::broadcast::Broadcast;
+use super::retired_hops::RetiredHops;
 use super::switches::SwitchCounters;
 use crate::names::{TrackName, get_broadcast_name, get_broadcast_prefix};
 
@@ -34,6 +35,7 @@ pub(super) struct Directory {
     closing_prefixes: HashSet<Prefix>,
     /// Each task returns one of `closing_prefixes` when that has closed, and [`RETRACTION_DURATION`] has passed.
     closes: JoinSet<Prefix>,
+    retired_hops: RetiredHops,
 }
 
 impl Directory {
@@ -47,6 +49,7 @@ impl Directory {
             unannounced_prefixes: Vec::new(),
             closing_prefixes: HashSet::new(),
             closes: JoinSet::new(),
+            retired_hops: RetiredHops::default(),
         }
     }
 
@@ -73,6 +76,13 @@ impl Directory {
     pub(super) fn unbind_track(&mut self, track: &Path) {
         if let Some((broadcast, _)) = self.broadcasts.get_mut(&get_broadcast_prefix(track)) {
             broadcast.bound_epochs.remove(track);
+        }
+    }
+
+    /// Keeps later announcements of the broadcast of `track` from having its current first hop.
+    pub(super) fn retire_first_hop(&mut self, track: &Path) {
+        if let Some(hop) = self.get_broadcast(track).and_then(Broadcast::get_first_hop) {
+            self.retired_hops.insert_hop(hop);
         }
     }
 
@@ -144,7 +154,7 @@ impl Directory {
                 && !announcement.as_ref().is_some_and(Announcement::is_announced)
                 && !self.denied_prefixes.covers(&prefix)
                 && !self.closing_prefixes.contains(&prefix)
-                && let Some(first_hop) = broadcast.choose_first_hop(&prefix)
+                && let Some(first_hop) = broadcast.choose_first_hop(&prefix, &mut self.retired_hops)
             {
                 if announcement.is_none() {
                     *announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());

@@ -10,12 +10,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use trackmesh::{Epoch, FetchError, Frame, Path};
 
+use super::group_search::GroupSearch;
 use crate::message::{Message, parse_timestamp};
 
 /// How long after the first demand for a track its first groups may still be unwritten.
 const START_TIMEOUT: Duration = Duration::from_millis(300);
-/// Bounds the search for a group of a track that skips numbers. Otherwise the first probe finds it.
-const MAX_PROBES: usize = 16;
 /// Small groups, such as single audio frames, are fetched about this many bytes at a time.
 const READ_AHEAD_BYTES: usize = 32 << 10;
 
@@ -111,12 +110,11 @@ impl Fetcher {
     /// Puts the MoQ group `sequence` in `self.groups`, if the mesh has it.
     async fn load_group(&mut self, sequence: u64, newest: GroupNumbers) -> moq_net::Result<()> {
         let distance = newest.sequence.checked_sub(sequence).ok_or(Error::NotFound)?;
-        let (mut candidates, mut probe) = (0..newest.mesh_group, newest.mesh_group.saturating_sub(distance));
-        for _ in 0..MAX_PROBES {
-            if self.groups.contains_key(&sequence) || !candidates.contains(&probe) {
-                break;
-            }
-            let ((reply, result), groups) = (oneshot::channel(), probe..probe + self.read_ahead_count);
+        let mut search = GroupSearch::new(sequence, newest.mesh_group, distance);
+        while !self.groups.contains_key(&sequence)
+            && let Some(groups) = search.get_next_groups(self.read_ahead_count)
+        {
+            let (reply, result) = oneshot::channel();
             let fetch =
                 MeshFetch { path: self.path.clone(), epoch: newest.epoch, groups: groups.clone(), reply };
             self.fetch_sender.send(FetcherRequest::Fetch(fetch)).or(Err(Error::Cancel))?;
@@ -125,18 +123,11 @@ impl Fetcher {
                     self.read_ahead_count = get_read_ahead_count(&frames);
                     let first_sequence;
                     (first_sequence, self.groups) = decode_groups(frames, self.timescale)?;
-                    match first_sequence {
-                        Some(first_sequence) if first_sequence > sequence => candidates.end = groups.start,
-                        _ => candidates.start = groups.end,
-                    }
-                    probe = candidates.start.midpoint(candidates.end);
+                    search.record_answer(groups, first_sequence);
                 }
-                Err(FetchError::Expired { oldest_group }) => {
-                    probe = oldest_group.max(probe + 1);
-                    candidates.start = probe;
-                }
-                Err(FetchError::Unavailable) => return Err(Error::Timeout),
-                Err(_) => break,
+                Err(FetchError::Expired { oldest_group }) => search.record_expiry(oldest_group),
+                Err(FetchError::Incomplete | FetchError::UnknownTrack) => break,
+                Err(_) => return Err(Error::Timeout),
             }
         }
         Ok(())

@@ -29,7 +29,7 @@ pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
     pub origin: origin::Consumer,
     pub switches: Arc<SwitchCounters>,
-    pub subscriber: SubscriberHandle,
+    pub(super) subscriber: watch::Receiver<SubscriberHandle>,
     pub(super) watcher: WatcherHandle,
     pub(super) encoder_sender: mpsc::UnboundedSender<LocalEncoder>,
     pub(super) unlisted_prefix_count: watch::Receiver<usize>,
@@ -52,7 +52,7 @@ impl EgressHandle {
 
     /// Returns whether the mesh has been listed, and a relay is connected.
     pub(crate) fn is_ready(&self) -> bool {
-        *self.unlisted_prefix_count.borrow() == 0 && self.subscriber.get_session_status().is_some()
+        *self.unlisted_prefix_count.borrow() == 0 && self.subscriber.borrow().get_session_status().is_some()
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -64,7 +64,7 @@ impl EgressHandle {
     }
 
     pub(crate) fn renew_token(&self, token: &str) -> Result<(), trackmesh::Error> {
-        self.subscriber.renew_token(token)?;
+        self.subscriber.borrow().renew_token(token)?;
         self.watcher.renew_token(token)
     }
 }

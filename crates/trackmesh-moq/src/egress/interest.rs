@@ -1,6 +1,7 @@
 //! The interest set of the gateway's subscriber, which stays within the relays' limits whatever viewers do.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use trackmesh::{Path, SubscriberHandle};
 
@@ -8,6 +9,8 @@ use trackmesh::{Path, SubscriberHandle};
 const MAX_EDITS_PER_INTERVAL: usize = 50;
 /// An edit takes time in proportion to the whole set, so it counts once more for each this many paths.
 const PATHS_PER_EDIT: usize = 100;
+/// The least time between edits once a relay has refused their rate. It doubles at each further refusal.
+const REDUCED_EDIT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Interest {
@@ -17,6 +20,11 @@ pub(super) struct Interest {
     max_paths: Option<usize>,
     has_changed: bool,
     edit_count: usize,
+    /// The relays do not state their `max_client_edit_rate`, so this is zero until one has refused an edit.
+    min_edit_interval: Duration,
+    last_edit_time: Option<Instant>,
+    /// Whether a relay has refused the number of `paths`.
+    is_too_large: bool,
 }
 
 impl Interest {
@@ -40,9 +48,32 @@ impl Interest {
         self.paths.iter().rev().take(excess_count).cloned().collect()
     }
 
+    pub(super) fn mark_too_large(&mut self) {
+        self.is_too_large = true;
+    }
+
+    pub(super) fn reduce_edit_rate(&mut self) {
+        self.min_edit_interval = REDUCED_EDIT_INTERVAL.max(2 * self.min_edit_interval);
+    }
+
+    /// Makes the whole set due for a new `subscriber`, and returns the paths that its relay would refuse.
+    pub(super) fn restart_interest(&mut self, subscriber: &SubscriberHandle) -> Vec<Path> {
+        (self.has_changed, self.last_edit_time) = (true, None);
+        let excess_paths = self.start_interval(subscriber);
+        if std::mem::take(&mut self.is_too_large) && excess_paths.is_empty() {
+            // The limit is that of a link, which no relay states.
+            return self.paths.iter().skip(self.paths.len() * 3 / 4).cloned().collect();
+        }
+        excess_paths
+    }
+
     pub(super) fn send_edit(&mut self, subscriber: &SubscriberHandle) {
-        if self.has_changed && self.edit_count < MAX_EDITS_PER_INTERVAL {
-            subscriber.set_interest(self.paths.iter().cloned().collect());
+        if self.has_changed
+            && self.edit_count < MAX_EDITS_PER_INTERVAL
+            && self.last_edit_time.is_none_or(|time| time.elapsed() >= self.min_edit_interval)
+        {
+            self.last_edit_time = Some(Instant::now());
+            subscriber.set_granted_interest(self.paths.iter().cloned().collect());
             self.has_changed = false;
             self.edit_count += 1 + self.paths.len() / PATHS_PER_EDIT;
         }

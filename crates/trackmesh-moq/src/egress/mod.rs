@@ -6,12 +6,15 @@ mod broadcast;
 mod directory;
 mod fetch;
 mod group_log;
+mod group_search;
 mod handle;
 mod interest;
 mod open_group;
 mod overlap;
 mod prefetch;
+mod reconnection;
 mod replacement;
+mod retired_hops;
 mod sources;
 mod sweep;
 mod switches;
@@ -43,6 +46,7 @@ use self::fetch::{FetcherRequest, MeshFetch};
 pub(crate) use self::handle::EgressHandle;
 use self::handle::{LocalEncoder, TaskActivity};
 use self::interest::Interest;
+use self::reconnection::Reconnection;
 use self::sweep::SweepQueue;
 use self::track::EgressTrack;
 use self::viewed_tracks::ViewedTracks;
@@ -60,6 +64,7 @@ const MAX_QUEUED_REQUESTS: usize = 1024;
 
 pub(crate) struct Egress {
     subscriber: Subscriber,
+    reconnection: Reconnection,
     watcher: Watcher,
     /// The part of the mesh that is announced.
     prefixes: PrefixSet,
@@ -94,11 +99,12 @@ impl Egress {
     pub(crate) async fn connect(
         config: &GatewayConfig,
         mut policy: watch::Receiver<AccessPolicy>,
+        token: watch::Receiver<Option<String>>,
     ) -> Result<(Self, EgressHandle), trackmesh::Error> {
         let subscriber = Subscriber::connect(&config.relays, config.client_options.clone()).await?;
         let watcher = Watcher::connect(&config.relays, config.client_options.clone()).await?;
         watcher.enable_source_events();
-        watcher.set_interest(config.prefixes.clone());
+        watcher.set_granted_interest(config.prefixes.clone());
         let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (fetch_sender, fetch_receiver) = mpsc::unbounded_channel();
         let (encoder_sender, encoder_receiver) = mpsc::unbounded_channel();
@@ -107,17 +113,19 @@ impl Egress {
         let unlisted_prefix_count = watch::Sender::new(config.prefixes.len());
         let activity =
             Arc::new(Mutex::new(TaskActivity { busy_duration: Duration::ZERO, sweep_time: Instant::now() }));
+        let reconnection = Reconnection::new(config, token, &subscriber);
         let handle = EgressHandle {
             activity: activity.clone(),
             origin: directory.origin.consume(),
             switches: directory.switches.clone(),
-            subscriber: subscriber.handle(),
+            subscriber: reconnection.watch_subscriber(),
             watcher: watcher.handle(),
             encoder_sender,
             unlisted_prefix_count: unlisted_prefix_count.subscribe(),
         };
         let egress = Self {
             subscriber,
+            reconnection,
             watcher,
             prefixes: config.prefixes.clone(),
             activity,
@@ -159,7 +167,11 @@ impl Egress {
         let mut requests = Vec::new();
         loop {
             tokio::select! {
-                event = self.subscriber.receive_event() => self.handle_event(event?),
+                event = self.subscriber.receive_event(), if !self.reconnection.is_running() => match event {
+                    Ok(event) => self.handle_event(event),
+                    Err(error) => self.start_reconnection(error)?,
+                },
+                Some(subscriber) = self.reconnection.receive_subscriber() => self.replace_subscriber(subscriber?),
                 event = self.watcher.receive_event() => self.handle_listing_event(event?),
                 _ = self.request_receiver.recv_many(&mut requests, MAX_QUEUED_REQUESTS) => {
                     requests.drain(..).for_each(|request| self.handle_request(request));
@@ -223,6 +235,12 @@ impl Egress {
     fn handle_track_end(&mut self, path: &Path, reason: EndReason) {
         if matches!(reason, EndReason::Superseded | EndReason::Finished | EndReason::Lost) {
             self.record_served_groups(path);
+        }
+        // A gateway gives a restarted encoder another source id, but a native publisher keeps its own.
+        if reason == EndReason::Finished
+            && self.get_track(path).writer.as_ref().is_some_and(TrackWriter::is_native)
+        {
+            self.directory.retire_first_hop(path);
         }
         self.get_track(path).handle_end(reason);
         self.replace_outdated_announcement(path);
@@ -342,6 +360,9 @@ impl Egress {
 
     /// Only listed tracks enter the interest set, so a request cannot pull a whole subtree.
     fn update_interest(&mut self, path: &Path) {
+        if self.ending_tracks.contains(path) {
+            self.tracks.get_mut(path).into_iter().for_each(EgressTrack::end_if_uncovered);
+        }
         let track = self.tracks.get(path);
         if !track.is_some_and(EgressTrack::is_writing) && self.ending_tracks.remove(path) {
             self.directory.update_broadcast(&get_broadcast_prefix(path), |entry| entry.tracks.remove(path));

@@ -9,7 +9,7 @@ use trackmesh::{EndReason, Epoch, Frame, Source};
 use super::fetch::FetcherRequest;
 use super::group_log::GroupLog;
 use super::open_group::OpenGroup;
-use super::tail::Tail;
+use super::tail::{MAX_TAIL_DURATION, Tail};
 use super::writer::{FinishedTrack, TrackWriter, decode_track_info};
 use crate::ingest::may_be_same_encoder;
 use crate::message::Message;
@@ -39,6 +39,8 @@ pub(super) struct EgressTrack {
     lost_sources: Vec<LostSource>,
     /// Whether `writer` has outlasted its epoch, and the next has not started.
     is_superseded: bool,
+    /// `Some` while `writer` has outlasted the subscriber's coverage. From that time it ends if the track is not listed.
+    uncovered_deadline: Option<Instant>,
 }
 
 /// What viewers had of an encoder when they lost it.
@@ -181,6 +183,9 @@ impl EgressTrack {
     pub(super) fn handle_start(&mut self, source: Source, epoch: Epoch, group: u64, index: u64) {
         let previous_source = std::mem::replace(&mut self.source, source);
         self.open_group.start_epoch(epoch, group, index);
+        if self.uncovered_deadline.take().is_some() && self.served_epoch != Some(epoch) {
+            self.is_superseded = true;
+        }
         match (std::mem::take(&mut self.is_superseded), &mut self.writer) {
             (true, Some(writer)) if source != previous_source && source.id == previous_source.id => {
                 self.lost_sources.pop_if(|lost| lost.source == previous_source);
@@ -200,9 +205,27 @@ impl EgressTrack {
         }
         match (&mut self.writer, reason) {
             // A viewer returned before the edit took effect, so a later edit covers the track again.
-            (Some(writer), EndReason::Uncovered) => writer.mark_interrupted(),
+            (Some(writer), EndReason::Uncovered) => {
+                writer.mark_interrupted();
+                self.uncovered_deadline = Some(Instant::now());
+            }
             (Some(writer), EndReason::Superseded) if !writer.is_native() => self.is_superseded = true,
             _ => self.end_writer(reason == EndReason::Finished),
+        }
+    }
+
+    /// Follows the replacement of the subscriber, whose next frame will start a group.
+    pub(super) fn await_resumption(&mut self) {
+        self.open_group = OpenGroup::default();
+        // The listing may be empty too, if the relay has restarted.
+        self.uncovered_deadline = self.writer.as_ref().map(|_| Instant::now() + MAX_TAIL_DURATION);
+        self.writer.iter_mut().for_each(TrackWriter::await_resumption);
+    }
+
+    /// Ends an unlisted track that the subscriber does not cover, as after a narrower grant. It would report no end.
+    pub(super) fn end_if_uncovered(&mut self) {
+        if self.uncovered_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            self.end_writer(false);
         }
     }
 

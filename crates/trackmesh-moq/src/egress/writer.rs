@@ -239,6 +239,7 @@ impl TrackWriter {
             }
         }
         match message {
+            Message::TrackInfo(_) if frame.index > 0 => {}
             Message::TrackInfo(_) => self.pending_sequence = None,
             Message::GroupStart { sequence } => {
                 self.close_group(Err(INCOMPLETE_GROUP_ERROR));
@@ -363,6 +364,15 @@ impl TrackWriter {
     pub(super) fn mark_interrupted(&mut self) {
         self.backfill.iter_mut().for_each(Backfill::discard_frames);
         self.is_interrupted = true;
+    }
+
+    /// Fetches the groups that a new subscriber lacks, once it delivers the epoch again.
+    pub(super) fn await_resumption(&mut self) {
+        self.mark_interrupted();
+        let sequence = self.newest_group.borrow().sequence;
+        if self.backfill.is_none() {
+            self.backfill.insert(Backfill::new(self.timescale)).set_target(sequence, MAX_BACKFILL_DURATION);
+        }
     }
 
     /// Closes the open group before a gap that begins in mesh group `first_group`.

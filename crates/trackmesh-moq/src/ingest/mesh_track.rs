@@ -120,6 +120,11 @@ impl MeshTrack {
         if is_group_open { self.write_message(&message) } else { self.write_join_point(&message) }
     }
 
+    /// Repeats the track's properties, which viewers ignore. Only new mesh groups make a stalled track live again.
+    pub(super) fn write_keepalive(&mut self, is_group_open: bool) -> Result<(), Error> {
+        self.write_info_frame(!is_group_open)
+    }
+
     /// Writes `message` in a new mesh group, or in the first while that lasts.
     fn write_join_point(&mut self, message: &Message) -> Result<(), Error> {
         if Some(Instant::now()) >= self.epoch.first_group_end {
@@ -129,8 +134,15 @@ impl MeshTrack {
     }
 
     fn start_mesh_group(&mut self) -> Result<(), Error> {
+        self.write_info_frame(true)
+    }
+
+    fn write_info_frame(&mut self, is_group_start: bool) -> Result<(), Error> {
         self.epoch.is_aborted = false;
-        self.write_frame(true, self.epoch.info.as_ref().expect("`write_info` precedes the first group"))
+        self.write_frame(
+            is_group_start,
+            self.epoch.info.as_ref().expect("`write_info` precedes the first group"),
+        )
     }
 
     pub(super) fn write_message(&self, message: &Message) -> Result<(), Error> {

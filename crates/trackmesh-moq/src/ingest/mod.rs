@@ -9,13 +9,13 @@ mod source_ids;
 mod track;
 mod track_start;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::{Hop, Version, origin};
-use tokio::sync::watch;
+use moq_net::{Hop, Version, broadcast::Consumer, origin};
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use trackmesh::{ClientOptions, Publisher, Source};
@@ -28,9 +28,9 @@ use self::source_ids::SourceIds;
 pub(crate) use self::source_ids::may_be_same_encoder;
 use crate::access::Access;
 use crate::context::Context;
-use crate::names::parse_broadcast_prefix;
-use crate::origin::spawn_origin;
-use crate::refusal::Refusal;
+use crate::names::{get_broadcast_name, parse_broadcast_prefix};
+use crate::origin::{resolve_again, spawn_origin};
+use crate::refusal::{Refusal, truncate_text};
 
 /// Live broadcasts of one session. An encoder has one for each camera.
 pub(crate) const MAX_BROADCASTS: usize = 1024;
@@ -54,10 +54,18 @@ pub(crate) struct Ingest {
     /// Connected at the first announcement, so a viewer costs the relay no session.
     publisher: Option<Publisher>,
     /// The broadcast that each announced name last resolved to. An update with another first hop replaces it.
-    announced: BTreeMap<String, moq_net::broadcast::Consumer>,
+    announced: BTreeMap<String, RunningCopy>,
+    /// The copies that are delivering the last groups of a retracted name.
+    retracted: HashMap<String, RunningCopy>,
     /// The keys of `announced`.
     names: watch::Sender<Vec<String>>,
     broadcasts: JoinSet<Result<(), Refusal>>,
+}
+
+struct RunningCopy {
+    broadcast: Consumer,
+    /// Aborts the copy. It is closed once the copy has ended.
+    abort_sender: oneshot::Sender<()>,
 }
 
 impl Ingest {
@@ -67,7 +75,7 @@ impl Ingest {
         (client_options.limits.cache_bytes, client_options.timers.cache_duration) =
             (CACHE_BYTES, CACHE_DURATION);
         let (origin, source_priority) = (spawn_origin(CACHE_BYTES as u64), access.source_priority);
-        let (source_ids, publisher, announced, names, broadcasts) = Default::default();
+        let (source_ids, publisher, announced, retracted, names, broadcasts) = Default::default();
         Self {
             origin,
             context,
@@ -78,6 +86,7 @@ impl Ingest {
             source_ids,
             publisher,
             announced,
+            retracted,
             names,
             broadcasts,
         }
@@ -99,8 +108,9 @@ impl Ingest {
                         let first_hop = update.route.hops.iter().next().filter(|_| !update.route.is_anonymous());
                         self.start_broadcast(update.prefix.as_str(), first_hop.copied(), version).await?;
                     } else {
-                        self.announced.remove(update.prefix.as_str());
-                        self.source_ids.record_retraction();
+                        self.retracted.retain(|_, copy| !copy.abort_sender.is_closed());
+                        self.retracted.extend(self.announced.remove_entry(update.prefix.as_str()));
+                        self.source_ids.record_retraction(update.prefix.as_str());
                     }
                     self.names.send_replace(self.announced.keys().cloned().collect());
                 }
@@ -116,16 +126,28 @@ impl Ingest {
         version: Version,
     ) -> Result<(), Refusal> {
         let prefix = parse_broadcast_prefix(name)?;
-        if self.broadcasts.len() >= MAX_BROADCASTS {
+        if get_broadcast_name(&prefix) != name {
+            return Err(Refusal::UnnormalizedName(truncate_text(name)));
+        } else if self.broadcasts.len() >= MAX_BROADCASTS {
             return Err(Refusal::TooManyBroadcasts);
         }
         // The request fails only if the client has already retracted the announcement.
-        let Ok(broadcast) = self.origin.consume().request_broadcast(name).await else { return Ok(()) };
-        match self.announced.insert(name.into(), broadcast.clone()) {
-            Some(old_broadcast) if old_broadcast.is_clone(&broadcast) => return Ok(()),
-            Some(_) => self.source_ids.record_retraction(),
+        let Ok(mut broadcast) = self.origin.consume().request_broadcast(name).await else { return Ok(()) };
+        // The MoQ library takes an announcement that directly follows a retraction for a change of route.
+        if let Some(old_copy) = self.retracted.remove(name).filter(|copy| copy.broadcast.is_clone(&broadcast))
+        {
+            // Sending fails only if the copy has ended.
+            let _ = old_copy.abort_sender.send(());
+            let Ok(new_broadcast) = resolve_again(&self.origin, name).await else { return Ok(()) };
+            broadcast = new_broadcast;
+        }
+        match self.announced.get(name) {
+            Some(old_copy) if old_copy.broadcast.is_clone(&broadcast) => return Ok(()),
+            Some(_) => self.source_ids.record_retraction(name),
             None => {}
         }
+        let (abort_sender, abort_signal) = oneshot::channel();
+        self.announced.insert(name.into(), RunningCopy { broadcast: broadcast.clone(), abort_sender });
         let source_id = self.source_ids.choose_id(name, first_hop, self.source_priority);
         let (requested_names, listed_source) =
             self.context.egress.register_encoder(prefix.clone(), source_id).await;
@@ -147,7 +169,13 @@ impl Ingest {
             extra_track_names: self.context.config.extra_track_names.clone(),
             named_tracks: watch::Sender::default(),
         });
-        self.broadcasts.spawn(copy.copy_tracks(requested_names));
+        self.broadcasts.spawn(async move {
+            tokio::select! {
+                biased;
+                Ok(()) = abort_signal => Ok(()),
+                result = copy.copy_tracks(requested_names) => result,
+            }
+        });
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! The id of a broadcast's source. It stays the same when the encoder moves to another session or gateway.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use moq_net::Hop;
@@ -23,23 +24,46 @@ pub(crate) fn may_be_same_encoder(first: Source, second: Source) -> bool {
 /// Chooses the source ids of one session.
 #[derive(Default)]
 pub(super) struct SourceIds {
-    last_retraction: Option<Instant>,
+    /// By [`get_name_bucket`].
+    retraction_times: HashMap<u16, Instant>,
+}
+
+/// Bounds the memory for a client's retracted names. A collision only causes a random id.
+fn get_name_bucket(name: &str) -> u16 {
+    derive_id(0, name) as u16
 }
 
 impl SourceIds {
-    pub(super) fn record_retraction(&mut self) {
-        self.last_retraction = Some(Instant::now());
+    pub(super) fn record_retraction(&mut self, name: &str) {
+        self.retraction_times.insert(get_name_bucket(name), Instant::now());
     }
 
     /// Returns the id for broadcast `name` of the encoder `first_hop`. It is random if the encoder is anonymous, or
     /// may have restarted the broadcast: its new group numbers must not continue the old ones.
     pub(super) fn choose_id(&self, name: &str, first_hop: Option<Hop>, priority: u8) -> u64 {
-        let may_be_restart = self.last_retraction.is_some_and(|time| time.elapsed() < RETRACTION_TIMEOUT);
+        let retraction_time = self.retraction_times.get(&get_name_bucket(name));
+        let may_be_restart = retraction_time.is_some_and(|time| time.elapsed() < RETRACTION_TIMEOUT);
         let derive_source_id = |hop: Hop| derive_id(hop.id(), &format!("{priority} {name}"));
         match first_hop {
             None => derive_source_id(Hop::random()) & !ANONYMOUS_ID_MASK,
             Some(_) if may_be_restart => derive_source_id(Hop::random()),
             Some(hop) => derive_source_id(hop),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retraction_changes_the_id_of_its_own_broadcast_only() {
+        let (mut ids, hop) = (SourceIds::default(), Some(Hop::random()));
+        let [cam_1, cam_2] = ["cam-1", "cam-2"].map(|name| ids.choose_id(name, hop, 128));
+
+        ids.record_retraction("cam-1");
+
+        assert_ne!(ids.choose_id("cam-1", hop, 128), cam_1);
+        assert_eq!(ids.choose_id("cam-2", hop, 128), cam_2);
     }
 }

@@ -8,6 +8,7 @@ use moq_net::{Datagram, Error, SessionError, frame, group, kio, track};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::DRAIN_TIMEOUT;
 use super::broadcast::BroadcastCopy;
 use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
@@ -20,8 +21,9 @@ use crate::refusal::Refusal;
 pub(super) const MAX_AGE: Duration = Duration::from_secs(5);
 /// How late a later group may be before the client skips it. QUIC's backoff can double a break of one retention.
 const MAX_RECOVERY_AGE: Duration = Duration::from_secs(20);
-/// A video or audio track that the catalogs no longer name ends after this silence, before it can stall its source.
-const REMOVAL_TIMEOUT: Duration = Duration::from_millis(300);
+/// A video or audio track that the catalogs no longer name has a mesh frame this often, so that it does not stall its
+/// source. The catalog may have overtaken its last groups, so it ends only after [`DRAIN_TIMEOUT`] without input.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 /// The MoQ groups that begin in this first part of a media track share mesh group 0. A viewer must
 /// read the catalog before it can subscribe, and would otherwise miss the first audio groups.
 const FIRST_GROUP_DURATION: Duration = Duration::from_secs(2);
@@ -52,7 +54,7 @@ pub(super) async fn copy_track(
     let is_continuous = broadcast.is_continuous(input.name()).await;
     let wait_for_removal = || async {
         broadcast.wait_for_catalogs(|tracks| is_continuous && !tracks.is_continuous(input.name())).await;
-        sleep(REMOVAL_TIMEOUT).await;
+        sleep(KEEPALIVE_INTERVAL).await;
     };
     let mut request = pin!(async {
         tokio::select! {
@@ -104,6 +106,7 @@ pub(super) async fn copy_track(
     );
     result?;
     let mut recovery_age = (!is_catalog).then_some(MAX_RECOVERY_AGE);
+    let mut silence_start = None;
     loop {
         if open_group.is_none() {
             open_group = queue.pop_group(track_result.is_some());
@@ -137,8 +140,12 @@ pub(super) async fn copy_track(
         tokio::select! {
             () = async { sleep_until(reorder_deadline.unwrap_or_else(Instant::now)).await }, if reorder_deadline.is_some() => {}
             () = wait_for_removal(), if is_continuous && track_result.is_none() => {
-                output.end_epoch();
-                return Ok(outcome);
+                if silence_start.get_or_insert_with(Instant::now).elapsed() >= DRAIN_TIMEOUT {
+                    output.end_epoch();
+                    return Ok(outcome);
+                }
+                output.write_keepalive(open_group.is_some())?;
+                continue;
             }
             result = receive_item(&mut subscription), if track_result.is_none() => match result {
                 Ok(Some(Item::Datagram(datagram))) => {
@@ -170,6 +177,7 @@ pub(super) async fn copy_track(
                 }
             },
         }
+        silence_start = None;
     }
 }
 

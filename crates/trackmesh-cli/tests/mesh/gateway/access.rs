@@ -9,7 +9,7 @@ use trackmesh_auth::{Permissions, TokenLabels};
 
 use super::clients::{Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group};
 use crate::harness::{
-    ConfigDirectory, Issuer, Relay, ReservedAddress, run_command, wait_for_value, wait_until,
+    ConfigDirectory, Issuer, JsonPublisher, Relay, ReservedAddress, run_command, wait_for_value, wait_until,
 };
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(600);
@@ -320,4 +320,32 @@ async fn renews_the_token_of_an_encoder_that_acts_with_the_gateways() {
     wait_for_renewals(3);
     let _later_camera = idle_encoder.publish_camera("later");
     wait_for_renewals(4);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn follows_a_narrower_and_then_a_wider_grant_of_its_own_token() {
+    let issuer = Issuer::generate();
+    let directory = ConfigDirectory::create_with_tls("r0", &issuer, "");
+    let (relay, [ca, token_file]) = (directory.start_relay("r0"), directory.get_client_flags());
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[&ca, &token_file]);
+    let token_path = directory.get_path("gateway.token");
+    let write_token =
+        |prefix| std::fs::write(&token_path, issue_token(&issuer, &[], &[prefix], TOKEN_LIFETIME)).unwrap();
+    write_token("/");
+    let gateway = Gateway::start(&relay, &[&ca, "--token-file", &token_path]);
+    let viewer = gateway.connect_client();
+    ["/cup/video", "/league/video"].iter().for_each(|path| publisher.write_frame(path, true, b"key"));
+    let mut cup_track = viewer.subscribe_track("cup", "video").await.unwrap();
+    expect_group(&mut cup_track, 0, "key").await;
+    let cup_broadcast = viewer.viewed.routed_broadcast("cup").await.unwrap();
+
+    write_token("/league");
+
+    assert!(await_with_timeout("the abort", cup_track.recv_group()).await.is_err());
+    await_with_timeout("the retraction", cup_broadcast.closed()).await;
+    expect_group(&mut viewer.subscribe_track("league", "video").await.unwrap(), 0, "key").await;
+
+    write_token("/");
+
+    gateway.wait_for_payload("cup", "video", "key").await;
 }

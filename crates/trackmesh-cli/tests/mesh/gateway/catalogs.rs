@@ -176,16 +176,33 @@ async fn copies_a_finished_track_again_only_if_it_is_created_again() {
     for (name, expected) in
         [(VIDEO_TRACK, "new"), ("replaced", "new"), ("unchanged", "old"), ("dropped", "old")]
     {
-        let read_payload = async || {
-            let new_viewer = gateway.connect_client();
-            let mut track = new_viewer.subscribe_track("cam", name).await.ok()?;
-            Some(read_frame(&mut track.recv_group().await.ok()??).await.ok()??.payload)
-        };
-        await_with_timeout(&format!("the {expected} group of {name}"), async {
-            while read_payload().await.is_none_or(|payload| payload != expected) {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        })
-        .await;
+        gateway.wait_for_payload("cam", name, expected).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn delivers_the_groups_of_a_removed_rendition_that_its_catalog_has_overtaken() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/cam/audio"]);
+    let [encoder, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let mut camera = encoder.publish_camera("cam");
+    let _audio = write_groups(camera.broadcast.create_track("audio", None).unwrap(), "key");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let mut sent = camera.start_group(0, "key");
+    let mut received = expect_group(&mut track, 0, "key").await;
+
+    camera.catalog.write_frame(Timestamp::now(), r#"{"audio":{"renditions":{"audio":{}}}}"#).unwrap();
+    subscriber.wait_for_frames(&["/cam/audio"]);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    sent.write_frame(Timestamp::from_scale(0, sent.timescale().as_u64()).unwrap(), "delta").unwrap();
+    sent.finish().unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    camera.start_group(1, "last").finish().unwrap();
+    camera.video.finish().unwrap();
+
+    assert_eq!(read_frame(&mut received).await.unwrap().unwrap().payload, "delta");
+    assert!(read_frame(&mut received).await.unwrap().is_none());
+    expect_group(&mut track, 1, "last").await;
+    assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
 }

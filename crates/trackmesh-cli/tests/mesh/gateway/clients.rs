@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use moq_tokio::Connection;
 use moq_tokio::moq_net::{self, Timestamp, broadcast, group, origin, track};
+use tokio::io::AsyncWriteExt;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::harness::{Process, Relay, TIMEOUT};
 
@@ -35,6 +39,24 @@ pub async fn await_with_timeout<T>(description: &str, future: impl Future<Output
     tokio::time::timeout(TIMEOUT, future)
         .await
         .unwrap_or_else(|_| panic!("timeout waiting for {description}"))
+}
+
+async fn forward_bytes(
+    reader: OwnedReadHalf,
+    mut writer: OwnedWriteHalf,
+    mut is_open: watch::Receiver<bool>,
+) -> std::io::Result<()> {
+    let mut buffer = vec![0; 1 << 16];
+    loop {
+        reader.readable().await?;
+        drop(is_open.wait_for(|is_open| *is_open).await);
+        match reader.try_read(&mut buffer) {
+            Ok(0) => return Ok(()),
+            Ok(byte_count) => writer.write_all(&buffer[..byte_count]).await?,
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 impl Gateway {
@@ -82,6 +104,21 @@ impl Gateway {
         });
     }
 
+    /// Connects new viewers until one's first frame of track `name` is `expected`.
+    pub async fn wait_for_payload(&self, broadcast: &str, name: &str, expected: &str) {
+        let read_payload = async || {
+            let viewer = self.connect_client();
+            let mut track = viewer.subscribe_track(broadcast, name).await.ok()?;
+            Some(read_frame(&mut track.recv_group().await.ok()??).await.ok()??.payload)
+        };
+        await_with_timeout(&format!("frame {expected:?} of {name}"), async {
+            while read_payload().await.is_none_or(|payload| payload != expected) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        })
+        .await;
+    }
+
     /// Connects by WebTransport, and pins the certificate whose fingerprint the gateway serves.
     pub fn connect_client(&self) -> MoqClient {
         self.connect_url("http", "/")
@@ -98,6 +135,21 @@ impl Gateway {
         config: moq_tokio::connect::Config,
     ) -> MoqClient {
         self.connect_with_origin(scheme, path_and_query, config, moq_tokio::origin::spawn())
+    }
+
+    /// Connects by WebSocket, through a proxy that holds both directions while the result is false.
+    pub async fn connect_through_proxy(&mut self) -> (MoqClient, watch::Sender<bool>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = std::mem::replace(&mut self.address, listener.local_addr().unwrap().to_string());
+        let client = self.connect_url("ws", "/");
+        self.address = address;
+        let (client_reader, client_writer) =
+            await_with_timeout("the client", listener.accept()).await.unwrap().0.into_split();
+        let (server_reader, server_writer) = TcpStream::connect(&self.address).await.unwrap().into_split();
+        let link = watch::Sender::new(true);
+        tokio::spawn(forward_bytes(client_reader, server_writer, link.subscribe()));
+        tokio::spawn(forward_bytes(server_reader, client_writer, link.subscribe()));
+        (client, link)
     }
 
     /// Sessions that share `viewed` are one viewer, which moves between them.

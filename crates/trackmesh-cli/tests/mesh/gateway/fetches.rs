@@ -57,3 +57,31 @@ async fn fetches_from_a_native_track_that_has_no_viewer() {
 
     assert_eq!(fetch_payload(&gateway.connect_client(), "score", 1).await.unwrap(), "1-0");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn finds_groups_that_reached_the_gateway_out_of_order() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
+    let [encoder, local_viewer, viewer] = [&ingest, &ingest, &egress].map(Gateway::connect_client);
+    let camera = encoder.publish_camera("cam");
+    let mut track = local_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    // The gateway would fetch several smaller groups at once.
+    let build_payload = |sequence: u64| sequence.to_string().repeat(40_000);
+    for sequence in [0, 1, 5, 3, 6, 7, 2, 8, 9] {
+        if sequence == 1 {
+            // The earlier groups share mesh group 0.
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        }
+        camera.start_group(sequence, &build_payload(sequence)).finish().unwrap();
+        let mut group = expect_group(&mut track, sequence, &build_payload(sequence)).await;
+        assert!(read_frame(&mut group).await.unwrap().is_none());
+    }
+
+    for sequence in [2, 5, 3, 7, 1, 6] {
+        assert!(fetch_payload(&viewer, VIDEO_TRACK, sequence).await.unwrap() == build_payload(sequence));
+    }
+    assert!(matches!(
+        fetch_payload(&viewer, VIDEO_TRACK, 4).await,
+        Err(Error::Stream(StreamError::NotFound))
+    ));
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use moq_tokio::moq_net::{Hop, Timestamp, origin, track};
 
-use super::clients::{Gateway, await_with_timeout};
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout};
 use crate::harness::{JsonSubscriber, Relay, wait_until};
 
 const VIDEO_PATH: &str = "/cam/video%2Fhd";
@@ -134,4 +134,39 @@ async fn gives_each_mesh_track_the_priority_of_its_moq_track() {
     let mut priorities = Vec::from_iter(relay.list_tracks().iter().map(|track| track.priority));
     priorities.sort();
     assert_eq!(priorities, [1, 128, 255]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_a_broadcast_again_whose_retraction_and_announcement_arrive_together() {
+    let relay = Relay::start("r0", &[]);
+    let mut gateway = Gateway::start(&relay, &[]);
+    let (encoder, link) = gateway.connect_through_proxy().await;
+    let mut camera = encoder.publish_camera("cam");
+    camera.start_group(100, "first").finish().unwrap();
+    gateway.wait_for_payload("cam", VIDEO_TRACK, "first").await;
+
+    for (sequence, payload) in [(50, "second"), (0, "third")] {
+        link.send_replace(false);
+        drop(camera);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        camera = encoder.publish_camera("cam");
+        camera.start_group(sequence, payload).finish().unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        link.send_replace(true);
+
+        gateway.wait_for_payload("cam", VIDEO_TRACK, payload).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refuses_a_broadcast_name_that_viewers_would_not_find() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [encoder, decomposing_encoder] = [(); 2].map(|()| gateway.connect_client());
+
+    let _cameras =
+        [encoder.publish_camera("m\u{e1}laga"), decomposing_encoder.publish_camera("ma\u{301}laga")];
+
+    decomposing_encoder.assert_closed("App(3)").await;
+    gateway.connect_client().subscribe_track("m\u{e1}laga", VIDEO_TRACK).await.unwrap();
 }

@@ -3,7 +3,7 @@
 use moq_tokio::moq_net::origin;
 use trackmesh::{ClientOptions, Publisher, TrackOptions};
 
-use super::clients::{Gateway, await_with_timeout, expect_group};
+use super::clients::{Gateway, await_with_timeout, expect_group, read_frame};
 use crate::harness::{ConfigDirectory, JsonPublisher, JsonSubscriber, Relay};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -80,4 +80,49 @@ async fn does_not_announce_a_local_encoder_outside_its_prefixes() {
 
     let update = await_with_timeout("an announcement", viewer.viewed.announced().next()).await.unwrap();
     assert_eq!(update.prefix.as_str(), "public/cam");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn keeps_its_viewers_when_a_relay_refuses_its_edit_rate() {
+    let directory = ConfigDirectory::create("[limits]\nmax_client_edit_rate = 1\n");
+    let relay = directory.start_relay("r0");
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    publisher.write_frame("/steady/video", true, b"key");
+    let mut steady_track = viewer.subscribe_track("steady", "video").await.unwrap();
+    let mut steady_group = expect_group(&mut steady_track, 0, "key").await;
+    let mut tracks = Vec::new();
+
+    while relay.count_closes("edit_rate_exceeded") == 0 {
+        let name = format!("cam-{}", tracks.len());
+        publisher.write_frame(&format!("/{name}/video"), true, b"key");
+        publisher.write_frame("/steady/video", false, name.as_bytes());
+        expect_group(tracks.push_mut(viewer.subscribe_track(&name, "video").await.unwrap()), 0, "key").await;
+        assert_eq!(read_frame(&mut steady_group).await.unwrap().unwrap().payload, name);
+    }
+
+    publisher.write_frame("/steady/video", true, b"key");
+    assert!(read_frame(&mut steady_group).await.unwrap().is_none());
+    expect_group(&mut steady_track, 1, "key").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refuses_the_excess_tracks_when_a_relay_restarts_with_a_lower_prefix_limit() {
+    let directory = ConfigDirectory::create("");
+    let mut relay = directory.start_relay("r0");
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    let mut tracks = Vec::new();
+    for index in 0..3 {
+        publisher.write_frame(&format!("/cam-{index}/video"), true, b"key");
+        let track = viewer.subscribe_track(&format!("cam-{index}"), "video").await.unwrap();
+        expect_group(tracks.push_mut(track), 0, "key").await;
+    }
+
+    directory.write_settings("[limits]\nmax_client_prefixes = 2\n");
+    relay.restart();
+
+    assert!(await_with_timeout("the abort", tracks[2].recv_group()).await.is_err());
+    publisher.write_frame("/cam-0/video", true, b"next");
+    expect_group(&mut tracks[0], 1, "next").await;
 }

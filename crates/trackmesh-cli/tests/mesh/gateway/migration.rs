@@ -266,3 +266,22 @@ async fn new_session_of_an_earlier_encoder_does_not_replace_a_later_one() {
     catalog.write_frame(Timestamp::now(), r#"{"later":1}"#).unwrap();
     expect_group(&mut track, 1, r#"{"later":1}"#).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn next_epoch_of_a_finished_native_track_has_another_first_hop() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    let mut hops = Vec::new();
+    for payload in ["first", "second", "third"] {
+        publisher.write_frame("/cam/video", true, payload.as_bytes());
+        let mut track = viewer.subscribe_track("cam", "video").await.unwrap();
+        expect_group(&mut track, 0, payload).await;
+        let hop = read_first_hop(&viewer, "cam").await;
+        assert!(!hops.contains(&hop), "the {payload} epoch repeats a first hop");
+        hops.push(hop);
+        let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+        publisher.end_track("/cam/video");
+        await_with_timeout("the retraction", broadcast.closed()).await;
+    }
+}

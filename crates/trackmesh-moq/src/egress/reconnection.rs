@@ -1,0 +1,103 @@
+//! Replaces the subscriber when a relay has closed it for a limit. Viewers cause its edits, and must not end the gateway.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use trackmesh::{ClientOptions, CloseCode, Error, Subscriber, SubscriberHandle};
+use trackmesh_service::log_limited;
+
+use super::Egress;
+use crate::config::GatewayConfig;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub(super) struct Reconnection {
+    relays: Vec<String>,
+    client_options: ClientOptions,
+    token: watch::Receiver<Option<String>>,
+    current_subscriber: watch::Sender<SubscriberHandle>,
+    task: JoinSet<Result<Subscriber, Error>>,
+}
+
+impl Reconnection {
+    pub(super) fn new(
+        config: &GatewayConfig,
+        token: watch::Receiver<Option<String>>,
+        subscriber: &Subscriber,
+    ) -> Self {
+        Self {
+            relays: config.relays.clone(),
+            client_options: config.client_options.clone(),
+            token,
+            current_subscriber: watch::Sender::new(subscriber.handle()),
+            task: JoinSet::new(),
+        }
+    }
+
+    pub(super) fn watch_subscriber(&self) -> watch::Receiver<SubscriberHandle> {
+        self.current_subscriber.subscribe()
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        !self.task.is_empty()
+    }
+
+    /// Dials until a relay accepts or refuses the gateway.
+    fn start_dialling(&mut self) {
+        let (relays, mut options, token) =
+            (self.relays.clone(), self.client_options.clone(), self.token.clone());
+        self.token.mark_unchanged();
+        self.task.spawn(async move {
+            loop {
+                options.token = token.borrow().clone();
+                match Subscriber::connect(&relays, options.clone()).await {
+                    result @ (Ok(_) | Err(Error::Refused(_))) => return result,
+                    Err(_) => sleep(RETRY_DELAY).await,
+                }
+            }
+        });
+    }
+
+    /// Returns `None` unless it is running. Cancel-safe.
+    pub(super) async fn receive_subscriber(&mut self) -> Option<Result<Subscriber, Error>> {
+        let result = self.task.join_next().await?.expect("dialling does not panic");
+        Some(result.and_then(|subscriber| {
+            self.current_subscriber.send_replace(subscriber.handle());
+            if self.token.has_changed().unwrap_or(false) {
+                subscriber.renew_token(self.token.borrow().clone().unwrap_or_default())?;
+            }
+            Ok(subscriber)
+        }))
+    }
+}
+
+impl Egress {
+    /// Returns `error` unless fewer prefixes or fewer edits avoid it.
+    pub(super) fn start_reconnection(&mut self, error: Error) -> Result<(), Error> {
+        match &error {
+            Error::Refused(reason) if reason.code == CloseCode::TooManyPrefixes => {
+                self.interest.mark_too_large()
+            }
+            Error::Refused(reason) if reason.code == CloseCode::EditRateExceeded => {
+                self.interest.reduce_edit_rate()
+            }
+            _ => return Err(error),
+        }
+        log_limited!(warn, 1, %error, "viewers have exceeded a limit of the relay; reconnecting");
+        self.reconnection.start_dialling();
+        Ok(())
+    }
+
+    pub(super) fn replace_subscriber(&mut self, subscriber: Subscriber) {
+        self.subscriber = subscriber;
+        self.fetch_replies.clear();
+        self.backfill_paths.clear();
+        self.tracks.values_mut().for_each(|track| track.await_resumption());
+        self.interest
+            .restart_interest(&self.subscriber)
+            .iter()
+            .for_each(|path| self.refuse_excess_track(path));
+    }
+}

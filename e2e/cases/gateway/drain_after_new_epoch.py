@@ -1,0 +1,48 @@
+"""A viewed `pub` track starts a new epoch. 4 s later the viewer's gateway drains to another one (M8).
+
+The subscription to the second epoch must continue through the drain. `control`: the track has only one epoch.
+`two_publishers`: it has one epoch, and another `pub` begins a sibling track after the viewer has joined.
+The second gateway then restarts, as in a rolling restart.
+"""
+import time
+
+from gateway_helpers import Gateway, MoqClient, NativePublisher, Proxy, Relay, has_argument, run_main, start_thread
+
+TRACK = "/match/replay"
+
+
+def write_frames(publisher, track):
+    for index in range(1000):
+        if index == 60 and not has_argument("control") and not has_argument("two_publishers"):
+            publisher.send_command("end", track=track)
+        publisher.write_frame(track, str(index), index % 10 == 0)
+        time.sleep(0.05)
+
+
+def run_case():
+    relay = Relay("relay").wait_until_ready()
+    first, second = (Gateway(name, [relay], ["--drain-timeout=3s"]) for name in ("first", "second"))
+    proxy = Proxy(first)
+    viewer = MoqClient(proxy)
+    viewer.on_event = lambda event: event["event"] == "announced" and viewer.request_track("replay", "match", max_age_ms=5000)
+    start_thread(write_frames, NativePublisher(relay), TRACK)
+    time.sleep(3)
+    if has_argument("two_publishers"):
+        start_thread(write_frames, NativePublisher(relay), "/match/clock")
+        second.stop_server()
+        second.start_server().wait_until_ready()
+    time.sleep(4)
+    viewer.on_event, request_id = None, viewer.request_count
+    assert len(viewer.get_payloads(request_id)) > 40, "too few frames before the drain"
+    proxy.target = second
+    first.process.terminate()
+    time.sleep(5)
+    frame_count = len(viewer.get_payloads(request_id))
+    time.sleep(2)
+    frame_count = len(viewer.get_payloads(request_id)) - frame_count
+    viewer.print_notices()
+    errors = [event["error"] for event in viewer.get_events("track_error", id=request_id)]
+    return frame_count > 20 and not errors, f"{frame_count} frames in 2 s after the drain, errors {errors}"
+
+
+run_main(run_case)
