@@ -1,7 +1,16 @@
-# 209: silent clips (open)
+# 209: silent clips (open for a draining origin)
 
 - **Found by:** an independent model tester (delivery).
-- **Symptom:** A firewall's reject rule looks like a crash, so an unconfirmed clip is lost with no `prefix_gap`.
-- **Cause:** By reading, `ORIGIN_RESET` takes a refused connection as proof of a crash ([origin-histories](origin-histories.md)).
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 209`, which is expected to fail.
+- **Symptom:** A firewall's reject rule looked like a crash, so an unconfirmed clip was lost with no `prefix_gap`. So was one from a cut of 2 s before a crash and a quick restart.
+- **Cause:** Two rules guessed that a lost origin had hidden nothing: all its known publishers were refused (`ORIGIN_RESET`), or it restarted within 5 s.
+  A publisher can connect after a cut, so neither is evidence ([origin-histories](origin-histories.md)).
+- **Fix:** Every stop of an origin causes a gap, unless it drained. A neighbour floods `ORIGIN_DRAIN` when a usable link closes after `GOAWAY`. The 5 s rule remains
+  only for such an origin, which keeps its ended tracks announced. `ORIGIN_RESET` and `PUBLISHER_COUNT` are gone.
+- **Upgrade:** A 0.4.0 relay passes no unknown message on, so its `ORIGIN_STOP` counts as a drain. `HELLO` says which relays are newer.
+- **Cost:** Every crash of an origin causes a notice ([816](bug-816-crash-behind-shared-address.md)).
+- **What failed:** Requiring the `CLOSE` of a finished drain. `rolling_restart_causes_no_gap` kills relays that are still draining, as a supervisor with a short timeout does.
+  Dropping the message for an unknown origin failed 4 of its 108 cases, because on a new link it precedes the path. A relay's own report of a crash also made it ignore
+  a neighbour's `is_missed`, which was silent in 16 of 216 cases of `gap_covers_a_clip_if_every_relay_of_a_long_partition_restarts`.
+- **Tests:** `gap_covers_a_clip_from_a_short_cut_before_the_crash_of_its_origin` failed in all 12 cases before the fix. `e2e/cases/run.sh 209` runs real processes.
+- **What remains:** A draining origin is cut off by resets, takes a clip, dies with its publisher, and restarts within 5 s of the cut. Its neighbours receive the same bytes as
+  when a supervisor kills it, so a notice would also follow such a rolling restart. `gap_covers_a_clip_from_a_reset_before_the_crash_of_a_draining_origin` is expected to fail.

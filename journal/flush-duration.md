@@ -17,7 +17,9 @@ The first version waited for the origin's whole backfill. For a publisher that w
 missed its deadline (2 of 38 cases of `flush_is_confirmed_once_both_origins_have_forwarded_their_tracks`).
 A split publisher is no longer backfilled, and a confirmation waits at most 2.5 s for a backfill.
 
-## Seen, and not diagnosed
+## A needless gap that it found
 
 The first draft of `relay_crash_at_any_time_of_a_flush_loses_nothing` cut links for 3 s. A subscriber with that cut, whose edge restarted
-6 to 7 s later, got a `prefix_gap` that the oracle calls needless. The test now cuts for 2.2 s, which avoids that notice and does not fix it.
+6 to 7 s later, got a `prefix_gap` that the oracle calls needless. No message marked the end of a recall, so a subscriber whose session closed within 5 s of one
+counted both breaks and the time between them as one absence. That exceeded the new edge's uptime and one retention. A relay now ends each subscriber's recall with an empty page,
+and the test cuts for 3 s again. Without that page, 16 of its 924 cases fail.

@@ -37,10 +37,6 @@ pub trait Endpoint {
     /// That takes effect after the input that is kept.
     fn close_session(&mut self, now: Timestamp, session: SessionId, reason: CloseReason);
 
-    /// Reports that the relay at `relay_index` of a client's list has refused a dial, or has closed the connection
-    /// during the TLS handshake (D12).
-    fn handle_refused_dial(&mut self, _now: Timestamp, _relay_index: usize) {}
-
     /// Reports whether the thread that drives this endpoint is short of CPU. While it is, the endpoint
     /// moves nothing because of lag (R9, L8). The value is initially false, and holds until the next call.
     fn set_cpu_shortage(&mut self, _now: Timestamp, _is_short_of_cpu: bool) {}

@@ -117,16 +117,7 @@ fn encodes_session_messages() {
             SessionMessage::Deny { path: path.clone(), epoch: Epoch(5), is_denied: true },
             b"\x50\x0c\x02/a\x05\0\0\0\0\0\0\0\x01",
         ),
-        (SessionMessage::PublisherCount(3), b"\x55\x01\x03"),
-        (
-            SessionMessage::OriginReset(OriginReset {
-                origin: OriginId(9),
-                publisher_id: 7,
-                publisher_count: 3,
-                age: AGE,
-            }),
-            b"\x56\x12\x09\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x03\x64",
-        ),
+        (SessionMessage::OriginDrain(OriginId(9)), b"\x5c\x08\x09\0\0\0\0\0\0\0"),
         (
             SessionMessage::LastPartition { partition: Some(OriginId(9)), age: AGE },
             b"\x57\x09\x09\0\0\0\0\0\0\0\x64",

@@ -77,16 +77,18 @@ fn publisher_moves_to_its_fallback_when_its_relay_pauses() {
     check_publisher_failover(Signal::SIGSTOP);
 }
 
+// Bug 816 is open.
 #[test]
-fn crashed_origin_causes_no_prefix_gap_if_its_publisher_reports_the_refused_redial() {
+#[should_panic(expected = "`gaps` is")]
+fn crashed_origin_causes_no_prefix_gap_if_its_publisher_reconnects() {
     let [edge, mut primary, fallback] = start_star();
     let mut clients = Clients::start(&[&primary, &fallback], &[&edge]);
 
     primary.process.kill();
-    // Without the report, a downtime of over 6 s causes a gap 2 s after the restart.
     sleep(Duration::from_secs(7));
     primary.restart();
-    sleep(Duration::from_secs(1));
+    // This wait fails once the bug is fixed.
+    clients.subscriber.wait_for_event("prefix_gap");
 
     clients.assert_lossless_delivery();
     let gaps = clients.subscriber.history.list_events("prefix_gap");

@@ -79,10 +79,6 @@ impl<R: Role> Engine<R> {
         self.update(now, |_, node| node.pending_closes.push((session, reason)));
     }
 
-    pub fn handle_refused_dial(&mut self, now: Timestamp, relay_index: usize) {
-        self.update(now, |role, node| role.handle_refused_dial(&mut node.context, relay_index));
-    }
-
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
         for lane in Lane::ALL {
@@ -183,10 +179,6 @@ macro_rules! implement_endpoint {
 
                 fn close_session(&mut self, now: Timestamp, session: SessionId, reason: CloseReason) {
                     self.0.close_session(now, session, reason);
-                }
-
-                fn handle_refused_dial(&mut self, now: Timestamp, relay_index: usize) {
-                    self.0.handle_refused_dial(now, relay_index);
                 }
 
                 fn set_cpu_shortage(&mut self, now: Timestamp, is_short_of_cpu: bool) {

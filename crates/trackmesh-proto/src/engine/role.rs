@@ -52,9 +52,6 @@ pub(crate) trait Role {
 
     fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason);
 
-    /// See [`crate::Endpoint::handle_refused_dial`].
-    fn handle_refused_dial(&mut self, _context: &mut Context, _relay_index: usize) {}
-
     /// Follows the close of all sessions because this process has not run for `pause` (L2).
     fn handle_local_stall(&mut self, _context: &Context, _pause: Duration) {}
 

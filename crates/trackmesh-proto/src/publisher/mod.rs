@@ -5,7 +5,6 @@ mod flushes;
 mod health;
 mod lifecycle;
 mod outages;
-mod resets;
 mod role;
 mod shares;
 mod tracks;

@@ -3,10 +3,8 @@
 use super::confirmations::{Checkpoint, Confirmations};
 use super::flushes::Flushes;
 use super::outages::Outages;
-use super::resets::Resets;
 use super::shares::{NO_SHARES, ShareSet};
 use super::tracks::{PublishedTracks, SessionTracks};
-use crate::CloseCode;
 use crate::CloseReason;
 use crate::Epoch;
 use crate::GapReason;
@@ -76,7 +74,6 @@ pub(super) struct Publisher {
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
     /// The tracks that have been released (D12).
     pub tombstones: TombstoneLog,
-    pub resets: Resets,
 }
 
 pub(super) struct PublisherSession {
@@ -157,7 +154,6 @@ impl Publisher {
             running_track_count,
             ended_tracks,
             tombstones: TombstoneLog::default(),
-            resets: Resets::new(seed),
         }
     }
 
@@ -324,19 +320,9 @@ impl Role for Publisher {
         self.client.mark_changed();
     }
 
-    fn handle_closed(&mut self, node: &mut Node, session: &Session, reason: &CloseReason) {
-        if session.is_closed_by_peer {
-            self.resets.remove_origin(session.options.relay_index);
-        } else if session.peer.is_none() && reason.code == CloseCode::ConnectionLost {
-            // A proxy accepts a connection before its own dial is refused.
-            self.handle_refused_dial(&mut node.context, session.options.relay_index);
-        }
+    fn handle_closed(&mut self, _node: &mut Node, session: &Session, _reason: &CloseReason) {
         self.client.handle_closed(session.id.into());
         self.sessions.remove(&session.id.into());
-    }
-
-    fn handle_refused_dial(&mut self, context: &mut Context, relay_index: usize) {
-        self.resets.handle_refused_dial(context, relay_index, self.client.iter_active_slots());
     }
 
     fn handle_chunk(&mut self, _: &mut Context, _: Slot, _: &Chunk<'_>, _: usize) -> Result<(), CloseReason> {
@@ -372,7 +358,6 @@ impl Role for Publisher {
                 self.check_flushes(node);
             }
             SessionMessage::Undelivered => self.handle_undelivered(node, slot),
-            SessionMessage::PublisherCount(count) => self.resets.insert_origin(&node.sessions[slot], count),
             SessionMessage::Deny { path, epoch, is_denied } => {
                 self.tracks.observe_denial(&path, epoch, is_denied);
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());

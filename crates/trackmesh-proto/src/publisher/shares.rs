@@ -76,9 +76,8 @@ impl Publisher {
         iter_tracks(store, shares)
             .for_each(|id| session.announce_track(&mut node.context, store, &self.stall_detector, id));
         self.send_tombstones(&mut node.context, slot, 0);
-        match was_active {
-            true => self.restart_flush(&mut node.context, slot),
-            false => self.resets.send_reports(&mut node.context, slot),
+        if was_active {
+            self.restart_flush(&mut node.context, slot);
         }
     }
 

@@ -89,6 +89,19 @@ fn is_in_extended_cache(context: &Context, track: &Track, target: SeekTarget) ->
         }
 }
 
+/// Answers from the cache. `end_seq` is 0 if `track` has not ended, and has had no record since the time of `target`.
+fn answer_cached_seek(context: &mut Context, track: &Track, target: SeekTarget) -> QueryBody {
+    let mut answer = track.answer_seek(context, target);
+    if let (QueryBody::Position { end_seq, .. }, SeekTarget::Age(age)) = (&mut answer, target)
+        && !track.is_ended
+        && track.head_seq == track.known_end
+        && track.log.get_last_write().is_some_and(|time| time + age < context.now)
+    {
+        *end_seq = Seq::ZERO;
+    }
+    answer
+}
+
 impl Relay {
     pub fn handle_query(
         &mut self,
@@ -146,7 +159,10 @@ impl Relay {
                 }
                 match route {
                     Some(route) => query.scope = route.scope,
-                    None => query.body = self.forwarder.get_supply().store[id].answer_seek(context, *target),
+                    None => {
+                        query.body =
+                            answer_cached_seek(context, &self.forwarder.get_supply().store[id], *target)
+                    }
                 }
                 route.map(|route| route.slot)
             }
@@ -155,7 +171,7 @@ impl Relay {
                     node,
                     &self.forwarder,
                     &self.router,
-                    session,
+                    (session, query.query_id),
                     prefix,
                     *max_age,
                 );

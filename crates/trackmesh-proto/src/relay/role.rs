@@ -221,6 +221,7 @@ impl Role for Relay {
             max_entries: Some(self.config.limits.max_relay_entries as u64),
             max_share_prefixes: Some(self.config.limits.max_client_prefixes as u64),
             partition: self.partition,
+            reports_drains: !is_for_client,
             admin_address: if is_for_client { String::new() } else { self.config.admin_address.clone() },
             ..Hello::new(PeerKind::Relay, self.config.id.as_str())
         }
@@ -241,7 +242,6 @@ impl Role for Relay {
         match node.sessions[Slot::from(session)].get_peer().kind {
             PeerKind::Relay => return self.add_neighbour(node, session),
             PeerKind::Publisher => {
-                self.origin_tracks.publisher_count.insert_session(&mut node.context, session);
                 let requester = self.forwarder.get_requester_mut(session.into());
                 requester.request_edit(
                     &mut node.context,
@@ -296,8 +296,8 @@ impl Role for Relay {
             (SessionMessage::Expiry(expiry), true) => {
                 self.recalls.handle_expiry(node, &self.router, id, expiry)
             }
-            (SessionMessage::OriginReset(reset), _) if session.get_peer().kind != PeerKind::Subscriber => {
-                self.recalls.handle_origin_reset(node, id, reset)
+            (SessionMessage::OriginDrain(origin), true) => {
+                self.recalls.handle_origin_drain(node, &self.router, Some(id), origin)
             }
             (SessionMessage::LastPartition { partition, age }, false) => {
                 self.recalls.handle_last_partition(&node.context, id, partition, age)
@@ -366,7 +366,6 @@ impl Role for Relay {
         {
             self.origin_tracks.lost_interest.insert_isolation(&mut node.context);
         }
-        self.origin_tracks.publisher_count.send_changes(node, self.is_standalone());
     }
 
     fn handle_link_delays(&mut self, _context: &Context, slot: Slot, inbound_delay: u8, outbound_delay: u8) {
@@ -416,7 +415,6 @@ impl Role for Relay {
         self.seek_allowances.remove(&session.id);
         self.origin_tracks.confirmations.remove_session(session.id.into());
         self.origin_tracks.expired_publishers.remove_session(session.id.into());
-        self.origin_tracks.publisher_count.remove_session(&node.context, session.id, reason.code);
         let neighbour = self.get_neighbour(session);
         if let Some(origin) = neighbour {
             self.neighbours.remove(&origin);
@@ -434,9 +432,7 @@ impl Role for Relay {
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
             }
 
-            if reason.code == CloseCode::Draining && session.is_closed_by_peer {
-                self.recalls.handle_shutdown(node, &self.router, session.id, origin);
-            }
+            self.recalls.handle_link_close(node, &self.router, session, reason.code, origin);
             self.router.remove_neighbour(node.now(), session.id);
             self.apply_routing_events(node);
         }

@@ -46,7 +46,7 @@ struct Wait {
 #[derive(Debug)]
 struct FinishedWait {
     started_at: Timestamp,
-    /// What its `RECALL` has covered, if it needed one.
+    /// What its `RECALL` covers, until the last page.
     absence: Option<Range<Timestamp>>,
 }
 
@@ -122,6 +122,13 @@ impl Recalls {
         }
     }
 
+    /// Handles `TOMBSTONES`. The one with the `query_id` of a `RECALL` is its last, and so ends its absence.
+    pub fn handle_page(&mut self, slot: Slot, query_id: u64) {
+        if let Some(wait) = self.sessions.get_mut(&slot) {
+            wait.absence.take_if(|absence| absence.end.as_micros() == query_id);
+        }
+    }
+
     pub fn handle_closed(&mut self, context: &Context, session: &Session) {
         self.waits.remove(&session.id.into());
         if let Some(FinishedWait { absence, .. }) = self.sessions.remove(&session.id.into())
@@ -129,7 +136,8 @@ impl Recalls {
         {
             let last_round_trip = session.detector.get_last_round_trip();
             let absence = absence.filter(|Range { start, end }| {
-                // The relay answers at once. After a long absence the origins may add a gap, and no message marks the last.
+                // The relay answers at once. After a long absence the origins may add a gap, and a relay
+                // before 0.5.0 marks no last page.
                 let timeout = context.timers.retention / 2;
                 last_round_trip <= if *start + timeout < *end { *end + timeout } else { *end }
             });
@@ -182,7 +190,7 @@ impl Recalls {
                     (self.settled_partition, context.now.duration_since(until.unwrap_or(time)));
                 context.send_message(slot, SessionMessage::LastPartition { partition, age });
                 let body = QueryBody::Recall { prefix, max_age: context.now.duration_since(time), cursor: 0 };
-                context.send_message(slot, Query::new(0, Scope::ANY, body).into());
+                context.send_message(slot, Query::new(context.now.as_micros(), Scope::ANY, body).into());
             }
             if Some(slot) == client.get_primary() {
                 self.update_partition(context, Some(&sessions[slot]));

@@ -347,6 +347,11 @@ impl<C: Consumer> Role for Receiver<C> {
                 throughput,
             );
         }
+        if let SessionMessage::Query(query) = &message
+            && matches!(query.body, QueryBody::Tombstones { .. })
+        {
+            self.recalls.handle_page(session.into(), query.query_id);
+        }
         match message {
             SessionMessage::Grant(grant) => self.handle_grant(node, session.into(), &grant)?,
             SessionMessage::Query(answer) if matches!(answer.body, QueryBody::Padding { .. }) => {

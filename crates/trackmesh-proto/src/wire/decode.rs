@@ -14,8 +14,8 @@ use super::chunk::CHUNK_FLAG;
 use super::encode::MAX_DETAIL_BYTES;
 use super::message::MessageType;
 use super::{
-    Announce, Edit, Fetch, FetchRange, GapRange, Hello, Message, OriginReset, Reader, Resume, SessionMessage,
-    Token, TrackMessage, UnparkRun, WireError,
+    Announce, Edit, Fetch, FetchRange, GapRange, Hello, Message, Reader, Resume, SessionMessage, Token,
+    TrackMessage, UnparkRun, WireError,
 };
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_SEQ, MAX_TOKEN_BYTES};
 use crate::{Alias, CloseCode, CloseReason, EditId, Epoch, FetchId, GapReason, Seq};
@@ -145,15 +145,9 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             origin: OriginId(reader.read_u64()?),
             age: reader.read_duration("age")?,
         }),
-        MessageType::PublisherCount => {
-            Message::Session(SessionMessage::PublisherCount(reader.read_varint()?))
+        MessageType::OriginDrain => {
+            Message::Session(SessionMessage::OriginDrain(OriginId(reader.read_u64()?)))
         }
-        MessageType::OriginReset => Message::Session(SessionMessage::OriginReset(OriginReset {
-            origin: OriginId(reader.read_u64()?),
-            publisher_id: reader.read_u64()?,
-            publisher_count: reader.read_varint()?,
-            age: reader.read_duration("age")?,
-        })),
         MessageType::LastPartition => Message::Session(SessionMessage::LastPartition {
             partition: reader.read_origin()?,
             age: reader.read_duration("age")?,

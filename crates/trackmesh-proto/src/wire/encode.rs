@@ -5,7 +5,7 @@ use crate::GapReason;
 use std::ops::Range;
 
 use super::message::MessageType;
-use super::{Edit, Message, OriginReset, Resume, SessionMessage, TrackMessage, UnparkRun, Writer};
+use super::{Edit, Message, Resume, SessionMessage, TrackMessage, UnparkRun, Writer};
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_TOKEN_BYTES};
 use crate::{Alias, Prefix, Seq};
 
@@ -171,16 +171,9 @@ impl SessionMessage<'_> {
                 body.write_duration(*age);
                 MessageType::OriginStop
             }
-            Self::PublisherCount(publisher_count) => {
-                body.write_varint(*publisher_count);
-                MessageType::PublisherCount
-            }
-            Self::OriginReset(OriginReset { origin, publisher_id, publisher_count, age }) => {
+            Self::OriginDrain(origin) => {
                 body.write_u64(origin.0);
-                body.write_u64(*publisher_id);
-                body.write_varint(*publisher_count);
-                body.write_duration(*age);
-                MessageType::OriginReset
+                MessageType::OriginDrain
             }
             Self::LastPartition { partition, age } => {
                 body.write_u64(partition.map_or(0, |origin| origin.0));

@@ -19,6 +19,7 @@ const HEARTBEAT_INTERVAL: u8 = 6;
 const MAX_ENTRIES: u8 = 7;
 const PARTITION: u8 = 8;
 const MAX_SHARE_PREFIXES: u8 = 9;
+const REPORTS_DRAINS: u8 = 10;
 
 /// The first message in each direction.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -44,6 +45,8 @@ pub struct Hello {
     pub partition: Option<OriginId>,
     /// The prefixes that a relay accepts from a client, if it accepts them in the classes of shares too (L8).
     pub max_share_prefixes: Option<u64>,
+    /// Whether a relay sends `ORIGIN_DRAIN`, as each does from 0.5.0 (D12).
+    pub reports_drains: bool,
     pub parameters: Parameters,
 }
 
@@ -66,6 +69,7 @@ impl Hello {
             max_entries,
             partition,
             max_share_prefixes: None,
+            reports_drains: false,
             parameters,
         }
     }
@@ -94,6 +98,7 @@ impl Hello {
         write_parameter(body, MAX_ENTRIES, self.max_entries, Vec::write_u64);
         write_parameter(body, PARTITION, self.partition.map(|origin| origin.0), Vec::write_u64);
         write_parameter(body, MAX_SHARE_PREFIXES, self.max_share_prefixes, Vec::write_u64);
+        write_parameter(body, REPORTS_DRAINS, self.reports_drains.then_some(()), |_, ()| {});
         self.parameters.encode(body);
     }
 
@@ -121,6 +126,7 @@ impl Hello {
                 MAX_ENTRIES => hello.max_entries = Some(value.read_u64()?),
                 PARTITION => hello.partition = value.read_origin()?,
                 MAX_SHARE_PREFIXES => hello.max_share_prefixes = Some(value.read_u64()?),
+                REPORTS_DRAINS => hello.reports_drains = true,
                 _ => return Ok(false),
             }
             Ok(true)

@@ -54,8 +54,8 @@ pub(super) enum MessageType {
     Rate = 0x49,
     OriginStop = 0x4d,
     Expiry = 0x4e,
-    PublisherCount = 0x55,
-    OriginReset = 0x56,
+    // Peers before 0.5.0 send 0x55 and 0x56, which must not be reused.
+    OriginDrain = 0x5c,
     LastPartition = 0x57,
     Lag = 0x4a,
     Health = 0x4b,
@@ -186,9 +186,8 @@ pub enum SessionMessage<'a> {
         age: Duration,
     },
     Expiry(Expiry),
-    /// How many publishers must report the sender's crash (D12).
-    PublisherCount(u64),
-    OriginReset(OriginReset),
+    /// The origin was draining when a working link with it closed (D12).
+    OriginDrain(OriginId),
     /// A subscriber's relay last reached an origin `age` ago, and last kept `partition` for one retention (D12).
     LastPartition {
         partition: Option<OriginId>,
@@ -214,17 +213,6 @@ pub struct Expiry {
     pub is_missed: bool,
     /// Set if they were lost with the origin: for how long that had been known.
     pub lifetime: Option<Duration>,
-}
-
-/// A publisher has lost its session with `origin`, whose address refused its redial `age` ago (D12).
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub struct OriginReset {
-    pub origin: OriginId,
-    /// Random for each publisher process.
-    pub publisher_id: u64,
-    /// The last `PUBLISHER_COUNT` of that session.
-    pub publisher_count: u64,
-    pub age: Duration,
 }
 
 /// A client credential. `Debug` omits the text.

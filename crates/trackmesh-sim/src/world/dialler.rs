@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use trackmesh_proto::dial::{ConnectFailure, DialAction, DialPolicy, Precondition, StopReason};
+use trackmesh_proto::dial::{DialAction, DialPolicy, Precondition, StopReason};
 use trackmesh_proto::{CloseReason, Timestamp};
 
 use super::attempt::Attempt;
@@ -136,10 +136,6 @@ impl World {
             let link = self.get_dialler_mut(id).links[target];
             let link = &self.links[link];
             let result = attempt.poll_result(now, link, &self.nodes[link.nodes[1].0]);
-            if result == Some(Err(ConnectFailure::ClosedPort)) {
-                let clock = self.read_clock(id.get_node());
-                self.get_process_mut(id.get_node()).core.as_endpoint().handle_refused_dial(clock, target);
-            }
             let dialler = self.get_dialler_mut(id);
             match result {
                 Some(Ok(())) => dialler.policy.handle_connected(now, target),

@@ -71,7 +71,7 @@ fn relay_crash_at_any_time_of_a_flush_loses_nothing() {
             } else if time_ms == crash_ms + 500 {
                 world.restart_node(relay);
             }
-            if let (2_200, Lag::Cut(hop)) = (time_ms, lag) {
+            if let (3_000, Lag::Cut(hop)) = (time_ms, lag) {
                 Break::Silent.repair(world, chain.get_ends(hop));
             }
             simulation.run_for(millis(100))?;

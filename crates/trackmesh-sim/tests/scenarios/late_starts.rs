@@ -373,3 +373,32 @@ fn gap_before_a_successor_names_the_last_delivered_group_only_if_it_is_incomplet
         assert_eq!(Vec::from_iter(gaps), [expected]);
     }
 }
+
+/// The request is held in a break, in which the publisher crashes. No group begins after the request.
+#[test]
+fn track_of_a_crashed_publisher_starts_late_only_if_it_has_a_frame_from_after_the_request() {
+    let cases = iproduct!([Hop::Origin, Hop::Subscriber], [1, 5].map(seconds), [true, false]);
+    run_cases(cases, |simulation, &(hop, age, has_later_frames)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/other"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let pattern = TrackPattern { frame_interval: millis(100), group_frames: 45, ..TrackPattern::VIDEO };
+        let track = simulation.publish_track(chain.publisher, CAMERA, pattern);
+        simulation.run_for(age)?;
+        if !has_later_frames {
+            simulation.world.crash_node(chain.publisher);
+            simulation.run_for(seconds(1))?;
+        }
+        Break::Silent.inject(&mut simulation.world, chain.get_ends(hop));
+        simulation.set_interest(chain.subscriber, &["/league"]);
+        simulation.run_for(seconds(2))?;
+        simulation.world.crash_node(chain.publisher);
+        simulation.run_for(seconds(2))?;
+        Break::Silent.repair(&mut simulation.world, chain.get_ends(hop));
+        simulation.run_for(seconds(30))?;
+        let transitions = list_transitions(simulation, chain.subscriber, track);
+        ensure!(transitions.is_empty() != has_later_frames, "`transitions` is {transitions:?}");
+        let frame_count = count_frames(simulation, chain.subscriber);
+        ensure!((frame_count >= 24) == has_later_frames, "`frame_count` is {frame_count}");
+        Ok(())
+    });
+}

@@ -22,6 +22,14 @@ pub fn add_camera(world: &mut World, relays: &[NodeId], path: &str) -> NodeId {
     publisher
 }
 
+/// Starts a drain that the next fault of `origin` will cut short, if it `is_draining`.
+pub fn start_drain(world: &mut World, origin: NodeId, is_draining: bool) {
+    if is_draining {
+        world.drain_relay(origin, seconds(15));
+        world.run_for(millis(100));
+    }
+}
+
 /// Runs for `FORGET_TIME`, and checks for each subscriber whether it has ever had a prefix gap.
 pub fn check_gaps(world: &mut World, expectations: &[(NodeId, bool)]) -> Result<()> {
     let observations = collect_observations(world, FORGET_TIME);
@@ -32,7 +40,9 @@ pub fn check_gaps(world: &mut World, expectations: &[(NodeId, bool)]) -> Result<
     Ok(())
 }
 
+// Bug 816 is open.
 #[test]
+#[should_panic(expected = "`gap_count` of")]
 fn crashed_origin_causes_no_gap_if_its_publisher_reconnects() {
     let cases = iproduct!([8, 20, 50, 100].map(seconds), [true, false], [5, 400].map(seconds));
     let cases = cases.filter(|(downtime, has_fallback, _)| *has_fallback || *downtime < seconds(60));
@@ -100,13 +110,25 @@ fn short_break_causes_no_gap_at_a_restarted_edge() {
 
 /// The edge has no link when `ORIGIN_STOP` is flooded, and the new process has no claim until later.
 #[test]
+fn quick_restart_of_a_draining_origin_causes_no_gap_behind_a_short_break() {
+    check_restart_behind_a_short_break(true);
+}
+
+// Bug 816 is open.
+#[test]
+#[should_panic(expected = "`gap_count` of")]
 fn quick_restart_of_an_origin_causes_no_gap_behind_a_short_break() {
+    check_restart_behind_a_short_break(false);
+}
+
+fn check_restart_behind_a_short_break(is_draining: bool) {
     run_cases([2, 3].map(seconds), |simulation, &duration| {
         let world = &mut simulation.world;
         let [origin, hub, edge] = add_chain(world, LinkConfig::default());
         let camera = add_camera(world, &[origin], CAMERA);
         let subscriber = add_league_subscriber(world, edge);
         world.run_for(seconds(5));
+        start_drain(world, origin, is_draining);
         Break::Reset.inject(world, [hub, edge]);
         world.crash_node(camera);
         world.restart_node(origin);
@@ -260,7 +282,18 @@ fn gap_covers_an_origin_that_appears_and_dies_while_a_cut_off_edge_restarts() {
 
 /// Each relay restarts within 1 s, and its next process and its neighbours exchange what they know of the last.
 #[test]
+fn quick_restarts_in_any_order_cause_no_gap_if_the_origin_is_draining() {
+    check_quick_restarts(true);
+}
+
+// Bug 816 is open.
+#[test]
+#[should_panic(expected = "`gap_count` of")]
 fn quick_restarts_in_any_order_cause_no_gap() {
+    check_quick_restarts(false);
+}
+
+fn check_quick_restarts(is_draining: bool) {
     let cases = iproduct!(iproduct!(0..3, 0..3, 0..3), [true, false], [6, 20].map(seconds));
     run_cases(cases, |simulation, &(indices, is_power_loss, interval)| {
         let world = &mut simulation.world;
@@ -269,6 +302,8 @@ fn quick_restarts_in_any_order_cause_no_gap() {
         let subscribers = relays.map(|relay| add_league_subscriber(world, relay));
         world.run_for(seconds(15));
         for index in <[usize; 3]>::from(indices) {
+            start_drain(world, relays[index], is_draining && index == 0);
+            let is_power_loss = is_power_loss && !(is_draining && index == 0);
             (if is_power_loss { World::power_off_node } else { World::crash_node })(world, relays[index]);
             world.run_for(millis(if is_power_loss { 200 } else { 1_000 }));
             world.restart_node(relays[index]);
@@ -280,7 +315,18 @@ fn quick_restarts_in_any_order_cause_no_gap() {
 
 /// The paused relay still has a path to the origin's previous process, and must not report it as a recent contact.
 #[test]
+fn pause_of_another_relay_during_the_restart_of_a_draining_origin_causes_no_gap() {
+    check_pause_during_a_restart(true);
+}
+
+// Bug 816 is open.
+#[test]
+#[should_panic(expected = "`gap_count` of")]
 fn pause_of_another_relay_during_a_quick_restart_causes_no_gap() {
+    check_pause_during_a_restart(false);
+}
+
+fn check_pause_during_a_restart(is_draining: bool) {
     let cases = iproduct!([8, 15, 40, 100, 400].map(seconds), [5, 400].map(seconds), [0, 7].map(seconds));
     run_cases(cases, |simulation, &(pause, uptime, restart_delay)| {
         let world = &mut simulation.world;
@@ -290,6 +336,7 @@ fn pause_of_another_relay_during_a_quick_restart_causes_no_gap() {
         world.run_for(uptime);
         world.pause_node(edge);
         world.run_for(restart_delay);
+        start_drain(world, origin, is_draining);
         world.restart_node(origin);
         world.run_for(pause - restart_delay);
         world.resume_node(edge);

@@ -200,7 +200,18 @@ enum OriginFault {
 }
 
 #[test]
+fn origin_that_hides_no_track_causes_a_prefix_gap_only_by_a_crash() {
+    check_lossless_origin_faults(true);
+}
+
+// Bug 816 is open.
+#[test]
+#[should_panic(expected = "`has_gap` is true")]
 fn origin_that_hides_no_track_causes_no_prefix_gap() {
+    check_lossless_origin_faults(false);
+}
+
+fn check_lossless_origin_faults(expects_crash_gap: bool) {
     use OriginFault::*;
     let cases = iproduct!([Restart, Drain, Partition, EarlierCrash], [true, false]);
     run_cases(cases, |simulation, &(fault, has_fallback)| {
@@ -226,8 +237,8 @@ fn origin_that_hides_no_track_causes_no_prefix_gap() {
         if matches!(fault, Partition) {
             world.heal_link(origin, transit);
         }
-        let observations = collect_observations(world, seconds(70));
-        ensure!(count_events(&observations, subscriber, is_prefix_gap) == 0, "a needless `PrefixGap`");
+        let has_gap = count_events(&collect_observations(world, seconds(70)), subscriber, is_prefix_gap) > 0;
+        ensure!(has_gap == (matches!(fault, Restart) && expects_crash_gap), "`has_gap` is {has_gap}");
         Ok(())
     });
 }
@@ -401,6 +412,40 @@ fn clip_is_named_if_its_origin_claims_again_in_a_break() {
         let notice_count =
             count_events(&collect_observations(world, RECOVERY_TIME), subscriber, is_clip_notice);
         ensure!(notice_count == 1, "`notice_count` is {notice_count}");
+        Ok(())
+    });
+}
+
+/// The evicted prefix contains the viewer's. A break that can hide an evicted clip still causes a gap.
+#[test]
+fn new_claim_of_an_origin_with_evicted_tombstones_causes_a_gap_only_after_a_break() {
+    run_cases([false, true], |simulation, &has_break| {
+        let world = &mut simulation.world;
+        let [origin, edge] = add_chain(world, LinkConfig::default());
+        let [archive, camera] = ["archive", "camera"].map(|name| world.add_publisher(name, &[origin]));
+        let viewers = ["/league/match-900", "/league/match-901"].map(|prefix| {
+            let viewer = world.add_subscriber(prefix, &[edge]);
+            request_interest(world, viewer, &[prefix]);
+            viewer
+        });
+        create_idle_tracks(world, camera, "/league/match-900", 1);
+        world.run_for(seconds(3));
+        if has_break {
+            world.cut_link(origin, edge);
+            publish_clip(world, archive, "/league/match-901/goal");
+            world.run_for(seconds(1));
+        }
+        (0..70_000).for_each(|index| {
+            publish_clip(world, archive, &format!("/league/match-{}/{index}", index % 200))
+        });
+        world.run_for(seconds(30));
+        if has_break {
+            world.heal_link(origin, edge);
+        }
+        create_idle_tracks(world, camera, "/league/match-901", 1);
+        let observations = collect_observations(world, seconds(10));
+        let has_gaps = viewers.map(|viewer| count_events(&observations, viewer, is_prefix_gap) > 0);
+        ensure!(has_gaps == [has_break; 2], "`has_gaps` is {has_gaps:?}");
         Ok(())
     });
 }

@@ -2,11 +2,9 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
 use std::sync::Arc;
 use std::task::Poll;
 
-use trackmesh_proto::Endpoint;
 use trackmesh_proto::dial::{DialPolicy, StopReason};
 use trackmesh_transport::{Connector, DialEvent};
 
@@ -111,13 +109,7 @@ impl<R: Role> Reconnector<R> {
     }
 
     fn take_dial_error(&mut self) -> Error {
-        let failures = self.connector.take_failures();
-        for (target, error) in &failures {
-            if matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof) {
-                self.shared.update(|state, now| state.role.get_endpoint().handle_refused_dial(now, *target));
-            }
-        }
-        let failures = failures.into_iter().map(|(target, error)| DialFailure {
+        let failures = self.connector.take_failures().into_iter().map(|(target, error)| DialFailure {
             address: self.relays[target].address.clone(),
             cause: error.to_string(),
         });

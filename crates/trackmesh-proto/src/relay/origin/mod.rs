@@ -6,7 +6,6 @@ mod holds;
 mod leaves;
 mod local_watch;
 mod lost_interest;
-mod publisher_count;
 mod switches;
 mod tombstones;
 
@@ -17,7 +16,6 @@ use self::leaves::Leaves;
 pub(super) use self::leaves::LinkLoss;
 use self::local_watch::LocalWatch;
 use self::lost_interest::LostInterest;
-use self::publisher_count::PublisherCount;
 use self::switches::Switches;
 use self::tombstones::Tombstones;
 use crate::CloseCode;
@@ -43,7 +41,6 @@ pub(super) struct OriginTracks {
     pub expired_publishers: ExpiredPublishers,
     pub leaves: Leaves,
     pub lost_interest: LostInterest,
-    pub publisher_count: PublisherCount,
     pub switches: Switches,
     pub tombstones: Tombstones,
 }

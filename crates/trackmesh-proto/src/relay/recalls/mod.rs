@@ -24,6 +24,7 @@ use crate::wire::SessionMessage;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,6 +43,8 @@ pub(super) struct Recalls {
     changed_origins: BTreeSet<OriginId>,
     /// How many `RECALL`s of each subscriber have been served.
     served_counts: BTreeMap<SessionId, u32>,
+    /// For each subscriber that awaits the end of its `RECALL`: the `query_id`, and the `Request::token` of its requests.
+    open_recalls: BTreeMap<SessionId, (u64, Arc<()>)>,
     last_query_id: u64,
 }
 
@@ -109,11 +112,13 @@ struct Request {
     cursor: Option<u64>,
     /// Whether its subscriber may lack a tombstone, so that it is a gap if the origin is lost before the last page.
     needs_answer: bool,
+    /// Its reference count shows whether a subscriber has requests left, without a search of every origin.
+    token: Option<Arc<()>>,
 }
 
 impl Request {
     fn new(prefix: Prefix, since: Option<Timestamp>, absent_since: Option<Timestamp>) -> Self {
-        Self { prefix, since, absent_since, cursor: Some(0), needs_answer: false }
+        Self { prefix, since, absent_since, cursor: Some(0), needs_answer: false, token: None }
     }
 
     /// Returns the request for the demand for `origin`, whose routes have been missing for `duration`.
@@ -131,6 +136,7 @@ impl Request {
             absent_since: self.absent_since.into_iter().chain(other.absent_since).min(),
             cursor: self.cursor.into_iter().chain(other.cursor).min(),
             needs_answer: self.needs_answer || other.needs_answer,
+            token: self.token.or(other.token),
         }
     }
 }
@@ -213,6 +219,7 @@ impl Recalls {
             listed_cursors,
             changed_origins,
             served_counts,
+            open_recalls: BTreeMap::new(),
             last_query_id,
         }
     }
@@ -256,7 +263,9 @@ impl Recalls {
 
     /// Lists the tombstones within `prefix`, which `origin` newly claims.
     pub fn recall_claims(&mut self, context: &mut Context, origin: OriginId, prefix: Prefix) {
-        self.add_request(context, (origin, None), Request::new(prefix, None, None));
+        let absent_since =
+            self.outages.find_claim_age(context, origin).map(|age| context.now.saturating_sub(age));
+        self.add_request(context, (origin, None), Request::new(prefix, None, absent_since));
     }
 
     /// Lists the tombstones of `origin`, whose routes have been missing for `duration`.
@@ -300,7 +309,7 @@ impl Recalls {
         node: &mut Node,
         forwarder: &Forwarder,
         router: &Router,
-        session: SessionId,
+        (session, query_id): (SessionId, u64),
         prefix: &Prefix,
         absence: Duration,
     ) {
@@ -313,11 +322,21 @@ impl Recalls {
         *served_count = served_count.saturating_add(1);
         let context = &mut node.context;
         let absent_since = context.now.saturating_sub(absence);
+        let token = (query_id > 0).then(|| {
+            context.timer_table.set_if_earlier(Timer::Recall, context.now + CHECK_INTERVAL);
+            let entry = self.open_recalls.entry(session).or_default();
+            entry.0 = query_id;
+            entry.1.clone()
+        });
         for origin in router.find_origins(prefix) {
             // The history of an unreachable origin decides its gap.
             let needs_answer =
                 absence >= get_min_break(context) && router.get_upstream(origin) != Upstream::Unreachable;
-            let request = Request { needs_answer, ..Request::new(prefix.clone(), None, Some(absent_since)) };
+            let request = Request {
+                needs_answer,
+                token: token.clone(),
+                ..Request::new(prefix.clone(), None, Some(absent_since))
+            };
             self.add_request(context, (origin, Some(session)), request);
         }
         self.outages.send_absence_gaps(node, forwarder, (session, prefix), absence);
@@ -326,6 +345,7 @@ impl Recalls {
     pub fn remove_session(&mut self, session: SessionId) {
         self.outages.remove_session(session);
         self.served_counts.remove(&session);
+        self.open_recalls.remove(&session);
         let keys = (session, OriginId(0))..=(session, OriginId::MAX);
         self.paused_requests.extract_if(keys, |_, _| true).for_each(drop);
         self.recalls.values_mut().flatten().for_each(|recall| _ = recall.requests.remove(&Some(session)));
@@ -391,6 +411,7 @@ impl Recalls {
             request_downstream_recalls(node, forwarder, origin, delay);
         }
         answers.into_iter().for_each(|answer| self.handle_answer(node, forwarder, answer));
+        self.report_finished_recalls(&mut node.context);
         if !(self.recalls.is_empty() && self.paused_requests.is_empty()) {
             node.context.timer_table.set_if_earlier(Timer::Recall, node.context.now + CHECK_INTERVAL);
         }

@@ -1,6 +1,7 @@
 //! Passing pages of tombstones to subscribers, each at the rate at which it reads them (D12).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Gap;
@@ -46,7 +47,10 @@ impl Losses {
         if absence > age {
             let prefixes = match absence > tombstone_duration || self.evicted_prefixes.is_empty() {
                 true => vec![request.prefix.clone()],
-                false => self.evicted_prefixes.clone(),
+                false => (self.evicted_prefixes.iter())
+                    .filter(|evicted| evicted.overlaps(&request.prefix))
+                    .map(|evicted| evicted.max(&request.prefix).clone())
+                    .collect(),
             };
             let gap = Gap { prefixes, time: now, age, reason: PrefixGapReason::Expired };
             send_prefix_gap(node, forwarder, session, &gap);
@@ -132,6 +136,18 @@ impl Recalls {
         }
     }
 
+    /// Sends an empty page with the `query_id` of each subscriber's `RECALL` that every origin has answered.
+    pub(super) fn report_finished_recalls(&mut self, context: &mut Context) {
+        context.budget.spend(Work::Read, self.open_recalls.len());
+        for (session, (query_id, _)) in
+            self.open_recalls.extract_if(.., |_, entry| Arc::strong_count(&entry.1) == 1)
+        {
+            let body =
+                QueryBody::Tombstones { entries: Vec::new(), next_cursor: 0, complete_age: Duration::ZERO };
+            context.try_send_query(session.into(), Query::new(query_id, Scope::ANY, body).into());
+        }
+    }
+
     /// Continues the paused requests of the subscribers whose pages have been sent.
     pub(super) fn resume_requests(&mut self, context: &mut Context) {
         let is_drained =
@@ -153,6 +169,8 @@ impl Recalls {
             recalls.retain(|recall| !recall.requests.is_empty());
             router.get_claims(*origin).is_none() || recalls.is_empty()
         });
+        let obsolete_recalls =
+            obsolete_recalls.filter(|(origin, _)| !self.outages.has_reported_loss(*origin));
         let requests = obsolete_recalls.flat_map(|(_, recalls)| recalls).flat_map(|recall| recall.requests);
         for (session, Request { prefix, .. }) in requests.filter(|(_, request)| request.needs_answer) {
             let (time, reason) = (node.now(), PrefixGapReason::OriginLost);

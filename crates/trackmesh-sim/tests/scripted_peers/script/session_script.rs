@@ -75,12 +75,7 @@ pub enum ScriptedSessionMessage {
         is_missed: bool,
         lifetime: Option<Number>,
     },
-    PublisherCount(Number),
-    OriginReset {
-        publisher_id: u8,
-        publisher_count: Number,
-        age: Number,
-    },
+    OriginDrain,
     LastPartition {
         age: Number,
     },
@@ -161,15 +156,7 @@ impl ScriptedSessionMessage {
                 is_missed,
                 lifetime: lifetime.map(Number::to_duration),
             }),
-            Self::PublisherCount(count) => SessionMessage::PublisherCount(count.to_u64()),
-            Self::OriginReset { publisher_id, publisher_count, age } => {
-                SessionMessage::OriginReset(OriginReset {
-                    origin: get_origin(scope),
-                    publisher_id: publisher_id.into(),
-                    publisher_count: publisher_count.to_u64(),
-                    age: age.to_duration(),
-                })
-            }
+            Self::OriginDrain => SessionMessage::OriginDrain(get_origin(scope)),
             Self::LastPartition { age } => {
                 SessionMessage::LastPartition { partition: scope.get_origin(), age: age.to_duration() }
             }

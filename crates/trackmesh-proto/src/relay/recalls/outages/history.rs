@@ -36,6 +36,8 @@ pub(super) struct OriginHistory {
     pub reachable_since: Timestamp,
     /// Whether it still had claims at the end of `lifetime`.
     pub is_lost: bool,
+    /// Whether a neighbour has had a working link with it until the end of its drain.
+    pub is_drained: bool,
     /// A time by which the process had stopped.
     pub stopped_at: Timestamp,
     /// When the router last forgot it with no known stop.
@@ -82,6 +84,18 @@ impl OriginHistory {
     /// If it stayed reachable after `stopped_at`, the relay that seemed to replace it only has the same id.
     pub fn has_stopped(&self, context: &Context) -> bool {
         self.get_last_contact(context) <= self.stopped_at + context.timers.retention
+    }
+
+    fn has_crashed(&self, context: &Context) -> bool {
+        self.has_stopped(context) && !self.is_drained
+    }
+
+    /// Moves the start of `missed` from its crash to the clock's zero, because another relay has missed it for longer.
+    /// Returns whether that is a change.
+    pub fn extend_crash_report(&mut self, context: &Context) -> bool {
+        self.has_crashed(context)
+            && !self.missed.is_empty()
+            && std::mem::take(&mut self.missed.start) > Timestamp::ZERO
     }
 
     pub fn mark_reachable(&mut self, context: &Context, claims: &[Prefix], claims_version: u64) {
@@ -178,6 +192,7 @@ impl OriginHistory {
             (expiry.filter(|_| joins_partition && has_gap)).map(|expiry| {
                 SessionMessage::Expiry(Expiry { is_missed: is_missed && self.is_lost, ..expiry })
             }),
+            (age < FORGET_DELAY && self.is_drained).then_some(SessionMessage::OriginDrain(origin)),
             (age < FORGET_DELAY && self.has_stopped(context)).then_some(stop),
         ];
         messages.into_iter().flatten()
@@ -189,33 +204,39 @@ impl OriginHistory {
         (time >= self.lifetime.start).then_some(time)
     }
 
-    /// Returns until when a lost origin may have had publishers.
-    fn find_loss_time(&self) -> Option<Timestamp> {
-        self.is_lost.then(|| self.lifetime.end.max(self.stopped_at).max(self.forgotten_at))
+    /// Returns until when a lost origin may have had publishers, if that may hide tracks from a receiver that has
+    /// lacked it since `time`. No relay can tell a crash from a cut that precedes one, so only a drain needs a break.
+    fn find_loss_time(&self, context: &Context, time: Timestamp) -> Option<Timestamp> {
+        let end = self.lifetime.end.max(self.stopped_at).max(self.forgotten_at);
+        (self.is_lost
+            && (time + get_min_break(context) <= end
+                || self.has_crashed(context) && time <= self.lifetime.end))
+            .then_some(end)
     }
 
     /// Returns whether tombstones that a receiver has lacked since `time` may be gone.
     pub fn may_hide_tracks(&self, context: &Context, time: Timestamp) -> bool {
-        Some(time) <= self.find_expiry_time(context)
-            || Some(time + get_min_break(context)) <= self.find_loss_time()
+        Some(time) <= self.find_expiry_time(context) || self.find_loss_time(context, time).is_some()
+    }
+
+    /// Returns whether this relay has reached it for the last `retention`.
+    pub fn is_followed(&self, context: &Context) -> bool {
+        self.is_reachable() && self.reachable_since + context.timers.retention < get_time(context)
     }
 
     /// Returns whether it may hide tracks from this relay. Its path can arrive shortly before the `EXPIRY`.
     pub fn is_unobserved(&self, context: &Context) -> bool {
-        let is_followed =
-            self.is_reachable() && self.reachable_since + context.timers.retention < get_time(context);
-        !is_followed && self.may_hide_tracks(context, self.observed_until)
+        !self.is_followed(context) && self.may_hide_tracks(context, self.observed_until)
     }
 
     /// Returns the gap of a receiver that has had no path to the origin since `absent_since`. A loss counts only
     /// if it `is_loss_final`.
     pub fn find_gap(&self, context: &Context, absent_since: Timestamp, is_loss_final: bool) -> Option<Gap> {
-        let min_end = absent_since + get_min_break(context);
         let build_gap = |prefixes, end, reason| {
             Some(Gap { prefixes, time: context.now, age: get_time(context).duration_since(end), reason })
         };
         let expiry_time = self.find_expiry_time(context).filter(|time| absent_since <= *time);
-        let Some(end) = self.find_loss_time().filter(|end| is_loss_final && min_end <= *end) else {
+        let Some(end) = self.find_loss_time(context, absent_since).filter(|_| is_loss_final) else {
             let end = expiry_time?;
             return build_gap(Vec::from_iter(self.ancestor.clone()), end, PrefixGapReason::Expired);
         };

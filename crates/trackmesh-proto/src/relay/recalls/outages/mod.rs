@@ -4,7 +4,6 @@
 
 mod history;
 mod reports;
-mod resets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,7 +11,6 @@ use std::time::Duration;
 pub(super) use self::history::get_min_break;
 use self::history::{OriginHistory, get_time};
 use self::reports::flood_message;
-use self::resets::Resets;
 use super::{Gap, Recalls, find_demand_ancestor, send_prefix_gap};
 use crate::budget::Work;
 use crate::context::Context;
@@ -47,7 +45,6 @@ pub(super) struct Outages {
     /// By relay id: the last process that has been a neighbour.
     incarnations: BTreeMap<String, OriginId>,
     reports: BTreeMap<SessionId, Report>,
-    resets: Resets,
     isolation_reported_at: Timestamp,
 }
 
@@ -73,6 +70,23 @@ impl Outages {
         self.reports.remove(&session);
     }
 
+    /// Returns whether every subscriber has had the gap for the loss of `origin`, or is about to.
+    pub fn has_reported_loss(&self, origin: OriginId) -> bool {
+        (self.histories.get(&origin)).is_some_and(|history| {
+            history.is_lost && history.missed.end > history.reachable_since.max(history.observed_until)
+        })
+    }
+
+    /// Returns a bound of the age of a claim of `origin` that has just arrived, unless it may be as old as any tombstone.
+    pub fn find_claim_age(&self, context: &Context, origin: OriginId) -> Option<Duration> {
+        let history = self.histories.get(&origin)?;
+        let last_contact =
+            if history.is_followed(context) { get_time(context) } else { history.observed_until };
+        // A break begins before it is noticed, and a link may lag.
+        let age = get_time(context).duration_since(last_contact).saturating_add(context.timers.retention);
+        (age < context.timers.tombstone_duration / 2).then_some(age)
+    }
+
     /// With `missed_since`, every subscriber is due a gap at `time`. Otherwise only those from another partition are.
     fn schedule_check(
         &mut self,
@@ -92,11 +106,14 @@ impl Outages {
         context.schedule_work(Timer::Recall);
     }
 
-    /// Schedules the gap of `origin` if it is absent, and has stopped late enough to hide a track.
+    /// Schedules the gap of `origin` if it is absent, and may have hidden a track before it stopped.
     fn check_stop(&mut self, context: &mut Context, origin: OriginId) {
         let history = &self.histories[&origin];
         let start = history.get_last_contact(context).max(history.observed_until);
         if history.has_stopped(context) && history.may_hide_tracks(context, start) {
+            // A neighbour's `is_missed` can arrive in the grace period, shortly before `start`.
+            let is_adjacent = history.missed.contains(&start.saturating_sub(get_min_break(context)));
+            let start = if is_adjacent { history.missed.start } else { start };
             self.schedule_check(context, origin, get_time(context) + REPORT_DELAY, Some(start));
         }
     }
@@ -178,10 +195,7 @@ impl Outages {
             || last_contact + retention <= get_time(context)
                 && (history.missed.end > last_contact || !self.absent_origins.contains_key(&origin));
         let absent_since = history.extend_absence(if was_separated { shared_until } else { absent_since });
-        // A crash loses the tombstones that the subscriber has missed before it, and no later ones.
-        let has_crashed = last_contact < absent_since + get_min_break(context)
-            && self.resets.has_crashed(context, origin, last_contact);
-        history.find_gap(context, absent_since, is_loss_final && !has_crashed)
+        history.find_gap(context, absent_since, is_loss_final)
     }
 
     /// Sends the subscriber of `session`, which recalls `prefix`, the gaps of its `absence`.

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::history::get_time;
+use super::history::{OriginHistory, get_time};
 use super::{REPORT_DELAY, Recalls, Report};
 use crate::context::Context;
 use crate::node::Node;
 use crate::routing::{FORGET_DELAY, Router, Upstream};
-use crate::wire::{Expiry, OriginReset, SessionMessage};
-use crate::{OriginId, SessionId, Timestamp};
+use crate::session::Session;
+use crate::wire::{Expiry, SessionMessage};
+use crate::{CloseCode, OriginId, SessionId, Timestamp};
 
 /// Beyond this many, `Outages::incarnations` keeps only those that are origins or neighbours.
 const MAX_INCARNATIONS: usize = 4096;
@@ -53,9 +54,6 @@ impl Recalls {
                 node.context.send_message(session.into(), message);
             }
         }
-        for message in self.outages.resets.iter_messages(get_time(&node.context)) {
-            node.context.send_message(session.into(), message);
-        }
         self.outages.first_link_at.get_or_insert(get_time(&node.context));
     }
 
@@ -76,16 +74,44 @@ impl Recalls {
             .insert(session, Report::Partition(partition, get_time(context).saturating_sub(age)));
     }
 
-    /// Follows the close of the link with `origin`. Without `GOAWAY`, a shutdown may only remove the link.
-    pub fn handle_shutdown(
+    /// Follows the close of the link with `origin`. One that had fallen silent may have hidden tracks, even in a drain.
+    pub fn handle_link_close(
         &mut self,
         node: &mut Node,
         router: &Router,
-        session: SessionId,
+        session: &Session,
+        code: CloseCode,
         origin: OriginId,
     ) {
-        if self.outages.reports.get(&session) == Some(&Report::Drain) {
+        if self.outages.reports.get(&session.id) != Some(&Report::Drain) {
+            return;
+        }
+        let has_exited = code == CloseCode::Draining && session.is_closed_by_peer;
+        if has_exited || session.is_usable {
+            self.handle_origin_drain(node, router, None, origin);
+        }
+        if has_exited {
             self.handle_origin_stop(node, router, None, origin, Duration::ZERO);
+        }
+    }
+
+    /// Records that `origin` has drained, and passes that on once.
+    pub fn handle_origin_drain(
+        &mut self,
+        node: &mut Node,
+        router: &Router,
+        sender: Option<SessionId>,
+        origin: OriginId,
+    ) {
+        let outages = &mut self.outages;
+        // On a new link, the message precedes the origin's path.
+        if sender.is_some() && !outages.histories.contains_key(&origin) {
+            outages.push_forgotten_origin(router, origin, Timestamp::ZERO);
+            outages.histories.insert(origin, OriginHistory::default());
+        }
+        let history = outages.histories.get_mut(&origin);
+        if history.is_some_and(|history| !std::mem::replace(&mut history.is_drained, true)) {
+            flood_message(node, sender, &SessionMessage::OriginDrain(origin));
         }
     }
 
@@ -99,6 +125,10 @@ impl Recalls {
         age: Duration,
     ) {
         let time = get_time(&node.context).saturating_sub(age.saturating_add(FORGET_DELAY));
+        // A relay before 0.5.0 tells no drain from a crash, and a rolling upgrade must cause no gap.
+        if sender.is_some_and(|id| !node.sessions[id.into()].get_peer().reports_drains) {
+            self.handle_origin_drain(node, router, sender, origin);
+        }
         let history = self.outages.histories.get(&origin);
         // The gap of a forgotten origin has been reported.
         if (router.get_claims(origin).is_some()
@@ -107,14 +137,6 @@ impl Recalls {
             && self.outages.record_stop(&mut node.context, origin, age)
         {
             flood_message(node, sender, &SessionMessage::OriginStop { origin, age });
-        }
-    }
-
-    /// Handles the `ORIGIN_RESET` of a publisher or a neighbour, and passes it on once.
-    pub fn handle_origin_reset(&mut self, node: &mut Node, sender: SessionId, reset: OriginReset) {
-        let publisher_session = (!node.sessions[sender.into()].has_relay_peer()).then_some(sender);
-        if self.outages.resets.insert(&mut node.context, reset, publisher_session) {
-            flood_message(node, Some(sender), &SessionMessage::OriginReset(reset));
         }
     }
 
@@ -139,6 +161,7 @@ impl Recalls {
         let is_young = outages.first_link_at.is_none_or(|time| now <= time + retention);
         // This relay may have started on the side that has missed the origin, or on that of the origin.
         let is_new_miss = expiry.is_missed && is_young && history.missed.is_empty();
+        let is_longer_miss = expiry.is_missed && is_young && history.extend_crash_report(context);
         let is_unobserved = (is_new || is_new_miss) && history.is_unobserved(context);
         // A relay's first links bring the histories of its own partition, except for the old and brief ones.
         let is_late = match end > outages.started_at {
@@ -162,6 +185,7 @@ impl Recalls {
         } else if is_new_miss {
             history.missed = Timestamp::ZERO..now;
         }
+        let is_new_miss = is_new_miss || is_longer_miss;
         if is_new || is_new_miss {
             // A sender that has started since cannot tell that it is on this side of the partition.
             let sender = (is_missed <= expiry.is_missed).then_some(sender);
