@@ -4,9 +4,14 @@ use std::time::Duration;
 
 use moq_net::{Hop, broadcast, origin};
 
+/// How late an encoder's group may be before it is skipped. QUIC's backoff can double a break of one retention.
+pub(crate) const MAX_RECOVERY_AGE: Duration = Duration::from_secs(20);
+
 /// Returns an origin that caches at most about `cache_bytes` of groups.
 pub(crate) fn spawn_origin(cache_bytes: u64) -> origin::Producer {
     let mut config = origin::Config::default();
+    // A version that carries no max age would otherwise limit the recovery from a break to 5 s.
+    config.default_max_age = MAX_RECOVERY_AGE;
     config.pool.resize(cache_bytes);
     // An updated route is another encoder here, and never a transient path through a cluster.
     config.update_hold = Duration::ZERO;

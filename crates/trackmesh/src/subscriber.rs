@@ -117,6 +117,11 @@ impl SubscriberHandle {
         self.shared.update_source(|core, now| core.request_groups(now, track, epoch, groups))
     }
 
+    /// Returns the epochs of a covered `track` that [`request_groups`](Self::request_groups) can name.
+    pub fn list_epochs(&self, track: &Path) -> Vec<Epoch> {
+        self.shared.lock().role.source.list_epochs(track)
+    }
+
     /// Returns the interest set after all requested edits.
     pub fn get_requested_interest(&self) -> PrefixSet {
         self.shared.lock().role.source.get_requested_interest().clone()

@@ -1,6 +1,6 @@
 """M11, M8, M17: viewers can fetch the last 30 s, also after the encoder's gateway has drained.
 
-The "HLS out" recipe runs on a gateway with no other viewer. The encoder's gateway drains, and 3 s later a player requests
+The "HLS out" recipe runs on a gateway with no other viewer. The encoder's gateway drains, and `wait` seconds later a player requests
 each video segment of the playlist. `control` has no drain.
 """
 
@@ -17,6 +17,7 @@ from gateway_helpers import (
     allocate_address,
     encode_source,
     format_moq_command,
+    get_option,
     get_url_text,
     has_argument,
     run_main,
@@ -51,7 +52,7 @@ def run_case():
     if not has_argument("control"):
         load_balancer.target = new_gateway
         old_gateway.process.terminate()
-    time.sleep(3)
+    time.sleep(get_option("wait", 3))
     playlist_urls = list_urls(f"http://{hls_address}/{BROADCAST}/master.m3u8")
     assert playlist_urls, "the master playlist has no variant"
     statuses = [get_status(url) for url in list_urls(playlist_urls[0])]

@@ -135,12 +135,13 @@ class Gateway(Server):
 
 
 class MoqRelay(Server):
-    def __init__(self, name="moq-relay", upstream=None):
+    def __init__(self, name="moq-relay", upstream=None, flags=()):
         self.name, self.address = name, allocate_address()
         self.ready_url = f"http://{self.address}/certificate.sha256"
         self.command = [MOQ_RELAY_BINARY, f"--listen={self.address}", f"--web-http-listen={self.address}"]
         self.command += ["--listen-tls-generate=localhost", "--auth-public=**", "--connect-bind=127.0.0.1:0", "--log-level=warn"]
         self.command += [f"--cluster-connect=http://{upstream.address}/"] if upstream else []
+        self.command += flags
         self.start_server().wait_until_ready()
 
 

@@ -100,12 +100,13 @@ impl Broadcast {
         greatest.is_some_and(|((path, greatest), _)| path == track && *greatest != source)
     }
 
-    /// Without a catalog the tracks may have several sources, so the announced one is preferred.
+    /// Without a catalog the tracks may have several sources, so the oldest is preferred. A gateway that starts later
+    /// then has the same first hop, and viewers can move to it.
     fn select_listed_source(&self) -> Option<Source> {
         self.sources.select_source(self.bound_source).or_else(|| {
             let sources = &self.track_sources;
             let announced = self.announced.and_then(|(id, _)| sources.find_source(id));
-            announced.filter(|source| sources.is_live(*source)).or_else(|| sources.select_source(announced))
+            sources.find_oldest_live_source().or_else(|| sources.select_source(announced))
         })
     }
 

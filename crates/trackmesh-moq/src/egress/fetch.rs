@@ -26,6 +26,7 @@ pub(super) enum FetcherRequest {
     /// The track has its first subscription or fetch.
     Start(Path),
     Fetch(MeshFetch),
+    ListEpochs(Path, oneshot::Sender<Vec<Epoch>>),
 }
 
 /// A request that the task of the mesh subscriber passes on.
@@ -110,13 +111,49 @@ impl Fetcher {
     /// Puts the MoQ group `sequence` in `self.groups`, if the mesh has it.
     async fn load_group(&mut self, sequence: u64, newest: GroupNumbers) -> moq_net::Result<()> {
         let distance = newest.sequence.checked_sub(sequence).ok_or(Error::NotFound)?;
-        let mut search = GroupSearch::new(sequence, newest.mesh_group, distance);
-        while !self.groups.contains_key(&sequence)
+        if self.groups.contains_key(&sequence) {
+            return Ok(());
+        }
+        let search = GroupSearch::new(sequence, newest.mesh_group, distance);
+        let Some(first_group) = self.search_epoch(newest.epoch, search).await? else { return Ok(()) };
+        if sequence >= first_group.0 || self.timescale.is_none() {
+            return Ok(());
+        }
+        // An encoder's earlier session has the earlier groups. The next one has repeated its last few, which identifies it.
+        let (reply, epochs) = oneshot::channel();
+        self.fetch_sender
+            .send(FetcherRequest::ListEpochs(self.path.clone(), reply))
+            .or(Err(Error::Cancel))?;
+        for epoch in epochs.await.or(Err(Error::Cancel))?.into_iter().filter(|epoch| *epoch != newest.epoch) {
+            drop(self.search_epoch(epoch, GroupSearch::for_whole_epoch(first_group.0)).await);
+            if self
+                .groups
+                .get(&first_group.0)
+                .and_then(|frames| frames.first())
+                .is_some_and(|(_, payload)| *payload == first_group.1)
+            {
+                return self.search_epoch(epoch, GroupSearch::for_whole_epoch(sequence)).await.map(drop);
+            }
+            // They are those of another encoder, whose failure does not concern this fetch.
+            self.groups.clear();
+        }
+        Ok(())
+    }
+
+    /// Fetches until `self.groups` has the group of `search`, or the search ends. Returns the lowest complete group that
+    /// it has seen, with the payload of its first frame.
+    async fn search_epoch(
+        &mut self,
+        epoch: Epoch,
+        mut search: GroupSearch,
+    ) -> moq_net::Result<Option<(u64, Bytes)>> {
+        let mut lowest_group = None;
+        self.groups.clear();
+        while !self.groups.contains_key(&search.sequence)
             && let Some(groups) = search.get_next_groups(self.read_ahead_count)
         {
             let (reply, result) = oneshot::channel();
-            let fetch =
-                MeshFetch { path: self.path.clone(), epoch: newest.epoch, groups: groups.clone(), reply };
+            let fetch = MeshFetch { path: self.path.clone(), epoch, groups: groups.clone(), reply };
             self.fetch_sender.send(FetcherRequest::Fetch(fetch)).or(Err(Error::Cancel))?;
             match result.await.or(Err(Error::Cancel))? {
                 Ok(frames) => {
@@ -124,13 +161,19 @@ impl Fetcher {
                     let first_sequence;
                     (first_sequence, self.groups) = decode_groups(frames, self.timescale)?;
                     search.record_answer(groups, first_sequence);
+                    let first_group = self
+                        .groups
+                        .iter()
+                        .find_map(|(sequence, frames)| Some((*sequence, frames.first()?.1.clone())));
+                    lowest_group = lowest_group.into_iter().chain(first_group).min();
                 }
                 Err(FetchError::Expired { oldest_group }) => search.record_expiry(oldest_group),
-                Err(FetchError::Incomplete | FetchError::UnknownTrack) => break,
+                Err(FetchError::Incomplete) => search.record_end(groups.start),
+                Err(FetchError::UnknownTrack) => break,
                 Err(_) => return Err(Error::Timeout),
             }
         }
-        Ok(())
+        Ok(lowest_group)
     }
 }
 

@@ -9,8 +9,8 @@ use std::ops::Range;
 const MAX_SCAN_FETCHES: usize = 64;
 
 pub(super) struct GroupSearch {
-    sequence: u64,
-    /// The open mesh group.
+    pub sequence: u64,
+    /// No mesh group from this one on is complete.
     end_group: u64,
     /// The mesh groups that may begin with `sequence`.
     candidates: Range<u64>,
@@ -27,6 +27,11 @@ impl GroupSearch {
         let probe = end_group.saturating_sub(distance.max(1));
         let (candidates, empty_groups) = (0..end_group, probe..probe);
         Self { sequence, end_group, candidates, empty_groups, has_predecessor: false, scan_count: 0 }
+    }
+
+    /// Searches an epoch whose length is unknown. The subscriber itself refuses the probes beyond its end.
+    pub(super) fn for_whole_epoch(sequence: u64) -> Self {
+        Self::new(sequence, u32::MAX.into(), u64::MAX)
     }
 
     /// Returns the next mesh groups to fetch, at most `group_count`, or `None` if the mesh lacks the group.
@@ -51,6 +56,16 @@ impl GroupSearch {
             }
             _ => self.candidates.end = self.empty_groups.start,
         }
+        self.bisect_candidates();
+    }
+
+    /// Records that the last fetch began at `group`, which is not complete.
+    pub(super) fn record_end(&mut self, group: u64) {
+        (self.end_group, self.candidates.end) = (group, self.candidates.end.min(self.empty_groups.start));
+        self.bisect_candidates();
+    }
+
+    fn bisect_candidates(&mut self) {
         let probe = self.candidates.start.midpoint(self.candidates.end);
         self.empty_groups = probe..probe;
     }
@@ -72,14 +87,20 @@ mod tests {
         let mesh_groups: [&[u64]; 14] =
             [&[0, 1], &[2], &[3], &[7, 5, 4], &[], &[], &[], &[8, 6], &[20], &[], &[21], &[22], &[], &[]];
         for (group_count, oldest_group) in [(1, 0), (2, 0), (5, 0), (1, 2), (3, 2)] {
-            for sequence in 0..=23 {
-                let (mut search, mut is_found) = (GroupSearch::new(sequence, 14, 23 - sequence), false);
+            let build_searches = |sequence| {
+                [GroupSearch::new(sequence, 14, 23 - sequence), GroupSearch::for_whole_epoch(sequence)]
+            };
+            for mut search in (0..=23).flat_map(build_searches) {
+                let (sequence, mut is_found) = (search.sequence, false);
                 while !is_found && let Some(groups) = search.get_next_groups(group_count) {
                     if groups.start < oldest_group {
                         search.record_expiry(oldest_group);
                         continue;
+                    } else if groups.start >= 14 {
+                        search.record_end(groups.start);
+                        continue;
                     }
-                    let sequences = mesh_groups[groups.start as usize..groups.end as usize].concat();
+                    let sequences = mesh_groups[groups.start as usize..groups.end.min(14) as usize].concat();
                     is_found = sequences.contains(&sequence);
                     search.record_answer(groups, sequences.first().copied());
                 }

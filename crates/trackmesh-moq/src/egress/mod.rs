@@ -179,6 +179,8 @@ impl Egress {
                 Some(request) = self.fetch_receiver.recv() => match request {
                     FetcherRequest::Start(path) => self.update_writer(&path, TrackWriter::start_track),
                     FetcherRequest::Fetch(fetch) => self.start_fetch(fetch),
+                    // Sending fails only if the track has ended.
+                    FetcherRequest::ListEpochs(path, reply) => drop(reply.send(self.subscriber.list_epochs(&path))),
                 },
                 Some(encoder) = self.encoder_receiver.recv() => self.add_local_encoder(encoder),
                 Some(Ok(prefix)) = self.encoder_ends.join_next() => self.remove_ended_encoders(&prefix),

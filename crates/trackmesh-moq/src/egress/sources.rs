@@ -12,6 +12,8 @@ pub(super) struct Sources {
     by_rank: BTreeSet<(bool, Source)>,
     /// The same after its id.
     by_id: BTreeSet<(u64, bool, Source)>,
+    /// Each live source after its start time.
+    by_start_time: BTreeSet<(u64, Source)>,
 }
 
 #[derive(Default)]
@@ -28,11 +30,13 @@ impl Sources {
         let mut counts = self.counts.remove(&source).unwrap_or_default();
         self.by_rank.remove(&(counts.live > 0, source));
         self.by_id.remove(&(source.id, counts.live > 0, source));
+        self.by_start_time.remove(&(source.start_time, source));
         for (count, min_state) in
             [(&mut counts.listed, SourceState::Idle), (&mut counts.live, SourceState::Live)]
         {
             *count = *count + u32::from(state >= min_state) - u32::from(previous_state >= min_state);
         }
+        self.by_start_time.extend((counts.live > 0).then_some((source.start_time, source)));
         if counts.listed > 0 {
             self.by_rank.insert((counts.live > 0, source));
             self.by_id.insert((source.id, counts.live > 0, source));
@@ -46,6 +50,10 @@ impl Sources {
 
     pub(super) fn is_live(&self, source: Source) -> bool {
         self.by_rank.contains(&(true, source))
+    }
+
+    pub(super) fn find_oldest_live_source(&self) -> Option<Source> {
+        self.by_start_time.first().map(|(_, source)| *source)
     }
 
     /// Returns the greatest source with `id`. A live one is preferred.

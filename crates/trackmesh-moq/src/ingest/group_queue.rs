@@ -1,6 +1,6 @@
 //! Orders the groups of a MoQ track, which may overlap and arrive in any order, for a sequential track.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use moq_net::group;
@@ -17,6 +17,8 @@ const OVERLAP_TIMEOUT: Duration = MAX_AGE;
 const REORDER_TIMEOUT: Duration = Duration::from_millis(100);
 /// Holds 20 s of audio at one frame per group. Beyond it, the lowest sequence is skipped.
 const MAX_QUEUED_GROUPS: usize = 1024;
+/// A group that is later than this many others is dropped. It is 20 s of audio in groups of 2.5 ms.
+const MAX_RECEIVED_SEQUENCES: usize = 8000;
 
 #[derive(Default)]
 pub(super) struct GroupQueue {
@@ -27,26 +29,37 @@ pub(super) struct GroupQueue {
     is_skipping: bool,
     /// Lower sequences are dropped.
     start_sequence: u64,
-    /// Groups that were fetched, and that the subscription may deliver as well.
-    fetched_sequences: Vec<u64>,
+    /// Those from `start_sequence` on that have been queued. A fetch and each subscription may deliver the same group.
+    received_sequences: BTreeSet<u64>,
 }
 
 impl GroupQueue {
     pub(super) fn set_start(&mut self, start: TrackStart) {
-        let sequences = start.fetched_groups.iter().map(|group| group.sequence).collect();
+        (self.start_sequence, self.next_sequence) = (start.sequence, start.sequence);
         start.fetched_groups.into_iter().for_each(|group| self.push_group(group));
-        (self.start_sequence, self.next_sequence, self.fetched_sequences) =
-            (start.sequence, start.sequence, sequences);
     }
 
     pub(super) fn push_group(&mut self, group: group::Consumer) {
-        if group.sequence < self.start_sequence || self.fetched_sequences.contains(&group.sequence) {
+        if group.sequence < self.start_sequence || !self.received_sequences.insert(group.sequence) {
             return;
+        }
+        if self.received_sequences.len() > MAX_RECEIVED_SEQUENCES {
+            self.start_sequence = self.received_sequences.pop_first().map_or(0, |sequence| sequence + 1);
         }
         self.groups.insert(group.sequence, (Instant::now(), group));
         if self.groups.len() > MAX_QUEUED_GROUPS {
             self.groups.pop_first();
         }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    /// Returns whether a group below the highest has not arrived.
+    pub(super) fn has_missing_groups(&self) -> bool {
+        let sequences = &self.received_sequences;
+        sequences.last().is_some_and(|last| last - self.start_sequence >= sequences.len() as u64)
     }
 
     /// Returns the queued group with the lowest sequence, unless it waits for a missing predecessor.

@@ -25,8 +25,11 @@ struct EpochState {
     first_group_end: Option<Instant>,
     /// The highest MoQ group.
     last_sequence: Option<u64>,
-    /// That of the first frame of group `last_sequence`.
-    last_group_payload: Option<Bytes>,
+    /// The timestamps and payloads of group `last_sequence`.
+    last_group_frames: Vec<(u64, Bytes)>,
+    is_last_group_complete: bool,
+    /// The payload bytes of that group, less those of the datagrams since it was last written.
+    unmatched_byte_count: usize,
     /// Whether the last mesh group says that the client has aborted the track.
     is_aborted: bool,
 }
@@ -42,7 +45,7 @@ impl MeshTrack {
     }
 
     pub(super) fn get_last_group_payload(&self) -> Option<&Bytes> {
-        self.epoch.last_group_payload.as_ref()
+        self.epoch.last_group_frames.first().map(|(_, payload)| payload)
     }
 
     fn open_epoch(&mut self, options: TrackOptions) -> Result<(), Error> {
@@ -95,7 +98,8 @@ impl MeshTrack {
         if self.is_late(sequence) {
             return self.write_message(&message);
         }
-        (self.epoch.last_sequence, self.epoch.last_group_payload) = (Some(sequence), None);
+        (self.epoch.last_sequence, self.epoch.is_last_group_complete) = (Some(sequence), false);
+        self.epoch.last_group_frames.clear();
         self.write_join_point(&message)
     }
 
@@ -106,18 +110,52 @@ impl MeshTrack {
     /// Writes a frame of the open MoQ group `sequence`.
     pub(super) fn write_group_frame(&mut self, sequence: u64, frame: frame::Frame) -> Result<(), Error> {
         if !self.is_late(sequence) {
-            self.epoch.last_group_payload.get_or_insert_with(|| frame.payload.clone());
+            self.epoch.last_group_frames.push((frame.timestamp.value(), frame.payload.clone()));
         }
         self.write_message(&Message::Frame { timestamp: frame.timestamp.value(), payload: frame.payload })
     }
 
+    /// Ends or aborts the open MoQ group `sequence`.
+    pub(super) fn end_group(&mut self, sequence: u64, is_complete: bool) -> Result<(), Error> {
+        if !self.is_late(sequence) {
+            self.epoch.is_last_group_complete = is_complete;
+            self.epoch.unmatched_byte_count =
+                self.epoch.last_group_frames.iter().map(|(_, payload)| payload.len()).sum();
+        }
+        self.write_message(if is_complete { &Message::GroupEnd } else { &Message::GroupAbort })
+    }
+
+    /// Datagrams need new mesh groups too, and subscribers that join there need the last MoQ group. It is repeated once
+    /// datagrams of its size have passed, so it at most doubles their traffic.
     pub(super) fn write_datagram(
         &mut self,
         Datagram { sequence, timestamp, payload, .. }: Datagram,
         is_group_open: bool,
     ) -> Result<(), Error> {
-        let message = Message::Datagram { sequence, timestamp: timestamp.value(), payload };
-        if is_group_open { self.write_message(&message) } else { self.write_join_point(&message) }
+        let (byte_count, timestamp) = (payload.len().max(1), timestamp.value());
+        let message = Message::Datagram { sequence, timestamp, payload };
+        self.epoch.unmatched_byte_count = self.epoch.unmatched_byte_count.saturating_sub(byte_count);
+        match self.epoch.last_sequence.filter(|_| self.epoch.is_last_group_complete) {
+            _ if is_group_open => {}
+            None => return self.write_join_point(&message),
+            Some(sequence) if self.epoch.unmatched_byte_count == 0 && self.is_first_group_over() => {
+                self.repeat_last_group(sequence)?
+            }
+            Some(_) => {}
+        }
+        self.write_message(&message)
+    }
+
+    fn repeat_last_group(&mut self, sequence: u64) -> Result<(), Error> {
+        self.write_join_point(&Message::GroupStart { sequence })?;
+        for (timestamp, payload) in self.epoch.last_group_frames.iter().cloned() {
+            self.write_message(&Message::Frame { timestamp, payload })?;
+        }
+        self.end_group(sequence, true)
+    }
+
+    fn is_first_group_over(&self) -> bool {
+        Some(Instant::now()) >= self.epoch.first_group_end
     }
 
     /// Repeats the track's properties, which viewers ignore. Only new mesh groups make a stalled track live again.
@@ -127,7 +165,7 @@ impl MeshTrack {
 
     /// Writes `message` in a new mesh group, or in the first while that lasts.
     fn write_join_point(&mut self, message: &Message) -> Result<(), Error> {
-        if Some(Instant::now()) >= self.epoch.first_group_end {
+        if self.is_first_group_over() {
             self.start_mesh_group()?;
         }
         self.write_message(message)

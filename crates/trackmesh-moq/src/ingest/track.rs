@@ -15,12 +15,14 @@ use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
 use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, TrackStart, find_track_start};
 use crate::message::Message;
+use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
 
 /// The age of the groups that the client sends at the subscription.
 pub(super) const MAX_AGE: Duration = Duration::from_secs(5);
-/// How late a later group may be before the client skips it. QUIC's backoff can double a break of one retention.
-const MAX_RECOVERY_AGE: Duration = Duration::from_secs(20);
+/// After a track's end, missing groups are awaited until none has arrived for this long. The encoder may have skipped them.
+const LATE_GROUP_TIMEOUT: Duration = Duration::from_secs(2);
+const LATE_GROUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A video or audio track that the catalogs no longer name has a mesh frame this often, so that it does not stall its
 /// source. The catalog may have overtaken its last groups, so it ends only after [`DRAIN_TIMEOUT`] without input.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
@@ -123,6 +125,9 @@ pub(super) async fn copy_track(
                         let _ = subscription.update(subscription.subscription().with_max_age(max_age));
                     }
                 }
+                (None, Some(Ok(_))) if !is_catalog && receive_late_groups(&input, &mut queue).await => {
+                    continue;
+                }
                 // An IETF encoder closes its session with NO_ERROR before the ends of its tracks are sent.
                 (None, Some(Ok(_) | Err(Error::Session(SessionError::Cancel)))) => {
                     output.write_message(&Message::TrackEnd)?;
@@ -173,7 +178,7 @@ pub(super) async fn copy_track(
                     if let Err(error) = &result {
                         tracing::debug!(track = input.name(), sequence, index, ?error, "aborted a group");
                     }
-                    output.write_message(&result.map_or(Message::GroupAbort, |_| Message::GroupEnd))?;
+                    output.end_group(sequence, result.is_ok())?;
                 }
             },
         }
@@ -194,6 +199,24 @@ async fn find_resumption(input: &track::Consumer, output: &mut MeshTrack, is_con
     }
     output.end_epoch();
     0
+}
+
+/// Queues the missing groups of a finished track that have arrived, and returns whether there was one. A subscription
+/// ends with the last group, which a client sends before a backlog, so each poll needs a new one.
+async fn receive_late_groups(input: &track::Consumer, queue: &mut GroupQueue) -> bool {
+    let deadline = Instant::now() + LATE_GROUP_TIMEOUT;
+    let preferences = track::Subscription::default().with_max_age(MAX_RECOVERY_AGE);
+    while queue.has_missing_groups() && Instant::now() < deadline {
+        let Ok(mut subscription) = input.subscribe(preferences.clone()).await else { break };
+        while let Ok(Ok(Some(group))) = timeout_at(deadline, subscription.recv_group()).await {
+            queue.push_group(remove_age_limit(input, group).await);
+        }
+        if !queue.is_empty() {
+            return true;
+        }
+        sleep(LATE_GROUP_POLL_INTERVAL).await;
+    }
+    false
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is only returned, never stored")]
@@ -240,6 +263,27 @@ mod tests {
     use moq_net::{Timestamp, origin};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn receives_a_group_that_the_end_of_its_track_has_overtaken() -> moq_net::Result<()> {
+        let broadcast = moq_net::broadcast::Info::new().produce();
+        let (mut producer, mut queue) = (broadcast.create_track("hd", None)?, GroupQueue::default());
+        let input = broadcast.consume().track("hd")?;
+        producer.finish_at(3)?;
+        queue.push_group(producer.create_group(group::Info { sequence: 2 })?.consume());
+        queue.pop_group(true);
+        let create_late_group = async {
+            sleep(LATE_GROUP_TIMEOUT / 2).await;
+            producer.create_group(group::Info { sequence: 1 })
+        };
+
+        let (has_group, _late_group) =
+            tokio::join!(receive_late_groups(&input, &mut queue), create_late_group);
+
+        assert_eq!((has_group, queue.pop_group(true).map(|group| group.sequence)), (true, Some(1)));
+        assert!(!receive_late_groups(&input, &mut queue).await, "group 0 does not exist");
+        Ok(())
+    }
 
     #[tokio::test]
     async fn open_group_does_not_end_when_it_exceeds_the_max_age() -> moq_net::Result<()> {

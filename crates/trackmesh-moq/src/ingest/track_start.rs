@@ -57,10 +57,17 @@ pub(super) async fn find_track_start(
         || timeout_at(deadline, is_backlog_short(input, first_sequence, newest_sequence)).await
             == Ok(Some(true))
     {
-        for fetch in Vec::from_iter((0..first_sequence).map(|sequence| input.fetch_group(sequence, None))) {
-            fetched_groups.extend(timeout_at(deadline, fetch).await.ok().and_then(Result::ok));
+        let mut start_sequence = 0;
+        let fetches = (0..first_sequence).rev().map(|sequence| (sequence, input.fetch_group(sequence, None)));
+        for (sequence, fetch) in Vec::from_iter(fetches) {
+            match timeout_at(deadline, fetch).await {
+                Ok(result) => fetched_groups.extend(result.ok()),
+                // An IETF subscription will not deliver the group either, so an earlier start would leave a hole.
+                Err(_) if !version.is_lite() => start_sequence = start_sequence.max(sequence + 1),
+                Err(_) => {}
+            }
         }
-        0
+        start_sequence
     } else {
         newest_sequence
     };

@@ -80,6 +80,13 @@ impl SubscriberCore {
         })
     }
 
+    /// Returns the epochs of a covered `track` whose groups can be fetched, ended and unselected ones included.
+    pub fn list_epochs(&self, track: &Path) -> Vec<Epoch> {
+        let feed = self.0.role.get_feed();
+        let ids = feed.get_store().get_index().iter_epochs(track);
+        ids.filter(|id| feed.find_supplier(*id).is_some()).map(|id| feed[id].epoch).collect()
+    }
+
     /// Returns the interest set after all requested edits.
     pub fn get_requested_interest(&self) -> &PrefixSet {
         self.0.role.get_requested_interest()

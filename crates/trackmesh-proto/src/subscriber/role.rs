@@ -119,6 +119,10 @@ impl<C: Consumer> Receiver<C> {
         &mut self.consumer
     }
 
+    pub fn get_feed(&self) -> &Feed {
+        &self.feed
+    }
+
     pub fn get_consumer_and_feed(&mut self) -> (&mut C, &mut Feed) {
         (&mut self.consumer, &mut self.feed)
     }

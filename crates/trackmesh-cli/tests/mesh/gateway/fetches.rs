@@ -1,8 +1,10 @@
 //! Fetches of past groups that no viewer has received.
 
-use moq_tokio::moq_net::{self, Error, StreamError};
+use moq_tokio::moq_net::{self, Error, Hop, StreamError, Timestamp, group, origin};
 
-use super::clients::{Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
+use super::clients::{
+    Camera, Gateway, MoqClient, VIDEO_TIMESCALE, VIDEO_TRACK, await_with_timeout, expect_group, read_frame,
+};
 use crate::harness::{JsonPublisher, JsonSubscriber, Relay, start_chain};
 
 /// Returns the one frame of group `sequence`.
@@ -79,6 +81,50 @@ async fn finds_groups_that_reached_the_gateway_out_of_order() {
 
     for sequence in [2, 5, 3, 7, 1, 6] {
         assert!(fetch_payload(&viewer, VIDEO_TRACK, sequence).await.unwrap() == build_payload(sequence));
+    }
+    assert!(matches!(
+        fetch_payload(&viewer, VIDEO_TRACK, 4).await,
+        Err(Error::Stream(StreamError::NotFound))
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn finds_the_groups_of_an_earlier_session_and_not_those_of_another_encoder() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
+    let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap());
+    // Each group lasts 1 s.
+    let write_group = |camera: &Camera, label: &str, sequence| {
+        let mut group = camera.video.create_group(group::Info { sequence }).unwrap();
+        let timestamp = Timestamp::from_scale(sequence * VIDEO_TIMESCALE, VIDEO_TIMESCALE).unwrap();
+        group.write_frame(timestamp, format!("{label} {sequence}")).unwrap();
+        group.finish().unwrap();
+    };
+    let mut sessions = Vec::new();
+    for (label, query, first_sequence) in [("other", "/?source_priority=1", 0), ("main", "/", 5)] {
+        let (encoder, viewer) = (ingest.connect_url("http", query), ingest.connect_client());
+        let camera = encoder.publish_camera_with("cam", route.clone());
+        write_group(&camera, label, first_sequence);
+        ingest.wait_for_payload("cam", VIDEO_TRACK, &format!("{label} {first_sequence}")).await;
+        let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+        expect_group(&mut track, first_sequence, &format!("{label} {first_sequence}")).await;
+        // The earlier groups share mesh group 0.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        for sequence in first_sequence + 1..=12 {
+            write_group(&camera, label, sequence);
+            expect_group(&mut track, sequence, &format!("{label} {sequence}")).await;
+        }
+        sessions.push((encoder, camera, viewer, track));
+    }
+    let new_session = ingest.connect_client();
+    let new_camera = new_session.create_camera("cam");
+    (10..=13).for_each(|sequence| write_group(&new_camera, "main", sequence));
+    new_camera.broadcast.announce(route).unwrap();
+    expect_group(&mut sessions[1].3, 13, "main 13").await;
+
+    let viewer = egress.connect_client();
+    for sequence in [9, 5, 7] {
+        assert_eq!(fetch_payload(&viewer, VIDEO_TRACK, sequence).await.unwrap(), format!("main {sequence}"));
     }
     assert!(matches!(
         fetch_payload(&viewer, VIDEO_TRACK, 4).await,

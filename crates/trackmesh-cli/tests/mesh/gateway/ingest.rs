@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use moq_tokio::moq_net::{Hop, Timestamp, origin, track};
 
-use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout};
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group};
 use crate::harness::{JsonSubscriber, Relay, wait_until};
 
 const VIDEO_PATH: &str = "/cam/video%2Fhd";
@@ -101,9 +101,20 @@ async fn copies_the_datagrams_of_a_track_that_only_a_viewer_names() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn accepts_groups_that_are_one_retention_late() {
+    wait_for_max_age_above_retention("moq-lite-06");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn accepts_groups_that_are_one_retention_late_from_a_version_without_a_max_age() {
+    wait_for_max_age_above_retention("moq-lite-04");
+}
+
+fn wait_for_max_age_above_retention(version: &str) {
     let relay = Relay::start("r0", &[]);
     let gateway = Gateway::start(&relay, &["--track=video"]);
-    let encoder = gateway.connect_client();
+    let mut config = moq_tokio::connect::Config::default();
+    config.version = vec![version.parse().unwrap()];
+    let encoder = gateway.connect_with_config("http", "/", config);
     let broadcast = encoder.published.create_broadcast("cam").unwrap();
     let info = track::Info::default().with_max_age(Duration::from_secs(30));
     let mut track = broadcast.create_track("video", info).unwrap();
@@ -169,4 +180,31 @@ async fn refuses_a_broadcast_name_that_viewers_would_not_find() {
 
     decomposing_encoder.assert_closed("App(3)").await;
     gateway.connect_client().subscribe_track("m\u{e1}laga", VIDEO_TRACK).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn first_viewer_gets_the_group_that_precedes_datagrams() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &["--track=score"]));
+    let (encoder, viewer) = (ingest.connect_client(), ingest.connect_client());
+    let broadcast = encoder.published.create_broadcast("cam").unwrap();
+    let mut producer = broadcast.create_track("score", None).unwrap();
+    producer.write_frame(Timestamp::now(), "snapshot").unwrap();
+    broadcast.announce(origin::Route::default()).unwrap();
+    let mut track = viewer.subscribe_track("cam", "score").await.unwrap();
+    expect_group(&mut track, 0, "snapshot").await;
+    // The messages of the first 2 s share mesh group 0.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::spawn(async move {
+        while producer.append_datagram(Timestamp::now(), "tick").is_ok() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+    for _ in 0..5 {
+        await_with_timeout("a datagram", track.recv_datagram()).await.unwrap().unwrap();
+    }
+
+    egress.wait_for_payload("cam", "score", "snapshot").await;
+
+    assert!(track.poll_recv_group(&moq_tokio::moq_net::kio::Waiter::noop()).is_pending());
 }

@@ -285,3 +285,25 @@ async fn next_epoch_of_a_finished_native_track_has_another_first_hop() {
         await_with_timeout("the retraction", broadcast.closed()).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn gateway_that_starts_later_has_the_same_first_hop_for_tracks_of_several_publishers() {
+    let relay = Relay::start("r0", &[]);
+    let old_gateway = Gateway::start(&relay, &[]);
+    let old_viewer = old_gateway.connect_client();
+    let mut publishers = Vec::new();
+    for name in ["m", "a", "z"] {
+        let publisher = publishers.push_mut(JsonPublisher::spawn(&[&relay], &[]));
+        publisher.write_frame(&format!("/cam/{name}"), true, b"key");
+        wait_until("the track", || relay.list_tracks().len() == publishers.len());
+        old_viewer.wait_for_announcement("cam").await;
+    }
+
+    let new_gateway = Gateway::start(&relay, &[]);
+    wait_until("readiness", || new_gateway.request_admin("/readyz").is_ok());
+
+    assert_eq!(
+        read_first_hop(&new_gateway.connect_client(), "cam").await,
+        read_first_hop(&old_viewer, "cam").await
+    );
+}
