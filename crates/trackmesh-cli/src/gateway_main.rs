@@ -48,7 +48,7 @@ fn run_gateway(args: GatewayArgs) -> Result<(), CliError> {
 
 async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
     let signals = Signals::register()?;
-    raise_descriptor_limit()?;
+    let descriptor_limit = raise_descriptor_limit()?;
     warn_if_bbr_unavailable();
     let default_cache_bytes = (read_memory_limit().unwrap_or(u64::MAX) / 4).min(1 << 30);
     let client_options = args.client.build_options("gateway")?;
@@ -61,6 +61,7 @@ async fn serve_clients(args: GatewayArgs) -> Result<(), CliError> {
         access: args.access,
         allowed_origins: args.allow_origin,
         max_sessions: args.max_sessions,
+        descriptor_limit,
         cache_bytes: args.cache_mib.map_or(default_cache_bytes, |mib| u64::from(mib) << 20),
         relays: args.client.relays,
         client_options,

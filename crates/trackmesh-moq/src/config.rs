@@ -29,6 +29,8 @@ pub struct GatewayConfig {
     /// Tracks to request from every published broadcast, besides those that its catalog names.
     pub extra_track_names: Vec<String>,
     pub max_sessions: usize,
+    /// The process's `RLIMIT_NOFILE`.
+    pub descriptor_limit: u64,
     /// Bounds the groups that are kept for viewers. Their send buffers share half as much again.
     pub cache_bytes: u64,
 }

@@ -30,6 +30,9 @@ pub(crate) enum Refusal {
     Overloaded,
     #[error("too_many_sessions: `--max-sessions` is {max_sessions}")]
     TooManySessions { max_sessions: usize },
+    #[error("too_many_sessions: the descriptor limit of {descriptor_limit} allows no further TCP connection")]
+    #[strum(serialize = "too_many_sessions")]
+    TooManyConnections { descriptor_limit: u64 },
     #[error("draining: the gateway is shutting down")]
     Draining,
     #[error("invalid_source_priority: `source_priority` is {0:?}, and must be from 0 to 255")]
@@ -67,7 +70,7 @@ impl Refusal {
             Self::TooManyBroadcasts => Error::App(5),
             Self::PublishFailed(_) => Error::App(6),
             Self::Overloaded => Error::App(7),
-            Self::TooManySessions { .. } => Error::App(8),
+            Self::TooManySessions { .. } | Self::TooManyConnections { .. } => Error::App(8),
             Self::Draining => Error::App(9),
             Self::InvalidSourcePriority(_) => Error::App(10),
             Self::InvalidParameter(_) => Error::App(11),

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use tracing::field::{Empty, display};
 use trackmesh_auth::AccessPolicy;
-use trackmesh_service::{Signal, Signals, log_limited};
+use trackmesh_service::{Signal, Signals, count_session_descriptors, log_limited};
 use web_transport_moq::noq;
 
 use crate::certificate::Certificate;
@@ -127,16 +127,23 @@ impl Gateway {
 
     async fn accept_connections(&mut self) -> Result<Infallible, trackmesh::Error> {
         let web_server = Arc::new(WebServer::new(self.context.clone()));
+        // Relay sessions and reloads need descriptors too.
+        let descriptor_limit = self.context.config.descriptor_limit;
+        let tcp_permits =
+            Arc::new(Semaphore::new(count_session_descriptors(descriptor_limit).min(Semaphore::MAX_PERMITS)));
         loop {
             tokio::select! {
                 Some(result) = self.egress.join_next() => return result.expect("egress does not panic"),
                 Some(_) = self.connections.join_next() => {}
                 Some(incoming) = self.endpoint.accept() => {
                     let peer = incoming.remote_address();
-                    self.spawn_connection(peer, quic::accept_connection(self.context.clone(), incoming));
+                    self.spawn_connection(peer, None, quic::accept_connection(self.context.clone(), incoming));
                 }
                 result = self.tcp_listener.accept() => match result {
-                    Ok((stream, peer)) => self.spawn_connection(peer, web_server.clone().accept_connection(stream)),
+                    Ok((stream, peer)) => match tcp_permits.clone().try_acquire_owned() {
+                        Ok(permit) => self.spawn_connection(peer, Some(permit), web_server.clone().accept_connection(stream)),
+                        Err(_) => self.context.sessions.record_refusal(&Refusal::TooManyConnections { descriptor_limit }),
+                    },
                     Err(error) => {
                         log_limited!(warn, 1, %error, "cannot accept a TCP connection");
                         sleep(ACCEPT_RETRY_DELAY).await;
@@ -149,6 +156,7 @@ impl Gateway {
     fn spawn_connection(
         &mut self,
         peer: SocketAddr,
+        tcp_permit: Option<OwnedSemaphorePermit>,
         handshake: impl Future<Output = Result<Option<ClientSession>, HandshakeError>> + Send + 'static,
     ) {
         let span = tracing::warn_span!("client", %peer, token_id = Empty, subject = Empty);
@@ -162,6 +170,7 @@ impl Gateway {
         let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake));
         let mut phase = self.context.phase.subscribe();
         let task = async move {
+            let _tcp_permit = tcp_permit;
             let result = tokio::select! {
                 result = handshake => result,
                 _ = phase.wait_for(|phase| *phase == Phase::Stopping) => return,

@@ -94,6 +94,8 @@ pub struct RelayConfig {
     pub transit_cost: u32,
     /// How many peers the driver dials. Readiness waits for their paths, or for a timeout (L3).
     pub peer_count: usize,
+    /// The sessions for which the driver has descriptors. Clients get none that a link has needed.
+    pub session_descriptor_count: usize,
     /// The address of this relay's admin API, which neighbouring relays report; may be empty.
     pub admin_address: String,
     /// How long a relay that dials or has had a link may have none, and stay ready (L3). `None` is for ever.
@@ -111,6 +113,7 @@ impl RelayConfig {
             id,
             transit_cost: 0,
             peer_count: 0,
+            session_descriptor_count: usize::MAX,
             admin_address: String::new(),
             isolation_timeout: Some(Duration::from_secs(5)),
             denied_prefixes: PrefixSet::new(),

@@ -36,9 +36,9 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Accepts for ever. Pending handshakes take at most half of `descriptor_limit`.
+/// Accepts for ever. Pending handshakes take at most an eighth of `descriptor_limit`.
 pub(crate) async fn accept_connections(relay: Arc<Relay>, listener: TcpListener, descriptor_limit: u64) {
-    let max_pending = MAX_PENDING_HANDSHAKES.min(descriptor_limit / 2) as usize;
+    let max_pending = MAX_PENDING_HANDSHAKES.min(descriptor_limit.div_ceil(8)) as usize;
     let permits = Arc::new(Semaphore::new(max_pending));
     let overload = Arc::new(Notify::new());
     loop {

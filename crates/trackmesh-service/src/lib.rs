@@ -24,3 +24,10 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
     rlimit::increase_nofile_limit(u64::MAX)
         .map_err(|error| io::Error::new(error.kind(), format!("cannot raise the descriptor limit: {error}")))
 }
+
+/// Returns how many of `descriptor_limit` descriptors established sessions may take. The others are for handshakes,
+/// dials, the admin API, reloads and threads.
+pub fn count_session_descriptors(descriptor_limit: u64) -> usize {
+    const FIXED_RESERVE: u64 = 24;
+    (descriptor_limit / 4 * 3).saturating_sub(FIXED_RESERVE).max(1).try_into().unwrap_or(usize::MAX)
+}

@@ -27,6 +27,12 @@ impl Relay {
         if hello.kind == PeerKind::Relay {
             return check_relay(session, hello, self.origin);
         }
+        let link_count = self.peak_neighbour_count.max(self.config.peer_count);
+        if link_count + client_count >= self.config.session_descriptor_count {
+            let detail =
+                format!("the descriptor limit allows {client_count} clients beside {link_count} links");
+            return Err(CloseReason::new(CloseCode::TooManySessions, detail));
+        }
         self.admission.authorize_client(&mut node.context, session, &hello.token.0)
     }
 
@@ -81,6 +87,7 @@ impl Relay {
             node.pending_closes.push((old_id, reason));
         }
         self.neighbours.insert(origin, id);
+        self.peak_neighbour_count = self.peak_neighbour_count.max(self.neighbours.len());
         let relay_id = peer.name.parse().expect("`check_relay` parsed the id");
         self.router.add_neighbour(now, id, relay_id, origin, session.get_link_cost());
         if self.hold_down_deadlines.get(&origin).is_some_and(|deadline| now < *deadline) {

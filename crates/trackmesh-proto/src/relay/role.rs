@@ -40,6 +40,8 @@ pub(super) struct Relay {
     pub denials: Denials,
     /// The one session with each neighbouring relay process.
     pub neighbours: BTreeMap<OriginId, SessionId>,
+    /// The greatest size that `neighbours` has had.
+    pub peak_neighbour_count: usize,
     /// Until when the link to each neighbour whose session has timed out counts as intermittent.
     pub hold_down_deadlines: BTreeMap<OriginId, Timestamp>,
     /// For each session, the `GRANT` or `LINK_COST` that is still to be sent.
@@ -69,6 +71,7 @@ impl Relay {
             is_transit_enabled: false,
             admission: Admission::default(),
             neighbours: BTreeMap::new(),
+            peak_neighbour_count: 0,
             hold_down_deadlines: BTreeMap::default(),
             unsent_messages: BTreeMap::new(),
             forwarder: Forwarder::new(&node.context, origin),

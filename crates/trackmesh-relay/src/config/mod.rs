@@ -17,6 +17,7 @@ pub use flags::Flags;
 use rustc_hash::FxHashSet;
 use trackmesh_auth::{AccessPolicy, RelayTls};
 use trackmesh_proto::RelayConfig;
+use trackmesh_service::{count_session_descriptors, raise_descriptor_limit};
 use trackmesh_transport::{CongestionControl, compute_default_cache_bytes};
 use values::ListenAddress;
 pub(crate) use values::RemoteAddress;
@@ -133,6 +134,9 @@ impl Config {
             protocol: RelayConfig {
                 transit_cost: settings.transit_cost.unwrap_or_default(),
                 peer_count: settings.peers.len(),
+                // A failure is reported at start-up.
+                session_descriptor_count: raise_descriptor_limit()
+                    .map_or(usize::MAX, count_session_descriptors),
                 admin_address: settings.admin_advertise.map(|address| address.0).unwrap_or_default(),
                 isolation_timeout: settings
                     .isolation_timeout

@@ -65,6 +65,21 @@ impl Gateway {
     }
 
     pub fn start_with_address(relay_address: &str, flags: &[&str]) -> Self {
+        Self::start_with_spawner(relay_address, flags, |arguments| Process::spawn(arguments))
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn start_with_descriptor_limit(relay: &Relay, limit: u64, flags: &[&str]) -> Self {
+        Self::start_with_spawner(&relay.address, flags, |arguments| {
+            Process::spawn_with_descriptor_limit(limit, arguments)
+        })
+    }
+
+    fn start_with_spawner(
+        relay_address: &str,
+        flags: &[&str],
+        spawn_process: impl FnOnce(&[&str]) -> Process,
+    ) -> Self {
         let arguments = [
             "gateway",
             "--log-format=json",
@@ -73,7 +88,7 @@ impl Gateway {
             "--relay",
             relay_address,
         ];
-        let process = Process::spawn(&[&arguments, flags].concat());
+        let process = spawn_process(&[&arguments, flags].concat());
         process.wait_for_stderr("gateway is listening");
         let log = process.get_stderr();
         let line = log.lines().find(|line| line.contains("gateway is listening")).unwrap();

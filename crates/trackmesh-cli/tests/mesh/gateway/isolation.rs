@@ -126,3 +126,23 @@ async fn refuses_the_excess_tracks_when_a_relay_restarts_with_a_lower_prefix_lim
     publisher.write_frame("/cam-0/video", true, b"next");
     expect_group(&mut tracks[0], 1, "next").await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn viewers_leave_descriptors_for_an_encoder_and_a_reload() {
+    let relay = Relay::start("r0", &[]);
+    let directory = ConfigDirectory::create("");
+    let deny_list = directory.get_path("deny.toml");
+    std::fs::write(&deny_list, "").unwrap();
+    let gateway = Gateway::start_with_descriptor_limit(&relay, 100, &["--deny-list", &deny_list]);
+    let encoder = gateway.connect_client();
+    gateway.wait_for_metric("gateway_sessions", 1);
+
+    let _viewers = Vec::from_iter((0..120).map(|_| gateway.connect_url("ws", "/")));
+    gateway.process.wait_for_stderr("descriptor limit of 100");
+
+    gateway.process.send_signal(nix::sys::signal::Signal::SIGHUP);
+    gateway.process.wait_for_stderr("configuration reloaded");
+    let _camera = encoder.publish_camera("cam");
+    JsonSubscriber::spawn(&[&relay], &["/cam"]).wait_for_event("track_started");
+}

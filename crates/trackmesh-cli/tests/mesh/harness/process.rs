@@ -54,6 +54,14 @@ impl Process {
         Self::spawn_command(Self::create_command(env!("CARGO_BIN_EXE_trackmesh")).args(arguments))
     }
 
+    #[cfg(target_os = "linux")]
+    pub fn spawn_with_descriptor_limit(limit: u64, arguments: &[impl AsRef<OsStr>]) -> Self {
+        let script = format!(r#"ulimit -n {limit}; exec "$0" "$@""#);
+        Self::spawn_command(
+            Self::create_command("sh").args(["-c", &script, env!("CARGO_BIN_EXE_trackmesh")]).args(arguments),
+        )
+    }
+
     pub fn spawn_command(command: &mut Command) -> Self {
         let mut child =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

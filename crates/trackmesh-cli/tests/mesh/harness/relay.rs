@@ -68,6 +68,13 @@ impl Relay {
         self.wait_until_ready();
     }
 
+    #[cfg(target_os = "linux")]
+    pub fn restart_with_descriptor_limit(&mut self, limit: u64) {
+        self.process.kill();
+        self.process = Process::spawn_with_descriptor_limit(limit, &self.arguments);
+        self.wait_until_ready();
+    }
+
     #[track_caller]
     pub fn wait_until_ready(&mut self) {
         wait_until(&format!("relay {} is ready", self.id), || {

@@ -102,6 +102,29 @@ fn descriptor_exhaustion_causes_no_exit_spin_or_log_flood() {
     clients.assert_lossless_delivery();
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn clients_leave_descriptors_for_a_lost_link() {
+    const DESCRIPTOR_LIMIT: u64 = 100;
+    let mut hub = Relay::start("hub", &[]);
+    let mut edge = Relay::start_with_flags("edge", &[&hub], &["--threads=1"]);
+    edge.restart_with_descriptor_limit(DESCRIPTOR_LIMIT);
+    edge.wait_for_session("hub");
+    hub.process.kill();
+    wait_until("the loss of the link", || edge.find_session("hub").is_none());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut subscribers = Vec::new();
+
+    let connect = || runtime.block_on(trackmesh::Subscriber::connect([&edge.address], Default::default()));
+    while let Ok(subscriber) = connect() {
+        subscribers.push(subscriber);
+    }
+
+    assert!(edge.count_closes("too_many_sessions") > 0, "{} clients", subscribers.len());
+    hub.restart();
+    edge.wait_for_session("hub");
+}
+
 #[test]
 fn client_is_admitted_among_stalled_and_aborted_handshakes() {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
