@@ -9,6 +9,8 @@ pub(crate) const DELIVERY_TIMEOUT: Micros = 2 * SECOND;
 pub(crate) const RECOVERY_TIMEOUT: Micros = RETENTION / 2;
 /// How long a frame may be overdue before the subscriber is told, or gets another source.
 pub(crate) const NOTICE_TIMEOUT: Micros = 3 * SECOND;
+/// The longest publication time that a switch may leave without a frame or a notice.
+pub(crate) const MAX_SWITCH_DURATION: Micros = SECOND;
 /// How long routes and interest take to spread, apart from link delay.
 pub(crate) const CONVERGENCE_TIME: Micros = 500 * MILLISECOND;
 /// From the end of a break to the fetch of what it held back: a redial interval and convergence.

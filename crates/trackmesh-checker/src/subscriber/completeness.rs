@@ -5,6 +5,7 @@ use trackmesh_trace::{Micros, to_milliseconds};
 use super::context::Context;
 use super::history::{Entry, History};
 use super::missing::Obligation;
+use super::switches::check_switches;
 use crate::ViolationKind::{UnreportedTrack, WrongSource};
 use crate::checker::Oracle;
 use crate::oracle::Rank;
@@ -12,6 +13,7 @@ use crate::tolerance::RETENTION;
 use crate::violation::Shortfall;
 
 pub(super) fn check_completeness(oracle: &Oracle, context: &mut Context, history: &History, until: Micros) {
+    check_switches(oracle, context, history);
     for shortfall in list_violations(oracle, context, history, until) {
         let publication = &oracle.trace.publications[shortfall.publication.expect("an obligation has one")];
         let detail = format_args!(

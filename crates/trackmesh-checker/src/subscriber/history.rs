@@ -11,6 +11,7 @@ use crate::checker::Oracle;
 pub(super) struct Cursor {
     pub publication: usize,
     pub epoch: u64,
+    pub first_frame: u64,
     /// The first frame that is neither delivered nor inside a gap notice.
     pub next_frame: u64,
     pub started_at: Micros,

@@ -11,6 +11,7 @@ mod interruption;
 mod join;
 mod missing;
 mod selection;
+mod switches;
 mod track;
 mod waits;
 

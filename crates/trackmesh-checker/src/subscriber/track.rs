@@ -375,6 +375,7 @@ impl TrackState {
         self.delivery = Delivery::Running(Cursor {
             publication: publication.index,
             epoch,
+            first_frame: start_frame,
             next_frame: start_frame.max(previous_frame),
             started_at,
             advanced_at: started_at,

@@ -112,7 +112,7 @@ fn accepts_early_loss_only_for_track_above_its_fair_share() {
 fn requires_tail_that_is_late_behind_slow_link() {
     let events = [create_publish(10_000, "main", TRACK), create_second_path_fault()];
     for (frame_count, reason, expected) in
-        [(250, EndReason::Finished, EXCUSED), (200, EndReason::Superseded, &[MissingTail])]
+        [(250, EndReason::Finished, EXCUSED), (200, EndReason::Superseded, &[SkippedFrames, MissingTail])]
     {
         let history = create_history([0.7; 4], 0, &events).start_track(0, 0).receive_frames(0..frame_count);
         history

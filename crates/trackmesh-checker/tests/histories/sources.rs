@@ -1,7 +1,7 @@
 //! P1 for a path with a main and a backup source.
 
 use serde_json::{Value, json};
-use trackmesh_checker::EndReason::Superseded;
+use trackmesh_checker::EndReason::{Lost, Superseded};
 use trackmesh_checker::ViolationKind::*;
 
 use crate::support::*;
@@ -139,5 +139,16 @@ fn requires_subscribers_to_agree_on_sources_that_start_together() {
         });
         merged.merge(other);
         assert_kinds(&setup.1.build_report(merged), expected);
+    }
+}
+
+#[test]
+fn rejects_superseded_as_notice_of_frames_that_no_source_replaces() {
+    for (reason, expected) in [(Lost, &[][..]), (Superseded, &[SkippedFrames])] {
+        let mut events = isolate_relay("origin", 5_000..39_000);
+        events.push(json!({"type": "publisher", "id": "third", "relays": ["edge"]}));
+        events.push(create_publish(8_000, "third", TRACK));
+        let history = History::with_five_groups(create_checker(&events)).interrupt_track().wait_until(8_000);
+        history.end_track(reason).start_track(1, 0).receive_remainder(0).assert_kinds(expected);
     }
 }

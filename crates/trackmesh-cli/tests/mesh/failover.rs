@@ -161,7 +161,7 @@ fn restarted_publisher_starts_a_new_epoch_at_group_zero() {
     subscriber.wait_for_event("track_interrupted");
     let _new_publisher = spawn_synthetic_publisher(&[&origin], &TRACKS[..1]);
 
-    assert_eq!(subscriber.wait_for_event("track_ended")["reason"], "superseded");
+    assert_eq!(subscriber.wait_for_event("track_ended")["reason"], "lost");
     let new_start = subscriber.wait_for_event("track_started");
     assert_ne!(new_start["epoch"], old_start["epoch"]);
     assert_eq!(new_start["group"], 0);

@@ -108,8 +108,8 @@ impl<'a> Delivery<'a> {
 
     /// Returns whether an event between the neighbouring received frames reports the loss of `index`.
     ///
-    /// A start at or before `index` cancels earlier notices. A later start is a notice only if the frame
-    /// `is_unselected`.
+    /// A start at or before `index` cancels earlier notices. A later start, or `superseded`, suffices only if the
+    /// frame `is_unselected`.
     fn has_notice(&self, index: usize, is_unselected: impl Fn() -> bool) -> bool {
         let start = self.received.range(..index).next_back().map_or(0, |(_, &event_index)| event_index);
         let end = self
@@ -125,6 +125,7 @@ impl<'a> Delivery<'a> {
             Event::Gap { first_group, last_group, .. } => {
                 (*first_group..=*last_group).contains(&(index / self.group_frames))
             }
+            Event::TrackEnded { reason, .. } if reason == "superseded" => is_unselected(),
             Event::TrackEnded { reason, .. } => reason != "finished" && reason != "uncovered",
             Event::TrackSkipped { .. } => true,
             Event::PrefixGap { .. } => self.received.is_empty() && *time > self.frame_times[0],

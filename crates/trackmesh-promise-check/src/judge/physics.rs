@@ -13,8 +13,8 @@ const RETRY_INTERVAL: Seconds = 1.0;
 const PAYLOAD_SHARE: f64 = 0.9;
 /// Paths whose queue is longer than this have no spare capacity.
 const MAX_QUEUE_DELAY: Seconds = RETENTION / 2.0;
-/// A source counts as selected for this long around each of its delivered frames.
-pub const SOURCE_SWITCH_DURATION: Seconds = 3.0;
+/// The longest publication time that a switch may leave without a frame of any source.
+const MAX_SWITCH_DURATION: Seconds = 1.0 + SCHEDULING_TOLERANCE;
 
 pub struct Physics<'a> {
     evidence: &'a Evidence<'a>,
@@ -75,15 +75,14 @@ fn has_live_path(
         })
 }
 
-/// Returns whether the subscriber got a frame that another publisher sent at about the time of `frame`.
+/// Returns whether the subscriber got a frame of another publisher that was current at about the time of `frame`.
 pub fn is_other_source_selected(evidence: &Evidence, subscription: &Subscription, frame: FrameId) -> bool {
     let publisher = evidence.get_publisher(frame);
     let send_time = evidence.history.publications[frame.publication].frame_times[frame.index];
     subscription.list_frames().any(|(_, frame)| {
-        evidence
-            .history
-            .get_send_time(frame)
-            .is_some_and(|time| (time - send_time).abs() < SOURCE_SWITCH_DURATION)
+        let frame_interval = 1.0 / evidence.plan.publications[frame.publication].format.frame_rate;
+        let period = -MAX_SWITCH_DURATION..frame_interval.max(MAX_SWITCH_DURATION);
+        evidence.history.get_send_time(frame).is_some_and(|time| period.contains(&(send_time - time)))
             && evidence.get_publisher(frame) != publisher
     })
 }

@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 
 use super::interest::Subscription;
 use super::intervals::Intervals;
-use super::physics::SOURCE_SWITCH_DURATION;
 use super::{Evidence, Rule, Violation};
-use crate::plan::Node;
+use crate::plan::{Node, Seconds};
+
+/// For this long, two subscribers may get different sources.
+const SOURCE_SWITCH_DURATION: Seconds = 3.0;
 
 pub fn check_sources(evidence: &Evidence, violations: &mut Vec<Violation>) {
     let mut selections = Vec::new();

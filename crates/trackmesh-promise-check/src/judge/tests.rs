@@ -339,6 +339,21 @@ fn excuses_unselected_source_only_if_subscribers_agree() {
 }
 
 #[test]
+fn rejects_superseded_as_notice_of_frames_that_no_source_replaces() {
+    for (reason, expected) in [("lost", &[][..]), ("superseded", &[("P4", Rule::SilentLoss)])] {
+        let mut fixture = Fixture::new(|plan| {
+            cut_link(plan, 5.0..END_TIME);
+            let publisher = plan.add_publisher(&[1]);
+            plan.add_publication(publisher, PATH, 7.5..END_TIME, FORMAT);
+        });
+        fixture.remove_frames(0, 0, 5.0..END_TIME);
+        fixture.add_event(6.0, "track_interrupted", json!({}));
+        fixture.add_event(7.5, "track_ended", json!({"reason": reason}));
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn accepts_late_start_as_notice_only_for_unselected_source() {
     for (has_other_source, expected) in
         [(true, &[][..]), (false, &[("P1", Rule::AvoidableLoss), ("P4", Rule::SilentLoss)])]

@@ -115,7 +115,7 @@ pub enum EndReason {
     Uncovered,
     /// Another epoch of the path replaces this one (D10).
     Superseded,
-    /// The track was interrupted for longer than retention.
+    /// The track was interrupted for longer than retention, or until an epoch that does not replace its missing frames.
     Lost,
     /// The track is below a prefix of a relay's deny list. It starts again if the entry is removed.
     Denied,

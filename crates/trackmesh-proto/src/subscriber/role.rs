@@ -53,6 +53,8 @@ pub(super) trait Consumer: Default {
         interest: &PrefixSet,
     );
     fn handle_track_readable(&mut self, _context: &mut Context, _feed: &mut Feed, _id: TrackId) {}
+    /// The sweep visits each track that [`Self::needs_records`] once a second.
+    fn handle_track_swept(&mut self, _context: &Context, _feed: &Feed, _id: TrackId) {}
     fn handle_track_overdue(&mut self, _context: &Context, _feed: &Feed, _id: TrackId) {}
     fn handle_message(
         &mut self,
@@ -468,7 +470,7 @@ impl<C: Consumer> Role for Receiver<C> {
         self.finish_cut(context);
         match timer {
             Timer::Cut => {}
-            Timer::Sweep => self.feed.advance_sweep(context, &self.consumer),
+            Timer::Sweep => self.feed.advance_sweep(context, &mut self.consumer),
             Timer::Reconnect => self.feed.end_grace_period(),
             Timer::Standby => self.client.mark_changed(),
             _ => self.consumer.handle_timer(context, &mut self.feed, timer),

@@ -1,5 +1,6 @@
 //! The safety of one track's events at one subscriber (P1, P4, D7, D8).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use trackmesh_proto::{EndReason, Frame, Gap, GapReason, Timestamp};
@@ -28,7 +29,11 @@ pub(super) struct Delivery {
     pub progress_at: Timestamp,
     /// The last time at which a frame arrived that was late by the subscriber's `max_lag`.
     pub lagged_at: Option<Timestamp>,
-    pub first_group: u64,
+    pub start: Position,
+    /// The positions that the epoch's earlier deliveries have delivered or reported.
+    pub earlier_ranges: Vec<Range<Position>>,
+    /// Whether the previous delivery ended as lost, and this one has had no frame yet.
+    pub follows_loss: bool,
     /// Every frame before this position has been delivered, reported lost or skipped by the start.
     pub cursor: Position,
     pub interrupted_at: Option<Timestamp>,
@@ -37,6 +42,11 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
+    /// Iterates over the positions that the epoch has delivered or named in a gap since its path was covered.
+    pub fn iter_ranges(&self) -> impl Iterator<Item = Range<Position>> {
+        self.earlier_ranges.iter().cloned().chain(std::iter::once(self.start..self.cursor))
+    }
+
     fn advance_cursor(&mut self, now: Timestamp, cursor: Position) {
         (self.cursor, self.progress_at, self.interrupted_at) = (cursor, now, None);
     }
@@ -96,7 +106,7 @@ impl Track<'_> {
             let is_contiguous =
                 self.publication.find_frame(*cursor).is_none_or(|next| start <= next.position);
             ensure!(
-                is_contiguous || was_unselected,
+                is_contiguous || was_superseded,
                 "lost track returns without a gap",
                 "{self} at {start:?} after {cursor:?}"
             );
@@ -132,7 +142,9 @@ impl Track<'_> {
             required_since: if was_unselected { now } else { required_since },
             progress_at: now,
             lagged_at: None,
-            first_group: start.group,
+            start,
+            earlier_ranges: previous.into_iter().flat_map(Delivery::iter_ranges).collect(),
+            follows_loss: previous.is_some_and(|previous| previous.end_reason == Some(EndReason::Lost)),
             cursor: start,
             interrupted_at: None,
             ended_at: None,
@@ -196,6 +208,7 @@ impl Track<'_> {
         {
             delivery.lagged_at = Some(self.context.now);
         }
+        delivery.follows_loss = false;
         delivery.advance_cursor(self.context.now, Position { index: position.index + 1, ..position });
         Ok(())
     }
@@ -212,7 +225,7 @@ impl Track<'_> {
             && self.publication.find_frame(Position { group: gap.last_group, index: 0 }).is_some();
         ensure!(is_exact, "inexact gap", "{gap:?} at cursor {cursor:?}");
         ensure!(
-            gap.reason != GapReason::GroupTooLarge || gap.first_group == delivery.first_group,
+            gap.reason != GapReason::GroupTooLarge || gap.first_group == delivery.start.group,
             "required group is too large",
             "{gap:?} in {delivery:?}"
         );
@@ -224,7 +237,9 @@ impl Track<'_> {
             lagged_at,
             gap_reason: Some(gap.reason),
         };
-        let position = self.find_avoidable_loss(&loss);
+        // After `lost`, the gap also names the groups that another epoch has replaced.
+        let start = if delivery.follows_loss { self.find_selected_start(cursor) } else { Some(cursor) };
+        let position = start.and_then(|start| self.find_avoidable_loss(&Loss { start, ..loss }));
         ensure!(position.is_none(), "needless gap", "{gap:?} includes {position:?}");
         delivery.advance_cursor(self.context.now, Position { group: gap.last_group + 1, index: 0 });
         Ok(())
@@ -265,7 +280,8 @@ impl Track<'_> {
                     }
                     None => self.get_source().stopped_at.is_some() || !self.was_reachable(),
                 };
-                ensure!(is_justified, "needless loss", "{self} {delivery:?}");
+                // An interrupted epoch that yields reports what its successor may not replace.
+                ensure!(is_justified || self.check_superseded(delivery).is_ok(), "needless loss", "{self} {delivery:?}");
             }
             EndReason::Uncovered => {}
             EndReason::Denied => ensure!(false, "track is denied", "{self}"),

@@ -35,12 +35,11 @@ impl SubscriberModel {
                 self.check_live_path(context, horizon, path, active)?;
             }
             for publication in epochs.filter(|epoch| !epoch.is_live()) {
-                self.check_stopped_epoch(&Track {
-                    context,
-                    publication,
-                    subscriber: self.node,
-                    covered_since,
-                })?;
+                let track = Track { context, publication, subscriber: self.node, covered_since };
+                self.check_stopped_epoch(&track)?;
+                if let Some(delivery) = self.deliveries.get(&publication.epoch) {
+                    track.check_replacements(delivery, &self.list_started_epochs(&track))?;
+                }
             }
         }
         Ok(())

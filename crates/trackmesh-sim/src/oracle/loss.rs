@@ -62,10 +62,12 @@ impl Track<'_> {
         let Some(stopped_at) = source.stopped_at else {
             return self.get_paths().can_transfer(start..publisher_deadline, bound);
         };
-        if source.is_flushed {
-            // A publisher that reports success while it retains `frame` answers for every later loss of it.
-            return (start..publisher_deadline).contains(&stopped_at)
-                || self.get_paths().can_transfer(start..publisher_deadline.min(stopped_at), bound);
+        // A publisher that reports success while it retains `frame` answers for every later loss of it.
+        if source.is_flushed
+            && ((start..publisher_deadline).contains(&stopped_at)
+                || self.get_paths().can_transfer(start..publisher_deadline.min(stopped_at), bound))
+        {
+            return true;
         }
         let is_reachable = |(relay, lifetime): (NodeId, &Period)| {
             let paths = context.network.get_paths([relay, self.subscriber]);

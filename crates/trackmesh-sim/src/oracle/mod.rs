@@ -20,6 +20,7 @@ mod loss;
 pub mod mesh;
 mod network;
 mod prefix_gap;
+mod replacement;
 mod selection;
 mod source;
 mod subscriber;

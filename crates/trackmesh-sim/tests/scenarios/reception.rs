@@ -4,12 +4,14 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use trackmesh_proto::{EndReason, Epoch, Event, Timestamp};
-use trackmesh_sim::oracle::{Position, WrittenFrame};
+use trackmesh_sim::oracle::{Position, Publication, WrittenFrame};
 
 use crate::common::*;
 use crate::grid::*;
 
 const NOTICE_TIMEOUT: Duration = seconds(3);
+/// The longest publication time that a switch may leave without a frame or a notice.
+const MAX_SWITCH_DURATION: Duration = seconds(1);
 
 pub struct Reception<'a> {
     /// The subscriber, the path and the track, for error messages.
@@ -18,6 +20,8 @@ pub struct Reception<'a> {
     events: Vec<(Timestamp, &'a Event)>,
     /// The arrival time and the index in `written` of each delivered frame.
     frames: Vec<(Timestamp, usize)>,
+    /// When the frames of the path's other epochs were written that the subscriber received, or got in a gap.
+    other_times: Vec<Timestamp>,
     /// As [`list_transitions`] returns them.
     pub transitions: Vec<String>,
     /// The index of the first frame that the checks require.
@@ -42,6 +46,7 @@ impl<'a> Reception<'a> {
                 .filter(|(_, event)| get_epoch(event) == Some(publication.epoch))
                 .collect(),
             frames: Vec::new(),
+            other_times: list_other_times(simulation, subscriber, publication),
             transitions,
             first_index: 0,
             now: simulation.world.now(),
@@ -85,7 +90,8 @@ impl<'a> Reception<'a> {
         })
     }
 
-    /// Checks that each missing frame is in a gap, in a skipped epoch, after `superseded` or after a final `lost`.
+    /// Checks that each missing frame is in a gap, in a skipped epoch or after a final `lost`, or that another epoch
+    /// has replaced it.
     pub fn check_losses_reported(&self) -> Result<()> {
         let notices = self.events.iter().filter(|(_, event)| !matches!(event, Event::Frame(_))).collect_vec();
         self.check_missing_frames("missing without a notice", |index| {
@@ -99,7 +105,9 @@ impl<'a> Reception<'a> {
                     (gap.first_group..=gap.last_group).contains(&self.written[index].position.group)
                 }
                 Event::TrackSkipped { .. } => next == 0,
-                Event::TrackEnded { reason: EndReason::Superseded, .. } => is_adjacent(*time),
+                Event::TrackEnded { reason: EndReason::Superseded, .. } => {
+                    is_adjacent(*time) && self.is_replaced(self.written[index].written_at)
+                }
                 Event::TrackEnded { reason: EndReason::Lost, .. } => {
                     next == self.frames.len() && self.check_last_transition(&["lost"]).is_ok()
                 }
@@ -136,6 +144,11 @@ impl<'a> Reception<'a> {
     pub fn find_arrival_after(&self, time: Timestamp) -> Result<Timestamp> {
         let arrival_time = self.frames.iter().map(|frame| frame.0).find(|arrival_time| *arrival_time >= time);
         arrival_time.with_context(|| format!("{}: no frame after {time:?}", self.label))
+    }
+
+    /// Returns whether another epoch of the path delivered or reported a frame from about `time`.
+    fn is_replaced(&self, time: Timestamp) -> bool {
+        self.other_times.iter().any(|other| *other <= time + MAX_SWITCH_DURATION && time <= *other + MAX_SWITCH_DURATION)
     }
 
     fn check_missing_frames(&self, description: &str, is_excused: impl Fn(usize) -> bool) -> Result<()> {
@@ -204,6 +217,27 @@ impl<'a> Reception<'a> {
         }
         Ok(())
     }
+}
+
+fn list_other_times(simulation: &Simulation, subscriber: NodeId, publication: &Publication) -> Vec<Timestamp> {
+    let others = simulation.oracle.history.iter_publications();
+    let mut times = Vec::new();
+    for other in others.filter(|other| other.path == publication.path && other.epoch != publication.epoch) {
+        for event in iter_events(simulation, subscriber).filter(|event| get_epoch(event) == Some(other.epoch)) {
+            match event {
+                Event::Frame(frame) => times.extend(
+                    other.find_frame(Position { group: frame.group, index: frame.index }).map(|frame| frame.written_at),
+                ),
+                Event::Gap(gap) => times.extend(
+                    (other.frames.iter())
+                        .filter(|frame| (gap.first_group..=gap.last_group).contains(&frame.position.group))
+                        .map(|frame| frame.written_at),
+                ),
+                _ => {}
+            }
+        }
+    }
+    times
 }
 
 pub fn iter_timed_events(

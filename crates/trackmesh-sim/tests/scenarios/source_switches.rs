@@ -133,8 +133,6 @@ fn backup_at_the_edge_causes_no_loss_when_that_relay_returns() {
 }
 
 #[test]
-// Bug 202 is open for a break at the origin. The first six cases must pass.
-#[should_panic(expected = "3 of 9 cases fail:\nCASE=6 ")]
 fn epoch_that_ends_during_a_break_arrives_whole_before_a_nearer_successor() {
     let cases = [(Hop::Subscriber, false), (Hop::Subscriber, true), (Hop::Origin, false)];
     run_cases(iproduct!(cases, BREAKS), |simulation, &((hop, starts_in_break), kind)| {
@@ -187,8 +185,6 @@ fn ended_epoch_waits_for_its_publisher_beside_a_running_backup() {
 }
 
 #[test]
-// Bug 202 is open.
-#[should_panic(expected = "superseded")]
 fn unreachable_epoch_is_lost_before_a_later_source_starts_whole() {
     run_cases([()], |simulation, ()| {
         let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
@@ -241,5 +237,49 @@ fn pause_of_the_backup_causes_no_return_to_a_frozen_main_source() {
             simulation.run_for(burst_duration)?;
         }
         check_starts(simulation, viewer, &[main_track, backup_track], &[0, 1])
+    });
+}
+
+/// The subscriber cannot tell the break from a crash, so the second source does not wait for it to end.
+#[test]
+fn epoch_whose_publisher_is_cut_off_loses_nothing_silently_to_a_later_source() {
+    let changes = [Change::MainEnds, Change::MainCrashes, Change::MainResumes];
+    let cases = iproduct!(BREAKS, [1_500, 2_000, 4_000].map(millis), changes, [0, 255]);
+    run_cases(cases, |simulation, &(kind, delay, change, priority)| {
+        let TwoSources { main, main_origin, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let successor = Encoder { priority, ..MAIN }.add_publisher(&mut simulation.world, "successor", edge);
+        let first = publish_camera(simulation, main);
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, [main, main_origin]);
+        simulation.run_for(delay)?;
+        match change {
+            Change::MainEnds => simulation.end_track(first),
+            Change::MainCrashes => simulation.world.crash_node(main),
+            _ => {}
+        }
+        let second = publish_camera(simulation, successor);
+        simulation.run_for(seconds(6) - delay)?;
+        kind.repair(&mut simulation.world, [main, main_origin]);
+        simulation.run_for(seconds(4))?;
+        simulation.end_track(second);
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, first)?.check_losses_reported()?;
+        check_at_most("delay", get_max_delay(simulation, viewer, second), seconds(2))
+    });
+}
+
+#[test]
+fn idle_track_switches_to_its_running_backup_without_a_wait() {
+    run_cases(BREAKS, |simulation, &kind| {
+        let TwoSources { main, backup, main_origin, edge, viewer } = TwoSources::start(simulation, false)?;
+        let pattern = TrackPattern { frame_interval: seconds(3_600), ..TrackPattern::VIDEO };
+        let catalog = simulation.publish_track(main, CAMERA, pattern);
+        simulation.run_for(seconds(3))?;
+        let backup_catalog = simulation.publish_track(backup, CAMERA, pattern);
+        simulation.run_for(seconds(7))?;
+        kind.inject(&mut simulation.world, [main_origin, edge]);
+        simulation.run_for(seconds(4))?;
+        Reception::new(simulation, viewer, catalog)?.check_last_transition(&["superseded"])?;
+        Reception::new(simulation, viewer, backup_catalog)?.check_complete()
     });
 }

@@ -294,12 +294,13 @@ impl Feed {
         self.store.enforce_cache_limit(context, &());
     }
 
-    pub fn advance_sweep(&mut self, context: &mut Context, consumer: &impl Consumer) {
+    pub fn advance_sweep(&mut self, context: &mut Context, consumer: &mut impl Consumer) {
         let mut step = self.store.advance_sweep(context);
         self.compensate_sweep_delay(context);
         self.expire_lagging_sources(context);
         while let Some(id) = step.pop_track(&self.store) {
             if consumer.needs_records(id) {
+                consumer.handle_track_swept(context, self, id);
                 self.check_link_delays(context, id);
                 self.check_last_chunk(context, consumer, id);
                 self.check_frequent_track(context, id);
