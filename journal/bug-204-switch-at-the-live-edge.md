@@ -5,7 +5,7 @@
 **Cause.** Route states overtake records, so a switch took place at the live edge, wherever the subscriber was.
 
 **Fix.** Each path has `delivered_until`, the publication time up to which it is delivered, kept with the tombstones. A predecessor first
-delivers its known records; any remainder is a gap. A successor whose start is over 750 ms later seeks that time. A backup that has ended meanwhile can
+delivers its known records; any remainder is a gap. A successor whose start is later seeks that time. A backup that has ended meanwhile can
 be the successor, also before a third epoch.
 
 **Tried.** At first, an ended backup superseded a stalled main source, which then counted as covering the same time and started again, without end.
@@ -13,9 +13,22 @@ A stalled epoch now covers nothing.
 
 **Cost.** One more round trip to the publisher, for a subscriber that is behind.
 
-**Not covered.** By reading: if the main source stalls and recovers within one break, the subscriber gets all its frames, but not the backup's
-for the stall. Records carry no publication times that would show it.
-
 **Test.** `source_switches::source_changes_during_a_break_lose_nothing`: 45 of 54 cases failed before.
 
-**Open.** An independent model tester (source switches and gateway) reproduced that case in 2 of 2 runs: `clients/repeated_switches.py stall`, which is expected to fail.
+## A stall that begins and ends within the break
+
+**Found by** an independent model tester (source switches and gateway): `clients/repeated_switches.py stall` had no frame of either source for 4 s.
+
+**Cause.** The subscriber sees only the last state of a route, and records carry no publication times that would show the stall.
+
+**Fix.** A publisher remembers its sources' stalls, and lists them in `HISTORY` before it answers a `SEEK`. When the route of an epoch with a backup returns, its delivery pauses for that
+answer. At each stall it fetches the backup's groups of that time, and switches to them and back in one step (`missed_stalls.rs`). The main source loses no frame.
+`HISTORY` is optional and the ordinary `POSITION` ends the wait, so an older publisher or relay causes no timeout.
+
+**Rejected.** Sampling both epochs with `SEEK` needs no new message, but cannot tell a stall from a long group.
+
+**Cost.** One round trip to the publisher after a break of over 1 s, on paths with a backup, and two more for each stall. Each step gives up after 5 s.
+
+**Not covered.** By reading: a single continuous track that stops and resumes within the break, which only the origin judges, and a break so short that no route changes.
+
+**Test.** `source_switches::backup_replaces_the_stalls_that_the_main_source_has_during_a_break`.

@@ -198,6 +198,20 @@ fn encodes_queries() {
             b"\x43\x21",
             b"\x02/a\x05\0\0\0\0\0\0\0\x3c\x02\x01\x09",
         ),
+        (
+            QueryBody::History {
+                path: path.clone(),
+                epoch,
+                expired_start: Some(JOIN),
+                stalls: vec![trackmesh_proto::wire::PastStall {
+                    next_seq: Seq(9),
+                    start_age: AGE,
+                    end_age: Duration::ZERO,
+                }],
+            },
+            b"\x73\x24",
+            b"\x02/a\x05\0\0\0\0\0\0\0\x01\x3c\x02\x01\x09\x64\0",
+        ),
         (QueryBody::Recall { prefix: path.clone(), max_age: AGE, cursor: 3 }, b"\x44\x17", b"\x02/a\x64\x03"),
         (QueryBody::Probe { is_padded: true }, b"\x51\x13", b"\x01"),
         (

@@ -32,8 +32,10 @@ pub(super) fn check_switches(oracle: &Oracle, context: &mut Context, history: &H
                 > omitted_at + MAX_SWITCH_DURATION + oracle.delay_allowance
         {
             let [start_ms, end_ms] = [omitted_at, replaced_at].map(to_milliseconds);
-            let detail =
-                format_args!("{} has no frame and no notice from {start_ms} to {end_ms} ms", publication.track);
+            let detail = format_args!(
+                "{} has no frame and no notice from {start_ms} to {end_ms} ms",
+                publication.track
+            );
             context.record_violation(SkippedFrames, detail);
         }
     }

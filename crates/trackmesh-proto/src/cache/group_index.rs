@@ -55,6 +55,13 @@ impl GroupIndex {
         self.runs.back().map(|run| run.first.seq + run.stride * (run.count - 1))
     }
 
+    /// Returns the start of `group`, or of the last one before it that the index has.
+    pub fn find_start(&self, group: u64) -> Option<JoinPoint> {
+        let run = &self.runs[self.runs.partition_point(|run| run.first.group <= group).checked_sub(1)?];
+        let index = (group - run.first.group).min(run.count - 1);
+        Some(JoinPoint { seq: run.first.seq + run.stride * index, group: run.first.group + index })
+    }
+
     pub fn find_group(&self, seq: Seq) -> Option<u64> {
         let run = &self.runs[self.runs.partition_point(|run| run.first.seq <= seq).checked_sub(1)?];
         Some(run.first.group + ((seq - run.first.seq) / run.stride).min(run.count - 1))

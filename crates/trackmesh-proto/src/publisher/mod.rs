@@ -2,10 +2,12 @@
 
 mod confirmations;
 mod flushes;
+mod group_times;
 mod health;
 mod lifecycle;
 mod outages;
 mod role;
+mod seeks;
 mod shares;
 mod tracks;
 

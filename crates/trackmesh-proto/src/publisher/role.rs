@@ -362,7 +362,7 @@ impl Role for Publisher {
                 self.tracks.observe_denial(&path, epoch, is_denied);
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());
             }
-            SessionMessage::Query(mut query) => {
+            SessionMessage::Query(query) => {
                 if let QueryBody::Overload { source_id, relay, throughput } = query.body
                     && self.has_tracks_of(source_id)
                 {
@@ -377,8 +377,8 @@ impl Role for Publisher {
                 if let QueryBody::Seek { path, epoch, target } = &query.body
                     && let Some(id) = store.find(path, *epoch)
                 {
-                    query.body = store[id].answer_seek(&mut node.context, *target);
-                    node.context.try_send_query(slot, query);
+                    let target = *target;
+                    self.answer_seek(&mut node.context, slot, query, id, target);
                 } else if let QueryBody::Recall { cursor, .. } = query.body {
                     self.send_tombstones(&mut node.context, slot, cursor);
                 } else if let QueryBody::Padding { .. } = query.body {

@@ -19,17 +19,21 @@ use crate::cache::MAX_SEGMENT_BYTES;
 use crate::collections::HashMap;
 use crate::context::Context;
 use crate::interest::Availability;
+use crate::publisher::group_times::GroupTimes;
+use crate::publisher::seeks::JoiningReader;
 use crate::responder::{MissingRecords, TrackProvider};
 use crate::stall_detector::StallDetector;
 use crate::statistics::Statistics;
 use crate::store::{Track, TrackColumn, TrackId, TrackStore};
 use crate::wire::{GapRange, Record, RouteState};
+use crate::wire::{JoinPoint, RecordKind};
 use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
 
 #[derive(Debug)]
 pub(super) struct PublishedTracks {
     store: TrackStore,
     is_offered: TrackColumn<bool>,
+    group_times: TrackColumn<GroupTimes>,
     rng: fastrand::Rng,
     source_priority: u8,
     clock_offset: Duration,
@@ -55,13 +59,14 @@ pub(super) struct SessionTracks<'a> {
 impl PublishedTracks {
     pub fn new(context: &Context, config: &ClientConfig, seed: u64) -> Self {
         let ClientConfig { source_priority, clock_offset, .. } = *config;
-        let (is_offered, default_source, last_start_time) = Default::default();
+        let (is_offered, group_times, default_source, last_start_time) = Default::default();
         let (store, rng) = (TrackStore::new(context, MAX_SEGMENT_BYTES), fastrand::Rng::with_seed(seed));
         let epoch_serial = fastrand::Rng::with_seed(!seed).u64(..u64::MAX / 2);
         Self {
             epoch_serial,
             store,
             is_offered,
+            group_times,
             rng,
             source_priority,
             clock_offset,
@@ -124,11 +129,19 @@ impl PublishedTracks {
         self.is_offered[id] = false;
     }
 
+    /// Returns the start of the group that was open at `time`, or shortly before, even if it has expired.
+    pub fn find_group_start(&self, id: TrackId, time: Timestamp) -> Option<JoinPoint> {
+        self.store.get_group_index(id)?.find_start(self.group_times[id].find_group(time)?)
+    }
+
     /// Appends `record`, and returns its `seq`.
     #[inline]
     pub fn append_record(&mut self, now: Timestamp, id: TrackId, record: &Record<'_>) -> Seq {
         let seq = self.store[id].head_seq;
         self.store.index_record(id, seq, record);
+        if let RecordKind::GroupStart { group } = record.kind {
+            self.group_times[id].push_group(now, group);
+        }
         self.store.insert_record(now, id, seq, record);
         seq
     }
@@ -147,10 +160,12 @@ impl PublishedTracks {
                     .find_cursor(id)
                     .is_some_and(|entry| !responder.expire_cursor(context, &self.store[id], entry));
             }
-            self.store.expire_records(context, sessions, id);
+            let readers = JoiningReader(sessions, context.now.saturating_sub(context.timers.retention));
+            self.store.expire_records(context, &readers, id);
             // A released track never returns, so it need not wait for another retention.
             if !self.is_offered[id] && !has_cursor {
                 self.store.remove_track(id);
+                self.group_times[id] = GroupTimes::default();
             }
         }
     }

@@ -232,12 +232,16 @@ impl Relay {
                     .find(|slot| supply.stall_detector.has_source(*slot, *source_id))
             }
             (QueryBody::Overload { .. }, PeerKind::Relay) => self.route_overload(context.now, &mut query),
-            (QueryBody::Position { path, epoch, .. }, PeerKind::Publisher)
-                if !supply.fan_in[slot].may_publish_epoch(path, *epoch) =>
-            {
+            (
+                QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. },
+                PeerKind::Publisher,
+            ) if !supply.fan_in[slot].may_publish_epoch(path, *epoch) => {
                 return Ok(());
             }
-            (QueryBody::Position { .. }, PeerKind::Relay | PeerKind::Publisher)
+            (
+                QueryBody::Position { .. } | QueryBody::History { .. },
+                PeerKind::Relay | PeerKind::Publisher,
+            )
             | (QueryBody::Tombstones { .. } | QueryBody::Padding { .. }, PeerKind::Relay) => None,
             _ => return Err(CloseReason::unexpected_message("a query")),
         };
@@ -298,7 +302,7 @@ impl Relay {
         let Some(slot) = node.find_slot(session) else { return };
         // A publisher can write any return path.
         let is_expected = match &answer.body {
-            QueryBody::Position { path, epoch, .. } => self
+            QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. } => self
                 .forwarder
                 .get_supply()
                 .store

@@ -6,7 +6,7 @@ use std::time::Duration;
 /// With one frame interval and a round trip, a backup is then on screen 0.7 s after a freeze.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(450);
 /// The timeout is this many of the longest recent intervals.
-pub(super) const STALL_INTERVAL_COUNT: u32 = 3;
+pub(crate) const STALL_INTERVAL_COUNT: u32 = 3;
 /// Records within this time are one arrival, so that a burst does not displace the recent intervals.
 pub(super) const MIN_INTERVAL: Duration = Duration::from_millis(50);
 /// A stalled source recovers with this many arrivals, which takes about 1 s at video rates.

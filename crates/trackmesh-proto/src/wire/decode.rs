@@ -127,6 +127,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         }),
         MessageType::Seek
         | MessageType::Position
+        | MessageType::History
         | MessageType::Recall
         | MessageType::Tombstones
         | MessageType::Overload

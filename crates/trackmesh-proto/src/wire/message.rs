@@ -68,6 +68,7 @@ pub(super) enum MessageType {
     PublishGrant = 0x68,
     Leaf = 0x6c,
     Undelivered = 0x6d,
+    History = 0x73,
     Probe = 0x51,
     Padding = 0x52,
     UplinkProbe = 0x53,

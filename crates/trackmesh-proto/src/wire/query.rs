@@ -27,6 +27,9 @@ pub enum QueryBody {
     /// Answers `Seek`. Unless the target `is_retained`, `start` is the first retained group.
     /// Every record below `end_seq` exists.
     Position { path: Path, epoch: Epoch, start: JoinPoint, is_retained: bool, end_seq: Seq },
+    /// Precedes a publisher's `Position` for an age. `expired_start` is the target, if that is not retained, and
+    /// `stalls` are those of the track's source since the target, oldest first.
+    History { path: Path, epoch: Epoch, expired_start: Option<JoinPoint>, stalls: Vec<PastStall> },
     /// Asks for the tombstones within `prefix` that were created in the last `max_age`, from number `cursor`.
     Recall { prefix: Prefix, max_age: Duration, cursor: u64 },
     /// Tells the origin that a relay with interest within `prefix` has lost its link or, without one, has returned (D9).
@@ -50,6 +53,15 @@ pub enum SeekTarget {
     /// The newest group that is at least this old.
     Age(Duration),
     Group(u64),
+}
+
+/// A time in which a source wrote nothing, and a backup may have replaced it.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct PastStall {
+    /// The track's first record after the stall.
+    pub next_seq: Seq,
+    pub start_age: Duration,
+    pub end_age: Duration,
 }
 
 /// A track that its origin no longer announces.
@@ -79,7 +91,10 @@ impl Query {
     pub(crate) fn is_question(&self) -> bool {
         !matches!(
             self.body,
-            QueryBody::Position { .. } | QueryBody::Tombstones { .. } | QueryBody::Padding { .. }
+            QueryBody::Position { .. }
+                | QueryBody::History { .. }
+                | QueryBody::Tombstones { .. }
+                | QueryBody::Padding { .. }
         )
     }
 
@@ -117,6 +132,18 @@ impl Query {
                 body.push((*is_retained).into());
                 body.write_varint(end_seq.0);
                 MessageType::Position
+            }
+            QueryBody::History { path, epoch, expired_start, stalls } => {
+                write_track(body, path, *epoch);
+                body.push(expired_start.is_some().into());
+                expired_start.iter().for_each(|start| body.write_join_point(*start));
+                body.write_varint(stalls.len() as u64);
+                for stall in stalls {
+                    body.write_varint(stall.next_seq.0);
+                    body.write_duration(stall.start_age);
+                    body.write_duration(stall.end_age);
+                }
+                MessageType::History
             }
             QueryBody::Overload { source_id, relay, .. } => {
                 body.write_u64(*source_id);
@@ -181,6 +208,15 @@ impl Query {
                 is_retained: reader.read_bool("is_retained")?,
                 end_seq: reader.read_seq("end_seq")?,
             },
+            MessageType::History => QueryBody::History {
+                path: reader.read_path()?,
+                epoch: Epoch(reader.read_u64()?),
+                expired_start: reader
+                    .read_bool("is_expired")?
+                    .then(|| reader.read_join_point())
+                    .transpose()?,
+                stalls: reader.read_list(read_stall)?,
+            },
             MessageType::Overload => QueryBody::Overload {
                 source_id: reader.read_u64()?,
                 relay: OriginId(reader.read_u64()?),
@@ -239,6 +275,14 @@ fn read_padding(reader: &mut Reader<'_>) -> Result<bool, WireError> {
 fn write_track(body: &mut Vec<u8>, path: &Path, epoch: Epoch) {
     body.write_text(path.as_str());
     body.write_u64(epoch.0);
+}
+
+fn read_stall(reader: &mut Reader<'_>) -> Result<PastStall, WireError> {
+    Ok(PastStall {
+        next_seq: reader.read_seq("next_seq")?,
+        start_age: reader.read_duration("start_age")?,
+        end_age: reader.read_duration("end_age")?,
+    })
 }
 
 fn read_tombstone(reader: &mut Reader<'_>) -> Result<Tombstone, WireError> {

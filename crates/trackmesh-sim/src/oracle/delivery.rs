@@ -281,7 +281,11 @@ impl Track<'_> {
                     None => self.get_source().stopped_at.is_some() || !self.was_reachable(),
                 };
                 // An interrupted epoch that yields reports what its successor may not replace.
-                ensure!(is_justified || self.check_superseded(delivery).is_ok(), "needless loss", "{self} {delivery:?}");
+                ensure!(
+                    is_justified || self.check_superseded(delivery).is_ok(),
+                    "needless loss",
+                    "{self} {delivery:?}"
+                );
             }
             EndReason::Uncovered => {}
             EndReason::Denied => ensure!(false, "track is denied", "{self}"),

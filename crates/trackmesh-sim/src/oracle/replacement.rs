@@ -30,7 +30,12 @@ impl Track<'_> {
                         && delivery.ended_at < Some(frame.written_at)
                         && !self.was_deliverable(frame, frame.written_at)
                 };
-                ensure!(is_replaced || is_exempt(), "switch loses frames silently", "{self} lacks {:?}", frame.position);
+                ensure!(
+                    is_replaced || is_exempt(),
+                    "switch loses frames silently",
+                    "{self} lacks {:?}",
+                    frame.position
+                );
             }
         }
         Ok(())
@@ -42,9 +47,13 @@ fn covers_time(publication: &Publication, delivery: &Delivery, time: Timestamp) 
     let find_time = |position| publication.find_frame(position).map(|frame| frame.written_at);
     let stopped_at = publication.stopped_at.unwrap_or(Timestamp::MAX);
     delivery.iter_ranges().any(|range| {
-        let start = find_time(range.start).filter(|_| range.start.group > 0).unwrap_or(publication.created_at);
+        let start =
+            find_time(range.start).filter(|_| range.start.group > 0).unwrap_or(publication.created_at);
         let is_reported = range.end == delivery.cursor && delivery.end_reason == Some(EndReason::Lost);
-        let end = find_time(range.end).filter(|_| !is_reported).unwrap_or(stopped_at);
+        let end = match delivery.ended_at.filter(|_| is_reported) {
+            Some(lost_at) => lost_at.max(stopped_at),
+            None => find_time(range.end).unwrap_or(stopped_at),
+        };
         start <= time + MAX_SWITCH_DURATION && time.duration_since(end) <= MAX_SWITCH_DURATION
     })
 }

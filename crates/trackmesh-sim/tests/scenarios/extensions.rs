@@ -247,7 +247,7 @@ fn seek_finds_a_group_by_number_or_age_with_and_without_its_publisher() {
             chain.send_bytes(subscriber, encode_message(Message::Session(query.into())));
             let answer = chain.iter_messages(subscriber).find_map(|message| match message {
                 Message::Session(SessionMessage::Query(query)) if query.query_id == query_id => {
-                    Some(query.body)
+                    Some(query.body).filter(|body| !matches!(body, QueryBody::History { .. }))
                 }
                 _ => None,
             });

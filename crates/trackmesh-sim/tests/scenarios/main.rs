@@ -79,6 +79,7 @@ mod recalls_during_edits;
 mod reception;
 mod refusals;
 mod repeated_pauses;
+mod requests_in_breaks;
 mod restarted_hubs;
 mod rewind;
 mod rolling_restart;

@@ -20,8 +20,8 @@ pub struct Reception<'a> {
     events: Vec<(Timestamp, &'a Event)>,
     /// The arrival time and the index in `written` of each delivered frame.
     frames: Vec<(Timestamp, usize)>,
-    /// When the frames of the path's other epochs were written that the subscriber received, or got in a gap.
-    other_times: Vec<Timestamp>,
+    /// The publication times that the path's other epochs have delivered, or reported in a gap or as lost.
+    other_periods: Vec<[Timestamp; 2]>,
     /// As [`list_transitions`] returns them.
     pub transitions: Vec<String>,
     /// The index of the first frame that the checks require.
@@ -46,7 +46,7 @@ impl<'a> Reception<'a> {
                 .filter(|(_, event)| get_epoch(event) == Some(publication.epoch))
                 .collect(),
             frames: Vec::new(),
-            other_times: list_other_times(simulation, subscriber, publication),
+            other_periods: list_other_periods(simulation, subscriber, publication),
             transitions,
             first_index: 0,
             now: simulation.world.now(),
@@ -148,7 +148,9 @@ impl<'a> Reception<'a> {
 
     /// Returns whether another epoch of the path delivered or reported a frame from about `time`.
     fn is_replaced(&self, time: Timestamp) -> bool {
-        self.other_times.iter().any(|other| *other <= time + MAX_SWITCH_DURATION && time <= *other + MAX_SWITCH_DURATION)
+        self.other_periods
+            .iter()
+            .any(|[start, end]| *start <= time + MAX_SWITCH_DURATION && time <= *end + MAX_SWITCH_DURATION)
     }
 
     fn check_missing_frames(&self, description: &str, is_excused: impl Fn(usize) -> bool) -> Result<()> {
@@ -219,25 +221,32 @@ impl<'a> Reception<'a> {
     }
 }
 
-fn list_other_times(simulation: &Simulation, subscriber: NodeId, publication: &Publication) -> Vec<Timestamp> {
+fn list_other_periods(
+    simulation: &Simulation,
+    subscriber: NodeId,
+    publication: &Publication,
+) -> Vec<[Timestamp; 2]> {
     let others = simulation.oracle.history.iter_publications();
-    let mut times = Vec::new();
+    let mut periods = Vec::new();
     for other in others.filter(|other| other.path == publication.path && other.epoch != publication.epoch) {
-        for event in iter_events(simulation, subscriber).filter(|event| get_epoch(event) == Some(other.epoch)) {
-            match event {
-                Event::Frame(frame) => times.extend(
-                    other.find_frame(Position { group: frame.group, index: frame.index }).map(|frame| frame.written_at),
-                ),
-                Event::Gap(gap) => times.extend(
-                    (other.frames.iter())
-                        .filter(|frame| (gap.first_group..=gap.last_group).contains(&frame.position.group))
-                        .map(|frame| frame.written_at),
-                ),
-                _ => {}
-            }
+        let find_time = |group, index| {
+            let count = other.frames.partition_point(|frame| frame.position < Position { group, index });
+            other.frames[..count].last().map_or(other.created_at, |frame| frame.written_at)
+        };
+        let mut last_time = other.created_at;
+        let events = iter_timed_events(simulation, subscriber);
+        for (time, event) in events.filter(|(_, event)| get_epoch(event) == Some(other.epoch)) {
+            let period = match event {
+                Event::Frame(frame) => [find_time(frame.group, frame.index + 1); 2],
+                Event::Gap(gap) => [find_time(gap.first_group, 1), find_time(gap.last_group + 1, 0)],
+                Event::TrackEnded { reason: EndReason::Lost, .. } => [last_time, time],
+                _ => continue,
+            };
+            last_time = period[1];
+            periods.push(period);
         }
     }
-    times
+    periods
 }
 
 pub fn iter_timed_events(

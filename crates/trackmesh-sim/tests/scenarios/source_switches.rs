@@ -283,3 +283,122 @@ fn idle_track_switches_to_its_running_backup_without_a_wait() {
         Reception::new(simulation, viewer, backup_catalog)?.check_complete()
     });
 }
+
+#[test]
+fn backup_replaces_the_stalls_that_the_main_source_has_during_a_break() {
+    let stall_lists: [&[u64]; 3] = [&[4_000], &[1_500], &[1_500, 2_000]];
+    let cases = iproduct!(stall_lists, BREAKS, [false, true], [false, true]);
+    run_cases(cases, |simulation, &(stalls_millis, kind, is_backup_at_edge, main_ends)| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, is_backup_at_edge)?;
+        let main_track = publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, [edge, viewer]);
+        let break_end = simulation.world.now() + seconds(8);
+        for stall_millis in stalls_millis {
+            simulation.run_for(millis(1_100))?;
+            simulation.set_frozen(main, true);
+            simulation.run_for(millis(*stall_millis))?;
+            simulation.set_frozen(main, false);
+        }
+        simulation.run_until(break_end)?;
+        if main_ends {
+            simulation.end_track(main_track);
+        }
+        kind.repair(&mut simulation.world, [edge, viewer]);
+        check_continuity(simulation, viewer)?;
+        Reception::new(simulation, viewer, main_track)?.check_complete()
+    });
+}
+
+#[test]
+fn backup_replaces_a_main_source_that_restarts_during_a_break() {
+    run_cases(
+        iproduct!(BREAKS, [false, true], [false, true]),
+        |simulation, &(kind, is_backup_at_edge, crashes)| {
+            let TwoSources { main, backup, edge, viewer, .. } =
+                TwoSources::start(simulation, is_backup_at_edge)?;
+            let first = publish_camera(simulation, main);
+            simulation.run_for(seconds(1))?;
+            let backup_track = publish_camera(simulation, backup);
+            simulation.run_for(seconds(3))?;
+            kind.inject(&mut simulation.world, [edge, viewer]);
+            simulation.run_for(millis(500))?;
+            if crashes {
+                simulation.world.restart_node(main)
+            } else {
+                simulation.end_track(first)
+            }
+            simulation.run_for(seconds(4))?;
+            let second = publish_camera(simulation, main);
+            simulation.run_for(millis(1_500))?;
+            kind.repair(&mut simulation.world, [edge, viewer]);
+            check_continuity(simulation, viewer)?;
+            check_starts(simulation, viewer, &[first, backup_track, second], &[0, 1, 2])?;
+            Reception::new(simulation, viewer, second)?.check_complete()
+        },
+    );
+}
+
+#[test]
+fn backup_starts_at_the_group_that_was_open_when_the_main_source_froze() {
+    let score = TrackPattern { frame_interval: seconds(2), group_frames: 1, ..TrackPattern::VIDEO };
+    let video = TrackPattern { group_frames: 25, ..TrackPattern::VIDEO };
+    let cases = iproduct!([score, video], (0..1_000).step_by(100).map(millis));
+    run_cases(cases, |simulation, &(pattern, phase)| {
+        let TwoSources { main, backup, viewer, .. } = TwoSources::start(simulation, false)?;
+        let [_, backup_track] =
+            [main, backup].map(|source| simulation.publish_track(source, CAMERA, pattern));
+        simulation.run_for(seconds(13) + phase)?;
+        simulation.set_frozen(main, true);
+        let freeze_time = simulation.world.now();
+        simulation.run_for(seconds(8))?;
+        finish_tracks(simulation)?;
+        let frames = &simulation.oracle.history.get_publication(backup_track).frames;
+        let frame =
+            frames.iter().find(|frame| frame.written_at > freeze_time + millis(100)).context("no frame")?;
+        let group_start =
+            frames.iter().find(|start| start.position.group == frame.position.group).context("no start")?;
+        Reception::new(simulation, viewer, backup_track)?.check_delivered(group_start.written_at..)
+    });
+}
+
+#[test]
+fn switch_in_a_break_has_no_gap_before_a_long_group() {
+    run_cases(BREAKS, |simulation, &kind| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        for source in [main, backup] {
+            simulation.publish_track(
+                source,
+                CAMERA,
+                TrackPattern { group_frames: 200, ..TrackPattern::VIDEO },
+            );
+        }
+        simulation.run_for(millis(30_500))?;
+        kind.inject(&mut simulation.world, [edge, viewer]);
+        simulation.world.crash_node(main);
+        simulation.run_for(seconds(6))?;
+        kind.repair(&mut simulation.world, [edge, viewer]);
+        check_continuity(simulation, viewer)
+    });
+}
+
+#[test]
+// Bug 202 is open for a break between a publisher and its origin.
+#[should_panic(expected = "frames are missing")]
+fn tail_of_a_publisher_that_is_cut_off_precedes_a_later_source() {
+    run_cases([Break::Silent], |simulation, &kind| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        let first = publish_camera(simulation, main);
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, [main, main_origin]);
+        simulation.run_for(seconds(3))?;
+        simulation.end_track(first);
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        kind.repair(&mut simulation.world, [main, main_origin]);
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, first)?.check_complete()
+    });
+}

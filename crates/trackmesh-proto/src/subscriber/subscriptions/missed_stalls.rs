@@ -1,0 +1,269 @@
+//! Delivering a backup for the stalls that a source had while the subscriber could not follow its state, and for
+//! the time before its restart (D8).
+//!
+//! The delivery pauses before the first record after a stall. Once the backup's groups of that time are cached, one
+//! step switches to them and back, so that the choice between the epochs never sees the backup as selected.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::breaks::SEEK_RETRY_INTERVAL;
+use super::{REVIEW_INTERVAL, Subscriber};
+use crate::context::Context;
+use crate::stall_detector::MIN_PAST_STALL;
+use crate::store::TrackId;
+use crate::subscriber::delivery::{Delivery, HolePolicy};
+use crate::subscriber::epochs::Progress;
+use crate::subscriber::feed::Feed;
+use crate::timer::Timer;
+use crate::wire::{JoinPoint, Query, QueryBody, SeekTarget};
+use crate::{EndReason, GapReason, Scope, Seq, Timestamp};
+
+/// Distinguishes the `query_id` of these `SEEK`s from a send time.
+const QUERY_ID_OFFSET: u64 = 1 << 61;
+/// Bounds the search for a backup.
+const MAX_SEARCHED_EPOCHS: usize = 16;
+
+/// The recovery of one delivered epoch. Its first step lists the stalls, and each later one replaces a stall.
+#[derive(Debug, Default)]
+pub(super) struct MissedStalls {
+    /// Each has the first record after it. `None` until they are listed.
+    stalls: Option<VecDeque<(Seq, Range<Timestamp>)>>,
+    /// That of the listing, by which its times may be late.
+    round_trip: Duration,
+    step: Step,
+}
+
+#[derive(Debug, Default)]
+struct Step {
+    started_at: Timestamp,
+    retry_at: Timestamp,
+    backup: Option<TrackId>,
+    /// The backup's groups that were open at the start and at the end of the stall.
+    bounds: [Option<JoinPoint>; 2],
+}
+
+impl Step {
+    fn new(now: Timestamp) -> Self {
+        Self { started_at: now, ..Self::default() }
+    }
+
+    fn get_query_id(&self, index: usize) -> u64 {
+        QUERY_ID_OFFSET + 2 * self.started_at.as_micros() + index as u64
+    }
+
+    /// Seeks each of `times` in track `id`, unless it has done so recently.
+    fn send_seeks(&mut self, context: &mut Context, feed: &Feed, id: TrackId, times: &[Timestamp]) {
+        let Some(slot) = feed.find_supplier(id).filter(|_| context.now >= self.retry_at) else { return };
+        self.retry_at = context.now + SEEK_RETRY_INTERVAL;
+        for (index, time) in times.iter().enumerate() {
+            let target = SeekTarget::Age(context.now.duration_since(*time));
+            let body = QueryBody::Seek { path: feed[id].path.clone(), epoch: feed[id].epoch, target };
+            context.try_send_message(slot, Query::new(self.get_query_id(index), Scope::ANY, body).into());
+        }
+    }
+}
+
+/// Iterates over some epochs of the path of track `id` that belong to lesser sources.
+fn iter_backups(feed: &Feed, id: TrackId) -> impl Iterator<Item = TrackId> {
+    let epochs = feed.get_store().get_index().iter_epochs(&feed[id].path).take(MAX_SEARCHED_EPOCHS);
+    epochs.filter(move |other| feed[*other].metadata.source < feed[id].metadata.source)
+}
+
+impl Subscriber {
+    /// Follows the return of the route or the source of the delivered epoch `id`.
+    pub(super) fn start_stall_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) {
+        let subscription = &self.subscriptions[&id];
+        if feed[id].path_id.is_some()
+            && feed.get_max_lag().is_none()
+            && subscription.is_delivering()
+            && subscription.get_delivered_until() > Timestamp::ZERO
+            && context.now >= subscription.get_delivered_until() + MIN_PAST_STALL
+            && iter_backups(feed, id).next().is_some()
+        {
+            self.missed_stalls
+                .insert(id, MissedStalls { step: Step::new(context.now), ..MissedStalls::default() });
+        }
+    }
+
+    /// Precedes the delivery of epoch `id` from its first record. Returns whether a backup goes first, for the time
+    /// from the end of the path's delivery to that record.
+    pub(super) fn start_restart_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) -> bool {
+        let (now, started_at) = (context.now, context.now.saturating_sub(feed[id].get_age(context.now)));
+        if feed[id].path_id.is_none() || feed.get_max_lag().is_some() {
+            return false;
+        }
+        let period = self.find_delivered_until(context, feed, id).map(|time| time..started_at);
+        let Some(period) = period.filter(|period| {
+            period.start + context.timers.unusable_timeout < period.end
+                && self.find_backup(now, feed, id, period).is_some()
+        }) else {
+            return false;
+        };
+        let stalls = Some(VecDeque::from([(feed[id].metadata.first_allowed.seq, period)]));
+        let round_trip = Duration::from_millis(feed[id].max_start_error_ms.into());
+        self.missed_stalls.insert(id, MissedStalls { stalls, round_trip, step: Step::new(now) });
+        true
+    }
+
+    /// Handles an answer about track `id`. Returns false if its question was not that of a recovery.
+    pub(super) fn handle_stall_answer(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        id: TrackId,
+        answer: &Query,
+    ) -> bool {
+        let (now, current) = (context.now, self.get_epochs(feed, id).find_current());
+        let Some(current) = current.filter(|_| answer.query_id >= QUERY_ID_OFFSET) else { return false };
+        let Some(recovery) = self.missed_stalls.get_mut(&current) else { return false };
+        let Some(index) = (0..2).find(|index| recovery.step.get_query_id(*index) == answer.query_id) else {
+            return false;
+        };
+        match &answer.body {
+            QueryBody::History { expired_start: Some(start), .. } | QueryBody::Position { start, .. }
+                if recovery.step.backup == Some(id) =>
+            {
+                recovery.step.bounds[index].get_or_insert(*start);
+            }
+            _ if id != current || recovery.stalls.is_some() => {}
+            body => {
+                let stalls = if let QueryBody::History { stalls, .. } = body { &stalls[..] } else { &[] };
+                let stalls = stalls.iter().map(|stall| {
+                    (stall.next_seq, now.saturating_sub(stall.start_age)..now.saturating_sub(stall.end_age))
+                });
+                let round_trip = now.duration_since(recovery.step.started_at);
+                *recovery = MissedStalls { stalls: Some(stalls.collect()), round_trip, step: Step::new(now) };
+            }
+        }
+        self.reconcile_epochs(context, feed, current);
+        true
+    }
+
+    /// Takes the steps of the recovery of epoch `id` that are possible, and limits its delivery accordingly.
+    pub(super) fn advance_stall_recovery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
+        let Some(mut recovery) = self.missed_stalls.remove(&id) else { return };
+        while let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress {
+            let (cursor, delivered_until) = (delivery.get_cursor(), delivery.delivered_until);
+            let is_overdue = context.now >= recovery.step.started_at + context.timers.retention / 2;
+            let stall = recovery.stalls.as_ref().map(|stalls| stalls.front().cloned());
+            delivery.limit = match &stall {
+                None => (!is_overdue).then_some(cursor),
+                Some(stall) => stall.as_ref().map(|stall| stall.0),
+            };
+            let Some(limit) = delivery.limit else { return };
+            self.advance_delivery(context, feed, id);
+            // The records after the limit are fetched meanwhile, because they would expire.
+            let missing_seq = feed[id].log.find_next_missing(limit.max(cursor));
+            if missing_seq < feed[id].known_end {
+                feed.resolve_missing(context, id, missing_seq..Seq::MAX, false);
+            }
+            let is_complete = match stall.flatten() {
+                Some((_, period)) => {
+                    limit < cursor || self.try_replace_stall(context, feed, id, &mut recovery, period)
+                }
+                None => {
+                    recovery.step.send_seeks(context, feed, id, &[delivered_until]);
+                    false
+                }
+            };
+            if !is_complete {
+                self.missed_stalls.insert(id, recovery);
+                return context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
+            }
+            recovery.stalls.as_mut().and_then(VecDeque::pop_front);
+            recovery.step = Step::new(context.now);
+        }
+    }
+
+    /// Returns the greatest backup of epoch `id` that can be fetched, and has begun a group since the start of `period`.
+    fn find_backup(
+        &self,
+        now: Timestamp,
+        feed: &Feed,
+        id: TrackId,
+        period: &Range<Timestamp>,
+    ) -> Option<TrackId> {
+        let backups = iter_backups(feed, id).filter(|other| {
+            self.subscriptions.get(other).is_some_and(|subscription| match &subscription.progress {
+                Progress::Lost(delivery) | Progress::Superseded(delivery) => {
+                    delivery.get_cursor() < feed[*other].known_end
+                }
+                progress => !progress.is_final(),
+            }) && feed.get_availability(*other).to_announced_state().is_some()
+                && now.saturating_sub(feed[*other].get_age(now)) < period.end
+                && feed[*other].get_join_time(now) > period.start
+        });
+        backups.max_by_key(|other| feed[*other].get_rank())
+    }
+
+    /// Delivers a backup for the stall of epoch `id` in `period`. Returns false if that has to wait.
+    fn try_replace_stall(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        id: TrackId,
+        MissedStalls { step, round_trip, .. }: &mut MissedStalls,
+        period: Range<Timestamp>,
+    ) -> bool {
+        let now = context.now;
+        let is_overdue = now >= step.started_at + context.timers.retention / 2;
+        let Some(backup) = self.find_backup(now, feed, id, &period) else {
+            return is_overdue || !feed.awaits_listing(id);
+        };
+        if step.backup.replace(backup).is_some_and(|previous| previous != backup) {
+            *step = Step { backup: Some(backup), ..Step::new(now) };
+        }
+        let [Some(start), Some(last)] = step.bounds else {
+            step.send_seeks(context, feed, backup, &[period.start.saturating_sub(*round_trip), period.end]);
+            return is_overdue;
+        };
+        let first_seq = match &self.subscriptions[&backup].progress {
+            Progress::Lost(delivery) | Progress::Superseded(delivery) => start.seq.max(delivery.get_cursor()),
+            _ => start.seq,
+        };
+        let next_group = feed[backup].log.iter_boundaries(last.seq + 1).next();
+        let end_seq = next_group.map_or(feed[backup].known_end, |(next, _)| next.seq);
+        let mut missing_seq = feed[backup].log.find_next_missing(first_seq);
+        while missing_seq < end_seq
+            && let Some(gap) = feed.resolve_missing(context, backup, missing_seq..end_seq, false)
+        {
+            missing_seq = feed[backup].log.find_next_missing(gap.seqs.end);
+        }
+        let is_at_limit = matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.is_at_limit());
+        if !is_at_limit || (missing_seq < end_seq && !is_overdue) {
+            return false;
+        }
+        if first_seq < end_seq {
+            self.end_delivery(feed, id, EndReason::Superseded);
+            self.deliver_backup(context, feed, backup, start, end_seq);
+            let progress = &mut self.get_subscription(id).progress;
+            if let Progress::Superseded(delivery) = progress {
+                *progress = Progress::Delivering(std::mem::take(delivery).resume(now));
+            }
+        }
+        true
+    }
+
+    /// Delivers the cached records of epoch `id` from `start` to before `end_seq`, with gaps for the others.
+    fn deliver_backup(
+        &mut self,
+        context: &mut Context,
+        feed: &mut Feed,
+        id: TrackId,
+        start: JoinPoint,
+        end_seq: Seq,
+    ) {
+        let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
+        let mut delivery = progress
+            .try_resume(context.now, start)
+            .unwrap_or_else(|| Delivery::start(context.now, &feed[id], start, &mut self.queue));
+        delivery.limit = Some(end_seq);
+        delivery.set_hole_policy(HolePolicy::SkipAll(GapReason::Expired));
+        *progress = Progress::Delivering(delivery);
+        self.advance_delivery(context, feed, id);
+        self.end_delivery(feed, id, EndReason::Superseded);
+        self.selector.update_track(feed, id, self.subscriptions.get(&id));
+    }
+}
