@@ -16,14 +16,15 @@ const READ_BUFFER_BYTES: usize = 64 * 1024;
 /// How much of an invalid line its error message quotes.
 const MAX_QUOTED_BYTES: usize = 160;
 
-/// Passes each non-blank line of stdin to `handle_line` on a new thread, until the end of stdin or an
+/// Passes each non-blank line of `stdin` to `handle_line` on a new thread, until its end or an
 /// error. A [`CliError::Usage`] gains the line's number and text. The thread never delays exit.
 pub fn spawn_stdin_reader(
+    stdin: impl Read + Send + 'static,
     handle_line: impl FnMut(&str) -> Result<(), CliError> + Send + 'static,
 ) -> impl Future<Output = Result<(), CliError>> {
     let (sender, receiver) = oneshot::channel();
     std::thread::spawn(move || {
-        let stdin = BufReader::with_capacity(READ_BUFFER_BYTES, io::stdin().lock());
+        let stdin = BufReader::with_capacity(READ_BUFFER_BYTES, stdin);
         let _ = sender.send(read_lines(stdin, handle_line));
     });
     async { receiver.await? }
@@ -48,9 +49,11 @@ fn read_lines(
     for line_number in 1u64.. {
         line.clear();
         let mut bounded_input = input.by_ref().take(MAX_LINE_BYTES as u64 + 1);
-        if bounded_input.read_until(b'\n', &mut line).context("cannot read stdin")? == 0 {
-            break;
-        }
+        match bounded_input.read_until(b'\n', &mut line) {
+            Ok(0) => break,
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+            result => result.context("cannot read stdin")?,
+        };
         let result = match decode_line(&line) {
             Ok("") => continue,
             Ok(text) => handle_line(text),

@@ -1,9 +1,10 @@
 //! Stdin of `pub --json` and `sub --json`: invalid lines, and valid lines as editors save them.
 
+use nix::sys::signal::Signal;
 use serde_json::json;
 use trackmesh::limits::MAX_FRAME_BYTES;
 
-use crate::harness::{JsonPublisher, JsonSubscriber, Relay};
+use crate::harness::{JsonPublisher, JsonSubscriber, Relay, run_command};
 
 #[test]
 fn accepts_byte_order_marks_crlf_blank_lines_and_no_final_newline() {
@@ -92,4 +93,39 @@ fn sub_applies_earlier_edits_then_names_the_invalid_line() {
         subscriber.wait_for_event("edit_applied");
         subscriber.process.wait_for_exit().assert_failure(2, &["stdin line 2", expected_message, line]);
     }
+}
+
+#[test]
+fn signal_publishes_the_whole_lines_that_were_written_before_it() {
+    let relay = Relay::start("r0", &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/"]);
+    subscriber.wait_for_event("synced");
+    // The last line has no newline, so only the end of stdin completes it.
+    let publishers = [("/open", false), ("/closed", true)].map(|(track, closes_stdin)| {
+        let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+        publisher.write_frame(track, true, b"first");
+        subscriber.receive_until("the first frame", |_, history| history.count_frames(track) == 1);
+        let line = json!({"type": "frame", "track": track, "payload": ""}).to_string();
+        publisher.process.send_signal(Signal::SIGSTOP);
+        publisher.process.write_stdin(vec![line; 1_000].join("\n"));
+        if closes_stdin {
+            publisher.process.close_stdin();
+        }
+        publisher.process.send_signal(Signal::SIGTERM);
+        publisher.process.send_signal(Signal::SIGCONT);
+        assert_eq!(subscriber.wait_for_event("track_ended")["reason"], "finished");
+        assert_eq!(subscriber.history.count_frames(track), 1_000 + usize::from(closes_stdin));
+        publisher
+    });
+
+    for mut publisher in publishers {
+        publisher.process.wait_for_exit().assert_success();
+    }
+}
+
+#[test]
+fn pub_refuses_a_track_that_is_listed_twice() {
+    let relay = Relay::start("r0", &[]);
+    run_command(&["pub", "--relay", &relay.address, "--duration", "1s", "/a", "/b", "/a"])
+        .assert_failure(2, &["track /a is listed twice"]);
 }

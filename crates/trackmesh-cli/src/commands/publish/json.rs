@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::pin::pin;
 
 use anyhow::{Context, anyhow};
 use base64::Engine;
@@ -11,6 +12,7 @@ use trackmesh::limits::MAX_FRAME_BYTES;
 use trackmesh::{Path, PublishError, Publisher, TrackHandle, TrackOptions};
 use trackmesh_proto::limits::MAX_BATCH_BYTES;
 
+use super::stdin::StoppableStdin;
 use crate::base64_engine::create_base64_engine;
 use crate::client_args::convert_error;
 use crate::error::CliError;
@@ -52,8 +54,13 @@ fn parse_priority<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u
         .map_err(|_| de::Error::custom("`priority` must be an integer from 0 to 255"))
 }
 
-/// Publishes each line of stdin, no faster than the relay reads.
-pub async fn publish_stdin(publisher: Publisher, options: TrackOptions) -> Result<(), CliError> {
+/// Publishes each line of stdin, no faster than the relay reads. After `stop`, it publishes the lines that have already been written.
+pub async fn publish_stdin(
+    publisher: Publisher,
+    options: TrackOptions,
+    stop: impl Future<Output = ()>,
+) -> Result<(), CliError> {
+    let (stdin, stop_pipe) = StoppableStdin::open()?;
     let runtime = Handle::current();
     let mut writer = RecordWriter {
         publisher,
@@ -63,15 +70,19 @@ pub async fn publish_stdin(publisher: Publisher, options: TrackOptions) -> Resul
         payload: Vec::new(),
     };
     let mut bytes_since_wait = 0;
-    spawn_stdin_reader(move |line| {
+    let mut reader = pin!(spawn_stdin_reader(stdin, move |line| {
         bytes_since_wait += line.len();
         if bytes_since_wait >= MAX_BATCH_BYTES {
             bytes_since_wait = 0;
             runtime.block_on(writer.publisher.wait_for_capacity())?;
         }
         writer.write_record(parse_record(line)?)
-    })
-    .await
+    }));
+    tokio::select! {
+        result = &mut reader => return result,
+        () = stop => drop(stop_pipe),
+    }
+    reader.await
 }
 
 struct RecordWriter<E> {

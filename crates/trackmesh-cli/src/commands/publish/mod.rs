@@ -2,12 +2,14 @@
 
 mod health;
 mod json;
+mod stdin;
 mod synthetic;
 
 use std::time::Duration;
 
 use anyhow::anyhow;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use trackmesh::{DEFAULT_PRIORITY, Publisher, TrackOptions};
 
@@ -64,20 +66,20 @@ pub fn run(args: Args) -> Result<(), CliError> {
             // Without TLS, every relay is on loopback.
             trackmesh_transport::warn_if_bbr_unavailable();
         }
+        let stop = Notify::new();
         let write_tracks = async {
             if args.json {
-                json::publish_stdin(publisher.clone(), track_options).await
-            } else {
-                args.synthetic
-                    .publish_tracks(&publisher, synthetic_paths, track_options)
-                    .await
-                    .map_err(convert_error)
+                return json::publish_stdin(publisher.clone(), track_options, stop.notified()).await;
+            }
+            tokio::select! {
+                result = args.synthetic.publish_tracks(&publisher, synthetic_paths, track_options) => result.map_err(convert_error),
+                () = stop.notified() => Ok(()),
             }
         };
         tokio::select! {
-            result = publish_and_finish(&publisher, write_tracks, &mut signals) => result,
+            result = publish_and_finish(&publisher, write_tracks, &stop, &mut signals) => result,
             error @ trackmesh::Error::Refused(_) = log_session_closes(&publisher) => Err(error.into()),
-            error = health::monitor_health(&publisher) => Err(error.into()),
+            error = health::monitor_health(&publisher, args.json) => Err(error.into()),
             never = args.client.credentials.follow_token_file(options.token, |token| publisher.renew_token(token)) => match never {},
         }
     })
@@ -91,22 +93,21 @@ fn parse_cache_bytes(text: &str) -> Result<usize, &'static str> {
         .ok_or("expected a positive byte count, or a size such as 512MiB")
 }
 
-/// Runs `write_tracks` until it returns or a signal arrives. Then it delivers all accepted records,
-/// even after invalid input.
+/// Runs `write_tracks`, which a signal asks to `stop`. Then it delivers all accepted records, even after invalid input.
 async fn publish_and_finish(
     publisher: &Publisher,
     write_tracks: impl Future<Output = Result<(), CliError>>,
+    stop: &Notify,
     signals: &mut StopSignals,
 ) -> Result<(), CliError> {
-    let write_result = tokio::select! {
-        biased;
-        () = signals.receive_signal() => None,
-        result = write_tracks => Some(result),
+    let publication = async {
+        let write_result = write_tracks.await;
+        publisher.finish().await?;
+        write_result
     };
     let cancellation = async {
-        if write_result.is_some() {
-            signals.receive_signal().await;
-        }
+        signals.receive_signal().await;
+        stop.notify_one();
         tracing::info!("waiting until the last frames have expired; a second signal exits at once");
         tokio::select! {
             () = signals.receive_signal() => {}
@@ -114,10 +115,9 @@ async fn publish_and_finish(
         }
     };
     tokio::select! {
-        result = publisher.finish() => result?,
-        () = cancellation => return Err(anyhow!("stopped before a relay confirmed every record").into()),
+        result = publication => result,
+        () = cancellation => Err(anyhow!("stopped before a relay confirmed every record").into()),
     }
-    write_result.unwrap_or(Ok(()))
 }
 
 /// Returns once `publisher` has had no usable session for [`SIGNAL_FLUSH_TIMEOUT`].

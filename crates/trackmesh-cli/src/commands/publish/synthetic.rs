@@ -1,9 +1,10 @@
 //! Publishes generated frames at a fixed rate.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::value_parser;
 use tokio::time::{Instant, sleep_until};
 use trackmesh::limits::MAX_FRAME_BYTES;
@@ -40,6 +41,10 @@ pub struct SyntheticArgs {
 
 impl SyntheticArgs {
     pub fn list_paths(&self, max_track_count: usize) -> anyhow::Result<Vec<Path>> {
+        let mut distinct_paths = HashSet::new();
+        if let Some(path) = self.tracks.iter().find(|path| !distinct_paths.insert(*path)) {
+            bail!("track {path} is listed twice");
+        }
         let Some(count) = self.count else {
             ensure!(!self.tracks.iter().any(Path::is_root), PublishError::RootPath);
             return Ok(self.tracks.clone());

@@ -52,7 +52,7 @@ impl EditReader {
             subscriber.set_interest(initial_prefixes);
         }
         let (runtime, reader_permits) = (Handle::current(), permits.clone());
-        let input_result = spawn_stdin_reader(move |line| {
+        let input_result = spawn_stdin_reader(std::io::stdin(), move |line| {
             let permit = runtime.block_on(reader_permits.acquire())?;
             request_edit(&subscriber, parse_record(line)?)?;
             permit.forget();

@@ -184,6 +184,23 @@ fn ends_denied_tracks_under_a_wider_interest_until_the_entry_is_removed() {
 }
 
 #[test]
+fn json_publisher_continues_after_its_only_track_is_denied() {
+    let mut mesh = Mesh::start();
+    mesh.reload_deny_list(&mesh.origin, DENY_FIRST_TRACK);
+    let mut publisher =
+        crate::harness::JsonPublisher::spawn(&[&mesh.origin], &mesh.staff_flags.append_to(&[]));
+
+    publisher.write_frame("/league/match-1/clip", true, b"denied");
+    publisher.process.wait_for_stderr("the relay has denied a track");
+    publisher.write_frame("/league/match-3/clip", true, b"allowed");
+    publisher.process.close_stdin();
+
+    mesh.observer
+        .receive_until("the allowed frame", |_, history| history.count_frames("/league/match-3/clip") == 1);
+    publisher.process.wait_for_exit().assert_failure(1, &["/league/match-1/clip", "deny list"]);
+}
+
+#[test]
 fn withholds_denied_tracks_of_a_publisher_from_the_whole_mesh() {
     let mut mesh = Mesh::start();
 
