@@ -6,4 +6,4 @@
 - **Fix.** A flush lasts until its records have expired, so the publisher's cache serves every recovery ([design and costs](flush-duration.md)).
 - **Test.** `confirmations::relay_crash_at_any_time_of_a_flush_loses_nothing`.
 
-**Scripts that assume an early exit, and still need a replacement.** `confirmed_clip_in_short_break.py` holds its break until `pub` exits, now for 14 s, and loses the clip with a `prefix_gap`.
+**Script.** `confirmed_clip_in_short_break.py` held its break until `pub` exited. It now keeps its 4 s break, crashes the origin during the wait, and requires status 0. 0.4.0 loses 10 of 10 frames silently in both modes.

@@ -6,4 +6,4 @@
 - **Fix.** A flush lasts until its records have expired, so the publisher's cache serves every recovery ([design and costs](flush-duration.md)). The simulator's oracle no longer excuses a slow, local or disturbed subscriber after a flush.
 - **Test.** `confirmations::relay_crash_at_any_time_of_a_flush_loses_nothing`.
 
-**Scripts that assume an early exit, and still need a replacement.** `blocked_subscriber_origin_crash.py` blocks until `pub` exits, now for 16 s, and ends as `lost`.
+**Script.** `blocked_subscriber_origin_crash.py` blocked until `pub` exited. It now keeps its 6 s block, crashes the origin during the wait, and requires status 0. 0.4.0 loses 111 of 226 frames.

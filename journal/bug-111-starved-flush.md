@@ -6,4 +6,4 @@
 - **Fix.** Each flush has its own id and deadline. The relay runs up to 20 for a session and restarts none. `ABSENCE` is no longer sent.
 - **Test.** `confirmations::each_flush_completes_at_its_own_deadline`.
 
-**Scripts that assume an early exit, and still need a replacement.** Both scripts bound the flush below its new 10.0 s.
+**Scripts.** Both bounded the flush by 3 s. They now allow 2 s more than an undisturbed flush of the same build. In `restarts_block_confirmation.py`, 0.4.0 takes 10.7 s against 0.0 s.

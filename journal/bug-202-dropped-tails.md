@@ -40,4 +40,4 @@ An encoder that crashes and restarts over 750 ms later ends as `lost`, where it 
 **Checks.** The oracle (`replacement.rs`), `Reception`, the replay checker (`switches.rs`) and the promise check no longer take `superseded` for a notice.
 By publication time, a switch may leave at most 1 s without a frame of some source or a notice, whatever the fault.
 
-**Scripts that assume an early exit, and still need a replacement.** `clients/confirmed_tail_dropped.py` allows 3 s for the exit, so it is not in `cases.txt`.
+**Script.** `clients/confirmed_tail_dropped.py` allowed 3 s for the exit of `pub`. It now starts the successor without waiting for that, and checks the status afterwards. 0.4.0 loses 121 of 181 frames.

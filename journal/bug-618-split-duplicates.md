@@ -1,7 +1,8 @@
-# 618: split duplicates (open)
+# 618: Full edge links made a publisher leave its healthy origin
 
-- **Found by:** an independent model tester (admitted defects).
-- **Symptom:** Full edge links make a publisher leave its healthy origin, which duplicates frames between relays.
-- **Cause:** By reading, `handle_remote_overload` in `client/mod.rs` moves the publisher although its own path is not the bottleneck.
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 618`, which is expected to fail.
+- **Found by** an independent model tester (admitted defects).
+- **Symptom.** Two edges had one full link each. The publisher moved between its origins, and the hub received 66 to 181 kB twice.
+- **Cause.** Every `OVERLOAD` reached the publisher, even of a link that every path to the reporter crosses.
+- **Fix.** A relay drops the report of a neighbour that has no other link (`LEAF`), unless its own upstream lags. That neighbour still tells its own publishers, so one that lists it can move there.
+- **Not changed.** An edge with several full links may have a better path to another origin, which only a move shows. The publisher still tries that, and its origins then overlap briefly.
+- **Test.** `load_clients::publisher_stays_if_the_only_links_of_the_edges_are_full` (4 of 4 cases failed before).

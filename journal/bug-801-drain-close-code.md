@@ -6,4 +6,4 @@
 - **Fix.** Neighbours test for `draining`, and the simulator's relays send it.
 - **Test.** `prefix_gaps::drained_origin_causes_no_gap_however_late_it_restarts`.
 
-**Scripts that assume an early exit, and still need a replacement.** `drained_edge_blocks_finish.py` bounds the exit below its new 10.0 s.
+**Script.** `drained_edge_blocks_finish.py` bounded the exit by 3 s. It now allows 2 s more than an undisturbed exit of the same build. 0.4.0 takes 9.7 s against 0.0 s.

@@ -6,21 +6,43 @@ use crate::scope::Share;
 use std::collections::VecDeque;
 
 /// A point in the application's sequence of writes.
-#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Checkpoint {
     /// Frames and track ends.
     pub write_count: u64,
     pub time: Timestamp,
 }
 
+impl Checkpoint {
+    /// One that is recorded in a backlog has only a lower bound of `write_count`, so the fields are compared separately.
+    pub fn min(self, other: Self) -> Self {
+        Self { write_count: self.write_count.min(other.write_count), time: self.time.min(other.time) }
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self { write_count: self.write_count.max(other.write_count), time: self.time.max(other.time) }
+    }
+}
+
+/// An offset in a session's output.
+#[derive(Debug)]
+pub(super) struct SentOffset {
+    pub offset: u64,
+    pub sent_at: Timestamp,
+    /// The writes to `shares` that precede it.
+    pub checkpoint: Checkpoint,
+    pub shares: ShareSet,
+}
+
 /// The progress of one session.
 #[derive(Debug, Default)]
 pub(super) struct Confirmations {
-    /// Offsets in the session's output that are not yet acknowledged, each with the writes that precede it, and
-    /// the shares that the session announced.
-    checkpoints: VecDeque<(u64, Checkpoint, ShareSet)>,
-    /// The offset at which the session last had nothing to send.
-    pub idle_offset: u64,
+    /// Those that are not yet acknowledged.
+    offsets: VecDeque<SentOffset>,
+    /// When the session last had nothing to send.
+    pub idle_at: Timestamp,
+    /// The size of the frames that it had sent by then.
+    pub idle_sent_bytes: u64,
     /// The `flush_id` of the latest `FLUSH`.
     pub flush_id: u64,
     /// The `flush_id` of the latest `CONFIRM`.
@@ -35,24 +57,25 @@ impl Confirmations {
         Some(self.confirmed_id).filter(|id| *id >= self.min_flush_id)
     }
 
-    /// Records that the first `offset` bytes of the session contain the writes to `shares` up to `checkpoint`.
-    pub fn handle_idle(&mut self, offset: u64, checkpoint: Checkpoint, shares: ShareSet) {
-        self.checkpoints.pop_back_if(|last| last.0 == offset);
-        self.checkpoints.push_back((offset, checkpoint, shares));
-        self.idle_offset = offset;
+    pub fn insert_offset(&mut self, mut sent: SentOffset) {
+        if let Some(last) =
+            self.offsets.pop_back_if(|last| (last.offset, last.shares) == (sent.offset, sent.shares))
+        {
+            sent.checkpoint = sent.checkpoint.max(last.checkpoint);
+        }
+        self.offsets.push_back(sent);
     }
 
-    /// Returns the time of the oldest checkpoint that the relay has not read.
+    /// Returns the time of the oldest offset that the relay has not read.
     pub fn get_oldest_unread_time(&self) -> Option<Timestamp> {
-        self.checkpoints.front().map(|entry| entry.1.time)
+        self.offsets.front().map(|sent| sent.sent_at)
     }
 
     /// Advances each share's entry in `acknowledged` to its newest checkpoint within `bytes_read`.
     pub fn handle_ack(&mut self, bytes_read: u64, acknowledged: &mut [Checkpoint; Share::COUNT]) {
-        while let Some((_, checkpoint, shares)) = self.checkpoints.pop_front_if(|first| first.0 <= bytes_read)
-        {
-            for index in (0..Share::COUNT).filter(|index| shares[*index]) {
-                acknowledged[index] = acknowledged[index].max(checkpoint);
+        while let Some(sent) = self.offsets.pop_front_if(|first| first.offset <= bytes_read) {
+            for index in (0..Share::COUNT).filter(|index| sent.shares[*index]) {
+                acknowledged[index] = acknowledged[index].max(sent.checkpoint);
             }
         }
     }

@@ -73,6 +73,7 @@ impl Publisher {
     /// Completes each flush whose records have expired and are confirmed, or that has timed out.
     pub(super) fn check_flushes(&mut self, node: &mut Node) {
         self.check_origin(node);
+        self.check_revoked_tracks();
         if self.flushes.pending.is_empty() {
             return;
         }

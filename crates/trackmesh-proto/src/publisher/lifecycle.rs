@@ -21,20 +21,16 @@ use std::time::Duration;
 const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Publisher {
-    /// Handles `PUBLISH_GRANT`. A relay would refuse the tracks outside `grant` that had ended before the renewal.
-    pub(super) fn withdraw_revoked_tracks(&mut self, context: &mut Context, grant: &crate::PrefixSet) {
-        for (end, id) in std::mem::take(&mut self.ended_tracks) {
-            if end.write_count <= self.renewal_write_count && !grant.covers(&self.get_tracks()[id].path) {
-                self.withdraw_track(context, id);
-            } else {
-                self.ended_tracks.push_back((end, id));
-            }
-        }
-    }
-
     fn withdraw_track(&mut self, context: &mut Context, id: crate::store::TrackId) {
         self.tracks.release_track(id);
-        for PublisherSession { responder, .. } in self.sessions.values_mut() {
+        self.revoked_tracks.remove(&id);
+        for PublisherSession { responder, refused_tracks, tracks_after_token, .. } in
+            self.sessions.values_mut()
+        {
+            refused_tracks.remove(&id);
+            if let Some(ids) = tracks_after_token {
+                ids.remove(&id);
+            }
             if let Some(entry) = responder.find_cursor(id) {
                 responder.schedule_withdrawal(context, entry, Scope::ANY);
                 responder.wake_cursor(context, &self.tracks.get_store()[id], entry);

@@ -1,11 +1,13 @@
 //! The publisher: a responder with its own cache, which its relay has standing interest in (D9).
 
+mod backlog;
 mod confirmations;
 mod flushes;
 mod group_times;
 mod health;
 mod lifecycle;
 mod outages;
+mod renewals;
 mod role;
 mod seeks;
 mod shares;
@@ -156,7 +158,7 @@ impl PublisherCore {
 
     /// Returns roughly the bytes written by the application and not yet passed to `poll_output`.
     pub fn get_unsent_bytes(&self) -> usize {
-        self.0.role.count_unsent_bytes(&self.0.node)
+        self.0.role.count_unsent_bytes()
     }
 
     /// Starts a flush of all records written so far, and returns its id. It completes one retention after the
@@ -184,10 +186,7 @@ impl PublisherCore {
     /// Presents a new token on the current session and on later ones.
     pub fn renew_token(&mut self, now: Timestamp, token: String) -> Result<(), TokenSizeError> {
         check_token(&token)?;
-        self.0.update(now, |publisher, node| {
-            publisher.renewal_write_count = publisher.written.write_count;
-            publisher.client.renew_token(&mut node.context, token)
-        });
+        self.0.update(now, |publisher, node| publisher.renew_token(&mut node.context, token));
         Ok(())
     }
 

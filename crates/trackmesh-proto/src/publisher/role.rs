@@ -1,6 +1,7 @@
 //! A publisher's reactions to its application, its sessions and its timers.
 
-use super::confirmations::{Checkpoint, Confirmations};
+use super::backlog::{compute_frame_bytes, count_sent_bytes};
+use super::confirmations::{Checkpoint, Confirmations, SentOffset};
 use super::flushes::Flushes;
 use super::outages::Outages;
 use super::shares::{NO_SHARES, ShareSet};
@@ -46,6 +47,7 @@ use crate::wire::RecordKind;
 use crate::wire::SessionMessage;
 use crate::wire::TrackMessage;
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -58,7 +60,7 @@ pub(super) struct Publisher {
     /// The point after the latest write.
     pub written: Checkpoint,
     /// For each share, the bytes written since a session that carries it last had nothing to send.
-    queued_bytes: [u64; Share::COUNT],
+    pub queued_bytes: [u64; Share::COUNT],
     /// For each share, the latest point that some relay has read.
     acknowledged_by_share: [Checkpoint; Share::COUNT],
     /// The earliest of `acknowledged_by_share`.
@@ -69,6 +71,8 @@ pub(super) struct Publisher {
     pub last_denied_path: Option<Path>,
     /// The `write_count` at the latest renewal of the token.
     pub renewal_write_count: u64,
+    /// The ended tracks that the current token does not cover.
+    pub revoked_tracks: BTreeSet<TrackId>,
     pub running_track_count: usize,
     /// Ended tracks that are still announced, oldest first (D6).
     pub ended_tracks: VecDeque<(Checkpoint, TrackId)>,
@@ -88,6 +92,10 @@ pub(super) struct PublisherSession {
     pub is_split: bool,
     /// Whether its relay has sent `UNDELIVERED`.
     pub has_undelivered_records: bool,
+    /// The revoked tracks that it had not announced, and now must not.
+    pub refused_tracks: BTreeSet<TrackId>,
+    /// While its `TOKEN` is unsent, the tracks that have been created since the renewal.
+    pub tracks_after_token: Option<BTreeSet<TrackId>>,
     /// The cursors of the session that it replaces, until its own routes are announced (L8).
     pub start_seqs: HashMap<Epoch, Seq>,
 }
@@ -102,6 +110,7 @@ impl PublisherSession {
     ) {
         let interest = self.responder.get_state().get_interest().get(Scope::ANY);
         if self.announced_shares[store[id].share.index()]
+            && self.tracks_after_token.as_ref().is_none_or(|ids| !ids.contains(&id))
             && let Some(prefix) = interest.find_covering(&store[id].path).cloned()
         {
             self.responder.schedule_announcement(
@@ -151,6 +160,7 @@ impl Publisher {
             has_lost_records,
             last_denied_path: None,
             renewal_write_count: 0,
+            revoked_tracks: BTreeSet::new(),
             running_track_count,
             ended_tracks,
             tombstones: TombstoneLog::default(),
@@ -165,6 +175,9 @@ impl Publisher {
     pub fn create_track(&mut self, context: &mut Context, path: Path, options: TrackOptions) -> TrackId {
         let id = self.tracks.create_track(context, path, options);
         self.running_track_count += 1;
+        for ids in self.sessions.values_mut().filter_map(|session| session.tracks_after_token.as_mut()) {
+            ids.insert(id);
+        }
         self.stall_detector.insert_track(context.now, Slot::LOCAL, &self.tracks.get_store()[id], true);
         self.announce_track(context, id);
         id
@@ -199,7 +212,7 @@ impl Publisher {
         self.tracks.enforce_cache_limit(context, &self.sessions);
         self.count_write(context.now);
         let share = self.get_tracks()[id].share;
-        self.queued_bytes[share.index()] += payload.len().max(1) as u64;
+        self.queued_bytes[share.index()] += compute_frame_bytes(1, payload.len() as u64);
     }
 
     pub fn end_track(&mut self, context: &mut Context, id: TrackId, group_count: u64) {
@@ -257,17 +270,6 @@ impl Publisher {
             }
         }
     }
-
-    pub fn count_unsent_bytes(&self, node: &Node) -> usize {
-        let count_since_idle = |slot| {
-            node.sessions[slot].detector.count_sent_bytes() - self.sessions[&slot].confirmations.idle_offset
-        };
-        let sent_bytes = match self.client.get_split() {
-            Some(_) => self.client.iter_active_slots().map(count_since_idle).sum(),
-            None => self.client.get_primary().map_or(0, count_since_idle),
-        };
-        self.queued_bytes.iter().sum::<u64>().saturating_sub(sent_bytes) as usize
-    }
 }
 
 pub(super) fn get_session(
@@ -291,6 +293,8 @@ impl Role for Publisher {
                 announced_shares: NO_SHARES,
                 is_split: false,
                 has_undelivered_records: false,
+                refused_tracks: self.revoked_tracks.clone(),
+                tracks_after_token: None,
                 start_seqs: HashMap::default(),
             },
         );
@@ -351,7 +355,7 @@ impl Role for Publisher {
         let (slot, store) = (session.into(), self.tracks.get_store());
         match message {
             SessionMessage::Grant(_) => _ = self.client.handle_grant(&mut node.context, slot)?,
-            SessionMessage::PublishGrant(grant) => self.withdraw_revoked_tracks(&mut node.context, &grant),
+            SessionMessage::PublishGrant(grant) => self.handle_publish_grant(&grant),
             SessionMessage::Confirm { flush_id, .. } => {
                 let confirmations = &mut get_session(&mut self.sessions, slot).confirmations;
                 confirmations.confirmed_id = flush_id.min(confirmations.flush_id);
@@ -393,11 +397,13 @@ impl Role for Publisher {
     fn handle_ack(&mut self, _context: &mut Context, slot: Slot, bytes_read: u64) {
         let confirmations = &mut get_session(&mut self.sessions, slot).confirmations;
         confirmations.handle_ack(bytes_read, &mut self.acknowledged_by_share);
-        self.acknowledged = self.acknowledged_by_share.into_iter().min().unwrap_or_default();
+        self.acknowledged =
+            self.acknowledged_by_share.into_iter().reduce(Checkpoint::min).unwrap_or_default();
     }
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.client.probe_standbys(node);
+        self.record_backlog_checkpoints(node);
         self.check_flushes(node);
     }
 
@@ -461,9 +467,17 @@ impl Role for Publisher {
 
     fn write_output(&mut self, node: &mut Node, session: SessionId, batch: &mut Batch<'_>) -> bool {
         let (slot, context) = (Slot::from(session), &mut node.context);
-        self.client.write_token(slot, false, batch);
-        let PublisherSession { responder, confirmations, activated_at, announced_shares, start_seqs, .. } =
-            get_session(&mut self.sessions, slot);
+        self.write_token(context, slot, batch);
+        let PublisherSession {
+            responder,
+            confirmations,
+            activated_at,
+            announced_shares,
+            start_seqs,
+            refused_tracks,
+            tracks_after_token,
+            ..
+        } = get_session(&mut self.sessions, slot);
         responder.write_cancellations(context, batch);
         if !self.client.may_send_records(context.now, slot) {
             return !batch.has_capacity();
@@ -474,35 +488,44 @@ impl Role for Publisher {
             shares: *announced_shares,
             acknowledged_at: self.acknowledged.time,
             start_seqs,
+            refused_tracks,
+            tracks_after_token: tracks_after_token.as_ref(),
         };
         let (was_synced, old_cursor_count) =
             (!responder.get_state().get_synced().is_empty(), responder.count_cursors());
         // A listing may contain ended tracks that the new token no longer covers.
-        let awaits_grant =
-            responder.count_cursors() == 0 && self.client.iter_renewing_slots().any(|other| other == slot);
+        let awaits_grant = responder.count_cursors() == 0
+            && tracks_after_token.is_none()
+            && self.client.iter_renewing_slots().any(|other| other == slot);
         let route_changes = if awaits_grant { RouteChanges::Blocked } else { RouteChanges::Allowed };
         let has_more =
             responder.poll_transmit(context, &tracks, batch, route_changes) || !batch.has_capacity();
         let has_listed = !was_synced && responder.count_cursors() > old_cursor_count;
         self.has_lost_records |=
             has_listed && self.tracks.get_store().has_evicted_since(self.acknowledged.time);
-        if !has_more && activated_at.is_some() && !responder.get_state().get_synced().is_empty() {
+        if !has_more
+            && activated_at.is_some()
+            && tracks_after_token.is_none()
+            && !responder.get_state().get_synced().is_empty()
+        {
             *start_seqs = HashMap::default();
             for (byte_count, is_sent) in self.queued_bytes.iter_mut().zip(*announced_shares) {
                 *byte_count = if is_sent { 0 } else { *byte_count };
             }
-            let sent = Checkpoint { time: context.now, ..self.written };
-            confirmations.handle_idle(
-                node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64,
-                sent,
-                *announced_shares,
-            );
+            confirmations.insert_offset(SentOffset {
+                offset: node.sessions[slot].detector.count_sent_bytes() + batch.len() as u64,
+                sent_at: context.now,
+                checkpoint: Checkpoint { time: context.now, ..self.written },
+                shares: *announced_shares,
+            });
+            (confirmations.idle_at, confirmations.idle_sent_bytes) =
+                (context.now, count_sent_bytes(responder));
             if let Some(flush_id) = self.flushes.get_pending_id().filter(|id| *id > confirmations.flush_id) {
                 confirmations.flush_id = flush_id;
                 batch.write_session_message(SessionMessage::Flush { flush_id });
             }
         }
-        has_more
+        self.write_token(context, slot, batch) || has_more
     }
 
     fn handle_timer(&mut self, node: &mut Node, timer: Timer) {

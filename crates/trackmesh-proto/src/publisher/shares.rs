@@ -50,7 +50,7 @@ impl Publisher {
     /// Announces the tracks of `shares` in `slot`. It `is_transfer` if a split begins, changes or ends.
     fn add_shares(&mut self, node: &mut Node, slot: Slot, shares: ShareSet, is_transfer: bool) {
         let store = self.tracks.get_store();
-        // `acknowledged` does not advance while a session has a backlog, and a replay from there would add to it.
+        // `acknowledged` is that of the track with the longest backlog, and a replay of all from there would add to it.
         let previous_slot = self.client.iter_active_slots().find(|other| {
             *other != slot
                 && (is_transfer || self.client.is_slow(*other))

@@ -12,7 +12,7 @@ use crate::wire::Announce;
 use crate::wire::Parameters;
 use crate::wire::Predecessor;
 use crate::wire::TrackMetadata;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::cache::MAX_SEGMENT_BYTES;
@@ -28,6 +28,9 @@ use crate::store::{Track, TrackColumn, TrackId, TrackStore};
 use crate::wire::{GapRange, Record, RouteState};
 use crate::wire::{JoinPoint, RecordKind};
 use crate::{Epoch, GapReason, Path, Scope, Seq, Timestamp};
+
+/// A new origin gets an open group whole, for its joins, unless the acknowledged part is longer than this.
+const MAX_RESENT_GROUP_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct PublishedTracks {
@@ -54,6 +57,8 @@ pub(super) struct SessionTracks<'a> {
     pub acknowledged_at: Timestamp,
     /// Where these tracks start instead.
     pub start_seqs: &'a HashMap<Epoch, Seq>,
+    pub refused_tracks: &'a BTreeSet<TrackId>,
+    pub tracks_after_token: Option<&'a BTreeSet<TrackId>>,
 }
 
 impl PublishedTracks {
@@ -125,6 +130,10 @@ impl PublishedTracks {
         id
     }
 
+    pub fn is_offered(&self, id: TrackId) -> bool {
+        self.is_offered[id]
+    }
+
     pub fn release_track(&mut self, id: TrackId) {
         self.is_offered[id] = false;
     }
@@ -183,7 +192,9 @@ impl TrackProvider for SessionTracks<'_> {
     }
 
     fn get_availability(&self, id: TrackId, _origin: Scope) -> Availability {
-        match self.shares[self.tracks.store[id].share.index()] && self.tracks.is_offered[id] {
+        let is_hidden =
+            self.refused_tracks.contains(&id) || self.tracks_after_token.is_some_and(|ids| ids.contains(&id));
+        match self.shares[self.tracks.store[id].share.index()] && self.tracks.is_offered[id] && !is_hidden {
             true => get_route_state(self.stall_detector, &self.tracks.store[id]).into(),
             false => Availability::Gone,
         }
@@ -210,11 +221,13 @@ impl TrackProvider for SessionTracks<'_> {
         Some(GapRange { seqs: start..end, first_group, last_group, reason: GapReason::Expired })
     }
 
-    fn get_start_seq(&self, _context: &Context, track: &Track, _scope: Scope) -> Seq {
+    fn get_start_seq(&self, context: &Context, track: &Track, _scope: Scope) -> Seq {
         if let Some(seq) = self.start_seqs.get(&track.epoch) {
             return if track.is_ended { track.join.seq.min(*seq) } else { *seq };
         }
-        let replay_seq = track.log.find_first_written(self.acknowledged_at);
-        replay_seq.map_or(track.join.seq, |seq| seq.min(track.join.seq))
+        let replay_seq = track.log.find_first_written(self.acknowledged_at).unwrap_or(track.head_seq);
+        let is_group_short =
+            track.get_join_time(context.now) + MAX_RESENT_GROUP_DURATION >= self.acknowledged_at;
+        if track.is_ended || is_group_short { replay_seq.min(track.join.seq) } else { replay_seq }
     }
 }

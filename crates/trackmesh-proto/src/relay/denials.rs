@@ -1,6 +1,6 @@
 //! Applying the denied prefixes to established sessions, in bounded slices (`journal/revocation.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,9 +10,10 @@ use crate::context::Context;
 use crate::node::Node;
 use crate::path::PathRanges;
 use crate::responder::DenialPolicy;
+use crate::routing::Router;
 use crate::slot::Slot;
 use crate::wire::{SessionMessage, TrackMessage};
-use crate::{CloseReason, OriginId, Path, PeerKind, PrefixSet, Scope, Timestamp};
+use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
@@ -165,5 +166,29 @@ impl Denials {
 
     pub fn remove_session(&mut self, slot: Slot) {
         self.unreviewed_paths.remove(&slot);
+    }
+}
+
+/// Passes a `DENY` from the neighbour in `sender` down the interest tree, unless a withdrawal here will.
+pub(super) fn forward_denial(
+    context: &mut Context,
+    forwarder: &Forwarder,
+    router: &Router,
+    sender: Slot,
+    (path, epoch): (&Path, Epoch),
+) {
+    let supply = forwarder.get_supply();
+    let id = supply.store.find(path, epoch);
+    if id.is_some_and(|id| supply.store[id].has_inbound_route) {
+        return;
+    }
+    let scopes = (router.find_origins(path).into_iter())
+        .flat_map(|origin| supply.upstreams.iter_classes().map(move |class| Scope::new(origin, class)))
+        .filter(|scope| supply.find_upstream_slot(*scope) == Some(sender));
+    let neighbours = scopes.flat_map(|scope| forwarder.get_fan_out().iter_covering_slots(scope, path));
+    // A client must not learn the name of a track that this relay never announced.
+    let clients = forwarder.iter_subscribers(path).filter(|_| id.is_some());
+    for slot in BTreeSet::from_iter(neighbours.chain(clients).filter(|slot| *slot != sender)) {
+        context.try_send_message(slot, SessionMessage::Deny { path: path.clone(), epoch, is_denied: true });
     }
 }

@@ -127,7 +127,7 @@ impl Relay {
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
         let supply = self.forwarder.get_supply();
-        let has_new_rights = old_rights != Some((grant.publish.clone(), grant.max_source_priority));
+        let has_new_rights = old_rights.as_ref() != Some(&(grant.publish.clone(), grant.max_source_priority));
         let iter_tracks = || {
             let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
             tracks.take_while(|_| has_new_rights).filter(|track| !track.is_ended)
@@ -146,6 +146,9 @@ impl Relay {
         if supply.fan_in.is_publisher(slot) && message.count_body_bytes() <= crate::limits::MAX_MESSAGE_BYTES
         {
             node.context.send_message(slot, message);
+        }
+        if let Some((publish, _)) = old_rights.filter(|(publish, _)| *publish != grant.publish) {
+            self.forwarder.keep_former_grant(&node.context, slot, publish);
         }
         self.forwarder.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
         self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));

@@ -223,6 +223,12 @@ impl Relay {
             {
                 None
             }
+            // No other origin avoids the only link of the reporter.
+            (QueryBody::Overload { .. }, PeerKind::Relay)
+                if self.origin_tracks.leaves.is_leaf(session) && !self.is_upstream_lagging(query.scope) =>
+            {
+                None
+            }
             (QueryBody::Overload { source_id, .. }, PeerKind::Relay)
                 if query.scope.get_origin() == Some(self.origin) =>
             {
@@ -235,7 +241,13 @@ impl Relay {
             (
                 QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. },
                 PeerKind::Publisher,
-            ) if !supply.fan_in[slot].may_publish_epoch(path, *epoch) => {
+            ) if !supply.fan_in[slot].may_publish_epoch(path, *epoch)
+                && supply
+                    .store
+                    .find(path, *epoch)
+                    .and_then(|id| supply.fan_in[slot].get_track(id))
+                    .is_none() =>
+            {
                 return Ok(());
             }
             (

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::admission::Admission;
-use super::denials::Denials;
+use super::denials::{Denials, forward_denial};
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
 use super::origin::{LinkLoss, OriginTracks};
@@ -307,7 +307,16 @@ impl Role for Relay {
             }
             (SessionMessage::GoAway { .. }, true) => self.recalls.handle_goaway(id),
             (SessionMessage::Deny { path, epoch, is_denied }, true) => {
-                self.forwarder.observe_denial(&path, epoch, is_denied)
+                self.forwarder.observe_denial(&path, epoch, is_denied);
+                if is_denied {
+                    forward_denial(
+                        &mut node.context,
+                        &self.forwarder,
+                        &self.router,
+                        id.into(),
+                        (&path, epoch),
+                    );
+                }
             }
             (SessionMessage::Refuse { scope, path }, true) => {
                 self.forwarder.handle_refusal(&mut node.context, id.into(), scope, &path)

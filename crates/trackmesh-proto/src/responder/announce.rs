@@ -197,6 +197,9 @@ impl Responder {
                 && scope.has_records();
             let availability = if has_expired { Availability::Detached } else { availability };
             let old_state = entry.and_then(|entry| self.cursors[entry].routes.get(scope));
+            if availability == Availability::Gone && old_state.is_none() {
+                self.write_unannounced_denial(provider, id, scope, output.batch);
+            }
             let Some(state) = availability.to_announced_state().filter(|state| {
                 entry.is_none_or(|entry| self.cursors[entry].needs_announcement(track, scope, *state))
                     && self.state.get_interest().get(scope).covers(&track.path)

@@ -79,6 +79,24 @@ impl Responder {
         }
     }
 
+    /// Writes `DENY` to a neighbour in place of an announcement, because it may know the track from an earlier origin.
+    pub(super) fn write_unannounced_denial(
+        &self,
+        provider: &impl TrackProvider,
+        id: TrackId,
+        scope: Scope,
+        batch: &mut Batch<'_>,
+    ) {
+        let track = &provider.get_store()[id];
+        if self.policy.names_origins
+            && self.is_denied(scope, &track.path)
+            && self.state.get_interest().get(scope).covers(&track.path)
+            && provider.get_availability(id, scope) != Availability::Gone
+        {
+            self.write_denial(track, scope, batch);
+        }
+    }
+
     /// Precedes a `WITHDRAW`, and writes `DENY` if its cause is a denial here or upstream.
     pub(super) fn write_denial(&self, track: &Track, scope: Scope, batch: &mut Batch<'_>) {
         // A publisher's store has the flag too, but only relays send the message.

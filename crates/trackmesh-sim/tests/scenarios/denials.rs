@@ -156,3 +156,36 @@ fn track_that_is_denied_during_a_break_ends_as_denied() {
     let is_denial = |event: &Event| matches!(event, Event::TrackEnded { reason: EndReason::Denied, .. });
     assert_eq!(count_events(&observations, subscriber, is_denial), 1);
 }
+
+#[test]
+fn track_that_its_next_origin_denies_ends_as_denied() {
+    crate::grid::run_cases(
+        crate::grid::iproduct!([false, true], [false, true], 1..4),
+        |simulation, &(has_fallback, drains, edge_index)| {
+            let world = &mut simulation.world;
+            let relays: [NodeId; 4] = add_chain(world, LinkConfig::default());
+            let (origin, fallback) = (relays[0], world.add_relay("fallback"));
+            world.add_link(fallback, relays[1], LinkConfig::default());
+            let publisher =
+                world.add_publisher("publisher", &[origin, fallback][..1 + usize::from(has_fallback)]);
+            let subscriber = world.add_subscriber("subscriber", &[relays[edge_index]]);
+            let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+            world.update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame"))?;
+            request_interest(world, subscriber, &["/"]);
+            world.run_for(seconds(3));
+            deny_prefixes(world, fallback, &["/league"]);
+            if drains {
+                world.drain_relay(origin, seconds(2))
+            } else {
+                world.crash_node(origin)
+            }
+            world.run_for(seconds(3));
+            world.restart_node(origin);
+            deny_prefixes(world, origin, &["/league"]);
+
+            let observations = collect_observations(world, seconds(20));
+            crate::grid::ensure!(count_events(&observations, subscriber, is_denial) == 1);
+            Ok(())
+        },
+    );
+}

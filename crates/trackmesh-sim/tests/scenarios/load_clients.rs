@@ -463,3 +463,19 @@ fn publisher_keeps_its_fallback_while_its_slow_origin_has_a_subscriber() {
         check_recovery(simulation, start, seconds(20))
     });
 }
+
+#[test]
+fn publisher_stays_if_the_only_links_of_the_edges_are_full() {
+    run_cases(iproduct!([10, 40], ENCODINGS), |simulation, &(delay_ms, encoding)| {
+        let link = build_link(delay_ms, BUFFER_SIZES[0]);
+        let star = Star::start(simulation, link, encoding.build_pattern(CAMERA_RATE), None)?;
+        simulation.oracle.conditions.allows_loss = true;
+        for index in 0..2 {
+            star.set_limit(simulation, Bottleneck::EdgeLink, index, Some(CAMERA_RATE * 7 / 10));
+        }
+        simulation.run_for(seconds(60))?;
+        let get_counter = |node, name| simulation.world.get_metrics(node).counters[name];
+        check_at_most("`load_moves`", get_counter(star.publisher, "load_moves"), 0)?;
+        check_at_most("`duplicate_bytes_received`", get_counter(star.hub, "duplicate_bytes_received"), 0)
+    });
+}

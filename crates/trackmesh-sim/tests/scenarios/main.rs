@@ -70,6 +70,7 @@ mod origin_crashes;
 mod outages;
 mod partitions;
 mod prefix_gaps;
+mod publisher_backlog;
 mod publisher_exit;
 mod publisher_splits;
 mod rare_cases;

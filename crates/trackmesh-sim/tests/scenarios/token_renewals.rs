@@ -184,3 +184,60 @@ fn expiry_lets_a_publisher_flush_its_ended_tracks_and_start_no_other() {
         }
     }
 }
+
+/// Writes and ends a clip of 50 frames below `/league`.
+fn write_clip(mesh: &mut Mesh) {
+    let track = create_idle_tracks(&mut mesh.world, mesh.publisher, "/league", 1)[0];
+    for _ in 0..50 {
+        mesh.world
+            .update_publisher(mesh.publisher, |core, now| core.write_frame(now, track, true, &[0; 20_000]))
+            .unwrap();
+        mesh.world.run_for(millis(20));
+    }
+    mesh.world.update_publisher(mesh.publisher, PublisherCore::end_all_tracks);
+}
+
+#[test]
+fn renewal_for_another_prefix_keeps_the_tail_of_an_ended_track() {
+    for is_uplink_slow in [false, true] {
+        let mut mesh = Mesh::start("/", [""; 2]);
+        let (publisher, subscriber) = (mesh.publisher, mesh.subscriber);
+        for relay in mesh.relays {
+            match is_uplink_slow {
+                true => {
+                    mesh.world.update_link(publisher, relay, |link| link.bytes_per_second = Some(500_000))
+                }
+                false => mesh.world.cut_link(subscriber, relay),
+            }
+        }
+        write_clip(&mut mesh);
+        mesh.world.update_publisher(publisher, |core, now| {
+            core.renew_token(now, "/cup".into()).unwrap();
+            let track = core.create_track(now, parse_path("/cup/clip")).unwrap();
+            core.write_frame(now, track, true, b"").unwrap();
+            core.request_flush(now);
+        });
+        mesh.world.run_for(seconds(if is_uplink_slow { 0 } else { 3 }));
+        if !is_uplink_slow {
+            mesh.relays.iter().for_each(|relay| mesh.world.heal_link(subscriber, *relay));
+        }
+
+        let observations = collect_observations(&mut mesh.world, seconds(12));
+        let frame_count = count_events(&observations, subscriber, |event| matches!(event, Event::Frame(_)));
+        assert_eq!(frame_count, 51, "`is_uplink_slow` is {is_uplink_slow}");
+        let core = mesh.world.get_publisher(publisher);
+        assert!(core.is_flushed() && !core.has_lost_records());
+    }
+}
+
+#[test]
+fn failover_that_cannot_announce_an_ended_track_is_a_loss() {
+    let mut mesh = Mesh::start("/league", [""; 2]);
+    write_clip(&mut mesh);
+    mesh.renew_tokens("/cup");
+    collect_observations(&mut mesh.world, seconds(1));
+    assert!(!mesh.world.get_publisher(mesh.publisher).has_lost_records());
+    mesh.world.crash_node(mesh.relays[0]);
+    mesh.assert_delivery("/cup");
+    assert!(mesh.world.get_publisher(mesh.publisher).has_lost_records());
+}

@@ -123,6 +123,11 @@ impl Relay {
         }
     }
 
+    pub fn is_upstream_lagging(&self, scope: Scope) -> bool {
+        let slot = self.forwarder.get_supply().find_upstream_slot(scope);
+        slot.is_some_and(|slot| self.forwarder.get_samples().is_lagging(slot))
+    }
+
     /// Returns the next hop of an `OVERLOAD` toward its origin. If that lags too, this relay becomes the reporter. The
     /// publisher thus gets the first relay behind the bottleneck, which stays the same when subscribers move.
     pub fn route_overload(&self, now: Timestamp, query: &mut Query) -> Option<Slot> {
@@ -131,7 +136,7 @@ impl Relay {
             if self.balancer.kept_sources.contains(now, slot, *source_id) {
                 return None;
             }
-            if self.forwarder.get_samples().is_lagging(slot) {
+            if self.is_upstream_lagging(query.scope) {
                 *relay = self.origin;
             }
             *throughput =

@@ -49,8 +49,12 @@ impl Forwarder {
             (&self.supply.fan_in[slot][entry], self.supply.fan_in.is_publisher(slot));
         if is_publisher {
             // A renewed grant may exclude an ended track, and the publisher itself says which have ended.
-            let track = &self.supply.store[inbound.id];
-            if track.is_ended && !self.supply.fan_in[slot].may_publish(&track.path) {
+            let (track, fan_in) = (&self.supply.store[inbound.id], &self.supply.fan_in);
+            let is_announced_tail = || {
+                (inbound.next_seq < track.known_end || fan_in[slot].is_fetching(inbound.id))
+                    && fan_in.has_former_grant(context.now, slot, &track.path)
+            };
+            if track.is_ended && !fan_in[slot].may_publish(&track.path) && !is_announced_tail() {
                 let detail = format!("track {} is outside the renewed publish grant", track.path);
                 return Err(CloseReason::new(crate::CloseCode::Unauthorized, detail));
             }

@@ -29,6 +29,10 @@ pub(in crate::relay) enum LinkLoss {
 }
 
 impl Leaves {
+    pub fn is_leaf(&self, link: SessionId) -> bool {
+        self.leaf_links.contains(&link)
+    }
+
     /// Handles `LEAF`, and the close of `link`.
     pub fn set_leaf(&mut self, link: SessionId, is_leaf: bool) {
         _ = if is_leaf { self.leaf_links.insert(link) } else { self.leaf_links.remove(&link) };
@@ -55,7 +59,7 @@ impl Leaves {
     /// Follows the close of a usable `link` with `code`, or without one its becoming unusable.
     pub fn record_loss(&mut self, link: SessionId, code: Option<CloseCode>) {
         self.last_loss = match code {
-            _ if !self.leaf_links.contains(&link) => LinkLoss::Transit,
+            _ if !self.is_leaf(link) => LinkLoss::Transit,
             Some(CloseCode::Draining | CloseCode::ConnectionLost) => LinkLoss::StoppedLeaf,
             _ => LinkLoss::SilentLeaf,
         };

@@ -138,9 +138,10 @@ impl LostPrefix {
         // It must arrive before the flush of that record completes.
         let timeout = node.timers().retention.saturating_sub(2 * node.timers().heartbeat_interval);
         self.first_arrivals.retain(|session, arrival| {
-            let is_due = node.now() >= *arrival + timeout;
-            if let Some(slot) = node.find_slot(*session).filter(|_| is_due) {
-                node.context.try_send_message(slot, SessionMessage::Undelivered);
+            let Some(slot) = node.find_slot(*session) else { return false };
+            let is_due = node.now() >= *arrival + timeout && node.context.has_outbox_capacity(slot);
+            if is_due {
+                node.context.send_message(slot, SessionMessage::Undelivered);
             }
             !is_due
         });

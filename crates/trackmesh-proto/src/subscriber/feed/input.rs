@@ -54,6 +54,7 @@ impl Feed {
     /// Handles `DENY`.
     pub fn observe_denial(&mut self, path: &crate::Path, epoch: crate::Epoch, is_denied: bool) {
         self.store.observe_denial(path, epoch, is_denied);
+        self.events.extend(self.store.find(path, epoch).map(super::FeedEvent::TrackChanged));
     }
 
     pub fn advance_cut(&mut self, context: &mut Context, slot: Slot) -> Result<(), CloseReason> {

@@ -1,0 +1,77 @@
+//! How much a publisher has yet to send, and how far a session with a backlog has got (D9).
+
+use super::confirmations::{Checkpoint, SentOffset};
+use super::role::{Publisher, PublisherSession, get_session};
+use crate::node::Node;
+use crate::responder::Responder;
+use crate::{Path, Scope, Timestamp};
+
+/// About the headers of a chunk and of a record, which outweigh the payload of a small frame.
+const FRAME_OVERHEAD_BYTES: u64 = 8;
+
+/// Returns what frames count for in a backlog.
+#[inline]
+pub(super) fn compute_frame_bytes(frame_count: u64, payload_bytes: u64) -> u64 {
+    payload_bytes + frame_count * FRAME_OVERHEAD_BYTES
+}
+
+/// Returns the size of all frames that `responder` has sent.
+pub(super) fn count_sent_bytes(responder: &Responder) -> u64 {
+    let totals = &responder.get_state().totals;
+    compute_frame_bytes(totals.frame_count, totals.payload_bytes)
+}
+
+impl Publisher {
+    pub fn count_unsent_bytes(&self) -> usize {
+        let count_since_idle = |slot| {
+            let session: &PublisherSession = &self.sessions[&slot];
+            count_sent_bytes(&session.responder) - session.confirmations.idle_sent_bytes
+        };
+        let sent_bytes = match self.client.get_split() {
+            Some(_) => self.client.iter_active_slots().map(count_since_idle).sum(),
+            None => self.client.get_primary().map_or(0, count_since_idle),
+        };
+        self.queued_bytes.iter().sum::<u64>().saturating_sub(sent_bytes) as usize
+    }
+
+    /// Records a checkpoint for each active session that has not been idle since the last heartbeat.
+    pub(super) fn record_backlog_checkpoints(&mut self, node: &Node) {
+        let now = node.now();
+        for slot in self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working()) {
+            let session = &self.sessions[&slot];
+            if now < session.confirmations.idle_at + node.timers().heartbeat_interval
+                || session.responder.is_caught_up()
+            {
+                continue;
+            }
+            let time = self.find_oldest_unsent_time(now, session);
+            let sent_ends = self.ended_tracks.partition_point(|(end, _)| end.time < time);
+            let write_count =
+                sent_ends.checked_sub(1).map_or(0, |index| self.ended_tracks[index].0.write_count);
+            let buffered_bytes = session.responder.count_buffered_bytes() as u64;
+            let sent = SentOffset {
+                offset: node.sessions[slot].detector.count_sent_bytes() + buffered_bytes,
+                sent_at: now,
+                checkpoint: Checkpoint { write_count, time },
+                shares: session.announced_shares,
+            };
+            get_session(&mut self.sessions, slot).confirmations.insert_offset(sent);
+        }
+    }
+
+    /// Returns a time such that the live streams of `session` have passed all records that were written before it.
+    fn find_oldest_unsent_time(&self, now: Timestamp, session: &PublisherSession) -> Timestamp {
+        let (store, responder) = (self.get_tracks(), &session.responder);
+        let ids = store.get_index().iter_range(Scope::ANY, Path::root().to_range());
+        let ids = ids
+            .filter(|id| session.announced_shares[store[*id].share.index()] && self.tracks.is_offered(*id));
+        let times = ids.filter_map(|id| {
+            let track = &store[id];
+            let next_seq = responder.find_cursor(id).map(|entry| responder[entry].next_seq);
+            let record = next_seq.and_then(|seq| track.log.get(seq));
+            let time = record.map_or(now.saturating_sub(track.get_age(now)), |record| record.get_arrival());
+            next_seq.is_none_or(|seq| seq < track.head_seq).then_some(time)
+        });
+        times.min().unwrap_or(now)
+    }
+}
