@@ -117,6 +117,7 @@ fn encodes_session_messages() {
             SessionMessage::Deny { path: path.clone(), epoch: Epoch(5), is_denied: true },
             b"\x50\x0c\x02/a\x05\0\0\0\0\0\0\0\x01",
         ),
+        (SessionMessage::RelayCrash { origin: OriginId(9), age: AGE }, b"\x5d\x09\x09\0\0\0\0\0\0\0\x64"),
         (SessionMessage::OriginDrain(OriginId(9)), b"\x5c\x08\x09\0\0\0\0\0\0\0"),
         (
             SessionMessage::LastPartition { partition: Some(OriginId(9)), age: AGE },

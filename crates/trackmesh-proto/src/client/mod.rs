@@ -204,6 +204,11 @@ impl Client {
         self.has_changed = true;
     }
 
+    /// Returns whether the relay in `slot` has sent `GOAWAY`.
+    pub fn is_draining(&self, slot: Slot) -> bool {
+        self.links.iter().any(|link| link.slot == slot && link.is_draining)
+    }
+
     fn get_link(&mut self, slot: Slot) -> &mut Link {
         self.links.iter_mut().find(|link| link.slot == slot).expect("each open session has a link")
     }

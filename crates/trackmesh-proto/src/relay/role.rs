@@ -302,6 +302,9 @@ impl Role for Relay {
             (SessionMessage::OriginDrain(origin), true) => {
                 self.recalls.handle_origin_drain(node, &self.router, Some(id), origin)
             }
+            (SessionMessage::RelayCrash { origin, age }, false) => {
+                self.recalls.handle_relay_crash(node, &self.forwarder, id, origin, age)
+            }
             (SessionMessage::LastPartition { partition, age }, false) => {
                 self.recalls.handle_last_partition(&node.context, id, partition, age)
             }

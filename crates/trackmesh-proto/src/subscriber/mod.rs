@@ -7,6 +7,7 @@ mod event;
 mod feed;
 mod group_fetches;
 mod interest;
+mod lost_relays;
 mod recalls;
 mod rewind;
 mod role;

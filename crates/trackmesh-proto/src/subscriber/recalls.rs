@@ -105,6 +105,10 @@ impl Recalls {
         self.has_changes
     }
 
+    pub fn has_recalled(&self, slot: Slot) -> bool {
+        self.sessions.contains_key(&slot)
+    }
+
     /// Follows a listing within `ancestor`. If it is late, the sessions recall again. Each then waits for all earlier
     /// edits, so its waits start at least one retention apart, which is the rate that a relay serves.
     pub fn handle_listing(&mut self, context: &Context, feed: &Feed, ancestor: &Prefix) {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::feed::{Feed, FeedEvent};
 use super::interest::{Interest, Request};
+use super::lost_relays::LostRelays;
 use super::recalls::Recalls;
 use crate::batch::Batch;
 use crate::budget::Work;
@@ -92,6 +93,7 @@ pub(super) struct Receiver<C> {
     /// Added prefixes whose `Synced` event is still due.
     unsynced: BTreeSet<Prefix>,
     recalls: Recalls,
+    lost_relays: LostRelays,
     /// Whether a relay has just refused a request, which must then not be applied.
     is_refused: bool,
 }
@@ -109,10 +111,21 @@ impl<C: Consumer> Receiver<C> {
             Scope::ANY.with_class(max_lag.map_or(C::CLASS, InterestClass::from_max_lag)),
             max_lag,
         );
-        let (interest, consumer, unfinished_cut, unsynced, recalls, is_refused) = Default::default();
+        let (interest, consumer, unfinished_cut, unsynced, recalls, lost_relays, is_refused) =
+            Default::default();
         Engine::new(
             node,
-            Self { client, feed, interest, consumer, unfinished_cut, unsynced, recalls, is_refused },
+            Self {
+                client,
+                feed,
+                interest,
+                consumer,
+                unfinished_cut,
+                unsynced,
+                recalls,
+                lost_relays,
+                is_refused,
+            },
         )
     }
 
@@ -199,6 +212,9 @@ impl<C: Consumer> Receiver<C> {
 
     fn send_recalls(&mut self, context: &mut Context, sessions: &SessionTable) {
         self.recalls.send_recalls(context, sessions, &self.client, &self.interest, &self.feed);
+        if let Some(slot) = self.client.get_primary().filter(|slot| self.recalls.has_recalled(*slot)) {
+            self.lost_relays.report_crashes(context, slot);
+        }
     }
 
     fn handle_grant(&mut self, node: &mut Node, slot: Slot, grant: &PrefixSet) -> Result<(), CloseReason> {
@@ -275,6 +291,9 @@ impl<C: Consumer> Role for Receiver<C> {
 
     fn handle_established(&mut self, node: &mut Node, session: SessionId) -> Result<(), CloseReason> {
         self.client.handle_established(node, session.into());
+        if C::CLASS.has_records() {
+            self.lost_relays.handle_established(&node.sessions[session.into()]);
+        }
         Ok(())
     }
 
@@ -286,6 +305,7 @@ impl<C: Consumer> Role for Receiver<C> {
         let (context, slot) = (&mut node.context, session.id.into());
         self.finish_cut(context);
         self.recalls.handle_closed(context, session);
+        self.lost_relays.handle_closed(context.now, session, self.client.is_draining(slot));
         self.is_refused = !session.is_standby && reason.code.is_refusal();
         self.client.handle_closed(slot);
         self.interest.handle_closed(slot);

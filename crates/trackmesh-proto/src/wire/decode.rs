@@ -149,6 +149,10 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::OriginDrain => {
             Message::Session(SessionMessage::OriginDrain(OriginId(reader.read_u64()?)))
         }
+        MessageType::RelayCrash => Message::Session(SessionMessage::RelayCrash {
+            origin: OriginId(reader.read_u64()?),
+            age: reader.read_duration("age")?,
+        }),
         MessageType::LastPartition => Message::Session(SessionMessage::LastPartition {
             partition: reader.read_origin()?,
             age: reader.read_duration("age")?,

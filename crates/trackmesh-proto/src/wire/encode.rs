@@ -171,6 +171,11 @@ impl SessionMessage<'_> {
                 body.write_duration(*age);
                 MessageType::OriginStop
             }
+            Self::RelayCrash { origin, age } => {
+                body.write_u64(origin.0);
+                body.write_duration(*age);
+                MessageType::RelayCrash
+            }
             Self::OriginDrain(origin) => {
                 body.write_u64(origin.0);
                 MessageType::OriginDrain

@@ -56,6 +56,7 @@ pub(super) enum MessageType {
     Expiry = 0x4e,
     // Peers before 0.5.0 send 0x55 and 0x56, which must not be reused.
     OriginDrain = 0x5c,
+    RelayCrash = 0x5d,
     LastPartition = 0x57,
     Lag = 0x4a,
     Health = 0x4b,
@@ -189,6 +190,11 @@ pub enum SessionMessage<'a> {
     Expiry(Expiry),
     /// The origin was draining when a working link with it closed (D12).
     OriginDrain(OriginId),
+    /// A subscriber lost its session with `origin` `age` ago, and that has restarted without a drain (D12).
+    RelayCrash {
+        origin: OriginId,
+        age: Duration,
+    },
     /// A subscriber's relay last reached an origin `age` ago, and last kept `partition` for one retention (D12).
     LastPartition {
         partition: Option<OriginId>,

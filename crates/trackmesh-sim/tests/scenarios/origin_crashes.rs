@@ -293,3 +293,76 @@ fn lose_clip_in_short_cut(
     world.restart_node(mesh.origin);
     check_gaps(world, &[(mesh.subscriber, true)])
 }
+
+/// No neighbour can report the crash. A drain, or a reset of the session alone, hides nothing.
+#[test]
+fn gap_covers_a_clip_from_a_short_cut_before_the_crash_of_a_standalone_relay() {
+    use OriginFault::*;
+    let faults = BREAKS.map(|kind| Some(LostClip(kind))).into_iter().chain([Some(Drain), None]);
+    run_cases(iproduct!(faults, [0, 2].map(seconds)), |simulation, &(fault, downtime)| {
+        let world = &mut simulation.world;
+        let relay = world.add_relay("relay");
+        let camera = add_camera(world, &[relay], CAMERA);
+        let subscriber = add_league_subscriber(world, relay);
+        world.run_for(seconds(5));
+        match fault {
+            Some(LostClip(kind)) => {
+                kind.inject(world, [relay, subscriber]);
+                publish_clip(world, camera, CLIP);
+                world.run_for(seconds(2));
+                [camera, relay].into_iter().for_each(|node| world.crash_node(node));
+                kind.repair(world, [relay, subscriber]);
+            }
+            Some(_) => start_drain(world, relay, true),
+            None => world.reset_connections(subscriber, relay),
+        }
+        world.run_for(downtime);
+        if fault.is_some() {
+            world.restart_node(relay);
+        }
+        check_gaps(world, &[(subscriber, matches!(fault, Some(LostClip(_))))])
+    });
+}
+
+// Bug 210 is open.
+#[test]
+#[should_panic(expected = "`gap_count` of NodeId(2) is 0")]
+fn gap_covers_the_first_clip_of_a_relay_that_is_cut_off_and_dies() {
+    let world = &mut World::new(1);
+    let [relay, edge] = add_chain(world, LinkConfig::default());
+    let subscriber = add_league_subscriber(world, edge);
+    world.run_for(seconds(5));
+    world.cut_link(relay, edge);
+    let publisher = world.add_publisher("publisher", &[relay]);
+    publish_clip(world, publisher, CLIP);
+    world.run_for(seconds(3));
+    [publisher, relay].into_iter().for_each(|node| world.crash_node(node));
+    check_gaps(world, &[(subscriber, true)]).unwrap();
+}
+
+/// A hub with 400 neighbours restarts, then 20 edges do, and then one redundant link fails. No origin has a fault.
+#[test]
+fn restart_cascade_of_other_relays_causes_no_gap() {
+    let world = &mut World::new(1);
+    let hubs = ["hub-0", "hub-1"].map(|id| world.add_relay(id));
+    let edges = Vec::from_iter((0..400).map(|index| world.add_relay(&format!("edge-{index}"))));
+    iproduct!(&edges, hubs).for_each(|(edge, hub)| world.add_link(*edge, hub, LinkConfig::default()));
+    add_camera(world, &edges[..1], CAMERA);
+    edges[1..].iter().for_each(|edge| _ = add_league_subscriber(world, *edge));
+    world.run_for(seconds(5));
+    let count_gaps = |world: &mut World, duration| {
+        let observations = collect_observations(world, duration);
+        let is_gap =
+            |observation: &_| matches!(observation, Observation::Subscriber(event) if is_prefix_gap(event));
+        observations.iter().filter(|(_, observation)| is_gap(observation)).count()
+    };
+    let gap_counts = [&hubs[..1], &edges[1..=20]].map(|relays| {
+        let counts = relays.iter().map(|relay| {
+            world.restart_node(*relay);
+            count_gaps(world, seconds(2))
+        });
+        counts.sum::<usize>()
+    });
+    world.cut_link(edges[399], hubs[0]);
+    assert_eq!((gap_counts, count_gaps(world, FORGET_TIME)), ([0, 0], 0));
+}

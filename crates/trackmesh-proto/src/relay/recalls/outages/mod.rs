@@ -73,7 +73,7 @@ impl Outages {
     /// Returns whether every subscriber has had the gap for the loss of `origin`, or is about to.
     pub fn has_reported_loss(&self, origin: OriginId) -> bool {
         (self.histories.get(&origin)).is_some_and(|history| {
-            history.is_lost && history.missed.end > history.reachable_since.max(history.observed_until)
+            history.is_lost && history.missed.end >= history.reachable_since.max(history.observed_until)
         })
     }
 

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::history::{OriginHistory, get_time};
-use super::{REPORT_DELAY, Recalls, Report};
+use super::{Gap, REPORT_DELAY, Recalls, Report, send_prefix_gap};
 use crate::context::Context;
 use crate::node::Node;
+use crate::relay::forwarder::Forwarder;
 use crate::routing::{FORGET_DELAY, Router, Upstream};
 use crate::session::Session;
 use crate::wire::{Expiry, SessionMessage};
-use crate::{CloseCode, OriginId, SessionId, Timestamp};
+use crate::{CloseCode, OriginId, Prefix, PrefixGapReason, SessionId, Timestamp};
 
 /// Beyond this many, `Outages::incarnations` keeps only those that are origins or neighbours.
 const MAX_INCARNATIONS: usize = 4096;
@@ -72,6 +73,21 @@ impl Recalls {
         self.outages
             .reports
             .insert(session, Report::Partition(partition, get_time(context).saturating_sub(age)));
+    }
+
+    /// Handles `RELAY_CRASH`. The history of a known origin already gives its gap, for its claims alone.
+    pub fn handle_relay_crash(
+        &self,
+        node: &mut Node,
+        forwarder: &Forwarder,
+        session: SessionId,
+        origin: OriginId,
+        age: Duration,
+    ) {
+        if !self.outages.histories.contains_key(&origin) && node.context.has_outbox_capacity(session.into()) {
+            let (prefixes, reason) = (vec![Prefix::root()], PrefixGapReason::OriginLost);
+            send_prefix_gap(node, forwarder, Some(session), &Gap { prefixes, time: node.now(), age, reason });
+        }
     }
 
     /// Follows the close of the link with `origin`. One that had fallen silent may have hidden tracks, even in a drain.
