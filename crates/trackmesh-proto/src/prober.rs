@@ -99,6 +99,11 @@ impl Prober {
         self.is_path_full
     }
 
+    /// Returns whether no query of the latest probe has been answered.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_unanswered
+    }
+
     /// Starts a probe of `path` through the session in `slot`, if one is due. `capacity` is in bytes per second.
     /// Probes stop once false recoveries would take them above `max_padded_count` padded queries.
     pub fn start_probe(

@@ -33,6 +33,8 @@ pub(super) struct History {
     pub idle_at: Timestamp,
     /// The sum of the `excess_ratio` of the moves that have been deferred since the session began to lag.
     deferred_ratio: f64,
+    /// Before this, no further excess is assumed, because the last one has yet to take effect.
+    next_correction_at: Timestamp,
 }
 
 /// Why interest leaves a session.
@@ -93,6 +95,16 @@ impl History {
             (self.deferred_ratio, self.full_count, self.peaks) = (total_ratio, 0, None);
         }
         is_deferred
+    }
+
+    /// Returns whether a lag of `min_lag` disproves the spare rate of `load`, and if so records that. A peer that is
+    /// short of CPU delays the announcements and rates from which the demand is computed.
+    pub fn try_correct_load(&mut self, now: Timestamp, load: &Load, min_lag: Duration) -> bool {
+        let is_due = load.lag >= min_lag && !load.is_full() && now >= self.next_correction_at;
+        if is_due {
+            self.next_correction_at = now + PEAK_INTERVAL;
+        }
+        is_due
     }
 
     /// Must follow each heartbeat.

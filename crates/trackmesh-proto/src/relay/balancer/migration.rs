@@ -55,6 +55,12 @@ impl Relay {
         if self.balancer.capacities.is_on_trial(node.now(), source) {
             return true;
         }
+        if condition.is_overloaded && self.balancer.survey.has_only_slow_paths(node.now()) {
+            // The paths that are not yet feasible would otherwise wait for the trials of all these.
+            if let Some(&origin) = migration.load.list_origins().first() {
+                self.search_paths(&mut node.context, origin, migration);
+            }
+        }
         if condition.is_late {
             self.move_load(node, migration, Policy::Idle);
         }
@@ -94,12 +100,15 @@ impl Relay {
             }
             let targets = targets_by_origin.entry(request.origin).or_insert_with(|| {
                 context.budget.spend(Work::Read, self.neighbours.len());
-                Vec::from_iter(self.router.iter_loop_free_sessions(request.origin).filter(|&session| {
-                    session != source
-                        && self.router.has_min_uptime(context.now, session)
-                        && !get_health(session).is_short_of_cpu
-                        && (policy != Policy::Idle || balancer.is_idle(context.now, session))
-                }))
+                let mut targets =
+                    Vec::from_iter(self.router.iter_loop_free_sessions(request.origin).filter(|&session| {
+                        session != source
+                            && self.router.has_min_uptime(context.now, session)
+                            && !get_health(session).is_short_of_cpu
+                            && (policy != Policy::Idle || balancer.is_idle(context.now, session))
+                    }));
+                targets.sort_by_key(|session| balancer.survey.is_slow(context.now, *session));
+                targets
             });
             let target = balancer.capacities.reserve_rate(context, supply, targets, request, policy);
             if target.is_none() {

@@ -11,6 +11,7 @@ mod paused_paths;
 mod probes;
 mod reports;
 mod sample;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::kept_sources::KeptSources;
 use self::migration::{LoadMigration, PENALTY_DELAY};
 use self::paused_paths::PausedPaths;
 pub(super) use self::sample::{Measurement, Samples};
+use self::survey::Survey;
 use crate::node::Node;
 use crate::prober::Prober;
 use crate::relay::role::Relay;
@@ -52,6 +54,7 @@ pub(super) struct Balancer {
     uplink_full_until: Timestamp,
     capacities: Capacities,
     paused_paths: PausedPaths,
+    survey: Survey,
     /// As of the last heartbeat.
     has_saturated_upstreams: bool,
     rng: fastrand::Rng,
@@ -71,6 +74,7 @@ impl Balancer {
             uplink_full_until,
             capacities,
             paused_paths: PausedPaths::default(),
+            survey: Survey::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -137,7 +141,7 @@ impl Relay {
             self.forwarder.get_samples_mut().remove(slot);
             return self.report_lag(context, slot, &measurement);
         }
-        let load =
+        let mut load =
             balancer.capacities.measure_load(context, self.forwarder.get_supply(), session, &measurement);
         // The rest of the queue of a session that has lost its demand does not show its capacity.
         if load.is_empty() {
@@ -149,7 +153,16 @@ impl Relay {
             history.add_sample(now, &load, peer_health),
             measurement.affects_all_origins || peer_health.is_short_of_cpu,
         );
+        if condition.is_some_and(|condition| condition.is_overloaded)
+            && peer_health.is_short_of_cpu
+            && history.try_correct_load(now, &load, context.timers.get_default_max_lag() / 2)
+        {
+            load.assume_excess();
+        }
         self.report_lag(context, slot, &measurement);
+        if measurement.has_queue && load.get_spare_rate() < 0 {
+            self.survey_paths(context, session, &load);
+        }
         if condition.is_some() || measurement.has_queue {
             self.balancer.capacities.record_measurement(now, session, measurement);
         }

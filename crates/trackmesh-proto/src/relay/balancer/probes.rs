@@ -1,6 +1,7 @@
 //! Probing the paths that prevent a move, and routing the probes of relays and clients (R9, L8).
 
 use super::health::is_short_of_cpu;
+use super::load::Load;
 use super::sample::MIN_SAMPLED_LAG;
 use crate::context::Context;
 use crate::node::Node;
@@ -11,7 +12,7 @@ use crate::wire::{Chunk, Query, QueryBody};
 use crate::{OriginId, SessionId};
 
 /// Bounds the padded queries of one of a relay's probes.
-const MAX_PADDED_COUNT: u32 = 128;
+pub(super) const MAX_PADDED_COUNT: u32 = 128;
 
 impl Relay {
     /// Probes the path to `origin` through `session`, whose measurement has prevented a move. Samples measure one that lags.
@@ -30,6 +31,22 @@ impl Relay {
                 ProbePath::FromOrigin(origin),
                 measurement.capacity as f64,
                 MAX_PADDED_COUNT,
+            );
+        }
+    }
+
+    /// Probes the paths that could take `load` from `source`, and that have no measurement.
+    pub(super) fn survey_paths(&mut self, context: &mut Context, source: SessionId, load: &Load) {
+        let balancer = &mut self.balancer;
+        if let Some(&origin) = load.list_origins().first() {
+            let sessions = Vec::from_iter(self.router.iter_loop_free_sessions(origin).filter(|session| {
+                *session != source && balancer.capacities.get_measurement(context.now, *session).is_none()
+            }));
+            balancer.survey.start_probes(
+                context,
+                origin,
+                &sessions,
+                (load.capacity - load.get_spare_rate()) as f64,
             );
         }
     }
@@ -78,6 +95,7 @@ impl Relay {
         {
             self.balancer.capacities.forget_measurement(session);
         }
+        self.balancer.survey.handle_answer(context, session, answer);
         if let Some(origin) = self.balancer.paused_paths.handle_answer(context, session.into(), answer) {
             self.forwarder.stop_pause_reports(session.into(), origin);
         }
