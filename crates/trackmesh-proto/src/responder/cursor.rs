@@ -86,6 +86,12 @@ impl Cursor {
         self.has_fetches || (self.next_seq < end && self.routes.has_live_stream())
     }
 
+    /// Returns whether the live stream has sent the segments of `track` that were complete `unusable_timeout` ago.
+    pub(super) fn is_on_time(&self, context: &Context, track: &Track) -> bool {
+        let since = context.now.saturating_sub(context.timers.unusable_timeout);
+        track.log.find_first_written(since) <= Some(self.next_seq)
+    }
+
     /// Returns the `queue_delay` of a chunk, if the next live record arrived at `arrival`.
     #[inline]
     pub(super) fn get_queue_delay<P: TrackProvider>(

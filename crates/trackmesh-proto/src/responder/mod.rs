@@ -4,6 +4,7 @@
 //! A responder only reads its [`TrackProvider`]. Whatever else it needs is a [`ResponderEvent`].
 
 mod announce;
+mod backlog_trend;
 mod cursor;
 mod cut;
 mod denial;

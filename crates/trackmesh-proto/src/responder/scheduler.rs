@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Cursor;
+use super::backlog_trend::BacklogTrend;
 use super::cursor::QueueState;
 use crate::store::EntryId;
 
@@ -25,6 +26,10 @@ const STARVATION_INTERVAL: Duration = Duration::from_secs(1);
 const RANKED_QUANTUM_BYTES: usize = 2048;
 /// While cursors are ranked, the one that has waited longest gets 5% of the bytes, so that each skips with notice.
 const OLDEST_CURSOR_COST: u64 = 40;
+/// The rate of a track without a record for this long understates its backlog.
+const IDLE_TRACK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Such a track has the weight of one that publishes its whole cache in this time.
+const IDLE_TRACK_DRAIN_SECONDS: u64 = 5;
 
 /// A kind of output that competes for a saturated session.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -53,8 +58,14 @@ impl Class {
     }
 }
 
-/// A track's priority, and its start tag in start-time fair queueing. The lowest goes first.
-type Rank = (Reverse<u8>, u128);
+/// A cursor's start tags in two kinds of start-time fair queueing. The lowest goes first.
+#[derive(Clone, Copy, Debug)]
+struct Rank {
+    /// The order while the backlog grows: its track's priority, and the tag within that.
+    overload_tag: (Reverse<u8>, u128),
+    /// The order while the backlog shrinks, in microseconds of its track. Each then gets at least its rate.
+    recovery_tag: u64,
+}
 
 /// One pass over the ranked cursors that have not been served since the previous pass began.
 #[derive(Debug, Default)]
@@ -73,12 +84,16 @@ pub(super) struct Scheduler {
     /// Since when the session has had a backlog.
     saturated_at: Option<Timestamp>,
     /// The live and backlog cursors of a saturated session, by rank and by when they were queued.
-    by_rank: BTreeSet<(Rank, u64)>,
+    by_rank: BTreeSet<((Reverse<u8>, u128), u64)>,
+    by_recovery_tag: BTreeSet<(u64, u64)>,
     by_ticket: BTreeMap<u64, (Rank, EntryId)>,
     ticket_count: u64,
     starvation_scan: StarvationScan,
     /// For each priority: the start tag of the cursor that was last served in order of rank.
     start_tags: BTreeMap<Reverse<u8>, u128>,
+    /// That of the cursor that was last served in order of it.
+    recovery_tag: u64,
+    pub backlog_trend: BacklogTrend,
     /// That of the last cursor popped, if it was ranked.
     popped_rank: Option<Rank>,
     /// For each class: how far it is ahead of its share.
@@ -100,16 +115,29 @@ impl Scheduler {
 
     /// Queues the cursor that was last popped again, after it has written `byte_count` bytes.
     ///
-    /// Within a priority, a track's weight is the inverse square of its `rate`, so small tracks suffer last.
+    /// In an overload, a track's weight within its priority is the inverse square of its rate, so small tracks suffer last.
     #[inline]
-    pub fn requeue(&mut self, class: Class, entry: EntryId, byte_count: usize, rate: Rate) {
-        match self.popped_rank {
-            Some((priority, start_tag)) => {
-                let cost = byte_count as u128 * (rate.to_bytes_per_second() as u128).pow(2);
-                self.insert_ranked((priority, start_tag + cost), entry)
+    pub fn requeue(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        entry: EntryId,
+        byte_count: usize,
+        track: &Track,
+    ) {
+        let Some(mut rank) = self.popped_rank else { return self.queues[class as usize].push_back(entry) };
+        // Until the first sweep, a large track must not count as the smallest.
+        let rate = if track.rate == Rate::default() { Rate::TYPICAL } else { track.rate };
+        let mut rate = rate.to_bytes_per_second() as u64;
+        if self.backlog_trend.is_shrinking() {
+            if track.log.get_last_write().is_some_and(|time| now >= time + IDLE_TRACK_TIMEOUT) {
+                rate = rate.max(track.log.count_allocated_bytes() as u64 / IDLE_TRACK_DRAIN_SECONDS);
             }
-            None => self.queues[class as usize].push_back(entry),
+            rank.recovery_tag += byte_count as u64 * 1_000_000 / rate;
+        } else {
+            rank.overload_tag.1 += byte_count as u128 * u128::from(rate).pow(2);
         }
+        self.insert_ranked(rank, entry)
     }
 
     /// Returns the bytes after which the cursor that was last popped yields.
@@ -125,13 +153,15 @@ impl Scheduler {
 
     fn insert_ranked(&mut self, rank: Rank, entry: EntryId) {
         self.ticket_count += 1;
-        self.by_rank.insert((rank, self.ticket_count));
+        self.by_rank.insert((rank.overload_tag, self.ticket_count));
+        self.by_recovery_tag.insert((rank.recovery_tag, self.ticket_count));
         self.by_ticket.insert(self.ticket_count, (rank, entry));
     }
 
     #[inline]
     pub fn pop(&mut self, class: Class) -> Option<EntryId> {
         let ticket = match class {
+            Class::Live if self.backlog_trend.is_shrinking() => self.by_recovery_tag.first().map(|key| key.1),
             Class::Live => self.by_rank.first().map(|key| key.1),
             Class::Backlog => self.by_ticket.first_key_value().map(|entry| *entry.0),
             _ => None,
@@ -142,10 +172,13 @@ impl Scheduler {
             return self.queues[class as usize].pop_front();
         };
         self.popped_rank = Some(rank);
-        if class == Class::Live {
-            self.start_tags.insert(rank.0, rank.1);
+        match class {
+            Class::Live if self.backlog_trend.is_shrinking() => self.recovery_tag = rank.recovery_tag,
+            Class::Live => _ = self.start_tags.insert(rank.overload_tag.0, rank.overload_tag.1),
+            _ => {}
         }
-        self.by_rank.remove(&(rank, ticket));
+        self.by_rank.remove(&(rank.overload_tag, ticket));
+        self.by_recovery_tag.remove(&(rank.recovery_tag, ticket));
         Some(entry)
     }
 
@@ -166,8 +199,10 @@ impl Scheduler {
         next.map(|(_, (_, entry))| *entry)
     }
 
-    pub fn mark_saturated(&mut self, now: Timestamp) {
+    /// Follows a batch that has left records queued. `sent_size` is that of [`BacklogTrend::update`].
+    pub fn mark_saturated(&mut self, now: Timestamp, sent_size: u64) {
         self.saturated_at.get_or_insert(now);
+        self.backlog_trend.update(now, sent_size);
     }
 
     /// Ranks the newly queued cursors of a saturated session.
@@ -180,7 +215,8 @@ impl Scheduler {
             for _ in 0..SLICE_LENGTH {
                 let Some(entry) = self.queues[class as usize].pop_front() else { break };
                 let priority = Reverse(get_track(entry).metadata.priority);
-                self.insert_ranked((priority, self.start_tags.get(&priority).copied().unwrap_or(0)), entry);
+                let overload_tag = (priority, self.start_tags.get(&priority).copied().unwrap_or(0));
+                self.insert_ranked(Rank { overload_tag, recovery_tag: self.recovery_tag }, entry);
             }
         }
     }
@@ -233,6 +269,7 @@ impl Scheduler {
 
     /// Records that the session has nothing to send.
     pub fn reset_shares(&mut self) {
+        self.backlog_trend.clear();
         (self.virtual_times, self.waiting_bytes, self.has_group_start, self.saturated_at) =
             Default::default();
     }

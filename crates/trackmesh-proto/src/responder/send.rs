@@ -26,12 +26,18 @@ impl Responder {
         if !self.cursors[entry].has_fetches {
             return self.write_live_records(context, provider, entry, batch);
         }
-        let id = self.cursors[entry].track;
-        // A stream that lags this much is short of capacity, and its records are useless without the repairs.
-        let recent_seq = provider.get_store()[id]
-            .log
-            .find_first_written(context.now.saturating_sub(context.timers.unusable_timeout));
-        if !self.fetches.overdue_tracks.remove(&id) && recent_seq <= Some(self.cursors[entry].next_seq) {
+        let cursor = &self.cursors[entry];
+        let (id, track) = (cursor.track, &provider.get_store()[cursor.track]);
+        let (is_background, are_repairs_overdue) =
+            (self.fetches.background_tracks.contains(&id), self.fetches.overdue_tracks.remove(&id));
+        let max_wait = self.policy.max_lag.min(cursor.routes.get_max_lag()) / 4 * 3;
+        let is_near_skip = (track.log.get(cursor.next_seq))
+            .is_some_and(|record| context.now >= record.get_arrival().max(cursor.changed_at) + max_wait);
+        // With spare capacity, a live stream cannot starve its repairs. Without it they alternate, unless the stream lags,
+        // because its records are then useless without the repairs.
+        if (self.scheduler.backlog_trend.is_shrinking() && (is_background || is_near_skip))
+            || (!are_repairs_overdue && (is_background || cursor.is_on_time(context, track)))
+        {
             self.write_live_records(context, provider, entry, batch);
             if !batch.has_capacity() {
                 self.fetches.overdue_tracks.insert(id);

@@ -111,6 +111,9 @@ impl Responder {
         }
         let class = cursor.get_send_class(records.is_repair);
         let run = &records.run;
+        if !records.is_repair && cursor.state != CursorState::Paused {
+            self.scheduler.backlog_trend.add_arrival(run.payload_bytes + run.frame_count);
+        }
         if class == Class::Live
             && cursor.next_seq + run.record_count == records.end
             && cursor.state == CursorState::Live

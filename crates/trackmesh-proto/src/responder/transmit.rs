@@ -5,7 +5,6 @@ use std::hint::black_box;
 use super::cursor::{CursorState, QueueState};
 use super::scheduler::Class;
 use super::{Responder, TrackProvider};
-use crate::Rate;
 use crate::batch::Batch;
 use crate::budget::{Work, WorkBudget};
 use crate::context::Context;
@@ -88,7 +87,8 @@ impl Responder {
         if self.scheduler.select_class(self.has_route_changes()).is_none() {
             self.scheduler.reset_shares();
         } else if has_records {
-            self.scheduler.mark_saturated(context.now);
+            let totals = &self.state.totals;
+            self.scheduler.mark_saturated(context.now, totals.payload_bytes + totals.frame_count);
         }
         has_records || has_routes(self) || !self.overdue_routes.is_empty()
     }
@@ -123,16 +123,13 @@ impl Responder {
                 batch.with_limit(max_bytes, |batch| self.write_cursor(context, provider, entry, batch));
             let cursor = &mut self.cursors[entry];
             if has_more {
-                // Until the first sweep, a large track must not count as the smallest.
-                let rate = Some(store[cursor.track].rate)
-                    .filter(|rate| *rate != Rate::default())
-                    .unwrap_or(Rate::TYPICAL);
                 let has_joined = class == Class::Join && cursor.state == CursorState::Live;
                 self.scheduler.requeue(
+                    context.now,
                     if has_joined { Class::Backlog } else { class },
                     entry,
                     batch.len() - start,
-                    rate,
+                    &store[cursor.track],
                 );
             } else if std::mem::take(&mut cursor.queue_state) == QueueState::BeforeWithdrawal {
                 self.listings.insert_changed_track(cursor.track);

@@ -89,6 +89,7 @@ mod slow_paths;
 mod small_caches;
 mod soaks;
 mod source_switches;
+mod spare_capacity;
 mod stall_notices;
 mod subscriber_recovery;
 mod succession;

@@ -1,0 +1,52 @@
+//! Whether a saturated session has capacity for the records that keep arriving, and so can lose none (D11).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Timestamp;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The backlog is compared with the samples from this many intervals ago.
+const MIN_SAMPLE_AGE: usize = 2;
+/// The samples span a group of 4 s, so that its keyframe does not count as an overload.
+const MAX_SAMPLE_COUNT: usize = 18;
+
+/// All sizes are in bytes of payload, plus one for each frame.
+#[derive(Debug, Default)]
+pub(super) struct BacklogTrend {
+    arrived_size: i64,
+    /// `arrived_size` minus the size that was sent, newest first. Only differences have a meaning.
+    samples: VecDeque<i64>,
+    next_sample_at: Timestamp,
+    is_shrinking: bool,
+}
+
+impl BacklogTrend {
+    /// Counts records that a live stream has yet to send.
+    #[inline]
+    pub fn add_arrival(&mut self, size: u64) {
+        self.arrived_size += size as i64;
+    }
+
+    /// Follows a write of a saturated session, which has sent `sent_size` in total.
+    pub fn update(&mut self, now: Timestamp, sent_size: u64) {
+        let backlog = self.arrived_size - sent_size as i64;
+        if now >= self.next_sample_at {
+            self.next_sample_at = now + SAMPLE_INTERVAL;
+            self.samples.truncate(MAX_SAMPLE_COUNT - 1);
+            self.samples.push_front(backlog);
+        }
+        self.is_shrinking = self.samples.iter().skip(MIN_SAMPLE_AGE).any(|sample| backlog < *sample);
+    }
+
+    pub fn is_shrinking(&self) -> bool {
+        self.is_shrinking
+    }
+
+    /// Records that the session has nothing to send.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.samples.clear();
+        (self.next_sample_at, self.is_shrinking) = Default::default();
+    }
+}
