@@ -137,6 +137,10 @@ impl Readers for BTreeMap<Slot, PublisherSession> {
     fn can_refetch_records(&self) -> bool {
         false
     }
+
+    fn may_serve_recovery(&self) -> bool {
+        self.values().any(|session| session.activated_at.is_some())
+    }
 }
 
 impl Publisher {

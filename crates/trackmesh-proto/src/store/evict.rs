@@ -47,6 +47,11 @@ pub(crate) trait Readers {
     fn can_refetch_records(&self) -> bool {
         true
     }
+
+    /// Returns whether the store is the last source of every recovery, and is connected to a relay.
+    fn may_serve_recovery(&self) -> bool {
+        false
+    }
 }
 
 impl Readers for () {}

@@ -3,6 +3,8 @@
 use trackmesh_proto::Event;
 
 use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
 
 #[test]
 fn removal_of_many_prefixes_stops_sends_within_one_second() {
@@ -46,4 +48,52 @@ fn distant_subscriber_of_many_tracks_has_no_gap() {
         event_counts[1] += count_events(&observations, viewer, |event| matches!(event, Event::Gap(_)));
     }
     assert_eq!(event_counts, [tracks.len(), 0], "the counts of starts and gaps differ");
+}
+
+/// Checks that a break of `break_ms` causes no gap, in a chain whose links have round trips of 250 ms.
+fn check_distant_break(
+    simulation: &mut Simulation,
+    &(hop, kind, break_ms): &(Hop, Break, u64),
+) -> Result<()> {
+    let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+    for [upstream, downstream] in HOPS.map(|hop| chain.get_ends(hop)) {
+        simulation
+            .world
+            .update_link(upstream, downstream, |link| (link.delay, link.has_tls) = (millis(125), true));
+    }
+    simulation.run_for(seconds(3))?;
+    for group_frames in [1, 25, 100] {
+        let pattern = TrackPattern { group_frames, ..TrackPattern::VIDEO };
+        simulation.publish_track(chain.publisher, &format!("/league/{group_frames}"), pattern);
+    }
+    simulation.run_for(millis(6_500))?;
+    kind.inject(&mut simulation.world, chain.get_ends(hop));
+    simulation.run_for(millis(break_ms))?;
+    kind.repair(&mut simulation.world, chain.get_ends(hop));
+    simulation.run_for(seconds(5))?;
+    finish_tracks(simulation)?;
+    let gaps = list_gaps(simulation, chain.subscriber);
+    ensure!(gaps.is_empty(), "there are {} gaps, from {:?}", gaps.len(), gaps[0]);
+    Ok(())
+}
+
+#[test]
+fn break_within_retention_loses_nothing_at_long_round_trips() {
+    let silent_cases = iproduct!(HOPS, [Break::Silent, Break::OneWay], [8_400, 9_200, 9_900]);
+    let silent_cases = silent_cases.filter(|case| case.0 != Hop::Publisher || case.2 == 8_400);
+    run_cases(silent_cases.chain(iproduct!(HOPS, [Break::Reset], [8_400])), check_distant_break);
+}
+
+// Bug 611 is open for the publisher's own link: its records expire before it has a new session.
+#[test]
+#[should_panic(expected = "needless gap")]
+fn break_of_a_distant_publisher_within_retention_loses_nothing() {
+    run_cases([(Hop::Publisher, Break::OneWay, 9_900)], check_distant_break);
+}
+
+// Bug 611 is open for a reset: the subscriber ends the track as `lost` before the route has returned.
+#[test]
+#[should_panic(expected = "needless loss")]
+fn reset_within_retention_ends_no_track_at_long_round_trips() {
+    run_cases([(Hop::Origin, Break::Reset, 9_900)], check_distant_break);
 }
