@@ -14,7 +14,7 @@ use crate::store::Track;
 use crate::{PeerKind, Timestamp};
 
 /// A split ends after this many reviews in which both sessions lag, and carry no more than the demand.
-/// They then share their bottleneck.
+/// Unless it has shown a gain, they then share their bottleneck.
 const MAX_OVERLOADED_REVIEWS: u32 = 2;
 /// Covers the error of [`Track::rate`].
 const RATE_MARGIN: f64 = 1.1;
@@ -56,6 +56,8 @@ pub(super) struct Split {
     /// Those of the links at `reviewed_at`, and when they were sampled.
     byte_counts: ([u64; 2], Timestamp),
     overloaded_review_count: u32,
+    /// Whether both sessions together have carried more than `single_capacity` without lag.
+    has_shown_gain: bool,
 }
 
 impl Splitter {
@@ -205,6 +207,7 @@ impl Client {
             byte_counts,
             reviewed_at: now,
             overloaded_review_count: 0,
+            has_shown_gain: false,
         };
         (utilisation <= 1.0).then_some((split, index))
     }
@@ -228,6 +231,7 @@ impl Client {
         let is_overloaded = links.map(|link| self.overloads.has_reports_since(link.relay_index, start));
         if is_overloaded == [false; 2] {
             split.overloaded_review_count = 0;
+            split.has_shown_gain |= demand > split.single_capacity * RATE_MARGIN;
             return (demand * MIN_RECOVERY_RATIO > split.capacities[0].min(split.single_capacity))
                 .then_some(split);
         }
@@ -245,12 +249,12 @@ impl Client {
             is_overloaded == [true; 2] && split.capacities[0] + split.capacities[1] < demand * RATE_MARGIN;
         if is_full {
             split.overloaded_review_count += 1;
-            if split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
+            let has_gain = split.has_shown_gain
+                || split.capacities[0] + split.capacities[1] > split.single_capacity * MIN_RECOVERY_RATIO;
+            if has_gain || split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
                 return Some(split);
             }
-            let has_gain =
-                split.capacities[0] + split.capacities[1] > split.single_capacity * MIN_RECOVERY_RATIO;
-            self.splitter.retry_at = now + if has_gain { RETURN_DELAY } else { 4 * RETURN_DELAY };
+            self.splitter.retry_at = now + 4 * RETURN_DELAY;
             return None;
         }
         let (mask, _) = Splitter::assign_shares(self.splitter.rates, split.capacities, Some(split.mask));

@@ -214,6 +214,26 @@ fn split_ends_when_the_interest_fits_on_one_relay() {
 }
 
 #[test]
+fn split_carries_its_tracks_again_after_a_surge_or_a_dip() {
+    let cases = iproduct!(CLIENT_LINKS, [false, true], [8, 15]);
+    run_cases(cases, |simulation, &(bottleneck, is_surge, overload_seconds)| {
+        let star = start_split(simulation, bottleneck)?;
+        simulation.oracle.conditions.allows_loss = true;
+        let pattern = Encoding::Constant.build_pattern(2 * TOTAL_RATE / TRACK_COUNT);
+        let added_tracks = Vec::from_iter((0..TRACK_COUNT * usize::from(is_surge)).map(|index| {
+            simulation.publish_track(star.publisher, &format!("/league/replay-{index}"), pattern)
+        }));
+        set_limits(simulation, &star, bottleneck, [if is_surge { 70 } else { 30 }; 2]);
+        simulation.run_for(seconds(overload_seconds))?;
+        added_tracks.into_iter().for_each(|track| simulation.end_track(track));
+        set_limits(simulation, &star, bottleneck, [70, 70]);
+        let start = simulation.world.now() + seconds(15);
+        simulation.run_for(seconds(65))?;
+        check_no_loss(simulation, start, 40)
+    });
+}
+
+#[test]
 fn subscriber_that_is_short_of_cpu_does_not_split() {
     run_cases([Bottleneck::SubscriberLink], |simulation, &bottleneck| {
         let star = start_star(simulation, BUFFER_SIZES[0], Encoding::Constant)?;
