@@ -5,10 +5,9 @@ use std::time::Duration;
 use crate::Timestamp;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// A thread that is runnable for a greater share of a sample has no capacity for a backlog.
+/// A thread that is runnable for a greater share of a sample has no capacity for a backlog. Below it, the thread
+/// sleeps although it competes for a core, so it keeps up with its input.
 const MAX_RUNNABLE_RATIO: f64 = 0.8;
-/// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
-const MIN_WAIT_RATIO: f64 = 0.1;
 
 /// The totals since a thread started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,7 +39,7 @@ impl CpuMonitor {
                 let to_ratio = |duration: Duration| duration.div_duration_f64(now.duration_since(start));
                 let run_ratio = to_ratio(times.run_time.saturating_sub(previous.run_time));
                 let wait_ratio = to_ratio(times.wait_time.saturating_sub(previous.wait_time));
-                wait_ratio > run_ratio.max(MIN_WAIT_RATIO) || run_ratio + wait_ratio > MAX_RUNNABLE_RATIO
+                run_ratio + wait_ratio > MAX_RUNNABLE_RATIO
             });
         }
         self.is_short_of_cpu
@@ -62,7 +61,8 @@ mod tests {
         let samples = [
             (900, 2_000, false),
             (1, 3, false),
-            (10, 30, true),
+            (10, 30, false),
+            (10, 200, true),
             (100, 60, false),
             (210, 0, true),
             (0, 0, false),

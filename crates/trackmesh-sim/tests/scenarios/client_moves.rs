@@ -131,6 +131,28 @@ fn subscriber_leaves_a_slow_link_only_once_neither_it_nor_its_fallback_is_short_
 }
 
 #[test]
+fn lightly_loaded_node_beside_busy_loops_takes_part_in_a_move() {
+    run_cases(iproduct!([false, true], [2, 4]), |simulation, &(is_fallback, busy_loop_count)| {
+        let world = &mut simulation.world;
+        let [origin, edge, fallback] = ["origin", "edge", "fallback"].map(|id| world.add_relay(id));
+        [edge, fallback].into_iter().for_each(|relay| world.add_link(relay, origin, LinkConfig::default()));
+        let publisher = world.add_publisher("encoder", &[origin]);
+        let viewer = world.add_subscriber("viewer", &[edge, fallback]);
+        let config = HostConfig { core_count: 1, cost_factor: 1.0 };
+        let host = world.add_host(config, &[if is_fallback { fallback } else { viewer }]);
+        world.set_busy_loop_count(host, busy_loop_count);
+        simulation.set_interest(viewer, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        simulation.publish_track(publisher, "/league/camera", Encoding::Constant.build_pattern(1_600));
+        simulation.run_for(seconds(5))?;
+        limit_link(simulation, [viewer, edge], Some(640));
+        let start = simulation.world.now();
+        simulation.run_for(seconds(20))?;
+        check_recovery(simulation, start, SETTLING_TIME)
+    });
+}
+
+#[test]
 fn saturated_hub_prevents_only_the_moves_that_cannot_help() {
     run_cases([false, true], |simulation, &is_own_link| {
         let mesh = Mesh::start(simulation)?;
