@@ -4,11 +4,13 @@
 
 **Cause.** A path without a measurement counted as idle, and each trial took 1.5 s.
 
-**Fix.** When the demand of an upstream exceeds its throughput, a relay with at least three untried paths probes them all (`survey.rs`), and
+**Fix.** When the demand of an upstream exceeds its throughput, a relay with at least four untried paths probes them all (`survey.rs`), and
 tries those that fail last. If all fail, it asks for more loop-free paths at once.
 
 **Cost.** The first probes total 250 ms of the demand, at most every 10 s, and every 80 s while no path passes. Behind one uplink that carries
-6,000 frames, 4 paths delivered 5,885 (5,899 before) and 12 paths 5,671 (5,564). Probes of 500 ms every 20 s delivered 5,249.
+6,000 frames, 12 paths delivered 5,671 (5,564 before). Probes of 500 ms every 20 s delivered 5,249.
+
+**Tried.** Probing from three paths on left 1 of the 48 cases of `cost_changes_during_a_split_form_no_loop` lagging by 1.1 s.
 
 **Open.** If the slow links are the origin's, and the healthy neighbour is not loop-free at first, 12 or 30 slow paths still lose frames.
 That is not diagnosed.

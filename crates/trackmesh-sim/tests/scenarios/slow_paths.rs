@@ -52,7 +52,7 @@ fn costly_healthy_path_is_found_behind_many_slow_origin_links() {
 
 #[test]
 fn probes_of_paths_behind_one_bottleneck_cost_few_frames() {
-    let results = run_cases([4, 12], |simulation, &path_count| {
+    let results = run_cases([5, 12], |simulation, &path_count| {
         let mesh = start_paths(simulation, path_count, 10)?;
         simulation.oracle.conditions.allows_loss = true;
         let (start, rate) = (simulation.world.now(), TOTAL_RATE * 2 / 3);

@@ -155,7 +155,7 @@ impl Relay {
         );
         if condition.is_some_and(|condition| condition.is_overloaded)
             && peer_health.is_short_of_cpu
-            && history.try_correct_load(now, &load, context.timers.get_default_max_lag() / 2)
+            && history.try_correct_load(now, &load, context.timers.get_default_max_lag())
         {
             load.assume_excess();
         }

@@ -11,7 +11,7 @@ use crate::wire::Query;
 use crate::{OriginId, SessionId, Timestamp};
 
 /// Fewer paths are tried in turn within `max_lag`.
-const MIN_PATH_COUNT: usize = 3;
+const MIN_PATH_COUNT: usize = 4;
 const MAX_PATH_COUNT: usize = 64;
 /// The first probes together have the size of this much of the demand, because their paths may share the bottleneck.
 const SURVEY_DURATION: Duration = Duration::from_millis(250);
