@@ -14,6 +14,8 @@ lost nothing in a break of 9.24 s with a recovery of 3.42 s.
   and two tests of its result then failed.
 - An ended track is released after one retention, when `finish` returns. A longer wait would not fit in the 15 s of a stop.
 - After a reset of 9.2 s or more, the subscriber ends the track as `lost` before its route has returned.
+- An isolated origin reports `UNDELIVERED` after 9.5 s, so a flush fails after an isolation of up to 14 s that loses nothing any more.
+  The isolation that `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` expects to lose frames is now 18 s, not 14.
 
 **Test.** `distant_links::break_within_retention_loses_nothing_at_long_round_trips`: 24 of the 36 cases of its first version failed before.
 The two tests after it are expected to fail.

@@ -175,7 +175,8 @@ fn restart_of_the_only_origin_during_a_flush_loses_nothing_and_succeeds() {
 
 #[test]
 fn flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention() {
-    run_cases([6, 14], |simulation, &outage_seconds| {
+    // The longer outage exceeds the 14 s that a connected publisher caches by 4 s.
+    run_cases([6, 18], |simulation, &outage_seconds| {
         let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
         simulation.oracle.conditions.allows_loss = true;
         simulation.world.crash_node(chain.relays[1]);
