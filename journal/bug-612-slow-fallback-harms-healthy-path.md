@@ -1,7 +1,14 @@
-# 612: slow fallback harms healthy path (open)
+# 612: a viewer at a slow fallback cost the viewers of a healthy relay frames
 
-- **Found by:** an independent model tester (admitted defects).
-- **Symptom:** Clients of a healthy relay lose frames when their slow fallback has a viewer.
-- **Cause:** Not confirmed.
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 612`, which is expected to fail.
+**Found by** an independent model tester (admitted defects), and by seed 602951.
+
+**Cause.** `OVERLOAD` from the slow relay moved the publisher there. Its own link then lagged, and it compared the two relays by throughput.
+That of the healthy relay was the throughput of the slow path behind it, so the publisher stayed, and every viewer lagged.
+
+**Fix.** A publisher prefers a relay whose reports all concern other relays to one whose session lags. A split between two such relays ends
+once both are full. It may still try the slow relay, which delays frames for a few seconds.
+
+**Cost.** If all viewers are behind a full path, and no split fits, the publisher keeps that path although its own slow link may be faster.
+
+**Test.** `slow_fallbacks::viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay` failed 2 of 40 cases before. Seed 602951 had
+already stopped failing with the fixes of 611 and 622, and is among the saved scenarios.

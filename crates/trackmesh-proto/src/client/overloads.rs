@@ -147,6 +147,12 @@ impl Overloads {
         self.0.get(&relay).is_some_and(|entry| entry.reports.contains_key(&overload))
     }
 
+    /// Returns whether a publisher's tracks reach `relay` in time, and lag only on their way to other relays.
+    pub fn has_only_remote_reports(&self, relay: usize) -> bool {
+        self.has_reports(relay)
+            && self.0[&relay].reports.keys().all(|overload| matches!(overload, Overload::Relay(_)))
+    }
+
     /// Returns whether `relay` makes `other_relay` redundant, unless nothing lags through either.
     pub fn is_better(&self, relay: usize, other_relay: usize, is_other_active: bool) -> Option<bool> {
         let [entry, other] =
@@ -160,6 +166,12 @@ impl Overloads {
         let is_faster = (relay < other_relay && !is_other_active)
             || entry.throughput
                 > other.throughput * MIN_RECOVERY_RATIO.powi(relay as i32 - other_relay as i32);
+        // A publisher's own link delays every subscriber, and a path through the mesh only those behind it.
+        match [relay, other_relay].map(|relay| self.has_only_remote_reports(relay)) {
+            [true, false] => return Some(true),
+            [false, true] => return Some(false),
+            _ => {}
+        }
         if self.contains(relay, Overload::Session) || self.contains(other_relay, Overload::Session) {
             return Some(is_faster);
         }

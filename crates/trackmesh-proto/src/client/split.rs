@@ -248,6 +248,12 @@ impl Client {
         let is_full =
             is_overloaded == [true; 2] && split.capacities[0] + split.capacities[1] < demand * RATE_MARGIN;
         if is_full {
+            // One session alone would spare the subscribers that are not behind its full path.
+            let is_remote = links.map(|link| self.overloads.has_only_remote_reports(link.relay_index));
+            if is_remote[0] != is_remote[1] {
+                self.splitter.retry_at = now + RETURN_DELAY;
+                return None;
+            }
             split.overloaded_review_count += 1;
             let has_gain = split.has_shown_gain
                 || split.capacities[0] + split.capacities[1] > split.single_capacity * MIN_RECOVERY_RATIO;

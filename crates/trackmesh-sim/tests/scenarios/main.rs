@@ -85,6 +85,7 @@ mod restarted_hubs;
 mod rewind;
 mod rolling_restart;
 mod slices;
+mod slow_fallbacks;
 mod slow_paths;
 mod small_caches;
 mod soaks;
