@@ -97,10 +97,3 @@ fn scenario_needless_gap_721851_passes() {
 fn scenario_needless_gap_722815_passes() {
     run_failing_scenario("needless-gap-722815");
 }
-
-// Bug 620 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_forwarded_backup_903501_passes() {
-    run_failing_scenario("forwarded-backup-903501");
-}

@@ -330,6 +330,7 @@ impl Responder {
                 && self.state.totals.payload_bytes == 0
                 && scope.has_records()
                 && track.log.get(resume_seq).is_none()
+                && provider.get_availability(cursor.track, scope) != Availability::Held
             {
                 let (scopes, seqs) = (smallvec::smallvec![scope], resume_seq..start_seq);
                 self.events.push_back(ResponderEvent::RecordsMissing(super::MissingRecords {
