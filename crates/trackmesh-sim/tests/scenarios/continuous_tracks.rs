@@ -180,3 +180,17 @@ fn main_source_does_not_yield_to_a_backup_that_has_lost_a_track() {
         encoders.check_starts(simulation, &[MAIN, BACKUP])
     });
 }
+
+// Bug 701 is open for a backup at a distant origin, whose loss is announced after the main source has yielded.
+#[test]
+#[should_panic(expected = "cases fail")]
+fn main_source_does_not_yield_to_a_distant_backup_that_loses_the_same_track() {
+    let layouts = iter_main_first_layouts();
+    let layouts = layouts.filter(|layout| layout.backup_relay_index > 0 && layout.link_delay > millis(1));
+    run_cases(layouts, |simulation, &layout| {
+        let encoders = Encoders::start(simulation, layout)?;
+        encoders.tracks.iter().for_each(|tracks| simulation.set_track_frozen(tracks[AUDIO], true));
+        simulation.run_for(seconds(8))?;
+        encoders.check_starts(simulation, &[MAIN])
+    });
+}
