@@ -1,4 +1,4 @@
-# 612: a viewer at a slow fallback cost the viewers of a healthy relay frames
+# 612: a viewer at a slow fallback cost the viewers of a healthy relay frames (partly open)
 
 **Found by** an independent model tester (admitted defects), and by seed 602951.
 
@@ -10,5 +10,5 @@ once both are full. It may still try the slow relay, which delays frames for a f
 
 **Cost.** If all viewers are behind a full path, and no split fits, the publisher keeps that path although its own slow link may be faster.
 
-**Test.** `slow_fallbacks::viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay` failed 2 of 40 cases before. Seed 602951 had
-already stopped failing with the fixes of 611 and 622, and is among the saved scenarios.
+**Test.** `slow_fallbacks::viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay` failed 2 of 40 cases before. Seed 602951 still fails,
+and its test is expected to.
