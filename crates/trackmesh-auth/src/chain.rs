@@ -45,7 +45,9 @@ pub fn find_chain_expiry(
     let path = std::iter::successors(parse_certificate(leaf), |certificate| {
         candidates
             .extract_if(.., |candidate| candidate.subject().as_raw() == certificate.issuer().as_raw())
-            .max_by_key(|issuer| issuer.validity().not_after)
+            .max_by_key(|issuer| {
+                (certificate.verify_signature(Some(issuer.public_key())).is_ok(), issuer.validity().not_after)
+            })
     });
     path.map(|certificate| certificate.validity().not_after.to_datetime().into()).min()
 }

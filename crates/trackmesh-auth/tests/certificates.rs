@@ -194,3 +194,21 @@ fn expires_with_its_own_ca_and_with_no_other() {
     let remaining = tls.expires_at.duration_since(std::time::SystemTime::now()).unwrap();
     assert!((LIFETIME / 3..=LIFETIME / 2).contains(&remaining), "{remaining:?}");
 }
+
+#[test]
+fn expires_with_its_own_ca_beside_another_of_the_same_name() {
+    let [own, other] = [LIFETIME / 2, LIFETIME * 2].map(|lifetime| {
+        let mut params = rcgen::CertificateParams::default();
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params.not_after = (std::time::SystemTime::now() + lifetime).into();
+        let key = rcgen::KeyPair::generate().unwrap();
+        let certificate = Pem::new("ca.pem", &params.self_signed(&key).unwrap().pem());
+        let private_key = Pem::new("ca.key", &key.serialize_pem());
+        CertificateAuthority::from_pem(CertificatePair { certificate, private_key }).unwrap()
+    });
+
+    let tls = load_tls(&build_bundle([&other, &own]), &issue_pair(&own, "hub")).unwrap();
+
+    let remaining = tls.expires_at.duration_since(std::time::SystemTime::now()).unwrap();
+    assert!((LIFETIME / 3..=LIFETIME / 2).contains(&remaining), "{remaining:?}");
+}

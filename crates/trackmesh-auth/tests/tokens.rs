@@ -115,6 +115,29 @@ fn refuses_a_jwks_without_a_safe_signature_key() {
     }
 }
 
+/// Returns whether the other issuer's RSA key is usable after `change`.
+fn is_rsa_key_usable(change: impl FnOnce(&mut Value)) -> bool {
+    let jwks: Value = serde_json::from_str(include_str!("other_issuer/jwks.json")).unwrap();
+    let mut key = jwks["keys"].as_array().unwrap().iter().find(|key| key["kty"] == "RSA").unwrap().clone();
+    (key["use"], key["alg"]) = (json!("sig"), json!("RS256"));
+    change(&mut key);
+    TokenVerifier::new(&[Pem::new("jwk.json", &key.to_string())]).is_ok()
+}
+
+#[test]
+fn skips_a_key_whose_operations_exclude_verification() {
+    assert!(is_rsa_key_usable(|key| key["key_ops"] = json!(["sign", "verify"])));
+    assert!(!is_rsa_key_usable(|key| key["key_ops"] = json!(["encrypt"])));
+}
+
+#[test]
+fn counts_the_exact_bits_of_an_rsa_key() {
+    for (first_byte, is_usable) in [(0x80, true), (0x7f, false), (0x01, false)] {
+        let modulus = BASE64_URL_SAFE_NO_PAD.encode([&[first_byte][..], &[0xff; 255]].concat());
+        assert_eq!(is_rsa_key_usable(|key| key["n"] = modulus.into()), is_usable, "{first_byte:#x}");
+    }
+}
+
 #[test]
 fn accepts_each_listed_key_and_no_other() {
     let signers = [(); 3].map(|()| TokenSigner::generate().unwrap());

@@ -1,6 +1,6 @@
 //! The public keys that verify tokens, from PEM or JWKS (RFC 7517) files.
 
-use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyAlgorithm, PublicKeyUse};
+use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyAlgorithm, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, DecodingKeyKind};
 use ring::digest::{SHA256, digest};
 use rustls::pki_types::SubjectPublicKeyInfoDer;
@@ -58,7 +58,8 @@ impl PublicKey {
             DecodingKeyKind::RsaModulusExponent { n, e } => {
                 let [modulus, exponent] =
                     [n, e].map(|bytes| &bytes[bytes.iter().take_while(|byte| **byte == 0).count()..]);
-                let bit_count = modulus.len() * 8;
+                let bit_count =
+                    modulus.len() * 8 - modulus.first().map_or(0, |byte| byte.leading_zeros() as usize);
                 if !(2048..=8192).contains(&bit_count) {
                     return Err(format!("an RSA key has {bit_count} bits, and must have 2048 to 8192"));
                 }
@@ -117,6 +118,7 @@ fn parse_web_key(entry: &Value) -> Result<Option<PublicKey>, String> {
         _ => return Ok(None),
     };
     if jwk.common.public_key_use.as_ref().is_some_and(|usage| *usage != PublicKeyUse::Signature)
+        || jwk.common.key_operations.as_ref().is_some_and(|names| !names.contains(&KeyOperations::Verify))
         || jwk.common.key_algorithm.as_ref().is_some_and(|name| *name != expected_name)
     {
         return Ok(None);
