@@ -153,8 +153,13 @@ fn client_that_does_not_fit_in_the_link_limit_is_refused() {
 }
 
 #[test]
-fn client_with_many_prefixes_gives_way_to_one_with_few() {
-    assert_eq!(list_refused_subscribers(1_000, &[693, 300, 1]), [0]);
+fn clients_with_many_prefixes_do_not_exclude_one_with_few() {
+    assert_eq!(list_refused_subscribers(1_000, &[693, 300, 1]), [0; 0]);
+}
+
+#[test]
+fn edit_that_does_not_fit_closes_only_its_own_client() {
+    assert_eq!(list_refused_subscribers(2_000, &[1_980, 40, 2]), [1]);
 }
 
 #[test]

@@ -92,7 +92,9 @@ impl ClientDemand {
             if let Some(entry) = self.prefixes.get_mut(&prefix) {
                 let change =
                     match (entry.scopes.binary_search(&scope), update.claims.find_overlapping(&prefix)) {
-                        (Err(_), Some(_)) if !has_capacity(context, supply, 1) => return Expansion::Full,
+                        (Err(_), Some(_)) if !has_capacity(context, supply, 1, false) => {
+                            return Expansion::Full;
+                        }
                         (Err(index), Some(_)) => {
                             entry.scopes.insert(index, scope);
                             handle_added(&prefix);

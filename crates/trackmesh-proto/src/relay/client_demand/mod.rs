@@ -110,7 +110,8 @@ impl ClientDemand {
             {
                 return Expansion::Congested;
             }
-            if change == Change::Add && !has_capacity(context, supply, scopes.len()) {
+            let is_small = queue.count_prefixes() <= SLICE_LENGTH;
+            if change == Change::Add && !has_capacity(context, supply, scopes.len(), is_small) {
                 return Expansion::Full;
             }
             queue.remove(context.now, &prefix, change, scopes.len());
@@ -144,8 +145,10 @@ fn removes_tracks(supply: &Supply, prefix: &Prefix, change: Change) -> bool {
     change == Change::Remove && supply.store.get_index().has_tracks(Scope::ANY, &prefix.to_range())
 }
 
-/// Returns whether the demand may grow by `entry_count`. The margin is for removals that are still unsent.
-fn has_capacity(context: &Context, supply: &Supply, entry_count: usize) -> bool {
+/// Returns whether the demand may grow by `entry_count`. The margin is for removals that are still unsent. A client
+/// with few prefixes may use half of it, so that clients with many do not exclude it.
+fn has_capacity(context: &Context, supply: &Supply, entry_count: usize, is_small_client: bool) -> bool {
     let max_entries = context.limits.max_relay_entries;
-    entry_count == 0 || supply.demand.len() + entry_count <= max_entries - max_entries / 128
+    let margin = max_entries / if is_small_client { 256 } else { 128 };
+    entry_count == 0 || supply.demand.len() + entry_count <= max_entries - margin
 }

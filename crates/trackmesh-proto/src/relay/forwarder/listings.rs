@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Forwarder, ForwarderEvent};
-use crate::budget::{SLICE_LENGTH, Work};
+use crate::budget::Work;
 use crate::context::Context;
 use crate::relay::client_demand::Expansion;
 use crate::relay::listing_waits::ListingKey;
@@ -72,7 +72,7 @@ impl Forwarder {
         }
     }
 
-    /// Selects a client to close, because the demand is full. `client` is the one whose changes are being expanded.
+    /// Selects a client to close, because the demand is full: `client`, whose changes are being expanded, or else the largest.
     /// Returns whether some client is about to free entries.
     fn refuse_client(&mut self, client: Option<Slot>) -> bool {
         // A session that is closing, or removing prefixes, may free enough entries.
@@ -94,9 +94,6 @@ impl Forwarder {
         };
         let largest =
             self.fan_out.iter_slots().max_by_key(count_prefixes).filter(|slot| count_prefixes(slot) > 0);
-        // Clients with many prefixes must not exclude one with few.
-        let is_small = |slot: &Slot| count_prefixes(slot) <= SLICE_LENGTH;
-        let client = client.filter(|slot| !is_small(slot) || largest.as_ref().is_some_and(is_small));
         self.events.extend(client.or(largest).map(ForwarderEvent::ClientRefused));
         client.or(largest).is_some()
     }
