@@ -83,7 +83,8 @@ groups:
 
       - alert: TrackmeshIdentityConflict
         expr: >-
-          increase(trackmesh_relay_id_clashes_total[5m]) > 0
+          trackmesh_relay_id_conflicts > 0
+          or increase(trackmesh_relay_id_clashes_total[5m]) > 0
           or increase(trackmesh_session_closes_total{reason="identity_mismatch"}[5m]) > 2
         labels: { severity: critical }
         annotations:

@@ -1,7 +1,8 @@
-# 405: token clock step (open)
+# 405: A clock correction and token expiry
 
 - **Found by:** an independent model tester (operator).
-- **Symptom:** After a clock correction, sessions of expired tokens continue, and those of valid ones close.
-- **Cause:** Not confirmed.
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 405`, which is expected to fail.
+- **Symptom:** Sessions of expired tokens continued, and those of valid ones closed.
+- **Cause:** Relays and gateways turned `exp` into a monotonic timer once.
+- **Fix:** The timer fires at least once a second, and compares `exp` with the wall clock.
+- **Cost:** One timer a second for each session with a token.
+- **Test:** `e2e/cases/run.sh 405`, for the relay. The gateway has the same change and no test with a clock step.

@@ -1,7 +1,8 @@
-# 901: heartbeat reload (open)
+# 901: A reloaded heartbeat interval
 
 - **Found by:** independent model testers (operator, routing).
-- **Symptom:** A reloaded `heartbeat_interval` makes healthy sessions flap indefinitely.
-- **Cause:** Not confirmed.
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 901`, which is expected to fail.
+- **Symptom:** Healthy sessions flapped indefinitely.
+- **Cause:** Peers learn the interval from `HELLO`, and the relay used a longer one at once.
+- **Fix:** A relay sends heartbeats at the shortest interval that it has announced to an open session. This needs no message, so it also holds for older peers.
+- **Cost:** A longer interval saves nothing until the older sessions have closed.
+- **Test:** `reloads::longer_heartbeat_interval_keeps_open_sessions_usable`, which failed without the fix.

@@ -1,7 +1,7 @@
-# 903: peer max lag ignored (open)
+# 903: A peer's `max_lag` and the other end's dial
 
 - **Found by:** an independent model tester (storms).
-- **Symptom:** A peer's `max_lag` is ignored when the other end's dial wins.
-- **Cause:** Not confirmed.
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 903`, which is expected to fail.
+- **Symptom:** If both ends dialled, `max_lag` was ignored in 8 of 12 pairs.
+- **Cause:** Only a dialled session got the setting.
+- **Fix:** The remaining session gets it with the cost, and `LIMITS` (bug 902) carries it. A reload now applies it at once.
+- **Test:** `e2e/cases/run.sh 903`.

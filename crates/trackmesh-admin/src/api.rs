@@ -21,7 +21,7 @@ use crate::{Relay, listing, metrics, page, trace};
 /// The number of tracks or listing entries in an answer, unless the request sets `limit`.
 const DEFAULT_LIMIT: usize = 1_000;
 /// Bounds the size of an answer.
-const MAX_LIMIT: usize = 10_000;
+pub(crate) const MAX_LIMIT: usize = 10_000;
 /// How long `/v1/links` waits for a scan of the tracks.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -29,6 +29,8 @@ const SCAN_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct RelayStatus {
     pub id: String,
+    /// Differs for each process. Relays before 0.5.0 omit it.
+    pub incarnation: Option<String>,
     pub version: String,
     pub listen_address: String,
     pub is_ready: bool,
@@ -51,6 +53,9 @@ pub(crate) struct LastRecord {
     /// `None` if the relay has neither a record nor a tombstone at or below the path.
     pub idle_ms: Option<u64>,
     pub lost_origin: Option<LostOrigin>,
+    /// Whether the relay's deny list covers the path. Relays before 0.5.0 omit it.
+    #[serde(default)]
+    pub is_denied: bool,
 }
 
 /// The query of the endpoints that concern one track.
@@ -135,6 +140,7 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
     let congestion_control = relay.get_congestion_control();
     let status = RelayStatus {
         id: relay.get_id().to_string(),
+        incarnation: Some(relay.read_core(|core, _| core.get_incarnation()).to_string()),
         version: env!("CARGO_PKG_VERSION").into(),
         listen_address: relay.get_listen_address().to_string(),
         is_ready: readiness.is_ok(),
@@ -142,7 +148,7 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
         // The monotonic clock's zero is its first reading, when the relay starts.
         uptime_ms: now.as_micros() / 1_000,
         certificate_expiry: expiry.map(|time| time.as_secs()),
-        warnings: list_warnings(relay, congestion_control.as_deref()),
+        warnings: list_warnings(relay, &metrics, congestion_control.as_deref()),
         congestion_control,
         counters: copy_entries(&metrics.counters),
         gauges: copy_entries(&metrics.gauges),
@@ -150,8 +156,11 @@ pub(crate) fn read_status(relay: &dyn Relay) -> (RelayStatus, Metrics) {
     (status, metrics)
 }
 
-fn list_warnings(relay: &dyn Relay, congestion_control: Option<&str>) -> Vec<String> {
+fn list_warnings(relay: &dyn Relay, metrics: &Metrics, congestion_control: Option<&str>) -> Vec<String> {
     let mut warnings = Vec::new();
+    if metrics.gauges["relay_id_conflicts"] > 0 {
+        warnings.push("two live relays have the same id; the log names it".into());
+    }
     if trackmesh_service::has_reload_failed() {
         warnings.push("the last reload failed; the log names the file".into());
     }
@@ -201,10 +210,11 @@ async fn list_tracks(State(relay): RelayState, Query(query): Query<Selection>) -
 }
 
 async fn get_last_record(State(relay): RelayState, Query(query): Query<PathQuery>) -> Json<LastRecord> {
-    let (idle_time, lost_origin) = relay.read_core(|core, now| {
-        (core.find_idle_time(now, &query.path), core.find_lost_origin(now, &query.path))
-    });
-    Json(LastRecord { idle_ms: idle_time.map(|time| time.as_millis() as u64), lost_origin })
+    Json(relay.read_core(|core, now| LastRecord {
+        idle_ms: core.find_idle_time(now, &query.path).map(|time| time.as_millis() as u64),
+        lost_origin: core.find_lost_origin(now, &query.path),
+        is_denied: core.is_denied(&query.path),
+    }))
 }
 
 async fn list_origins(State(relay): RelayState, Query(query): Query<Selection>) -> Response {

@@ -18,7 +18,7 @@ use trackmesh_proto::status::{OriginStatus, SessionStatus, TrackStatus};
 use trackmesh_proto::{Path, Prefix};
 use trackmesh_transport::{AddressError, dial_plaintext, dial_tls, validate_address};
 
-use crate::api::{LastRecord, RelayStatus};
+use crate::api::{LastRecord, MAX_LIMIT, RelayStatus};
 use crate::http::is_loopback_authority;
 use crate::links::LinkStatus;
 use crate::listing::Listing;
@@ -28,13 +28,13 @@ use crate::preference::Preference;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds a body. Four million interest entries take about 300 MiB.
 const MAX_BODY_BYTES: usize = 512 << 20;
-/// Bounds the epochs of one path that are compared. A path sorts before its descendants.
-const MAX_EPOCHS: usize = 64;
+/// The tracks in the first page of a path's epochs. A path sorts before its descendants.
+const FIRST_PAGE_LENGTH: usize = 64;
 /// Bounds the part of a refusal's body that an error quotes.
 const MAX_QUOTED_BYTES: usize = 300;
 
 /// `HOST:PORT` with an optional scheme. Without one, a loopback host is HTTP and any other is HTTPS.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub struct AdminAddress {
     authority: String,
     is_tls: bool,
@@ -148,8 +148,16 @@ impl AdminClient {
         address: &AdminAddress,
         path: &Path,
     ) -> Result<Vec<TrackStatus>, AdminError> {
-        let target = format!("/v1/tracks?limit={MAX_EPOCHS}&{}", encode_path("prefix", path));
-        let mut tracks: Vec<TrackStatus> = self.get_json(address, &target).await?;
+        let (mut tracks, mut limit) = (Vec::<TrackStatus>::new(), FIRST_PAGE_LENGTH);
+        loop {
+            let offset = tracks.len();
+            let target = format!("/v1/tracks?offset={offset}&limit={limit}&{}", encode_path("prefix", path));
+            tracks.extend(self.get_json::<Vec<TrackStatus>>(address, &target).await?);
+            if tracks.get(offset + limit - 1).is_none_or(|track| track.path != path.as_str()) {
+                break;
+            }
+            limit = MAX_LIMIT;
+        }
         let has_route = |track: &TrackStatus| !track.upstreams.is_empty() || !track.downstreams.is_empty();
         tracks.retain(|track| track.path == path.as_str() && has_route(track));
         tracks.sort_by_key(|track| Reverse(Preference::from(track)));

@@ -1,7 +1,8 @@
 //! Finds every relay that is linked with some given ones, and reads its end of each link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use trackmesh_proto::status::SessionStatus;
@@ -49,6 +50,8 @@ pub(crate) struct Crawler<'a, T> {
     pub relays: BTreeMap<String, RelaySnapshot<T>>,
     /// The error for each relay id or address that could not be read.
     pub unreachable: BTreeMap<String, String>,
+    /// Every address that has been given or reported for each relay id.
+    known_addresses: BTreeMap<String, BTreeSet<AdminAddress>>,
 }
 
 pub(crate) struct RelaySnapshot<T> {
@@ -59,11 +62,16 @@ pub(crate) struct RelaySnapshot<T> {
 
 impl<'a, T: LinkEnd> Crawler<'a, T> {
     pub async fn discover_relays(client: &'a AdminClient, addresses: &[AdminAddress]) -> Self {
-        let mut crawler = Self { client, relays: BTreeMap::new(), unreachable: BTreeMap::new() };
+        let (relays, unreachable, known_addresses) = Default::default();
+        let mut crawler = Self { client, relays, unreachable, known_addresses };
         let requests = addresses.iter().map(async |address| {
             (address.to_string(), client.get_relay(address).await.map(|relay| (relay.id, address.clone())))
         });
-        let mut frontier: BTreeMap<_, _> = crawler.send_requests(requests).await.into_values().collect();
+        let mut frontier = BTreeMap::new();
+        for (id, address) in crawler.send_requests(requests).await.into_values() {
+            crawler.known_addresses.entry(id.clone()).or_default().insert(address.clone());
+            frontier.insert(id, address);
+        }
         while !frontier.is_empty() {
             crawler.read_links(frontier.clone()).await;
             let Self { relays, unreachable, .. } = &crawler;
@@ -77,20 +85,47 @@ impl<'a, T: LinkEnd> Crawler<'a, T> {
                 .map(async |(peer, address)| (peer.clone(), client.locate_peer(&peer, &address).await));
             frontier = crawler.send_requests(requests).await;
         }
+        crawler.remove_shared_ids().await;
         crawler
+    }
+
+    /// Records each id with which two processes answer as unreachable, because their links cannot be told apart.
+    async fn remove_shared_ids(&mut self) {
+        let (client, known_addresses) = (self.client, std::mem::take(&mut self.known_addresses));
+        let candidates = known_addresses.into_iter().filter(|(_, addresses)| addresses.len() > 1);
+        let requests = candidates.map(async |(id, addresses)| {
+            let answers = join_all(addresses.iter().map(|address| client.get_relay(address))).await;
+            let processes =
+                BTreeMap::from_iter(answers.into_iter().zip(&addresses).filter_map(|(answer, address)| {
+                    Some((answer.ok().filter(|relay| relay.id == id)?.incarnation?, address.to_string()))
+                }));
+            (id, Ok(Vec::from_iter(processes.into_values())))
+        });
+        for (id, addresses) in self.send_requests(requests).await {
+            if addresses.len() > 1 {
+                self.relays.remove(&id);
+                let error = format!("the relays at {} have the same id; rename one", addresses.join(" and "));
+                self.unreachable.insert(id, error);
+            }
+        }
     }
 
     /// Replaces the snapshot of each relay in `addresses`.
     pub async fn read_links(&mut self, addresses: BTreeMap<String, AdminAddress>) {
         let client = self.client;
         let requests = addresses.into_iter().map(async |(id, address)| {
-            let links = client.get_json::<Vec<T>>(&address, T::ENDPOINT).await.map(|ends| {
-                ends.into_iter().filter_map(|end| Some((end.get_relay_id()?.clone(), end))).collect()
-            });
-            (id, links.map(|links| RelaySnapshot { address, links }))
+            (id, client.get_json::<Vec<T>>(&address, T::ENDPOINT).await.map(|ends| (address, ends)))
         });
-        let snapshots = self.send_requests(requests).await;
-        self.relays.extend(snapshots);
+        for (id, (address, ends)) in self.send_requests(requests).await {
+            let mut links = BTreeMap::new();
+            for (peer, end) in ends.into_iter().filter_map(|end| Some((end.get_relay_id()?.clone(), end))) {
+                let peer_address: Option<AdminAddress> =
+                    end.get_admin_address().and_then(|text| text.parse().ok());
+                self.known_addresses.entry(peer.clone()).or_default().extend(peer_address);
+                links.insert(peer, end);
+            }
+            self.relays.insert(id, RelaySnapshot { address, links });
+        }
     }
 
     /// Returns the answers by relay, and records each relay that failed as unreachable.

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Deserialize;
 use trackmesh_proto::{Authorizer, CloseCode, CloseReason, Grant, TokenIdentity};
@@ -92,5 +93,9 @@ impl Authorizer for AccessPolicy {
 
     fn check_identity(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
         self.get_verifier()?.check_identity(identity)
+    }
+
+    fn read_lifetime(&self, identity: &TokenIdentity) -> Option<Duration> {
+        self.token_verifier.as_ref()?.read_lifetime(identity)
     }
 }

@@ -18,6 +18,8 @@ pub enum AuthError {
     AlreadyExists { path: PathBuf },
     #[error("{file_name}: {cause}")]
     InvalidContent { file_name: String, cause: String },
+    #[error("{file_name}: the certificate is not valid yet; check this host's clock")]
+    NotYetValid { file_name: String },
     #[error("host {host:?} is neither a DNS name nor an IP address")]
     InvalidHost { host: String },
     #[error("host `{RELAY_SERVER_NAME}` would let a gateway answer as a relay")]

@@ -28,8 +28,11 @@ pub struct RelayTls {
     pub server_config: Arc<ServerConfig>,
     /// Dials relays, and presents the certificate.
     pub client_config: Arc<ClientConfig>,
+    authorities: Pem,
     certificate: Pem,
     private_key: Pem,
+    /// When `certificate` was found to be valid.
+    verified_at: UnixTime,
     client_verifier: Arc<dyn ClientCertVerifier>,
     server_verifier: Arc<WebPkiServerVerifier>,
 }
@@ -43,6 +46,15 @@ impl RelayTls {
     /// Fails unless `certificate` matches `private_key`, names a relay id, is valid now, and was
     /// issued by one of `authorities`.
     pub fn new(authorities: &Pem, certificate: &Pem, private_key: &Pem) -> Result<Self, AuthError> {
+        Self::verify_at(authorities, certificate, private_key, UnixTime::now())
+    }
+
+    fn verify_at(
+        authorities: &Pem,
+        certificate: &Pem,
+        private_key: &Pem,
+        verified_at: UnixTime,
+    ) -> Result<Self, AuthError> {
         let provider = create_crypto_provider();
         let roots = parse_ca_roots(authorities.as_str().as_bytes());
         let roots = Arc::new(roots.map_err(|error| authorities.build_error(error))?);
@@ -59,11 +71,15 @@ impl RelayTls {
         let server_verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(|error| authorities.build_error(error))?;
-        let now = UnixTime::now();
         server_verifier
-            .verify_server_cert(&chain[0], &chain[1..], &get_server_name(), &[], now)
-            .and_then(|_| client_verifier.verify_client_cert(&chain[0], &chain[1..], now))
-            .map_err(|error| certificate.build_error(describe_rejection(&error, authorities, expires_at)))?;
+            .verify_server_cert(&chain[0], &chain[1..], &get_server_name(), &[], verified_at)
+            .and_then(|_| client_verifier.verify_client_cert(&chain[0], &chain[1..], verified_at))
+            .map_err(|error| match error {
+                rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext { .. }) => {
+                    AuthError::NotYetValid { file_name: certificate.name().into() }
+                }
+                _ => certificate.build_error(describe_rejection(&error, authorities, expires_at)),
+            })?;
 
         let resolver = Arc::new(SingleCertAndKey::from(parse_certified_key(certificate, private_key)?));
 
@@ -83,6 +99,8 @@ impl RelayTls {
             expires_at,
             server_config,
             client_config,
+            authorities: authorities.clone(),
+            verified_at,
             certificate: certificate.clone(),
             private_key: private_key.clone(),
             client_verifier,
@@ -91,8 +109,16 @@ impl RelayTls {
     }
 
     /// Returns the same certificate and key with the CAs in `ca_path`, one of which must have issued it.
+    /// The certificate may have expired since it was loaded.
     pub fn reload_authorities(&self, ca_path: &Path) -> Result<Self, AuthError> {
-        Self::new(&Pem::read_file(ca_path)?, &self.certificate, &self.private_key)
+        Self::verify_at(&Pem::read_file(ca_path)?, &self.certificate, &self.private_key, self.verified_at)
+    }
+
+    /// Returns the same CAs with the certificate and key in these files, which must be for the same id.
+    pub fn reload_certificate(&self, certificate_path: &Path, key_path: &Path) -> Result<Self, AuthError> {
+        let tls =
+            Self::new(&self.authorities, &Pem::read_file(certificate_path)?, &Pem::read_file(key_path)?)?;
+        tls.check_id(&self.id).map(|()| tls)
     }
 
     /// Fails if no current CA issued the certificate of an established session. Validity periods are

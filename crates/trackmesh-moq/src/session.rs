@@ -11,7 +11,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use trackmesh::CloseCode;
-use trackmesh_proto::Authorizer;
+use trackmesh_proto::{Authorizer, EXPIRY_CHECK_INTERVAL};
 use trackmesh_service::{log_limited, redact_tokens};
 use web_transport_moq::noq;
 
@@ -151,7 +151,7 @@ impl ClientSession {
             Ok(()) = overload_signal => Err(Refusal::Overloaded),
             () = client.follow_drain() => Err(Refusal::Draining),
             never = client.follow_activity(broadcasts) => match never {},
-            () = sleep(grant.lifetime.unwrap_or(Duration::MAX)) => {
+            () = client.wait_for_expiry() => {
                 Err(Refusal::from_close_code(CloseCode::TokenExpired, "the client's token has expired"))
             }
         };
@@ -180,6 +180,15 @@ impl Client {
             policy.borrow().check_identity(&self.access.grant.identity)?;
         }
         Ok(())
+    }
+
+    /// Returns when the client's token has expired, by a clock that may be corrected meanwhile.
+    async fn wait_for_expiry(&self) {
+        let read_lifetime = || self.context.policy.borrow().read_lifetime(&self.access.grant.identity);
+        while read_lifetime() != Some(Duration::ZERO) {
+            sleep(read_lifetime().map_or(Duration::MAX, |lifetime| lifetime.min(EXPIRY_CHECK_INTERVAL)))
+                .await;
+        }
     }
 
     /// Sends `GOAWAY` when the gateway drains, and returns when it stops.

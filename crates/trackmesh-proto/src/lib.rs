@@ -56,7 +56,7 @@ pub use ids::{Alias, EditId, Epoch, FetchId, GapReason, OriginId, RelayId, Relay
 pub use interest::{EditError, PrefixSet};
 pub use path::{Path, PathError, Prefix};
 pub use publisher::{PublishError, PublisherCore, PublisherHealth, TrackHandle, TrackOptions};
-pub use relay::{Authorizer, Grant, RelayCore, TokenIdentity, TrackScan, TrackView};
+pub use relay::{Authorizer, EXPIRY_CHECK_INTERVAL, Grant, RelayCore, TokenIdentity, TrackScan, TrackView};
 pub use scope::{InterestClass, Scope};
 pub use source::{DEFAULT_PRIORITY, Source, SourceHistory, check_source_priority};
 pub use store::CacheShortfall;

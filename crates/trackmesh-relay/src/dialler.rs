@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
-use tokio::time::timeout;
-use trackmesh_proto::dial::DialPolicy;
+use tokio::time::{sleep, timeout};
+use trackmesh_proto::dial::{DialPolicy, MAX_REDIAL_DELAY};
 use trackmesh_proto::{CloseCode, CloseReason, SessionId, SessionOptions};
 use trackmesh_service::log_limited;
 use trackmesh_transport::{Connector, DialEvent, Resolver};
@@ -51,7 +51,8 @@ impl Dialler {
     async fn run(mut self) {
         let address = self.peer.borrow().address.0.clone();
         let resolver = Resolver::new(&address);
-        let mut connector = Connector::new(DialPolicy::for_peer(fastrand::u64(..)));
+        let create_connector = || Connector::new(DialPolicy::for_peer(fastrand::u64(..)));
+        let mut connector = create_connector();
         let (mut peer_id, mut logged_error) = (String::new(), None);
         loop {
             let event = tokio::select! {
@@ -66,6 +67,7 @@ impl Dialler {
                     self.relay.outages.record_connection(&address, session.get_id().0);
                     session.wait_for_hello().await;
                     if let Some(peer) = self.relay.neighbours.borrow().get(&session.get_id()) {
+                        self.relay.set_own_address(&address, false);
                         self.relay.outages.record_answer(&address, peer);
                     }
                     let reason;
@@ -83,6 +85,7 @@ impl Dialler {
                     connector.handle_session_closed(target, &reason, false);
                 }
                 DialEvent::Failed => {
+                    self.relay.set_own_address(&address, false);
                     let error = connector.take_failures().pop().map(|(_, error)| error.to_string());
                     error.iter().for_each(|error| self.relay.outages.record_dial_failure(&address, error));
                     if error != logged_error {
@@ -96,7 +99,15 @@ impl Dialler {
                 }
                 DialEvent::Stopped(_) => {
                     self.relay.outages.remove_address(&address);
-                    return tracing::info!(address, "the peer is this relay itself; not dialling it again");
+                    if self.relay.set_own_address(&address, true) {
+                        tracing::info!(address, "the peer is this relay itself");
+                    }
+                    // A name, or an address that is forwarded to the listener, can move to another relay.
+                    if address.parse() == Ok(self.relay.bound_listen_address) {
+                        return;
+                    }
+                    sleep(MAX_REDIAL_DELAY).await;
+                    connector = create_connector();
                 }
             }
         }
@@ -125,7 +136,7 @@ impl Dialler {
         closed.await
     }
 
-    /// Waits while another session links this relay to `peer`, and gives it the configured cost.
+    /// Waits while another session links this relay to `peer`, and gives it the configured cost and `max_lag`.
     async fn wait_for_unlink(&mut self, peer: &str) {
         let mut neighbours = self.relay.neighbours.subscribe();
         while let Some(id) =
@@ -134,7 +145,7 @@ impl Dialler {
             self.peer.mark_changed();
             tokio::select! {
                 _ = neighbours.wait_for(|neighbours| !neighbours.contains_key(&id)) => {}
-                () = self.apply_cost_changes(id) => return self.set_link_cost(id, None),
+                () = self.apply_cost_changes(id) => return self.set_link_options(id, None, None),
             }
         }
     }
@@ -142,11 +153,15 @@ impl Dialler {
     /// Returns when the peer is removed from the configuration.
     async fn apply_cost_changes(&mut self, id: SessionId) {
         while self.peer.changed().await.is_ok() {
-            self.set_link_cost(id, self.peer.borrow().cost);
+            let PeerConfig { cost, max_lag, .. } = *self.peer.borrow();
+            self.set_link_options(id, cost, max_lag);
         }
     }
 
-    fn set_link_cost(&self, id: SessionId, cost: Option<NonZeroU32>) {
-        self.relay.driver.update_core(|core, now| core.set_link_cost(now, id, cost.map(NonZeroU32::get)));
+    fn set_link_options(&self, id: SessionId, cost: Option<NonZeroU32>, max_lag: Option<Duration>) {
+        self.relay.driver.update_core(|core, now| {
+            core.set_link_cost(now, id, cost.map(NonZeroU32::get));
+            core.set_max_lag(now, id, max_lag);
+        });
     }
 }

@@ -4,8 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{mpsc, watch};
 use trackmesh_admin::links::Outages;
 use trackmesh_auth::{RelayTls, TokenVerifier};
@@ -28,8 +30,10 @@ pub(crate) struct Relay {
     pub open_connections: watch::Sender<()>,
     pub outages: Outages,
     config: Arc<CurrentConfig>,
-    bound_listen_address: SocketAddr,
+    pub bound_listen_address: SocketAddr,
     bound_admin_address: SocketAddr,
+    /// The peer addresses whose last dial has reached this relay itself. They count as no peer.
+    own_addresses: Mutex<FxHashSet<String>>,
 }
 
 struct CurrentConfig(watch::Sender<Arc<Config>>);
@@ -57,6 +61,7 @@ impl Relay {
             config,
             bound_listen_address,
             bound_admin_address,
+            own_addresses: Mutex::default(),
         }))
     }
 
@@ -71,8 +76,27 @@ impl Relay {
 
     /// Applies `config`, which closes the sessions whose credentials it does not accept.
     pub fn set_config(&self, config: Config) {
-        let protocol_config = build_protocol_config(&config, self.bound_admin_address);
         self.config.0.send_replace(Arc::new(config));
+        self.update_protocol_config();
+    }
+
+    /// Records whether the peer `address` leads to this relay itself. Returns whether that is a change.
+    pub fn set_own_address(&self, address: &str, is_own: bool) -> bool {
+        let has_changed = match is_own {
+            true => self.own_addresses.lock().insert(address.into()),
+            false => self.own_addresses.lock().remove(address),
+        };
+        if has_changed {
+            self.update_protocol_config();
+        }
+        has_changed
+    }
+
+    fn update_protocol_config(&self) {
+        let (config, mut own_addresses) = (self.get_config(), self.own_addresses.lock());
+        own_addresses.retain(|address| config.peers.iter().any(|peer| peer.address.0 == *address));
+        let mut protocol_config = build_protocol_config(&config, self.bound_admin_address);
+        protocol_config.peer_count -= own_addresses.len();
         self.driver.update_core(|core, now| core.update_config(now, protocol_config));
     }
 }
@@ -118,6 +142,10 @@ impl Authorizer for CurrentConfig {
 
     fn check_identity(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
         self.0.borrow().access.check_identity(identity)
+    }
+
+    fn read_lifetime(&self, identity: &TokenIdentity) -> Option<Duration> {
+        self.0.borrow().access.read_lifetime(identity)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use nix::sys::signal::{SIGHUP, SigSet};
 use tokio::signal::unix::{self, SignalKind, signal};
 
 /// What a signal requests.
@@ -23,13 +24,20 @@ pub struct Signals {
 }
 
 impl Signals {
+    /// Keeps a SIGHUP pending until this thread calls [`Self::register`]. Call it before any other thread starts.
+    pub fn defer_reload() -> io::Result<()> {
+        Ok(SigSet::from(SIGHUP).thread_block()?)
+    }
+
     /// Requires a tokio runtime.
     pub fn register() -> io::Result<Self> {
-        Ok(Self {
+        let signals = Self {
             hangup: signal(SignalKind::hangup())?,
             terminate: signal(SignalKind::terminate())?,
             interrupt: signal(SignalKind::interrupt())?,
-        })
+        };
+        SigSet::from(SIGHUP).thread_unblock()?;
+        Ok(signals)
     }
 
     /// Returns the next signal. Cancel safe.

@@ -38,6 +38,10 @@ pub enum Diagnosis {
         track_count: u64,
         tracks: Vec<String>,
     },
+    /// The deny list of `relay`, which is the origin or the relay that was asked, covers the path.
+    Denied {
+        relay: String,
+    },
     SilentPeer {
         relay: String,
         peer: String,
@@ -129,6 +133,7 @@ impl fmt::Display for Diagnosis {
                 let ellipsis = if *track_count > tracks.len() as u64 { ", ..." } else { "" };
                 format!("the path is a prefix, not a track; live tracks below it ({track_count}): {paths}{ellipsis}")
             }
+            Self::Denied { relay } => format!("the deny list of {relay} covers the path"),
             Self::SilentPeer { relay, peer } => format!("{relay} hears nothing from its upstream {peer:?}"),
             Self::AdminUnreachable { relay, error } => {
                 format!("the trace cannot continue at {relay}: {error}")

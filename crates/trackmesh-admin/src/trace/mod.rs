@@ -82,6 +82,9 @@ pub async fn trace_track(
             best = branch;
         }
     }
+    if start.is_denied {
+        best.diagnosis = Diagnosis::Denied { relay: start.id.clone() };
+    }
     if best.hops.iter().all(|hop| hop.track.is_none())
         && matches!(
             best.diagnosis,
@@ -108,6 +111,7 @@ impl Branch {
         let preference = self.hops.iter().rev().find_map(|hop| hop.track.as_ref()).map(Preference::from);
         let specificity = match self.diagnosis {
             Diagnosis::NotPublished { idle_ms, .. } => u8::from(idle_ms.is_some()),
+            Diagnosis::Denied { .. } => 1,
             _ => 2,
         };
         let is_delivered =
@@ -135,6 +139,7 @@ struct RelaySnapshot {
     /// The time since the last record of a path that has no epoch.
     idle_ms: Option<u64>,
     lost_origin: Option<LostOrigin>,
+    is_denied: bool,
 }
 
 impl Tracer<'_> {
@@ -160,6 +165,7 @@ impl Tracer<'_> {
             sessions,
             idle_ms,
             lost_origin: last_record.lost_origin,
+            is_denied: last_record.is_denied,
         }))
     }
 
@@ -219,6 +225,9 @@ impl Tracer<'_> {
             if !upstream.is_usable {
                 return Err(Diagnosis::SilentPeer { relay: relay.id.clone(), peer });
             }
+            if upstream.kind == "client" && relay.is_denied {
+                return Err(Diagnosis::Denied { relay: relay.id.clone() });
+            }
             if upstream.kind == "client" {
                 return Ok(peer);
             }
@@ -266,6 +275,7 @@ impl RelaySnapshot {
         let relay = self.id.clone();
         ids.find_map(|id| self.find_session(id)).ok_or_else(|| match origin {
             None => Diagnosis::Unclaimed { relay },
+            Some(origin) if origin.is_local && self.is_denied => Diagnosis::Denied { relay },
             Some(origin) if origin.is_local => Diagnosis::NotPublished { relay, idle_ms: self.idle_ms },
             Some(origin) => Diagnosis::OriginUnreachable { relay, origin_relay: origin.relay_id.clone() },
         })

@@ -80,6 +80,7 @@ impl Claims {
             id: self.parse_claim("jti", "a string", to_text)?,
             subject: self.parse_claim("sub", "a string", to_text)?,
             audiences: self.parse_claim("aud", "a string or an array of strings", to_list)?,
+            expiry: self.parse_time("exp")?.map(|time| UNIX_EPOCH + time),
             key_digest,
         })
     }

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use jsonwebtoken::{Algorithm, crypto, dangerous};
 use trackmesh_proto::{Authorizer, CloseReason, Grant, TokenIdentity};
@@ -141,5 +142,9 @@ impl Authorizer for TokenVerifier {
             return Err(build_refusal("the token's `aud` matches no configured audience (--token-audience)"));
         }
         self.deny_list.check_token(identity)
+    }
+
+    fn read_lifetime(&self, identity: &TokenIdentity) -> Option<Duration> {
+        Some(identity.expiry?.duration_since(SystemTime::now()).unwrap_or_default())
     }
 }

@@ -1,6 +1,8 @@
 //! `trackmesh relay`.
 
+use trackmesh_auth::AuthError;
 use trackmesh_relay::{Config, Flags, run_relay};
+use trackmesh_service::Signals;
 
 use crate::error::CliError;
 
@@ -16,5 +18,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<(), CliError> {
-    Ok(run_relay(Config::load(args.flags).map_err(CliError::usage)?)?)
+    Signals::defer_reload()?;
+    let config = Config::load(args.flags).map_err(|error| match error.downcast_ref() {
+        // A restart succeeds once the clock is corrected.
+        Some(AuthError::NotYetValid { .. }) => CliError::Failure(error),
+        _ => CliError::Usage(error),
+    })?;
+    Ok(run_relay(config)?)
 }

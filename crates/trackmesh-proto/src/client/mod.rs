@@ -198,7 +198,7 @@ impl Client {
         self.links.iter().filter_map(|link| link.max_share_prefixes).min()?.try_into().ok()
     }
 
-    /// Follows the establishment of a subscriber's session.
+    /// Follows the establishment of a subscriber's session, and each change of its relay's limits.
     pub fn handle_established(&mut self, node: &Node, slot: Slot) {
         self.get_link(slot).max_share_prefixes = node.sessions[slot].get_peer().max_share_prefixes;
         self.has_changed = true;

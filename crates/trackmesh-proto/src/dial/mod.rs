@@ -10,5 +10,5 @@ mod policy;
 mod tests;
 
 pub use action::{ConnectFailure, DialAction, Precondition, StopReason};
-pub(crate) use backoff::MAX_REDIAL_DELAY;
+pub use backoff::MAX_REDIAL_DELAY;
 pub use policy::DialPolicy;

@@ -204,6 +204,14 @@ impl<R: Role> Engine<R> {
             (Message::Session(SessionMessage::Health(health)), true) if session.has_relay_peer() => {
                 session.peer_health = health
             }
+            (Message::Session(SessionMessage::Limits { max_entries, max_share_prefixes, max_lag }), true)
+                if session.has_relay_peer() =>
+            {
+                let peer = session.peer.as_mut().expect("the session is established");
+                (peer.max_entries, peer.max_share_prefixes) = (Some(max_entries), Some(max_share_prefixes));
+                peer.max_lag = max_lag;
+                self.role.handle_peer_limits(&mut self.node, id)
+            }
             (Message::Session(SessionMessage::Ping), true) => {
                 session.is_ack_due = true;
                 self.node.context.urgent.push(slot);

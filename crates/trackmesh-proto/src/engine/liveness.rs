@@ -90,7 +90,11 @@ impl<R: Role> Engine<R> {
         let Node { context, sessions, .. } = &mut self.node;
         if !sessions.is_empty() {
             let flush_delay = self.flush_timer.get_max_delay(&context.timers, sessions.len());
-            let interval = context.timers.heartbeat_interval.saturating_sub(flush_delay);
+            let announced_intervals =
+                sessions.iter().filter_map(|session| session.announced_heartbeat_interval);
+            let interval = announced_intervals
+                .fold(context.timers.heartbeat_interval, Duration::min)
+                .saturating_sub(flush_delay);
             context.start_timer(Timer::Heartbeat, interval.max(MIN_CHECK_INTERVAL));
         }
         for session in sessions.iter_mut().filter(|session| session.peer.is_some()) {

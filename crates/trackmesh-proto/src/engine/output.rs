@@ -93,6 +93,8 @@ impl<R: Role> Engine<R> {
             session.has_sent_hello = true;
             let heartbeat_interval = Some(self.node.context.timers.heartbeat_interval);
             let hello = Hello { heartbeat_interval, ..self.role.build_hello(session) };
+            session.announced_heartbeat_interval = heartbeat_interval;
+            session.max_announced_entries = self.node.context.limits.max_relay_entries;
             batch.write_session_message(SessionMessage::Hello(hello.into()));
         }
         if batch.has_capacity() && session.send_window.try_probe(session.get_progress(self.node.context.now))

@@ -91,6 +91,9 @@ pub(crate) trait Role {
         message: SessionMessage<'_>,
     ) -> Result<(), CloseReason>;
 
+    /// Follows a change of the limits in the peer's `HELLO`.
+    fn handle_peer_limits(&mut self, _node: &mut Node, _session: SessionId) {}
+
     fn handle_ack(&mut self, _context: &mut Context, _slot: Slot, _bytes_read: u64) {}
 
     /// Reports input from a peer that has been silent since `start`, and has missed a heartbeat (R9).

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use crate::context::Context;
 use crate::limits::MAX_MESSAGE_BYTES;
@@ -10,6 +10,9 @@ use crate::session::Session;
 use crate::timer::Timer;
 use crate::wire::{Hello, SessionMessage};
 use crate::{CloseCode, CloseReason, Credential, OriginId, PrefixSet, RelayId, SessionId};
+
+/// Bounds how long a session outlives its token after a step of the wall clock.
+pub const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a client may do.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -32,6 +35,8 @@ pub struct TokenIdentity {
     pub subject: Option<String>,
     /// The `aud` claim.
     pub audiences: Option<Vec<String>>,
+    /// The `exp` claim.
+    pub expiry: Option<SystemTime>,
     /// The SHA-256 digest of the public key that verified the signature.
     pub key_digest: [u8; 32],
 }
@@ -57,6 +62,12 @@ pub trait Authorizer: Send + Sync {
     /// Fails if a token that was authorized earlier is no longer accepted. It verifies no signature.
     fn check_identity(&self, _identity: &TokenIdentity) -> Result<(), CloseReason> {
         Ok(())
+    }
+
+    /// Returns the time until the token expires, by a clock that may have been corrected since it was authorized.
+    /// With `None`, [`Grant::lifetime`] is final.
+    fn read_lifetime(&self, _identity: &TokenIdentity) -> Option<Duration> {
+        None
     }
 }
 
@@ -103,9 +114,21 @@ impl Admission {
                 return Err(CloseReason::new(CloseCode::Unauthenticated, "this relay has no token keys"));
             }
         };
-        context.start_timer(Timer::Token(session.id), grant.lifetime.unwrap_or(Duration::MAX));
+        let delay = self.read_check_delay(&grant).or(grant.lifetime);
+        context.start_timer(Timer::Token(session.id), delay.unwrap_or(Duration::MAX));
         self.grants.insert(session.id, grant);
         Ok(())
+    }
+
+    /// Starts [`Timer::Token`] again, unless the token has expired by the authorizer's clock.
+    pub fn try_defer_expiry(&self, context: &mut Context, session: SessionId) -> bool {
+        let delay = self.get_grant(session).and_then(|grant| self.read_check_delay(grant));
+        let delay = delay.filter(|delay| !delay.is_zero());
+        delay.inspect(|delay| context.start_timer(Timer::Token(session), *delay)).is_some()
+    }
+
+    fn read_check_delay(&self, grant: &Grant) -> Option<Duration> {
+        Some(self.authorizer.as_ref()?.read_lifetime(&grant.identity)?.min(EXPIRY_CHECK_INTERVAL))
     }
 
     /// Fails if `session` was admitted with a token that the authorizer no longer accepts.

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use super::drain::Drain;
 use super::role::Relay;
-use crate::RelayConfig;
 use crate::node::Node;
 use crate::timer::Timer;
+use crate::{Limits, RelayConfig};
 
 /// How often a draining relay checks what its sessions still lack.
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -39,6 +39,10 @@ impl Relay {
     }
 
     pub fn apply_config(&mut self, node: &mut Node) {
+        let get_announced = |limits: &Limits| (limits.max_relay_entries, limits.max_client_prefixes);
+        if get_announced(&node.context.limits) != get_announced(&self.config.limits) {
+            node.sessions.iter_mut().for_each(|session| self.announce_limits(&mut node.context, session));
+        }
         (node.context.timers, node.context.limits) = (self.config.timers.clone(), self.config.limits.clone());
         self.schedule_isolation(&mut node.context);
         self.forwarder.enforce_cache_limit(&mut node.context);
@@ -103,8 +107,10 @@ impl Relay {
         self.isolated_at.zip(timeout).map_or(Timestamp::MAX, |(time, timeout)| time + timeout)
     }
 
+    /// Before the first link, `isolation_timeout` has nothing to bridge.
     pub fn is_isolated(&self, now: Timestamp) -> bool {
-        now >= self.get_isolation_deadline()
+        let deadline = self.get_isolation_deadline();
+        now >= deadline || (deadline < Timestamp::MAX && !self.has_had_link)
     }
 
     /// Returns whether this relay neither dials another nor has had a link.

@@ -32,13 +32,13 @@ mod upstream;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::admission::{Authorizer, Grant, TokenIdentity};
+pub use self::admission::{Authorizer, EXPIRY_CHECK_INTERVAL, Grant, TokenIdentity};
 use self::role::Relay;
 pub use self::track_snapshot::{TrackScan, TrackView};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
 use crate::node::Node;
-use crate::{CacheShortfall, OriginId, RelayConfig, SessionId, Timestamp};
+use crate::{CacheShortfall, OriginId, Path, RelayConfig, SessionId, Timestamp};
 
 /// The state machine of one relay process.
 pub struct RelayCore(Engine<Relay>);
@@ -71,6 +71,20 @@ impl RelayCore {
     /// Changes this end's configured cost of a link, and tells the peer.
     pub fn set_link_cost(&mut self, now: Timestamp, session: SessionId, cost: Option<u32>) {
         self.0.update(now, |relay, node| relay.set_link_cost(node, session, cost));
+    }
+
+    /// Changes the lag at which the peer of a link skips to the newest group, and tells it.
+    pub fn set_max_lag(&mut self, now: Timestamp, session: SessionId, max_lag: Option<Duration>) {
+        self.0.update(now, |relay, node| relay.set_max_lag(node, session, max_lag));
+    }
+
+    pub fn get_incarnation(&self) -> OriginId {
+        self.0.role.origin
+    }
+
+    /// Returns whether a deny list entry covers `path`.
+    pub fn is_denied(&self, path: &Path) -> bool {
+        self.0.role.config.denied_prefixes.covers(path)
     }
 
     /// Returns whether an established session with relay `id` exists, whichever end dialled.

@@ -1,14 +1,17 @@
 //! Establishing a relay's sessions: their policies, duplicates, and token renewals.
 
+use std::time::Duration;
+
 use super::admission::check_relay;
 use super::role::Relay;
+use crate::context::Context;
 use crate::node::Node;
 use crate::requester::RequesterPolicy;
 use crate::responder::ResponderPolicy;
 use crate::session::Session;
 use crate::slot::Slot;
 use crate::wire::{Hello, SessionMessage};
-use crate::{CloseCode, CloseReason, PeerKind, SessionId, check_source_priority};
+use crate::{CloseCode, CloseReason, Limits, PeerKind, SessionId, check_source_priority};
 
 /// Holds the resume cursors of about 20,000 tracks.
 const MAX_CLIENT_RESUME_BYTES: usize = 2 << 20;
@@ -42,6 +45,8 @@ impl Relay {
         let peer = node.sessions[slot].get_peer();
         let mut inbound = RequesterPolicy::for_relay(limits);
         let mut outbound = ResponderPolicy::for_relay(&node.context, peer.max_lag);
+        let max_entries = limits.max_relay_entries.max(node.sessions[slot].max_announced_entries);
+        (inbound.max_routes, outbound.max_prefixes) = (max_entries, max_entries);
         outbound.names_origins = peer.kind == PeerKind::Relay;
         outbound.denial = self.denials.build_policy(peer.kind, self.origin);
         outbound.reports_denials = true;
@@ -69,6 +74,29 @@ impl Relay {
         }
         self.forwarder.get_requester_mut(slot).set_policy(inbound);
         self.forwarder.get_responder_mut(slot).set_policy(outbound);
+    }
+
+    /// Tells the peer the current limits, unless the `HELLO` that will do so is still to be sent.
+    pub fn announce_limits(&self, context: &mut Context, session: &mut Session) {
+        if !session.has_sent_hello {
+            return;
+        }
+        let Limits { max_relay_entries, max_client_prefixes, .. } = self.config.limits;
+        session.max_announced_entries = session.max_announced_entries.max(max_relay_entries);
+        let message = SessionMessage::Limits {
+            max_entries: max_relay_entries as u64,
+            max_share_prefixes: max_client_prefixes as u64,
+            max_lag: session.options.max_lag,
+        };
+        context.send_message(session.id.into(), message);
+    }
+
+    pub fn set_max_lag(&self, node: &mut Node, id: SessionId, max_lag: Option<Duration>) {
+        if let Some(slot) = node.find_slot(id)
+            && std::mem::replace(&mut node.sessions[slot].options.max_lag, max_lag) != max_lag
+        {
+            self.announce_limits(&mut node.context, &mut node.sessions[slot]);
+        }
     }
 
     /// Hands an established session to the router, unless a better one links the same two processes.

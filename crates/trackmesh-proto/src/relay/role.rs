@@ -256,6 +256,10 @@ impl Role for Relay {
         Ok(())
     }
 
+    fn handle_peer_limits(&mut self, node: &mut Node, session: SessionId) {
+        self.apply_policy(node, session);
+    }
+
     fn handle_session_message(
         &mut self,
         node: &mut Node,
@@ -524,6 +528,7 @@ impl Role for Relay {
             }
             Timer::RouteWindow(slot) => self.wake_route_changes(context, slot),
             Timer::Phase => self.advance_phase(node),
+            Timer::Token(session) if self.admission.try_defer_expiry(context, session) => {}
             Timer::Token(session) => {
                 let result =
                     self.origin_tracks.expired_publishers.handle_expiry(context, &self.forwarder, session);

@@ -86,11 +86,7 @@ impl Router {
         let reported = &mut self.id_conflict_detector.reported;
         reported.retain(|id, _| snapshot.contains_key(id));
         snapshot.retain(|id, probes| {
-            let has_pair_in = |other: &Snapshot| {
-                other
-                    .get(id)
-                    .is_some_and(|other| other.keys().filter(|tag| probes.contains_key(tag)).count() > 1)
-            };
+            let has_pair_in = |other: &Snapshot| has_common_pair(other, id, probes);
             if has_pair_in(reported) {
                 return false;
             }
@@ -106,6 +102,13 @@ impl Router {
         self.id_conflict_detector.deadline = if snapshot.is_empty() { Timestamp::MAX } else { timeout };
         snapshot.values().flat_map(BTreeMap::values).for_each(|probe| self.send_probe(now, *probe));
         self.id_conflict_detector.previous = snapshot;
+    }
+
+    /// Returns how many of the reported id conflicts still exist.
+    pub(super) fn count_id_conflicts(&self) -> usize {
+        let reported = &self.id_conflict_detector.reported;
+        let snapshot = if reported.is_empty() { Snapshot::new() } else { self.take_snapshot() };
+        snapshot.iter().filter(|(id, probes)| has_common_pair(reported, id, probes)).count()
     }
 
     /// Compares the usable neighbours with each other, and this relay with them and the selected paths.
@@ -162,4 +165,9 @@ impl Router {
             }
         }
     }
+}
+
+/// Returns whether `snapshot` has two of the incarnations of `id` in `probes`.
+fn has_common_pair(snapshot: &Snapshot, id: &RelayId, probes: &BTreeMap<HopTag, Probe>) -> bool {
+    snapshot.get(id).is_some_and(|other| other.keys().filter(|tag| probes.contains_key(tag)).count() > 1)
 }

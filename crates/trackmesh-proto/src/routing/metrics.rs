@@ -56,6 +56,7 @@ impl Router {
             ("claims", self.claim_index.len()),
             ("claim_requests", self.claims_request_count),
             ("hop_lists", self.hop_table.len()),
+            ("relay_id_conflicts", self.count_id_conflicts()),
         ];
         metrics.gauges.extend(gauges.map(|(name, size)| (name, size as u64)));
     }

@@ -32,6 +32,10 @@ pub(crate) struct Session {
     /// That of the peer's current token, on a relay.
     pub token_identity: Option<Box<TokenIdentity>>,
     pub has_sent_hello: bool,
+    /// That of this end's `HELLO`. The peer relies on it after a reload too (L1).
+    pub announced_heartbeat_interval: Option<Duration>,
+    /// The highest `max_entries` that the peer has been told. Its messages may cross a lower one (E10).
+    pub max_announced_entries: usize,
     pub opened_at: Timestamp,
     /// The start of a message whose end has not arrived.
     pub partial_input: Vec<u8>,
@@ -72,6 +76,8 @@ impl Session {
             peer: None,
             token_identity: None,
             has_sent_hello: false,
+            announced_heartbeat_interval: None,
+            max_announced_entries: 0,
             opened_at: now,
             partial_input: Vec::new(),
             backlog: Backlog::default(),

@@ -355,6 +355,10 @@ impl<C: Consumer> Role for Receiver<C> {
         self.feed.handle_message(context, slot, message)
     }
 
+    fn handle_peer_limits(&mut self, node: &mut Node, session: SessionId) {
+        self.client.handle_established(node, session.into());
+    }
+
     fn handle_session_message(
         &mut self,
         node: &mut Node,

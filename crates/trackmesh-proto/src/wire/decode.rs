@@ -172,6 +172,11 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::PublishGrant(reader.read_list(Reader::read_path)?))
         }
         MessageType::Grant => Message::Session(SessionMessage::Grant(reader.read_list(Reader::read_path)?)),
+        MessageType::Limits => Message::Session(SessionMessage::Limits {
+            max_entries: reader.read_u64()?,
+            max_share_prefixes: reader.read_u64()?,
+            max_lag: reader.read_bool("has_max_lag")?.then(|| reader.read_duration("max_lag")).transpose()?,
+        }),
         MessageType::LinkCost => Message::Session(SessionMessage::LinkCost(read_link_cost(reader)?)),
         MessageType::Routing => Message::Session(SessionMessage::Routing(reader.read_remaining())),
         MessageType::Edit => Message::Track(TrackMessage::Edit {

@@ -70,6 +70,13 @@ impl SessionMessage<'_> {
                 write_prefixes(body, prefixes.len(), prefixes.iter());
                 MessageType::PublishGrant
             }
+            Self::Limits { max_entries, max_share_prefixes, max_lag } => {
+                body.write_u64(*max_entries);
+                body.write_u64(*max_share_prefixes);
+                body.push(max_lag.is_some().into());
+                max_lag.inspect(|max_lag| body.write_duration(*max_lag));
+                MessageType::Limits
+            }
             Self::LinkCost(cost) => {
                 body.write_varint(cost.map_or(0, u64::from));
                 MessageType::LinkCost

@@ -70,6 +70,7 @@ pub(super) enum MessageType {
     Leaf = 0x6c,
     Undelivered = 0x6d,
     History = 0x73,
+    Limits = 0x70,
     Probe = 0x51,
     Padding = 0x52,
     UplinkProbe = 0x53,
@@ -111,6 +112,12 @@ pub enum SessionMessage<'a> {
     /// Answers `Token`, and is a marker that cuts the client's interest sets to these prefixes.
     Grant(PrefixSet),
     LinkCost(Option<u32>),
+    /// Replaces these values of a relay's `HELLO`.
+    Limits {
+        max_entries: u64,
+        max_share_prefixes: u64,
+        max_lag: Option<Duration>,
+    },
     /// A message of [`crate::routing`].
     Routing(&'a [u8]),
     /// The relay drains, and closes the session within `deadline` (L3).

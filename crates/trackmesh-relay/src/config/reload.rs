@@ -2,7 +2,7 @@
 
 use anyhow::anyhow;
 
-use super::file::Settings;
+use super::file::{Settings, TlsSettings};
 use super::{Config, Credentials, SettingSources, load_tls};
 
 /// A configuration to apply, and the errors of the files whose last good content it has.
@@ -52,10 +52,12 @@ impl Config {
         });
         let tls = tls.unwrap_or_else(|error| {
             errors.push(error);
-            // The removal of a CA does not depend on the certificate and key files.
-            let previous = self.tls.as_ref()?;
-            let tls = settings.tls.ca.as_ref().and_then(|path| previous.reload_authorities(path).ok());
-            tls.or_else(|| Some(previous.clone()))
+            // The CA file and the certificate's files do not depend on each other. A revocation comes first.
+            let (previous, TlsSettings { ca, cert, key }) = (self.tls.as_ref()?, &settings.tls);
+            ca.as_ref()
+                .and_then(|path| previous.reload_authorities(path).ok())
+                .or_else(|| previous.reload_certificate(cert.as_ref()?, key.as_ref()?).ok())
+                .or_else(|| Some(previous.clone()))
         });
         (Credentials { tls, access }, errors)
     }

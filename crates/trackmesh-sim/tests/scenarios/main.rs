@@ -79,6 +79,7 @@ mod recalls;
 mod recalls_during_edits;
 mod reception;
 mod refusals;
+mod reloads;
 mod repeated_pauses;
 mod requests_in_breaks;
 mod restarted_hubs;

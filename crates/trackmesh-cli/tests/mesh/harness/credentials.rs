@@ -65,10 +65,14 @@ impl ConfigDirectory {
     }
 
     pub fn start_relay(&self, id: &str) -> Relay {
-        let flags = ["--config", &self.get_path("relay.toml")];
-        let mut relay = Relay::spawn(id, ReservedAddress::reserve(), &flags);
+        let mut relay = self.spawn_relay(id);
         relay.wait_until_ready();
         relay
+    }
+
+    /// Starts a relay without waiting for it.
+    pub fn spawn_relay(&self, id: &str) -> Relay {
+        Relay::spawn(id, ReservedAddress::reserve(), &["--config", &self.get_path("relay.toml")])
     }
 }
 

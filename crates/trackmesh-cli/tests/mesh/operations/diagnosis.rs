@@ -258,3 +258,59 @@ fn trace_of_a_prefix_lists_its_tracks_or_says_why_it_has_none() {
         );
     }
 }
+
+#[test]
+fn trace_names_the_relay_that_denies_a_track() {
+    let origin_directory = ConfigDirectory::create("auth.deny_list = 'deny.toml'");
+    std::fs::write(origin_directory.get_path("deny.toml"), format!("prefixes = [{TRACK:?}]")).unwrap();
+    let origin = origin_directory.start_relay("origin");
+    std::fs::write(origin_directory.get_path("edge.toml"), "prefixes = ['/cup']").unwrap();
+    let edge = Relay::start_with_flags(
+        "edge",
+        &[&origin],
+        &["--deny-list", &origin_directory.get_path("edge.toml")],
+    );
+    let _publisher =
+        spawn_synthetic_publisher(&[&origin], &[TRACK, "/league/match-17/cam-4/360p", "/cup/final"]);
+
+    for (relay, track, expected) in
+        [(&edge, TRACK, "origin"), (&origin, TRACK, "origin"), (&edge, "/cup/final", "edge")]
+    {
+        assert_eq!(wait_for_diagnosis(relay, track, "denied")["diagnosis"]["relay"], expected);
+    }
+    wait_for_diagnosis(&origin, "/cup/final", "not_requested");
+}
+
+#[test]
+fn trace_finds_the_live_epoch_among_many_ended_ones() {
+    let directory = ConfigDirectory::create("timers.cache_duration = '1h'\ntimers.retention = '10m'");
+    let relay = directory.start_relay("origin");
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    for _ in 0..900 {
+        publisher.write_frame(TRACK, true, b"frame");
+        publisher.end_track(TRACK);
+    }
+    publisher.write_frame(TRACK, true, b"frame");
+    wait_until("the relay has every epoch", || relay.list_tracks().len() == 901);
+
+    let output = run_command(&["trace", "--json", "--max-delay=1h", "--admin", &relay.admin_address, TRACK]);
+
+    let trace: Value = serde_json::from_str(&output.stdout).unwrap();
+    assert_eq!(trace["diagnosis"]["state"], "not_requested");
+}
+
+#[test]
+fn verify_and_status_report_a_shared_id_while_it_lasts() {
+    let hub = Relay::start("hub", &[]);
+    let [_first, mut second] = [(); 2].map(|()| Relay::start("twin", &[&hub]));
+    let read_status = || run_command(&["status", "--admin", &hub.admin_address]).assert_success();
+
+    wait_until("`status` warns", || read_status().contains("warning: two live relays have the same id"));
+    assert_eq!(hub.get_metric("relay_id_conflicts"), 1);
+    let output = run_command(&["verify", "--admin", &hub.admin_address]);
+    output.assert_failure(1, &["incomplete"]);
+    assert!(output.stdout.contains("have the same id") && output.stdout.contains("0 disagree"), "{output:?}");
+
+    second.process.kill();
+    wait_until("the conflict is over", || hub.get_metric("relay_id_conflicts") == 0);
+}

@@ -4,9 +4,10 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use trackmesh::{ClientOptions, Subscriber};
+use trackmesh_admin::api::RelayStatus;
 
 use crate::harness::{
-    Clients, ConfigDirectory, Relay, ReservedAddress, spawn_synthetic_publisher, wait_until,
+    Clients, ConfigDirectory, Relay, ReservedAddress, reload_relay, spawn_synthetic_publisher, wait_until,
 };
 
 /// Exceeds the longest redial delay.
@@ -127,16 +128,17 @@ fn two_thousand_clients_return_after_a_restart() {
 }
 
 #[test]
-fn unresolvable_peer_delays_neither_readiness_nor_a_peer_that_starts_later() {
+fn unresolvable_peer_delays_neither_a_later_peer_nor_readiness_with_it() {
     let late_address = ReservedAddress::reserve();
     // A name with an empty label fails to resolve without a DNS query.
     let peers = format!("empty..label:4443,{}", late_address.address.replace("127.0.0.1", "localhost"));
-    let edge = Relay::start_with_flags("edge", &[], &["--peer", &peers]);
+    let mut edge = Relay::spawn("edge", ReservedAddress::reserve(), &["--peer", &peers]);
     edge.process.wait_for_stderr("failed to lookup address");
     edge.process.wait_for_stderr("refused");
 
     let mut origin = Relay::spawn("origin", late_address, &[]);
     origin.wait_until_ready();
+    edge.wait_until_ready();
 
     Clients::start(&[&origin], &[&edge]).assert_lossless_delivery();
     assert_eq!(
@@ -144,4 +146,39 @@ fn unresolvable_peer_delays_neither_readiness_nor_a_peer_that_starts_later() {
         1,
         "a repeated error is logged once"
     );
+}
+
+#[test]
+fn relay_with_a_peer_is_not_ready_before_its_first_link() {
+    let hub_address = ReservedAddress::reserve();
+    let directory = ConfigDirectory::create(&format!(
+        "isolation_timeout = '1h'\n[[peers]]\naddress = {:?}",
+        hub_address.address
+    ));
+    let mut edge = directory.spawn_relay("edge");
+    edge.process.wait_for_stderr("cannot connect to peer");
+    wait_until("the start-up phase is over", || {
+        let status: RelayStatus = serde_json::from_str(&edge.request_admin("/v1/relay").unwrap().1).unwrap();
+        status.uptime_ms > 2_500
+    });
+
+    assert_eq!(edge.request_admin("/readyz").unwrap().0, 503);
+
+    let _hub = Relay::spawn("hub", hub_address, &[]);
+    edge.wait_until_ready();
+}
+
+#[test]
+fn relay_whose_only_peer_is_itself_is_standalone() {
+    let address = ReservedAddress::reserve();
+    let directory = ConfigDirectory::create(&format!(
+        "isolation_timeout = '1ms'\n[[peers]]\naddress = {:?}",
+        address.address
+    ));
+    let mut relay = Relay::spawn("r0", address, &["--config", &directory.get_path("relay.toml")]);
+
+    relay.wait_until_ready();
+    reload_relay(&relay, "reloaded");
+
+    assert_eq!(relay.request_admin("/readyz").unwrap().0, 200);
 }

@@ -69,7 +69,8 @@ fn rotation_applies_to_new_handshakes_and_a_mismatched_pair_is_refused() {
     let [old_ca, old_token] = hub_directory.get_client_flags();
     let mut clients = Clients::start_with_flags(&[&hub], &[&edge], &[&old_ca, &old_token]);
     let old_key = fs::read(hub_directory.get_path("current/relay.key")).unwrap();
-    let dialling = start_relay("dialling", &new_issuer, &[(&hub, 10)]);
+    let dialling = ConfigDirectory::create_with_tls("dialling", &new_issuer, &format_peers(&[(&hub, 10)]));
+    let dialling = dialling.spawn_relay("dialling");
     let dialled = start_relay("dialled", &new_issuer, &[]);
     dialling.process.wait_for_stderr("invalid peer certificate");
 
@@ -118,4 +119,44 @@ fn isolated_relay_is_not_ready_unless_the_timeout_is_zero() {
     }
     hub.restart();
     edge.wait_until_ready();
+}
+
+#[test]
+fn reload_signal_during_start_up_does_not_kill_the_relay() {
+    let directory = ConfigDirectory::create("auth.deny_list = 'deny.toml'");
+    let path = directory.get_path("deny.toml");
+    nix::unistd::mkfifo(&*path, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let mut relay = directory.spawn_relay("r0");
+
+    // Opening the pipe returns when the relay reads its files.
+    let pipe = fs::File::options().write(true).open(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, "prefixes = ['/league']").unwrap();
+    relay.process.send_signal(nix::sys::signal::Signal::SIGHUP);
+    drop(pipe);
+
+    relay.wait_until_ready();
+    relay.process.wait_for_stderr("deny_list_entries=1");
+}
+
+#[test]
+fn damaged_ca_file_does_not_block_a_renewed_certificate() {
+    let issuer = Issuer::generate();
+    let directory = ConfigDirectory::create_with_tls("hub", &issuer, "");
+    let hub = directory.start_relay("hub");
+    let old_expiry = hub.get_metric("certificate_expiry_timestamp_seconds");
+    let pair =
+        issuer.authority.issue_relay_certificate(&"hub".parse().unwrap(), &[], Duration::from_secs(600));
+    let pair = pair.unwrap();
+
+    for (name, text) in [
+        ("relay.pem", pair.certificate.as_str()),
+        ("relay.key", pair.private_key.as_str()),
+        ("ca.pem", "-----BEGIN"),
+    ] {
+        fs::write(directory.get_path(&format!("current/{name}")), text).unwrap();
+    }
+    reload_relay(&hub, "ca.pem");
+
+    assert!(hub.get_metric("certificate_expiry_timestamp_seconds") < old_expiry);
 }
