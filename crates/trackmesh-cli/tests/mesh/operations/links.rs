@@ -57,13 +57,14 @@ fn lists_a_peer_that_has_never_answered_by_its_address() {
     let [own, other] = [(); 2].map(|()| ReservedAddress::reserve());
     let flags = [own.address.clone(), other.address.clone()].map(|address| format!("--peer={address}"));
     let mut relay = Relay::spawn("edge", own, &[&flags[0], &flags[1]]);
-    relay.wait_until_ready();
+    wait_for_value("the admin API answers", || relay.request_admin("/readyz").ok());
 
     let report =
         wait_for_line("status", &relay, &format!("{} is down since 20", other.address), &["refused"]);
     assert_eq!(report.matches("is down").count(), 1, "{report}");
 
     let _hub = Relay::spawn("hub", other, &[]);
+    relay.wait_until_ready();
     assert!(!wait_for_line("status", &relay, "hub up", &[]).contains("down"));
 }
 
