@@ -8,6 +8,8 @@ use trackmesh_proto::RelayId;
 use crate::certificate::parse_certificate;
 use crate::{format_hex, parse_relay_id};
 
+const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL trackmesh certificate proof";
+
 /// The chain that a peer presented, kept so that a reload can check it again.
 #[derive(Clone, Debug)]
 pub struct PeerCertificate {
@@ -17,17 +19,29 @@ pub struct PeerCertificate {
     pub(crate) chain: Vec<CertificateDer<'static>>,
     pub(crate) is_server: bool,
     pub(crate) verified_at: UnixTime,
+    /// Keying material that only the two ends of the connection have (RFC 8446, section 7.5).
+    pub(crate) channel_binding: [u8; 32],
 }
 
 impl PeerCertificate {
     /// `connection` has just completed its handshake. Returns `None` if the peer presented no certificate.
     pub fn from_connection(connection: &rustls::Connection) -> Option<Self> {
-        let chain = connection.peer_certificates()?;
+        let channel_binding = connection.export_keying_material([0; 32], EXPORTER_LABEL, None).ok()?;
+        let is_server = matches!(connection, rustls::Connection::Client(_));
+        Self::from_chain(connection.peer_certificates()?.to_vec(), is_server, channel_binding)
+    }
+
+    pub(crate) fn from_chain(
+        chain: Vec<CertificateDer<'static>>,
+        is_server: bool,
+        channel_binding: [u8; 32],
+    ) -> Option<Self> {
         Some(Self {
             relay_id: parse_relay_id(chain.first()?),
             serial: format_hex(parse_certificate(&chain[0])?.raw_serial()),
-            chain: chain.to_vec(),
-            is_server: matches!(connection, rustls::Connection::Client(_)),
+            chain,
+            is_server,
+            channel_binding,
             verified_at: UnixTime::now(),
         })
     }

@@ -20,6 +20,7 @@
 
 mod access;
 mod certificate;
+mod certificate_proof;
 mod chain;
 mod deny_list;
 mod deny_list_recovery;

@@ -28,6 +28,7 @@ pub struct RelayTls {
     pub server_config: Arc<ServerConfig>,
     /// Dials relays, and presents the certificate.
     pub client_config: Arc<ClientConfig>,
+    pub(crate) certified_key: Arc<CertifiedKey>,
     authorities: Pem,
     certificate: Pem,
     private_key: Pem,
@@ -81,7 +82,8 @@ impl RelayTls {
                 _ => certificate.build_error(describe_rejection(&error, authorities, expires_at)),
             })?;
 
-        let resolver = Arc::new(SingleCertAndKey::from(parse_certified_key(certificate, private_key)?));
+        let certified_key = Arc::new(parse_certified_key(certificate, private_key)?);
+        let resolver = Arc::new(SingleCertAndKey::from(certified_key.clone()));
 
         let mut server_config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
@@ -99,6 +101,7 @@ impl RelayTls {
             expires_at,
             server_config,
             client_config,
+            certified_key,
             authorities: authorities.clone(),
             verified_at,
             certificate: certificate.clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::{ClientConfig, ClientConnection, Connection, HandshakeKind, ProtocolVersion, ServerConnection};
-use trackmesh_auth::{CertificateAuthority, CertificatePair, Pem, RelayTls, parse_relay_id};
+use trackmesh_auth::{CertificateAuthority, CertificatePair, PeerCertificate, Pem, RelayTls, parse_relay_id};
 use trackmesh_transport::{build_client_config, parse_ca_roots};
 
 const LIFETIME: Duration = Duration::from_secs(3600);
@@ -30,6 +30,14 @@ fn build_bundle(authorities: [&CertificateAuthority; 2]) -> Pem {
 
 /// Runs a handshake in memory, and returns the server's end.
 fn run_handshake(client_config: &Arc<ClientConfig>, server: &RelayTls) -> Result<Connection, rustls::Error> {
+    connect_ends(client_config, server).map(|[server, _]| server)
+}
+
+/// Returns the server's end and the client's.
+fn connect_ends(
+    client_config: &Arc<ClientConfig>,
+    server: &RelayTls,
+) -> Result<[Connection; 2], rustls::Error> {
     let server_name = trackmesh_transport::RELAY_SERVER_NAME.try_into().unwrap();
     let mut sender = Connection::from(ClientConnection::new(client_config.clone(), server_name)?);
     let mut receiver = Connection::from(ServerConnection::new(server.server_config.clone())?);
@@ -44,7 +52,7 @@ fn run_handshake(client_config: &Arc<ClientConfig>, server: &RelayTls) -> Result
         (sender, receiver) = (receiver, sender);
     }
     assert!(!sender.is_handshaking());
-    Ok(sender)
+    Ok([sender, receiver])
 }
 
 fn get_peer_id(connection: &Connection) -> Option<String> {
@@ -211,4 +219,32 @@ fn expires_with_its_own_ca_beside_another_of_the_same_name() {
 
     let remaining = tls.expires_at.duration_since(std::time::SystemTime::now()).unwrap();
     assert!((LIFETIME / 3..=LIFETIME / 2).contains(&remaining), "{remaining:?}");
+}
+
+#[test]
+fn proof_holds_only_for_its_connection_direction_id_and_a_trusted_ca() {
+    let [old, new, foreign] = [(); 3].map(|()| generate_authority());
+    let load_relay =
+        |authority, id| load_tls(&build_bundle([&old, authority]), &issue_pair(authority, id)).unwrap();
+    let (hub, edge) = (load_relay(&new, "hub"), load_relay(&new, "edge"));
+    let [[edge_at_hub, hub_at_edge], [other_edge_at_hub, _]] = [(); 2].map(|()| {
+        connect_ends(&edge.client_config, &hub)
+            .unwrap()
+            .map(|end| PeerCertificate::from_connection(&end).unwrap())
+    });
+    let is_accepted = |proof: &[u8]| hub.verify_proof(&edge_at_hub, proof).is_some();
+    let renewed_edge = load_relay(&new, "edge");
+    let proof = renewed_edge.build_proof(&hub_at_edge).unwrap();
+
+    assert_ne!(hub.verify_proof(&edge_at_hub, &proof).unwrap().serial, edge_at_hub.serial);
+    assert!(hub.verify_proof(&other_edge_at_hub, &proof).is_none());
+    assert!(!is_accepted(&renewed_edge.build_proof(&edge_at_hub).unwrap()));
+    for relay in [load_relay(&new, "venue"), load_relay(&foreign, "edge")] {
+        assert!(!is_accepted(&relay.build_proof(&hub_at_edge).unwrap()));
+    }
+    for index in 0..proof.len() {
+        let mut damaged_proof = proof.clone();
+        damaged_proof[index] ^= 1;
+        assert!(!is_accepted(&damaged_proof) && !is_accepted(&proof[..index]), "byte {index}");
+    }
 }

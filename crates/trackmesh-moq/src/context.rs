@@ -1,16 +1,20 @@
 //! What the sessions and the admin API of one gateway share.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use trackmesh_auth::{AccessPolicy, parse_unverified_expiry};
+use trackmesh_service::{ReloadTarget, set_reload_failed};
 
 use crate::certificate::Certificate;
 use crate::config::GatewayConfig;
 use crate::egress::EgressHandle;
 use crate::load::Load;
 use crate::session_table::SessionTable;
+
+const RENEWAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context {
     pub config: GatewayConfig,
@@ -27,7 +31,25 @@ pub(crate) struct Context {
 impl Context {
     /// Returns the Unix time at which the gateway's own token expires, and the gateway exits.
     pub(crate) fn get_token_expiry(&self) -> Option<Duration> {
-        self.token.borrow().as_deref().and_then(parse_unverified_expiry)
+        self.get_usable_token().as_deref().and_then(parse_unverified_expiry)
+    }
+
+    /// Returns the newest token, or the previous one if the relays refuse that.
+    pub(crate) fn get_usable_token(&self) -> Option<String> {
+        self.egress.get_fallback_token().or_else(|| self.token.borrow().clone())
+    }
+
+    /// Reports each renewal that the relays refuse, for as long as they do.
+    pub(crate) async fn monitor_renewals(self: Arc<Self>) -> Infallible {
+        let mut was_refused = false;
+        loop {
+            tokio::time::sleep(RENEWAL_POLL_INTERVAL).await;
+            let is_refused = self.egress.get_fallback_token().is_some();
+            set_reload_failed(ReloadTarget::TokenRenewal, is_refused);
+            if !std::mem::replace(&mut was_refused, is_refused) && is_refused {
+                tracing::warn!("a relay refuses the token in `--token-file`; keeping the previous token");
+            }
+        }
     }
 }
 

@@ -79,6 +79,7 @@ impl Gateway {
         }
         services.spawn(load::follow_load(context.clone()));
         services.spawn(follow_certificate(context.certificate.clone()));
+        services.spawn(context.clone().monitor_renewals());
         let token_expiry = context.get_token_expiry().map(|time| time.as_secs());
         tracing::info!(%address, admin, token_expiry, "gateway is listening");
         let egress = JoinSet::from_iter([egress.serve_tracks()]);

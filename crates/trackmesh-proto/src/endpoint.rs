@@ -140,6 +140,8 @@ pub enum SessionEvent {
         is_standby: bool,
         final_output: Vec<u8>,
     },
+    /// The neighbour on `session` has a new certificate. The driver checks `proof`.
+    CertificateReceived { session: SessionId, proof: Vec<u8> },
     /// Two live relay processes have the id `id`. The driver logs it.
     RelayIdConflict { id: RelayId },
 }

@@ -147,6 +147,7 @@ fn encodes_session_messages() {
             SessionMessage::Limits { max_entries: 60, max_share_prefixes: 7, max_lag: Some(AGE) },
             b"\x70\x12\x3c\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x01\x64",
         ),
+        (SessionMessage::Certificate(b"xy".into()), b"\x71\x02xy"),
         (SessionMessage::Split(true), b"\x5b\x01\x01"),
         (SessionMessage::Leaf(true), b"\x6c\x01\x01"),
         (SessionMessage::Undelivered, b"\x6d\x00"),

@@ -1,4 +1,4 @@
-//! TLS handshakes in both directions, and whether what they proved still holds after a reload.
+//! TLS handshakes in both directions.
 
 use std::io;
 use std::sync::Arc;
@@ -7,40 +7,25 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use trackmesh_auth::PeerCertificate;
-use trackmesh_proto::{CloseReason, Credential};
+use trackmesh_proto::Credential;
 use trackmesh_transport::{Resolver, configure_socket};
 
 use crate::Config;
 use crate::io::Connection;
+use crate::link_certificates::LinkCertificates;
 
 /// Reports each reload since the start of a handshake, including one during it.
-type ConfigReceiver = watch::Receiver<Arc<Config>>;
+pub(crate) type ConfigReceiver = watch::Receiver<Arc<Config>>;
 
 /// What a handshake proved about the peer.
 pub(crate) struct PeerIdentity {
     pub credential: Credential,
-    certificate: Option<Box<(PeerCertificate, ConfigReceiver)>>,
+    pub certificates: Option<Box<LinkCertificates>>,
 }
 
 impl PeerIdentity {
     pub fn get_certificate_serial(&self) -> Option<&str> {
-        self.certificate.as_deref().map(|(certificate, _)| certificate.serial.as_str())
-    }
-
-    /// Returns once a reload has denied the peer's certificate or removed its CA. Cancel safe.
-    pub async fn wait_for_revocation(&mut self) -> CloseReason {
-        while let Some((certificate, configs)) = self.certificate.as_deref_mut()
-            && configs.changed().await.is_ok()
-        {
-            let config = configs.borrow_and_update().clone();
-            let tls = config.tls.as_ref().expect("a reload cannot remove TLS");
-            if let Err(reason) =
-                config.access.deny_list.check_certificate(certificate).and(tls.check_peer(certificate))
-            {
-                return reason;
-            }
-        }
-        std::future::pending().await
+        self.certificates.as_ref().map(|certificates| certificates.peer.serial.as_str())
     }
 }
 
@@ -83,11 +68,11 @@ fn prepare_connection(
         algorithm.configure_socket((&stream).into())?;
     }
     let credential = if tls.is_some() { Credential::Anonymous } else { Credential::Trusted };
-    let mut identity = PeerIdentity { credential, certificate: None };
+    let mut identity = PeerIdentity { credential, certificates: None };
     if let Some(certificate) = tls.as_ref().and_then(PeerCertificate::from_connection) {
         config.access.deny_list.check_certificate(&certificate).map_err(io::Error::other)?;
         identity.credential = certificate.relay_id.clone().map_or(Credential::Anonymous, Credential::Relay);
-        identity.certificate = Some(Box::new((certificate, configs)));
+        identity.certificates = Some(Box::new(LinkCertificates { peer: certificate, configs }));
     }
     Ok((Connection::new(stream.into_std()?, tls), identity))
 }

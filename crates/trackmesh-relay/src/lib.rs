@@ -18,6 +18,7 @@ mod dialler;
 mod handshake;
 mod io;
 mod lifecycle;
+mod link_certificates;
 mod relay;
 mod session;
 

@@ -50,10 +50,11 @@ impl Session {
         if self.open.established.is_terminated() {
             return;
         }
+        let OpenSession { id, established, certificate_proofs, .. } = &mut self.open;
         let established = tokio::select! {
             biased;
-            never = close_on_revocation(&self.relay, self.open.id, &mut self.identity) => match never {},
-            established = &mut self.open.established => established,
+            never = close_on_revocation(&self.relay, *id, &mut self.identity, certificate_proofs) => match never {},
+            established = established => established,
         };
         let Ok(EstablishedSession { peer, kind, token_identity }) = established else { return };
         self.peer_kind = Some(kind);
@@ -71,9 +72,10 @@ impl Session {
     /// Returns the peer's name, which is empty without a `HELLO`, and the reason once the session has closed.
     pub async fn wait_for_close(mut self) -> (String, CloseReason) {
         self.wait_for_hello().await;
+        let OpenSession { id, closed, certificate_proofs, .. } = &mut self.open;
         let (closed, connection) = tokio::select! {
-            never = close_on_revocation(&self.relay, self.open.id, &mut self.identity) => match never {},
-            closed = &mut self.open.closed => closed.expect("the driver reports the close of every session"),
+            never = close_on_revocation(&self.relay, *id, &mut self.identity, certificate_proofs) => match never {},
+            closed = closed => closed.expect("the driver reports the close of every session"),
         };
         self.log_close(&closed);
         let ClosedSession { peer, reason, final_output, .. } = closed;
@@ -119,9 +121,16 @@ impl Session {
     }
 }
 
-async fn close_on_revocation(relay: &Relay, id: SessionId, identity: &mut PeerIdentity) -> Infallible {
-    let reason = identity.wait_for_revocation().await;
-    close_session(relay, id, reason.code, &reason.detail);
+async fn close_on_revocation(
+    relay: &Relay,
+    id: SessionId,
+    identity: &mut PeerIdentity,
+    proofs: &mut watch::Receiver<Vec<u8>>,
+) -> Infallible {
+    if let Some(certificates) = &mut identity.certificates {
+        let reason = certificates.wait_for_revocation(relay, id, proofs).await;
+        close_session(relay, id, reason.code, &reason.detail);
+    }
     std::future::pending().await
 }
 

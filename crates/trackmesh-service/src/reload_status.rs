@@ -11,10 +11,12 @@ pub enum ReloadTarget {
     Certificate,
     /// `--token-file`, which a client polls.
     Token,
+    /// The relays' answer to a gateway's new token.
+    TokenRenewal,
 }
 
 /// Indexed by [`ReloadTarget`].
-static HAS_FAILED: [AtomicBool; 3] = [const { AtomicBool::new(false) }; _];
+static HAS_FAILED: [AtomicBool; 4] = [const { AtomicBool::new(false) }; _];
 
 pub fn set_reload_failed(target: ReloadTarget, has_failed: bool) {
     HAS_FAILED[target as usize].store(has_failed, Ordering::Relaxed);

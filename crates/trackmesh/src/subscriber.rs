@@ -127,10 +127,15 @@ impl SubscriberHandle {
         self.shared.lock().role.source.get_requested_interest().clone()
     }
 
-    /// Returns the least `max_client_prefixes` that the relays had when they connected, or `None` without a session.
+    /// Returns the least `max_client_prefixes` of the connected relays, or `None` without a session.
     /// A larger interest set ends in [`Error::Refused`].
     pub fn get_max_prefixes(&self) -> Option<usize> {
         self.shared.lock().role.source.get_max_prefixes()
+    }
+
+    /// Returns the previous token while some relay has refused the newest, and none has accepted it.
+    pub fn get_fallback_token(&self) -> Option<String> {
+        self.shared.lock().role.source.get_fallback_token().map(Into::into)
     }
 
     /// Replaces the token, on every session. A relay that refuses it gets the previous one.

@@ -63,6 +63,10 @@ impl EgressHandle {
         self.activity.lock().busy_duration
     }
 
+    pub(crate) fn get_fallback_token(&self) -> Option<String> {
+        self.subscriber.get_fallback_token()
+    }
+
     pub(crate) fn renew_token(&self, token: &str) -> Result<(), trackmesh::Error> {
         self.subscriber.borrow().renew_token(token)?;
         self.watcher.renew_token(token)

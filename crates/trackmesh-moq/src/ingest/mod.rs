@@ -185,7 +185,11 @@ impl Ingest {
         }
         let mut gateway_token = (!self.is_authenticated).then(|| self.context.token.subscribe());
         if let Some(token) = &mut gateway_token {
-            self.client_options.token = token.borrow_and_update().clone();
+            self.client_options.token = self.context.get_usable_token();
+            // A relay may accept the newest token later.
+            if *token.borrow_and_update() != self.client_options.token {
+                token.mark_changed();
+            }
         }
         let publisher = Publisher::connect(&self.context.config.relays, self.client_options.clone()).await?;
         if let Some(token) = gateway_token {

@@ -58,6 +58,12 @@ impl Client {
         }
     }
 
+    /// Returns the previous token while some relay has refused the newest, and none has accepted it.
+    pub fn get_fallback_token(&self) -> Option<&str> {
+        let Tokens { is_accepted, previous, refusing_relays, .. } = &self.tokens;
+        previous.as_ref().filter(|_| !is_accepted && !refusing_relays.is_empty()).map(|(_, token)| &**token)
+    }
+
     /// Iterates over the active sessions whose renewal is unfinished.
     pub fn iter_renewing_slots(&self) -> impl Iterator<Item = Slot> {
         self.links

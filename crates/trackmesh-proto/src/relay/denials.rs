@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::forwarder::Forwarder;
 use crate::budget::Work;
@@ -12,8 +13,8 @@ use crate::path::PathRanges;
 use crate::responder::DenialPolicy;
 use crate::routing::Router;
 use crate::slot::Slot;
-use crate::wire::{SessionMessage, TrackMessage};
-use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, PrefixSet, Scope, Timestamp};
+use crate::wire::{QueryBody, SeekTarget, SessionMessage, TrackMessage};
+use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, Prefix, PrefixSet, Scope, Timestamp};
 
 pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
@@ -21,6 +22,8 @@ pub(super) struct Denials {
     unreviewed_paths: BTreeMap<Slot, PathRanges>,
     /// The prefixes that were denied until each recent change. Some cache may still have their records from then.
     former_prefixes: Vec<(Timestamp, PrefixSet)>,
+    /// When each prefix was last allowed again. An origin's `cache_duration` is unknown, so none is forgotten.
+    lift_times: BTreeMap<Prefix, Timestamp>,
 }
 
 impl Denials {
@@ -29,6 +32,7 @@ impl Denials {
             prefixes: Arc::new(prefixes.clone()),
             unreviewed_paths: BTreeMap::new(),
             former_prefixes: Vec::new(),
+            lift_times: BTreeMap::new(),
         }
     }
 
@@ -71,6 +75,7 @@ impl Denials {
     /// Keeps what was published below `prefixes` until now from being delivered.
     fn lift_prefixes(&mut self, context: &Context, forwarder: &mut Forwarder, prefixes: PrefixSet) {
         for prefix in prefixes.iter() {
+            self.lift_times.insert(prefix.clone(), context.now);
             let index = forwarder.get_supply().store.get_index();
             for id in Vec::from_iter(index.iter_range(Scope::ANY, prefix.to_range())) {
                 forwarder.withhold_past_groups(id);
@@ -78,6 +83,17 @@ impl Denials {
         }
         if !prefixes.is_empty() {
             self.former_prefixes.push((context.now, prefixes));
+        }
+    }
+
+    /// Keeps a client's `SEEK` for an age from reaching into a lifted denial.
+    pub fn limit_seek(&self, now: Timestamp, query: &mut QueryBody) {
+        if let QueryBody::Seek { path, target: SeekTarget::Age(age), .. } = query
+            && !self.lift_times.is_empty()
+        {
+            let lift_times =
+                (0..=path.segments().count()).filter_map(|depth| self.lift_times.get(&path.truncate(depth)));
+            *age = lift_times.map(|time| now.duration_since(*time)).fold(*age, Duration::min);
         }
     }
 

@@ -37,7 +37,9 @@ use self::role::Relay;
 pub use self::track_snapshot::{TrackScan, TrackView};
 use crate::context::Context;
 use crate::engine::{Engine, implement_endpoint};
+use crate::limits::MAX_MESSAGE_BYTES;
 use crate::node::Node;
+use crate::wire::SessionMessage;
 use crate::{CacheShortfall, OriginId, Path, RelayConfig, SessionId, Timestamp};
 
 /// The state machine of one relay process.
@@ -76,6 +78,17 @@ impl RelayCore {
     /// Changes the lag at which the peer of a link skips to the newest group, and tells it.
     pub fn set_max_lag(&mut self, now: Timestamp, session: SessionId, max_lag: Option<Duration>) {
         self.0.update(now, |relay, node| relay.set_max_lag(node, session, max_lag));
+    }
+
+    /// Sends the proof of this relay's new certificate, if `session` is an established link and `proof` fits in a message.
+    pub fn send_certificate(&mut self, now: Timestamp, session: SessionId, proof: Vec<u8>) {
+        self.0.update(now, |_, node| {
+            if let Some(slot) = node.find_slot(session).filter(|slot| node.sessions[*slot].has_relay_peer())
+                && proof.len() <= MAX_MESSAGE_BYTES
+            {
+                node.context.send_message(slot, SessionMessage::Certificate(proof));
+            }
+        });
     }
 
     pub fn get_incarnation(&self) -> OriginId {

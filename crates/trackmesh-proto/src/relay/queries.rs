@@ -117,6 +117,9 @@ impl Relay {
             }
             query.return_path.push(session);
         }
+        if kind != PeerKind::Relay {
+            self.denials.limit_seek(context.now, &mut query.body);
+        }
         let next_hop = match (&query.body, kind) {
             (QueryBody::Seek { path, epoch, target }, _) => {
                 context.statistics.increment(Counter::SeeksReceived);

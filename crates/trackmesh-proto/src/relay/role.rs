@@ -334,6 +334,9 @@ impl Role for Relay {
                 id.into(),
                 flush_id,
             ),
+            (SessionMessage::Certificate(proof), true) => {
+                node.events.push_back(SessionEvent::CertificateReceived { session: id, proof })
+            }
             (SessionMessage::LinkCost(cost), true) => {
                 session.peer.as_mut().expect("a neighbour is established").link_cost = cost;
                 self.router.set_link_cost(now, id, session.get_link_cost());

@@ -93,9 +93,14 @@ impl SubscriberCore {
         self.0.role.get_requested_interest()
     }
 
-    /// Returns the least `max_client_prefixes` that the connected relays stated in their `HELLO`.
+    /// Returns the least `max_client_prefixes` of the connected relays.
     pub fn get_max_prefixes(&self) -> Option<usize> {
         self.0.role.client.get_max_prefixes()
+    }
+
+    /// Returns the previous token while some relay has refused the newest, and none has accepted it.
+    pub fn get_fallback_token(&self) -> Option<&str> {
+        self.0.role.client.get_fallback_token()
     }
 
     /// Presents a new token on the current session and on later ones.

@@ -172,6 +172,9 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::PublishGrant(reader.read_list(Reader::read_path)?))
         }
         MessageType::Grant => Message::Session(SessionMessage::Grant(reader.read_list(Reader::read_path)?)),
+        MessageType::Certificate => {
+            Message::Session(SessionMessage::Certificate(reader.read_remaining().into()))
+        }
         MessageType::Limits => Message::Session(SessionMessage::Limits {
             max_entries: reader.read_u64()?,
             max_share_prefixes: reader.read_u64()?,

@@ -70,6 +70,10 @@ impl SessionMessage<'_> {
                 write_prefixes(body, prefixes.len(), prefixes.iter());
                 MessageType::PublishGrant
             }
+            Self::Certificate(proof) => {
+                body.extend_from_slice(proof);
+                MessageType::Certificate
+            }
             Self::Limits { max_entries, max_share_prefixes, max_lag } => {
                 body.write_u64(*max_entries);
                 body.write_u64(*max_share_prefixes);

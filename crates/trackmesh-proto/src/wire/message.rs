@@ -71,6 +71,7 @@ pub(super) enum MessageType {
     Undelivered = 0x6d,
     History = 0x73,
     Limits = 0x70,
+    Certificate = 0x71,
     Probe = 0x51,
     Padding = 0x52,
     UplinkProbe = 0x53,
@@ -112,6 +113,8 @@ pub enum SessionMessage<'a> {
     /// Answers `Token`, and is a marker that cuts the client's interest sets to these prefixes.
     Grant(PrefixSet),
     LinkCost(Option<u32>),
+    /// The proof that the sender has a new certificate, which the driver checks. Only between relays.
+    Certificate(Vec<u8>),
     /// Replaces these values of a relay's `HELLO`.
     Limits {
         max_entries: u64,

@@ -9,7 +9,7 @@ mod tests;
 
 pub(crate) use connection::Connection;
 pub(crate) use driver::IoDriver;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use trackmesh_proto::{CloseReason, PeerKind, SessionId, TokenIdentity};
 
 /// A session of the driver, and the notifications of its two state changes.
@@ -18,6 +18,8 @@ pub(crate) struct OpenSession {
     /// The sender is dropped if the session closes first.
     pub established: oneshot::Receiver<EstablishedSession>,
     pub closed: oneshot::Receiver<(ClosedSession, Connection)>,
+    /// The content of the last [`trackmesh_proto::SessionEvent::CertificateReceived`]; empty before the first.
+    pub certificate_proofs: watch::Receiver<Vec<u8>>,
 }
 
 /// The content of a [`trackmesh_proto::SessionEvent::Established`].

@@ -10,7 +10,7 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use trackmesh_proto::{
     CloseCode, CloseReason, Endpoint, OutputStatus, RelayCore, RelayId, SessionEvent, SessionId,
     SessionOptions, Timestamp,
@@ -84,6 +84,7 @@ struct Session {
     close: Option<ClosedSession>,
     established_sender: Option<oneshot::Sender<EstablishedSession>>,
     closed_sender: oneshot::Sender<(ClosedSession, Connection)>,
+    proof_sender: watch::Sender<Vec<u8>>,
 }
 
 impl Scheduler {
@@ -113,6 +114,7 @@ impl Scheduler {
     ) -> OpenSession {
         let (established_sender, established) = oneshot::channel();
         let (closed_sender, closed) = oneshot::channel();
+        let (proof_sender, certificate_proofs) = watch::channel(Vec::new());
         let session = Session {
             connection: Some(connection),
             is_queued: false,
@@ -124,12 +126,13 @@ impl Scheduler {
             close: None,
             established_sender: Some(established_sender),
             closed_sender,
+            proof_sender,
         };
         let id = self.core.open_session(now, options);
         self.sessions.insert(id, session);
         // The TLS handshake may have read the first input already.
         self.mark_readable(id);
-        OpenSession { id, established, closed }
+        OpenSession { id, established, closed, certificate_proofs }
     }
 
     pub fn mark_readable(&mut self, id: SessionId) {
@@ -261,6 +264,9 @@ impl Scheduler {
                 } => {
                     let close = ClosedSession { peer, token_identity, reason, is_remote, final_output };
                     self.update_session(session, |session| session.close = Some(close));
+                }
+                SessionEvent::CertificateReceived { session, proof } => {
+                    self.update_session(session, |session| _ = session.proof_sender.send(proof))
                 }
                 SessionEvent::RelayIdConflict { id } => _ = self.id_conflicts.try_send(id),
             }

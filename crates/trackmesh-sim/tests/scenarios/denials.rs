@@ -133,6 +133,41 @@ fn lifted_denial_delivers_nothing_before_the_newest_group() {
     }
 }
 
+#[test]
+fn rewind_into_a_longer_cache_of_the_origin_starts_after_a_lifted_denial() {
+    let world = &mut World::new(1);
+    let mut config = RelayConfig::new("origin".parse().unwrap());
+    config.timers.cache_duration = seconds(60);
+    let (origin, edge) = (world.add_node(NodeConfig::Relay(config)), world.add_relay("edge"));
+    world.add_link(edge, origin, LinkConfig::default());
+    let (publisher, viewer) =
+        (world.add_publisher("publisher", &[origin]), world.add_subscriber("viewer", &[origin]));
+    let config = ClientConfig { name: "subscriber".into(), rewind: seconds(40), ..ClientConfig::default() };
+    let subscriber = world.add_node(NodeConfig::Subscriber(config));
+    world.add_link(subscriber, edge, LinkConfig::default());
+    request_interest(world, viewer, &["/"]);
+    deny_prefixes(world, edge, &["/league"]);
+    world.run_for(seconds(2));
+    let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+    for group in 0..30 {
+        world.update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame").unwrap());
+        world.run_for(millis(500));
+        if group == 6 {
+            deny_prefixes(world, edge, &[]);
+        }
+        world.run_for(millis(500));
+    }
+
+    request_interest(world, subscriber, &["/"]);
+
+    let observations = collect_observations(world, seconds(2));
+    let groups = observations.iter().filter_map(|(node, observation)| match observation {
+        Observation::Subscriber(Event::Frame(frame)) if *node == subscriber => Some(frame.group),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(groups), Vec::from_iter(6..30));
+}
+
 fn is_denial(event: &Event) -> bool {
     matches!(event, Event::TrackEnded { reason: EndReason::Denied, .. })
 }

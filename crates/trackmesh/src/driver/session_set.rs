@@ -118,7 +118,9 @@ impl SessionSet {
                 self.shutdowns.spawn(session.shut_down(final_output));
                 StepEvent::Closed { target, reason, was_established: !peer.is_empty(), is_standby }
             }
-            SessionEvent::RelayIdConflict { .. } => unreachable!("only a relay emits `RelayIdConflict`"),
+            SessionEvent::RelayIdConflict { .. } | SessionEvent::CertificateReceived { .. } => {
+                unreachable!("only a relay emits this event")
+            }
         })
     }
 

@@ -349,3 +349,32 @@ async fn follows_a_narrower_and_then_a_wider_grant_of_its_own_token() {
 
     gateway.wait_for_payload("cup", "video", "key").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reports_a_refused_renewal_and_admits_encoders_with_the_previous_token() {
+    let issuer = Issuer::generate();
+    let directory = ConfigDirectory::create_with_tls("r0", &issuer, "");
+    let (relay, [ca, token_file]) = (directory.start_relay("r0"), directory.get_client_flags());
+    let gateway = Gateway::start(&relay, &[&ca, &token_file]);
+    let get_expiry = || -> u64 {
+        let (metrics, name) =
+            (gateway.request_admin("/metrics").unwrap(), "trackmesh_gateway_token_expiry_timestamp_seconds ");
+        metrics.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap()
+    };
+    let first_expiry = get_expiry();
+    let write_token = |issuer: &Issuer| {
+        let token = issuer.signer.issue_token(&Permissions::all_tracks(), TOKEN_LIFETIME).unwrap();
+        std::fs::write(directory.get_path("current/client.token"), token).unwrap();
+    };
+
+    write_token(&Issuer::generate());
+
+    gateway.wait_for_metric("reload_failed", 1);
+    assert_eq!(get_expiry(), first_expiry);
+    let encoder = gateway.connect_client();
+    let _camera = encoder.publish_camera("camera");
+    wait_until("the encoder's tracks", || !relay.list_tracks().is_empty());
+    write_token(&issuer);
+    gateway.wait_for_metric("reload_failed", 0);
+    assert!(get_expiry() < first_expiry);
+}
