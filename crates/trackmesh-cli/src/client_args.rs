@@ -81,10 +81,17 @@ impl CredentialArgs {
         }
         // A relay without credentials accepts any text.
         let is_jwt = token.as_deref().and_then(parse_unverified_expiry).is_some();
+        let mut failure_count = 0_u64;
         loop {
             tokio::time::sleep(TOKEN_POLL_INTERVAL).await;
-            // The file may be missing or empty while it is being replaced.
-            if let Ok(Some(new_token)) = self.read_token()
+            let content = self.read_token();
+            failure_count = if content.is_ok() { 0 } else { failure_count + 1 };
+            // The file may be missing or empty at one reading, while it is being replaced.
+            set_reload_failed(ReloadTarget::TokenRead, failure_count >= 2);
+            if let (Err(error), 2) = (&content, failure_count) {
+                tracing::warn!(error = format!("{error:#}"), "keeping the previous token");
+            }
+            if let Ok(Some(new_token)) = content
                 && token.as_ref() != Some(&new_token)
             {
                 let token = token.insert(new_token);

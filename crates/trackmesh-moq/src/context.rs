@@ -1,6 +1,5 @@
 //! What the sessions and the admin API of one gateway share.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,7 +39,7 @@ impl Context {
     }
 
     /// Reports each renewal that the relays refuse, for as long as they do.
-    pub(crate) async fn monitor_renewals(self: Arc<Self>) -> Infallible {
+    pub(crate) async fn monitor_renewals(self: Arc<Self>) {
         let mut was_refused = false;
         loop {
             tokio::time::sleep(RENEWAL_POLL_INTERVAL).await;

@@ -11,12 +11,14 @@ pub enum ReloadTarget {
     Certificate,
     /// `--token-file`, which a client polls.
     Token,
+    /// The reading of that file, whatever its content.
+    TokenRead,
     /// The relays' answer to a gateway's new token.
     TokenRenewal,
 }
 
 /// Indexed by [`ReloadTarget`].
-static HAS_FAILED: [AtomicBool; 4] = [const { AtomicBool::new(false) }; _];
+static HAS_FAILED: [AtomicBool; 5] = [const { AtomicBool::new(false) }; _];
 
 pub fn set_reload_failed(target: ReloadTarget, has_failed: bool) {
     HAS_FAILED[target as usize].store(has_failed, Ordering::Relaxed);

@@ -166,11 +166,11 @@ fn write_token_file(path: &Path, token: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Keeps `file` readable by the service that read `previous` as its owner, or through a mode such as 0640.
+/// Keeps `file` readable by the service that read `previous` as its owner, or through its mode. An empty file has
+/// exposed no token, so it passes on no access for other users.
 fn copy_ownership(previous: &Metadata, file: &File) -> io::Result<()> {
     fchown(file, Some(previous.uid()), Some(previous.gid()))?;
-    if previous.mode() & 0o044 == 0o040 {
-        file.set_permissions(fs::Permissions::from_mode(0o640))?;
-    }
-    Ok(())
+    let is_default_mode = previous.len() == 0 && previous.mode() & 0o004 != 0;
+    let read_bits = if is_default_mode { 0 } else { previous.mode() & 0o044 };
+    file.set_permissions(fs::Permissions::from_mode(0o600 | read_bits))
 }

@@ -64,7 +64,7 @@ impl EgressHandle {
     }
 
     pub(crate) fn get_fallback_token(&self) -> Option<String> {
-        self.subscriber.get_fallback_token()
+        self.subscriber.borrow().get_fallback_token()
     }
 
     pub(crate) fn renew_token(&self, token: &str) -> Result<(), trackmesh::Error> {

@@ -4,7 +4,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
 use tempfile::TempDir;
 
-use crate::harness::{Relay, run_command};
+use crate::harness::{Process, Relay, run_command, wait_until};
 
 /// A directory with a CA and a token key pair.
 pub struct Credentials(TempDir);
@@ -85,4 +85,35 @@ fn keeps_a_renewed_token_file_readable_by_its_owner_and_group() {
     credentials.issue_token("service", &["--admin"]);
 
     assert_eq!(get_access(), expected_access);
+}
+
+#[test]
+fn keeps_a_token_file_readable_by_all_only_if_it_had_a_token() {
+    let credentials = Credentials::generate();
+    let path = credentials.get_path("service.jwt");
+    std::fs::write(&path, "").unwrap();
+    for expected_mode in [0o600, 0o644] {
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+
+        credentials.issue_token("service", &["--admin"]);
+
+        assert_eq!(std::fs::metadata(&path).unwrap().mode() & 0o777, expected_mode);
+    }
+}
+
+#[test]
+fn client_logs_a_token_file_that_stays_unreadable() {
+    let credentials = Credentials::generate();
+    let relay = credentials.start_relay("hub", &[]);
+    let flags = credentials.issue_token("viewer", &["--subscribe", "/"]);
+    let client =
+        Process::spawn(&flags.append_to(&["sub", "--relay", &relay.address, "--name=viewer", "/league"]));
+    relay.wait_for_session("viewer");
+    // The client must have found the file before it is removed.
+    credentials.issue_token("viewer", &["--subscribe", "/", "--subject", "renewed"]);
+    wait_until("the renewal", || relay.wait_for_session("viewer").subject.is_some());
+
+    std::fs::remove_file(credentials.get_path("viewer.jwt")).unwrap();
+
+    client.wait_for_stderr("cannot read token file");
 }
