@@ -175,3 +175,47 @@ fn every_clip_is_named_to_a_subscriber_that_stops_reading() {
             .try_for_each(|clip| Reception::new(simulation, subscriber, *clip)?.check_complete())
     });
 }
+
+#[test]
+fn imported_tombstone_reaches_a_relay_behind_a_full_outbox() {
+    run_cases([0, 30], |simulation, &denied_count| {
+        let world = &mut simulation.world;
+        let [origin, hub, edge] = add_chain(world, LinkConfig::default());
+        let isolated = world.add_relay("isolated");
+        let config = trackmesh_proto::RelayConfig {
+            denied_prefixes: parse_prefixes(&["/league/denied"]),
+            ..trackmesh_proto::RelayConfig::new(world.get_name(origin).parse()?)
+        };
+        world.update_relay(origin, |core, now| core.update_config(now, config));
+        let (publisher, other) =
+            (world.add_publisher("publisher", &[isolated, origin]), world.add_publisher("other", &[origin]));
+        world.cut_link(publisher, origin);
+        let subscriber = world.add_subscriber("subscriber", &[edge]);
+        request_interest(world, subscriber, &["/league"]);
+        // The origin already claims both paths, so no new claim causes a recall.
+        create_idle_tracks(world, other, "/league/denied", 1);
+        for node in [other, publisher] {
+            world.update_publisher(node, |core, now| {
+                let track = core.create_track(now, parse_path(CLIPS[0]))?;
+                core.write_frame(now, track, true, b"frame")?;
+                core.end_track(now, track)
+            })?;
+        }
+        collect_observations(world, seconds(25));
+        world.update_link(hub, edge, |link| link.bytes_per_second = Some(50_000));
+        // Their `DENY` messages fill the hub's outbox.
+        for step in 0..1_000 {
+            create_idle_tracks(world, other, &format!("/league/denied/{step}"), denied_count);
+            if step == 500 {
+                world.crash_node(isolated);
+                world.heal_link(publisher, origin);
+            }
+            world.run_for(millis(5));
+        }
+
+        let observations = collect_observations(world, seconds(60));
+        let is_notice = |event: &Event| matches!(event, Event::TrackSkipped { .. });
+        ensure!(count_events(&observations, subscriber, is_notice) == 1);
+        Ok(())
+    });
+}

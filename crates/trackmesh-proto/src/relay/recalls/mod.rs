@@ -41,6 +41,8 @@ pub(super) struct Recalls {
     listed_cursors: BTreeMap<OriginId, (Prefix, u64)>,
     /// The origins that have imported tombstones, which the downstream relays have yet to be told.
     changed_origins: BTreeSet<OriginId>,
+    /// The links whose outboxes have had no capacity for that, each with the origin.
+    unreported_imports: BTreeSet<(SessionId, OriginId)>,
     /// How many `RECALL`s of each subscriber have been served.
     served_counts: BTreeMap<SessionId, u32>,
     /// For each subscriber that awaits the end of its `RECALL`: the `query_id`, and the `Request::token` of its requests.
@@ -192,20 +194,21 @@ fn send_prefix_gap(node: &mut Node, forwarder: &Forwarder, session: Option<Sessi
     }
 }
 
-/// Tells the neighbours that want the records of `origin` to recall it. Its announcements may have been delayed for
-/// `delay`, which is zero if it has only imported tombstones.
-fn request_downstream_recalls(node: &mut Node, forwarder: &Forwarder, origin: OriginId, delay: Duration) {
-    for session in node.sessions.iter().filter(|session| session.has_relay_peer()) {
-        let interest = forwarder.get_fan_out()[session.id.into()].get_state().get_interest();
+/// Lists the neighbours that want the records of `origin`.
+fn list_downstream_links(node: &Node, forwarder: &Forwarder, origin: OriginId) -> Vec<SessionId> {
+    let links = node.sessions.iter().filter(|session| session.has_relay_peer()).map(|session| session.id);
+    let has_interest = |link: &SessionId| {
+        let interest = forwarder.get_fan_out()[(*link).into()].get_state().get_interest();
         let mut classes = forwarder.get_supply().upstreams.iter_classes().filter(|class| class.has_records());
-        // Nothing repeats the report of a `delay`, so a full outbox does not drop it.
-        if classes.any(|class| !interest.get(Scope::new(origin, class)).is_empty())
-            && (!delay.is_zero() || node.context.has_outbox_capacity(session.id.into()))
-        {
-            let body = QueryBody::Tombstones { entries: Vec::new(), next_cursor: 0, complete_age: delay };
-            node.context.send_message(session.id.into(), Query::new(0, origin.into(), body).into());
-        }
-    }
+        classes.any(|class| !interest.get(Scope::new(origin, class)).is_empty())
+    };
+    links.filter(has_interest).collect()
+}
+
+/// Sends the empty `TOMBSTONES` that makes the neighbour on `link` recall `origin`.
+fn request_downstream_recall(context: &mut Context, link: SessionId, origin: OriginId, delay: Duration) {
+    let body = QueryBody::Tombstones { entries: Vec::new(), next_cursor: 0, complete_age: delay };
+    context.send_message(link.into(), Query::new(0, origin.into(), body).into());
 }
 
 impl Recalls {
@@ -218,6 +221,7 @@ impl Recalls {
             paused_requests,
             listed_cursors,
             changed_origins,
+            unreported_imports: BTreeSet::new(),
             served_counts,
             open_recalls: BTreeMap::new(),
             last_query_id,
@@ -345,6 +349,7 @@ impl Recalls {
     pub fn remove_session(&mut self, session: SessionId) {
         self.outages.remove_session(session);
         self.served_counts.remove(&session);
+        self.unreported_imports.retain(|(link, _)| *link != session);
         self.open_recalls.remove(&session);
         let keys = (session, OriginId(0))..=(session, OriginId::MAX);
         self.paused_requests.extract_if(keys, |_, _| true).for_each(drop);
@@ -358,8 +363,16 @@ impl Recalls {
             if let Some(request) = Request::from_outage(context, supply, origin, Duration::ZERO) {
                 self.add_request(context, (origin, None), Request { cursor: None, ..request });
             }
-            request_downstream_recalls(node, forwarder, origin, Duration::ZERO);
+            let links = list_downstream_links(node, forwarder, origin);
+            self.unreported_imports.extend(links.into_iter().map(|link| (link, origin)));
         }
+        self.unreported_imports.retain(|&(link, origin)| {
+            let has_capacity = node.context.has_outbox_capacity(link.into());
+            if has_capacity {
+                request_downstream_recall(&mut node.context, link, origin, Duration::ZERO);
+            }
+            !has_capacity
+        });
     }
 
     /// Handles [`Timer::Recall`].
@@ -408,11 +421,14 @@ impl Recalls {
             }
         }
         for (origin, delay) in delays {
-            request_downstream_recalls(node, forwarder, origin, delay);
+            for link in list_downstream_links(node, forwarder, origin) {
+                request_downstream_recall(&mut node.context, link, origin, delay);
+            }
         }
         answers.into_iter().for_each(|answer| self.handle_answer(node, forwarder, answer));
         self.report_finished_recalls(&mut node.context);
-        if !(self.recalls.is_empty() && self.paused_requests.is_empty()) {
+        if !(self.recalls.is_empty() && self.paused_requests.is_empty() && self.unreported_imports.is_empty())
+        {
             node.context.timer_table.set_if_earlier(Timer::Recall, node.context.now + CHECK_INTERVAL);
         }
     }
