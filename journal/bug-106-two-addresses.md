@@ -5,3 +5,4 @@
 - **Cause.** Two partial confirmations were counted by session.
 - **Fix.** Partial confirmations are gone, and an isolated relay confirms nothing.
 - **Test.** `confirmations::isolated_relay_confirms_nothing`.
+- **Seen failing.** With an isolated relay confirming, as for [110](bug-110-isolated-first-relay.md). Partial confirmations were not restored for that.

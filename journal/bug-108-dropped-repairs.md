@@ -5,3 +5,4 @@
 - **Cause.** A previous upstream's timeout was renewed from the newest segment alone, so repairs were no progress.
 - **Fix.** A write to any segment renews it.
 - **Test.** `confirmations::repairs_continue_after_the_crash_of_an_origin`.
+- **Seen failing.** That test passes without the fix, because its upstream is known to be free of loops. `repairs_continue_after_the_crash_of_an_origin_on_a_recently_changed_path` was added, and loses a frame without it.

@@ -5,3 +5,4 @@
 - **Cause.** Loss was derived from `ACK`s alone, and `flush` never checked for it.
 - **Fix.** A flush fails if it is unconfirmed at its deadline, or if records expire between two origin processes. `flush` returns `FramesLost`.
 - **Test.** `confirmations::flush_fails_if_a_clip_that_a_crashed_origin_has_read_expires`.
+- **Seen failing.** Without the check between two origin processes, 10 of 32 cases fail.

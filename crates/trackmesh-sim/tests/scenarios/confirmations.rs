@@ -140,6 +140,7 @@ fn isolated_relay_confirms_nothing() {
         let clip = write_clip(simulation, chain.publisher, CLIP, (3, 100));
         let is_flushed = flush_and_exit(simulation, chain.publisher).is_ok();
         ensure!(is_flushed == (fallback_index == Some(1)), "`is_flushed` is {is_flushed}");
+        ensure!(simulation.world.get_metrics(chain.relays[0]).counters["flushes_confirmed"] == 0);
         ensure!(Reception::new(simulation, chain.subscriber, clip)?.check_complete().is_ok() == is_flushed);
         Ok(())
     });
@@ -260,4 +261,34 @@ fn repairs_continue_after_the_crash_of_an_origin() {
         simulation.run_for(RETENTION)?;
         Reception::new(simulation, chain.subscriber, clip)?.check_complete()
     });
+}
+
+/// The edge's upstream is not known to be free of loops, so it is kept only while records arrive.
+#[test]
+fn repairs_continue_after_the_crash_of_an_origin_on_a_recently_changed_path() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let world = &mut simulation.world;
+    let [origin, hub, edge, detour] = ["origin", "hub", "edge", "detour"].map(|id| world.add_relay(id));
+    world.add_link(hub, origin, LinkConfig::with_delay(millis(40)));
+    for (ends, delay_ms) in [([edge, hub], 100), ([detour, hub], 10), ([edge, detour], 40)] {
+        world.add_link(ends[0], ends[1], LinkConfig::with_delay(millis(delay_ms)));
+        limit_rate(world, ends, 125_000);
+    }
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let subscriber = add_viewer(simulation, edge, "/league");
+    simulation.publish_track(publisher, CAMERA, TrackPattern::with_frame_bytes(100));
+    simulation.run_for(seconds(11))?;
+    simulation.begin_faults();
+    simulation.world.cut_link(edge, hub);
+    simulation.run_for(millis(1_500))?;
+    simulation.world.heal_link(edge, hub);
+    simulation.run_for(seconds(3))?;
+    let clips = Vec::from_iter(
+        (0..10).map(|index| write_clip(simulation, publisher, &format!("{CLIP}-{index}"), (2, 35_000))),
+    );
+    crash_after_confirmation(simulation, publisher)?;
+    simulation.run_for(millis(500))?;
+    simulation.world.crash_node(origin);
+    simulation.run_for(RETENTION)?;
+    clips.into_iter().try_for_each(|clip| Reception::new(simulation, subscriber, clip)?.check_complete())
 }
