@@ -133,10 +133,11 @@ impl Admission {
 
     /// Fails if `session` was admitted with a token that the authorizer no longer accepts.
     pub fn check_token(&self, session: &Session) -> Result<(), CloseReason> {
-        match (&self.authorizer, &session.token_identity) {
-            (Some(authorizer), Some(identity)) => authorizer.check_identity(identity),
-            _ => Ok(()),
-        }
+        session.token_identity.as_ref().map_or(Ok(()), |identity| self.check_identity(identity))
+    }
+
+    pub fn check_identity(&self, identity: &TokenIdentity) -> Result<(), CloseReason> {
+        self.authorizer.as_ref().map_or(Ok(()), |authorizer| authorizer.check_identity(identity))
     }
 
     pub fn remove_session(&mut self, context: &mut Context, session: SessionId) {

@@ -1,24 +1,20 @@
 //! The requesters of a relay, indexed by track.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
+use super::grant_history::GrantHistory;
 use crate::collections::CompactList;
 use crate::requester::{InboundTrack, Requester};
 use crate::slot::{Slot, SlotTable};
 use crate::store::{EntryId, TrackColumn, TrackId, TrackStore};
-use crate::{Path, PrefixSet, Timestamp};
-
-/// Bounds the memory of a publisher that renews its token often.
-const MAX_FORMER_GRANTS: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct FanIn {
     requesters: SlotTable<Requester>,
     publishers: BTreeSet<Slot>,
     unusable_slots: BTreeSet<Slot>,
-    /// The publish grants that renewals have replaced, each with the time until which its ended tracks may complete.
-    former_grants: BTreeMap<Slot, VecDeque<(PrefixSet, Timestamp)>>,
+    pub grants: GrantHistory,
     /// The sessions that have a route of each track, in the order of their first announcements.
     suppliers: TrackColumn<CompactList<(Slot, EntryId)>>,
 }
@@ -27,7 +23,7 @@ impl FanIn {
     pub fn open_session(&mut self, slot: Slot) {
         self.requesters.insert(slot, Requester::new(slot));
         self.publishers.remove(&slot);
-        self.former_grants.remove(&slot);
+        self.grants.remove_session(slot);
         self.unusable_slots.remove(&slot);
     }
 
@@ -38,17 +34,6 @@ impl FanIn {
     #[inline]
     pub fn is_publisher(&self, slot: Slot) -> bool {
         self.publishers.contains(&slot)
-    }
-
-    pub fn insert_former_grant(&mut self, slot: Slot, grant: PrefixSet, deadline: Timestamp) {
-        let grants = self.former_grants.entry(slot).or_default();
-        grants.push_front((grant, deadline));
-        grants.truncate(MAX_FORMER_GRANTS);
-    }
-
-    pub fn has_former_grant(&self, now: Timestamp, slot: Slot, path: &Path) -> bool {
-        let mut grants = self.former_grants.get(&slot).into_iter().flatten();
-        grants.any(|(grant, deadline)| now < *deadline && grant.covers(path))
     }
 
     pub fn iter_publishers(&self) -> impl Iterator<Item = Slot> {

@@ -83,8 +83,8 @@ impl Relay {
     /// Must follow each change of the usable links.
     pub fn update_isolation(&mut self, node: &mut Node) {
         self.has_had_link = true;
-        let is_draining = matches!(self.phase, Phase::Draining(..));
-        self.origin_tracks.leaves.update_links(&mut node.context, &self.neighbours, is_draining);
+        let is_ready = matches!(self.phase, Phase::Ready);
+        self.origin_tracks.leaves.update_links(&mut node.context, &self.neighbours, is_ready);
         if !self.iter_neighbours(node).any(|session| session.is_usable) {
             self.isolated_at.get_or_insert(node.now());
             self.schedule_isolation(&mut node.context);

@@ -10,6 +10,7 @@ mod drain;
 mod fan_in;
 mod fan_out;
 mod forwarder;
+mod grant_history;
 mod lifecycle;
 mod link_snapshot;
 mod listing_waits;

@@ -136,7 +136,17 @@ impl Relay {
         )
     }
 
-    pub fn close_revoked_sessions(&self, node: &mut Node) {
+    /// Follows each authorization of an established client.
+    pub fn record_grant(&mut self, context: &crate::context::Context, id: SessionId) {
+        let fan_in = &mut self.forwarder.get_supply_mut().fan_in;
+        if let Some(grant) = self.admission.get_grant(id).filter(|_| fan_in.is_publisher(id.into())) {
+            fan_in.grants.insert_grant(context, id.into(), grant.clone());
+        }
+    }
+
+    pub fn close_revoked_sessions(&mut self, node: &mut Node) {
+        let grants = &mut self.forwarder.get_supply_mut().fan_in.grants;
+        grants.retain_grants(|identity| self.admission.check_identity(identity).is_ok());
         for session in node.sessions.iter() {
             if let Err(reason) = self.admission.check_token(session) {
                 node.pending_closes.push((session.id, reason));
@@ -155,7 +165,7 @@ impl Relay {
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
         let supply = self.forwarder.get_supply();
-        let has_new_rights = old_rights.as_ref() != Some(&(grant.publish.clone(), grant.max_source_priority));
+        let has_new_rights = old_rights != Some((grant.publish.clone(), grant.max_source_priority));
         let iter_tracks = || {
             let tracks = supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]);
             tracks.take_while(|_| has_new_rights).filter(|track| !track.is_ended)
@@ -175,11 +185,9 @@ impl Relay {
         {
             node.context.send_message(slot, message);
         }
-        if let Some((publish, _)) = old_rights.filter(|(publish, _)| *publish != grant.publish) {
-            self.forwarder.keep_former_grant(&node.context, slot, publish);
-        }
         self.forwarder.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
         self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));
+        self.record_grant(&node.context, id);
         // A signature check, or a visit of every track, takes as long as a whole slice of other input.
         node.context.budget.exhaust();
         Ok(())

@@ -167,6 +167,7 @@ impl Relay {
     /// Lets clients' listings finish, and paths through this relay be advertised (L3).
     pub fn finish_start(&mut self, node: &mut Node) {
         self.phase = Phase::Ready;
+        self.origin_tracks.leaves.update_links(&mut node.context, &self.neighbours, true);
         self.forwarder.enable_client_listings(&mut node.context);
         self.enable_transit(node);
     }
@@ -245,6 +246,7 @@ impl Role for Relay {
         match node.sessions[Slot::from(session)].get_peer().kind {
             PeerKind::Relay => return self.add_neighbour(node, session),
             PeerKind::Publisher => {
+                self.record_grant(&node.context, session);
                 let requester = self.forwarder.get_requester_mut(session.into());
                 requester.request_edit(
                     &mut node.context,
@@ -360,6 +362,7 @@ impl Role for Relay {
         chunk: &Chunk<'_>,
         encoded_bytes: usize,
     ) -> Result<(), CloseReason> {
+        self.origin_tracks.expired_publishers.check_session(slot)?;
         self.forwarder.handle_chunk(context, slot, chunk, encoded_bytes)
     }
 

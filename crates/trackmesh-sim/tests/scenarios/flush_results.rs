@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
-use crate::publisher_exit::{FLUSH_TIMEOUT, check_flushed, flush_and_exit, wait_for_exit};
+use crate::publisher_exit::{FLUSH_TIMEOUT, check_flushed, wait_for_exit};
 use crate::reception::*;
 
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +35,9 @@ fn check_flush_result(
     is_lossless: bool,
 ) -> Result<()> {
     simulation.end_track(track);
-    let is_flushed = flush_and_exit(simulation, publisher).is_ok();
+    simulation.world.flush_publisher(publisher, FLUSH_TIMEOUT);
+    wait_for_exit(simulation, publisher, FLUSH_TIMEOUT)?;
+    let is_flushed = check_flushed(simulation).is_ok();
     let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
     ensure!(
         (is_flushed, is_complete) == (is_lossless, is_lossless),
@@ -205,4 +207,18 @@ fn records_that_a_crashed_origin_had_not_forwarded_outlast_its_restart() {
         simulation.run_for(seconds(15))?;
         check_flush_result(simulation, [chain.publisher, chain.subscriber], track, outage_seconds < 10)
     });
+}
+
+#[test]
+fn hub_that_crashes_again_before_its_edge_returns_is_no_leaf() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+    simulation.oracle.conditions.allows_loss = true;
+    simulation.world.cut_link(chain.relays[1], chain.relays[2]);
+    simulation.world.restart_node(chain.relays[1]);
+    simulation.run_for(seconds(1))?;
+    simulation.world.crash_node(chain.relays[1]);
+    let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.run_for(seconds(1))?;
+    check_flush_result(simulation, [chain.publisher, chain.subscriber], track, false)
 }

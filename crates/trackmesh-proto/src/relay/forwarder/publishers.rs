@@ -54,11 +54,6 @@ impl Forwarder {
         }
     }
 
-    /// Lets the publisher in `slot` complete its ended tracks below `grant`, for as long as it can retain them (D9).
-    pub fn keep_former_grant(&mut self, context: &Context, slot: Slot, grant: crate::PrefixSet) {
-        self.supply.fan_in.insert_former_grant(slot, grant, context.now + context.timers.retention * 2);
-    }
-
     /// Handles `SPLIT`.
     pub fn set_publisher_split(&mut self, slot: Slot, is_split: bool) {
         self.supply.stall_detector.set_split(slot, is_split);

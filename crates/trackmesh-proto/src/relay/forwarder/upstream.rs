@@ -52,7 +52,7 @@ impl Forwarder {
             let (track, fan_in) = (&self.supply.store[inbound.id], &self.supply.fan_in);
             let is_announced_tail = || {
                 (inbound.next_seq < track.known_end || fan_in[slot].is_fetching(inbound.id))
-                    && fan_in.has_former_grant(context.now, slot, &track.path)
+                    && fan_in.grants.covers_path(context.now, slot, &track.path)
             };
             if track.is_ended && !fan_in[slot].may_publish(&track.path) && !is_announced_tail() {
                 let detail = format!("track {} is outside the renewed publish grant", track.path);

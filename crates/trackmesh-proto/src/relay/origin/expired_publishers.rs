@@ -1,5 +1,5 @@
 //! The publishers whose token has expired after their last track ended. Each stays until its flush completes, and
-//! may only answer for those tracks (D9).
+//! may send no record, announcement or request (D9).
 
 use std::collections::BTreeSet;
 
@@ -29,7 +29,7 @@ impl ExpiredPublishers {
         let mut tracks =
             supply.fan_in[slot].iter_tracks().map(|inbound| &supply.store[inbound.id]).peekable();
         let has_finished = tracks.peek().is_some()
-            && tracks.all(|track| track.is_ended)
+            && tracks.all(|track| track.has_end_record())
             && forwarder.get_fan_out()[slot].get_state().get_interest().is_empty();
         if !has_finished || !self.0.insert(slot) {
             return Err(create_expiry_reason());
@@ -44,6 +44,7 @@ impl ExpiredPublishers {
     }
 
     /// Fails if the token of `slot` has expired.
+    #[inline]
     pub fn check_session(&self, slot: Slot) -> Result<(), CloseReason> {
         if self.0.contains(&slot) { Err(create_expiry_reason()) } else { Ok(()) }
     }

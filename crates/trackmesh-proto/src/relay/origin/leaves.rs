@@ -38,15 +38,15 @@ impl Leaves {
         _ = if is_leaf { self.leaf_links.insert(link) } else { self.leaf_links.remove(&link) };
     }
 
-    /// Must follow each change of `links`. A relay that `is_draining` does not become a leaf by closing them.
+    /// Must follow each change of `links`. A relay becomes a leaf only while it `is_ready`, not as it opens or closes them.
     pub fn update_links(
         &mut self,
         context: &mut Context,
         links: &BTreeMap<OriginId, SessionId>,
-        is_draining: bool,
+        is_ready: bool,
     ) {
         let only_link = links.values().next().copied().filter(|_| links.len() == 1);
-        let only_link = only_link.filter(|_| !is_draining || only_link == self.only_link);
+        let only_link = only_link.filter(|_| is_ready || only_link == self.only_link);
         let previous = std::mem::replace(&mut self.only_link, only_link);
         if previous != only_link {
             let previous = previous.filter(|link| links.values().any(|other| other == link));
