@@ -116,3 +116,18 @@ Names on demand work only on the encoder's gateway. Across the mesh they would n
 By the source of `moq_tokio`, a client redials at once after `GOAWAY` and backs off if that fails, while after a close it
 waits 0.5 to 1 s. A single gateway holds its UDP port until it exits, so any drain only adds to the outage. The default
 is therefore to close at once. The encoder and the web player were both back 914 ms after SIGTERM, and 1,067 ms on two busy cores.
+
+## Leads that gave no new bug
+
+Each ran once on real processes, unless it says otherwise.
+
+| Lead | Result |
+|---|---|
+| A predecessor's tail, after a 3.8 s cut of the viewer's gateway (MoQ and native) or of the encoder's origin | The viewer got every frame and a clean end. The announcement is retracted 100 ms before that end, and subscriptions outlast it. |
+| The same with the old publisher's own link cut | Its source stalls, so the successor starts at once. The viewer gets an abort, and lacks the 2 s in between. |
+| A drain to a gateway whose clock is 60 s behind | No retraction and no loss |
+| Shuffled fetches of 480 audio groups | All were answered in 12 s, one at a time. |
+| A WebSocket viewer gets frames again after a reset | Its subscription ends with the connection. A new one with a max age gets earlier groups, also on moq-relay. |
+| Datagrams are lost or replayed | Read, apart from bug 531. Those that a new session sends below the old one's highest number are dropped, and a first viewer gets the last one whatever its age. |
+| Idle viewers are admitted, and closed when play starts | Not run. It is the documented rule, and the performance page now limits its claim to that benchmark. |
+| An immediate SRT reconnect delivers nothing | Not run. Bug 528 has that symptom on RTMP. |

@@ -17,6 +17,9 @@ const GROUP_ABORT_TAG: u8 = 4;
 const TRACK_END_TAG: u8 = 5;
 const DATAGRAM_TAG: u8 = 6;
 
+/// The largest payload of a [`Message::Frame`] that fits in a mesh frame, beside its tag and its timestamp.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = trackmesh::limits::MAX_FRAME_BYTES - 9;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Message {
     TrackInfo(track::Info),

@@ -155,6 +155,7 @@ impl ClientSession {
                 Err(Refusal::from_close_code(CloseCode::TokenExpired, "the client's token has expired"))
             }
         };
+        let is_connection_lost = matches!(result, Ok(moq_net::Error::Transport(_)));
         match result {
             Ok(error) => log_limited!(info, 100, reason = error.to_string(), "session closed"),
             Err(refusal) => {
@@ -166,7 +167,7 @@ impl ClientSession {
         context.sessions.remove_session(client.id);
         // The connection would keep the UDP port bound.
         drop(client);
-        ingest.finish_broadcasts().await;
+        ingest.finish_broadcasts(is_connection_lost).await;
     }
 }
 

@@ -204,7 +204,7 @@ impl Egress {
     }
 
     fn handle_request(&mut self, TrackRequest { path, request, broadcast }: TrackRequest) {
-        if self.directory.is_denied(&path) {
+        if self.directory.is_denied(&path) || self.tracks.get(&path).is_some_and(EgressTrack::is_denied) {
             request.reject(moq_net::Error::Unauthorized);
         } else if !broadcast.is_closed() {
             for encoder in self.directory.find_local_encoders(&path) {
@@ -238,6 +238,9 @@ impl Egress {
         if matches!(reason, EndReason::Superseded | EndReason::Finished | EndReason::Lost) {
             self.record_served_groups(path);
         }
+        if reason == EndReason::Denied {
+            self.deny_track(path);
+        }
         // A gateway gives a restarted encoder another source id, but a native publisher keeps its own.
         if reason == EndReason::Finished
             && self.get_track(path).writer.as_ref().is_some_and(TrackWriter::is_native)
@@ -250,9 +253,18 @@ impl Egress {
 
     fn apply_deny_list(&mut self) {
         self.directory.set_denied_prefixes(self.policy.borrow().deny_list.prefixes.clone());
-        for (_, track) in self.tracks.iter_mut().filter(|(path, _)| self.directory.is_denied(path)) {
-            track.abort_viewers(moq_net::Error::Unauthorized);
+        for path in Vec::from_iter(self.tracks.keys().filter(|path| self.directory.is_denied(path)).cloned())
+        {
+            self.deny_track(&path);
         }
+    }
+
+    /// The MoQ library serves new viewers from its cache until a request is rejected. For a finished track it makes none.
+    fn deny_track(&mut self, path: &Path) {
+        if self.get_track(path).has_finished_track() {
+            self.directory.renew_announcement(path);
+        }
+        self.get_track(path).close_track(moq_net::Error::Unauthorized);
     }
 
     /// Calls `update` if the track has a writer, and then takes the steps that the writer needs.
@@ -341,6 +353,7 @@ impl Egress {
         match event {
             ListingEvent::Added { track, .. } => {
                 self.ending_tracks.remove(&track);
+                self.tracks.get_mut(&track).into_iter().for_each(|track| track.denial_time = None);
                 self.directory.update_broadcast(&get_broadcast_prefix(&track), |entry| {
                     _ = entry.tracks.insert(track.clone())
                 });

@@ -93,7 +93,7 @@ impl Egress {
     fn restart_track(&mut self, path: &Path) {
         if !self.get_track(path).is_ending() {
             self.directory.renew_announcement(path);
-            self.get_track(path).close_ended_track();
+            self.get_track(path).close_track(moq_net::Error::Dropped);
         }
     }
 

@@ -9,7 +9,7 @@ use trackmesh::{EndReason, Epoch, Frame, Source};
 use super::fetch::FetcherRequest;
 use super::group_log::GroupLog;
 use super::open_group::OpenGroup;
-use super::tail::{MAX_TAIL_DURATION, Tail};
+use super::tail::{MAX_TAIL_DURATION, Tail, is_within};
 use super::writer::{FinishedTrack, TrackWriter, decode_track_info};
 use crate::ingest::may_be_same_encoder;
 use crate::message::Message;
@@ -41,6 +41,7 @@ pub(super) struct EgressTrack {
     is_superseded: bool,
     /// `Some` while `writer` has outlasted the subscriber's coverage. From that time it ends if the track is not listed.
     uncovered_deadline: Option<Instant>,
+    pub denial_time: Option<Instant>,
 }
 
 /// What viewers had of an encoder when they lost it.
@@ -86,6 +87,7 @@ impl EgressTrack {
 
     pub(super) fn is_idle(&self) -> bool {
         !self.has_viewers()
+            && !self.is_denied()
             && self.lost_sources.is_empty()
             && self.open_group.get_frames().is_empty()
             && !self.open_group.has_suspended()
@@ -199,6 +201,7 @@ impl EgressTrack {
 
     pub(super) fn handle_end(&mut self, reason: EndReason) {
         self.tail.record_stop(false);
+        self.denial_time = (reason == EndReason::Denied).then(Instant::now);
         match reason {
             EndReason::Lost | EndReason::Superseded => self.open_group.suspend_epoch(),
             _ => self.open_group.clear(),
@@ -237,15 +240,24 @@ impl EgressTrack {
         self.abort_writers();
     }
 
+    pub(super) fn has_finished_track(&self) -> bool {
+        self.finished_track.is_some()
+    }
+
+    /// Returns whether a relay has just denied the track. A later request fails because the track is not listed.
+    pub(super) fn is_denied(&self) -> bool {
+        is_within(self.denial_time, LISTING_TIMEOUT)
+    }
+
     /// Returns whether sessions may still be sending the last groups of an epoch that has ended.
     pub(super) fn is_ending(&self) -> bool {
         self.is_sending_tail() || self.finished_track.as_ref().is_some_and(FinishedTrack::is_sending)
     }
 
-    /// Frees the name of the track in its MoQ broadcast, and rejects a request that may resume the ended epoch.
-    pub(super) fn close_ended_track(&mut self) {
+    /// Frees the name of the track in its MoQ broadcast, and rejects a waiting request with `error`.
+    pub(super) fn close_track(&mut self, error: Error) {
         self.finished_track.take().into_iter().for_each(FinishedTrack::close_track);
-        self.abort_viewers(Error::Dropped);
+        self.abort_viewers(error);
     }
 
     fn abort_writers(&mut self) {

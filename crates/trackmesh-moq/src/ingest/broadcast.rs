@@ -5,10 +5,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::{broadcast, origin};
+use moq_net::{Error, broadcast, origin};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trackmesh::{Path, Prefix, Publisher, Source};
 use trackmesh_auth::AccessPolicy;
 
@@ -16,6 +16,7 @@ use super::DRAIN_TIMEOUT;
 use super::catalog::{CATALOG_NAMES, NamedTracks, is_catalog_name};
 use super::mesh_track::MeshTrack;
 use super::recreation::wait_for_recreation;
+use super::source_ids::is_anonymous;
 use super::track::{CopyOutcome, copy_track};
 use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
 use crate::refusal::Refusal;
@@ -27,6 +28,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long a track that `--track` or a viewer names waits for the catalog, which says whether it is continuous.
 const CATALOG_TIMEOUT: Duration = Duration::from_millis(250);
+/// Bounds the time by which a session's close follows the errors of its tracks.
+const CLOSE_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 /// No encoder has a track with this name.
 const PROBE_NAME: &str = "trackmesh-probe";
 
@@ -45,6 +48,8 @@ pub(super) struct BroadcastCopy {
     /// Those of `--track`.
     pub extra_track_names: Vec<String>,
     pub named_tracks: watch::Sender<NamedTracks>,
+    /// Once the session has closed, until when the encoder's next one can continue its tracks.
+    pub reconnection_deadline: watch::Receiver<Option<Instant>>,
 }
 
 impl BroadcastCopy {
@@ -160,6 +165,17 @@ impl BroadcastCopy {
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
         Ok(path)
+    }
+
+    /// Delays the abort of a group or track, if a lost connection has caused its `error` and the encoder can return.
+    pub(super) async fn wait_for_reconnection(&self, error: &Error) {
+        if matches!(error, Error::Stream(_) | Error::Timeout | Error::Old) || is_anonymous(self.source) {
+            return;
+        }
+        let mut deadline = self.reconnection_deadline.clone();
+        drop(timeout(CLOSE_REPORT_TIMEOUT, deadline.wait_for(Option::is_some)).await);
+        let Some(deadline) = *deadline.borrow() else { return };
+        sleep_until(deadline).await;
     }
 
     pub(super) async fn wait_for_catalogs(&self, condition: impl FnMut(&NamedTracks) -> bool) {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use moq_net::{Hop, Version, broadcast::Consumer, origin};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use trackmesh::{ClientOptions, Publisher, Source};
 use trackmesh_service::log_limited;
 
@@ -40,6 +40,8 @@ const CACHE_BYTES: usize = 256 << 20;
 const CACHE_DURATION: Duration = Duration::from_secs(30);
 /// After the MoQ session has closed, bounds the copying of its last groups, and then their delivery.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long tracks outlast a lost connection. A stock client dials again within 1 s.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Ingest {
     /// Receives the client's announcements.
@@ -60,6 +62,7 @@ pub(crate) struct Ingest {
     /// The keys of `announced`.
     names: watch::Sender<Vec<String>>,
     broadcasts: JoinSet<Result<(), Refusal>>,
+    reconnection_deadline: watch::Sender<Option<Instant>>,
 }
 
 struct RunningCopy {
@@ -89,6 +92,7 @@ impl Ingest {
             retracted,
             names,
             broadcasts,
+            reconnection_deadline: watch::Sender::new(None),
         }
     }
 
@@ -149,9 +153,9 @@ impl Ingest {
         let (abort_sender, abort_signal) = oneshot::channel();
         self.announced.insert(name.into(), RunningCopy { broadcast: broadcast.clone(), abort_sender });
         let source_id = self.source_ids.choose_id(name, first_hop, self.source_priority);
+        let publisher = self.connect_publisher().await?;
         let (requested_names, listed_source) =
             self.context.egress.register_encoder(prefix.clone(), source_id).await;
-        let publisher = self.connect_publisher().await?;
         let mut source = Source { id: source_id, ..publisher.create_source(self.source_priority) };
         // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
         if let Some(listed_source) = listed_source {
@@ -168,6 +172,7 @@ impl Ingest {
             policy: self.context.policy.subscribe(),
             extra_track_names: self.context.config.extra_track_names.clone(),
             named_tracks: watch::Sender::default(),
+            reconnection_deadline: self.reconnection_deadline.subscribe(),
         });
         self.broadcasts.spawn(async move {
             tokio::select! {
@@ -199,7 +204,9 @@ impl Ingest {
     }
 
     /// Delivers what the closed MoQ session had sent, and ends its tracks.
-    pub(crate) async fn finish_broadcasts(self) {
+    pub(crate) async fn finish_broadcasts(self, is_connection_lost: bool) {
+        let delay = if is_connection_lost { RECONNECTION_TIMEOUT } else { Duration::ZERO };
+        self.reconnection_deadline.send_replace(Some(Instant::now() + delay));
         let Some(publisher) = self.publisher else { return };
         // A timeout aborts the remaining tracks. A refusal no longer has a session to close.
         let _ = timeout(DRAIN_TIMEOUT, self.broadcasts.join_all()).await;

@@ -15,10 +15,13 @@ const RETRACTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// These bits are zero in the source id of an encoder that has no hop id.
 const ANONYMOUS_ID_MASK: u64 = 0xffff;
 
+pub(super) fn is_anonymous(source: Source) -> bool {
+    source.id & ANONYMOUS_ID_MASK == 0
+}
+
 /// Returns whether two sources of a broadcast have the same id, or are both anonymous and have the same priority.
 pub(crate) fn may_be_same_encoder(first: Source, second: Source) -> bool {
-    first.id == second.id
-        || (first.id | second.id) & ANONYMOUS_ID_MASK == 0 && first.priority == second.priority
+    first.id == second.id || is_anonymous(first) && is_anonymous(second) && first.priority == second.priority
 }
 
 /// Chooses the source ids of one session.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use moq_net::{Datagram, Error, SessionError, frame, group, kio, track};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use trackmesh_service::log_limited;
 
 use super::DRAIN_TIMEOUT;
 use super::broadcast::BroadcastCopy;
@@ -14,7 +15,7 @@ use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
 use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, TrackStart, find_track_start};
-use crate::message::Message;
+use crate::message::{MAX_PAYLOAD_BYTES, Message};
 use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
 
@@ -135,6 +136,7 @@ pub(super) async fn copy_track(
                 }
                 (None, Some(Err(error))) => {
                     tracing::debug!(track = input.name(), ?error, "the client aborted the track");
+                    broadcast.wait_for_reconnection(error).await;
                     return Ok(outcome);
                 }
                 (None, None) => {}
@@ -171,12 +173,20 @@ pub(super) async fn copy_track(
                         let tracks = catalog.apply_frame(index, &frame.payload)?;
                         broadcast.named_tracks.send_modify(|named| named.replace_catalog(input.name(), tracks));
                     }
-                    output.write_group_frame(sequence, frame)?;
+                    if frame.payload.len() <= MAX_PAYLOAD_BYTES {
+                        output.write_group_frame(sequence, frame)?;
+                    } else {
+                        let (track, byte_count) = (input.name(), frame.payload.len());
+                        log_limited!(warn, 1, track, sequence, byte_count, "aborted a group: a frame exceeds 16 MiB");
+                        open_group = None;
+                        output.end_group(sequence, false)?;
+                    }
                 }
                 result => {
                     open_group = None;
                     if let Err(error) = &result {
                         tracing::debug!(track = input.name(), sequence, index, ?error, "aborted a group");
+                        broadcast.wait_for_reconnection(error).await;
                     }
                     output.end_group(sequence, result.is_ok())?;
                 }

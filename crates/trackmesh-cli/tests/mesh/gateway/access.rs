@@ -378,3 +378,41 @@ async fn reports_a_refused_renewal_and_admits_encoders_with_the_previous_token()
     gateway.wait_for_metric("reload_failed", 0);
     assert!(get_expiry() < first_expiry);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn serves_no_cached_group_of_a_denied_track() {
+    for is_denied_at_relay in [true, false] {
+        let directory = ConfigDirectory::create("");
+        let [relay_list, gateway_list] =
+            ["relay-deny.toml", "gateway-deny.toml"].map(|name| directory.get_path(name));
+        [&relay_list, &gateway_list].iter().for_each(|path| std::fs::write(path, "").unwrap());
+        let relay = Relay::start_with_flags("r0", &[], &["--deny-list", &relay_list]);
+        let ingest = Gateway::start(&relay, &[]);
+        let egress = Gateway::start(&relay, &["--deny-list", &gateway_list]);
+        let (encoder, viewer) = (ingest.connect_client(), egress.connect_client());
+        let [live_camera, finished_camera] = ["live", "finished"].map(|name| encoder.publish_camera(name));
+        let mut tracks = Vec::new();
+        for (name, camera) in [("live", &live_camera), ("finished", &finished_camera)] {
+            camera.start_group(0, "key").finish().unwrap();
+            expect_group(tracks.push_mut(viewer.subscribe_track(name, VIDEO_TRACK).await.unwrap()), 0, "key")
+                .await;
+        }
+        finished_camera.video.finish().unwrap();
+        assert!(await_with_timeout("the end", tracks[1].recv_group()).await.unwrap().is_none());
+        let finished_broadcast = viewer.viewed.routed_broadcast("finished").await.unwrap();
+
+        let (list, process) =
+            if is_denied_at_relay { (relay_list, &relay.process) } else { (gateway_list, &egress.process) };
+        std::fs::write(list, r#"prefixes = ["/live/video%2Fhd", "/finished/video%2Fhd"]"#).unwrap();
+        process.send_signal(Signal::SIGHUP);
+
+        let error = await_with_timeout("the abort", tracks[0].recv_group()).await.err().unwrap();
+        // That answer would follow a wait for the listing, during which new viewers get the cached groups.
+        assert!(!format!("{error:?}").contains("NotFound"), "{error:?}");
+        await_with_timeout("the retraction", finished_broadcast.closed()).await;
+        let new_viewer = egress.connect_client();
+        for name in ["live", "finished"] {
+            assert!(new_viewer.subscribe_track(name, VIDEO_TRACK).await.is_err(), "{name}");
+        }
+    }
+}

@@ -48,7 +48,10 @@ async fn forward_bytes(
 ) -> std::io::Result<()> {
     let mut buffer = vec![0; 1 << 16];
     loop {
-        reader.readable().await?;
+        tokio::select! {
+            result = reader.readable() => result?,
+            _ = is_open.wait_for(|_| false) => return Ok(()),
+        }
         drop(is_open.wait_for(|is_open| *is_open).await);
         match reader.try_read(&mut buffer) {
             Ok(0) => return Ok(()),
@@ -152,7 +155,7 @@ impl Gateway {
         self.connect_with_origin(scheme, path_and_query, config, moq_tokio::origin::spawn())
     }
 
-    /// Connects by WebSocket, through a proxy that holds both directions while the result is false.
+    /// Connects by WebSocket, through a proxy that holds both directions while the result is false, and closes when that is dropped.
     pub async fn connect_through_proxy(&mut self) -> (MoqClient, watch::Sender<bool>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = std::mem::replace(&mut self.address, listener.local_addr().unwrap().to_string());

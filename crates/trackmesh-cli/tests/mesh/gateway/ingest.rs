@@ -208,3 +208,26 @@ async fn first_viewer_gets_the_group_that_precedes_datagrams() {
 
     assert!(track.poll_recv_group(&moq_tokio::moq_net::kio::Waiter::noop()).is_pending());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn does_not_announce_an_encoder_that_no_relay_accepts() {
+    let mut relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let viewer = gateway.connect_client();
+    let mut announcements = viewer.viewed.announced();
+    gateway.wait_for_metric("gateway_sessions", 1);
+    relay.process.kill();
+
+    let refuse_encoders = async {
+        for _ in 0..10 {
+            let encoder = gateway.connect_client();
+            let _camera = encoder.publish_camera("cam");
+            encoder.assert_closed("App(6)").await;
+        }
+    };
+
+    tokio::select! {
+        update = announcements.next() => panic!("{} is announced", update.unwrap().prefix),
+        () = refuse_encoders => {}
+    }
+}

@@ -316,3 +316,22 @@ async fn aborts_a_native_group_above_the_frame_limit_before_the_next_group() {
     publisher.write_frame("/match/log", true, b"second");
     expect_group(&mut track, 1, "second").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn aborts_only_the_group_of_a_frame_that_exceeds_the_mesh_limit() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let [encoder, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let mut sent = camera.start_group(0, "key");
+    let mut received = expect_group(&mut track, 0, "key").await;
+
+    let timestamp = Timestamp::from_scale(0, VIDEO_TIMESCALE).unwrap();
+    sent.write_frame(timestamp, vec![0; trackmesh::limits::MAX_FRAME_BYTES - 8]).unwrap();
+    gateway.process.wait_for_stderr("aborted a group");
+    camera.start_group(1, "next").finish().unwrap();
+
+    assert!(read_frame(&mut received).await.is_err());
+    expect_group(&mut track, 1, "next").await;
+}

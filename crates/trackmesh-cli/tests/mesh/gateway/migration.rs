@@ -307,3 +307,29 @@ async fn gateway_that_starts_later_has_the_same_first_hop_for_tracks_of_several_
         read_first_hop(&old_viewer, "cam").await
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn encoder_that_reconnects_after_a_reset_continues_its_open_group() {
+    let relay = Relay::start("r0", &[]);
+    let mut gateway = Gateway::start(&relay, &[]);
+    let (old_session, link) = gateway.connect_through_proxy().await;
+    let [new_session, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap());
+    let old_camera = old_session.publish_camera_with("cam", route.clone());
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let mut catalog = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
+    await_with_timeout("the catalog", catalog.recv_group()).await.unwrap();
+    let _open_group = old_camera.start_group(100, "key");
+    let mut received = expect_group(&mut track, 100, "key").await;
+    let new_camera = new_session.create_camera("cam");
+    let mut group = new_camera.start_group(100, "key");
+    group.write_frame(Timestamp::from_scale(100, VIDEO_TIMESCALE).unwrap(), "delta").unwrap();
+    group.finish().unwrap();
+
+    drop(link);
+    gateway.process.wait_for_stderr("session closed");
+    new_camera.broadcast.announce(route).unwrap();
+
+    assert_eq!(read_frame(&mut received).await.unwrap().unwrap().payload, "delta");
+    assert!(read_frame(&mut received).await.unwrap().is_none());
+}
