@@ -117,8 +117,8 @@ impl SubscriberHandle {
         self.shared.update_source(|core, now| core.request_groups(now, track, epoch, groups))
     }
 
-    /// Returns the epochs of a covered `track` that [`request_groups`](Self::request_groups) can name.
-    pub fn list_epochs(&self, track: &Path) -> Vec<Epoch> {
+    /// Returns the epochs of a covered `track` that [`request_groups`](Self::request_groups) can name, with their sources.
+    pub fn list_epochs(&self, track: &Path) -> Vec<(Epoch, crate::Source)> {
         self.shared.lock().role.source.list_epochs(track)
     }
 

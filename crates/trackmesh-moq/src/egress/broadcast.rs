@@ -44,6 +44,8 @@ pub(super) struct Broadcast {
     pub local_source_id: Option<u64>,
     /// That of the native track whose new epoch last replaced the announcement, with that time.
     pub delivered_source_id: Option<(u64, Instant)>,
+    /// Whether the gateway's first listing was incomplete at the last change of a source.
+    pub is_listing_partial: bool,
     bound_source: Option<Source>,
     /// The source id and the first hop of the latest announcement.
     announced: Option<(u64, Hop)>,
@@ -100,13 +102,14 @@ impl Broadcast {
         greatest.is_some_and(|((path, greatest), _)| path == track && *greatest != source)
     }
 
-    /// Without a catalog the tracks may have several sources, so the oldest is preferred. A gateway that starts later
-    /// then has the same first hop, and viewers can move to it.
+    /// Without a catalog the tracks may have several sources, so the announced one is preferred. A gateway that starts
+    /// later chooses the oldest, which is the likeliest to be the one that the others have announced.
     fn select_listed_source(&self) -> Option<Source> {
         self.sources.select_source(self.bound_source).or_else(|| {
             let sources = &self.track_sources;
             let announced = self.announced.and_then(|(id, _)| sources.find_source(id));
-            sources.find_oldest_live_source().or_else(|| sources.select_source(announced))
+            let kept = announced.filter(|source| sources.is_live(*source) && !self.is_listing_partial);
+            kept.or_else(|| sources.find_oldest_live_source()).or_else(|| sources.select_source(announced))
         })
     }
 

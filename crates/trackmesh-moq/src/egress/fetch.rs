@@ -26,6 +26,7 @@ pub(super) enum FetcherRequest {
     /// The track has its first subscription or fetch.
     Start(Path),
     Fetch(MeshFetch),
+    /// Asks for the epochs of the encoder's other sessions.
     ListEpochs(Path, oneshot::Sender<Vec<Epoch>>),
 }
 
@@ -119,7 +120,7 @@ impl Fetcher {
         if sequence >= first_group.0 || self.timescale.is_none() {
             return Ok(());
         }
-        // An encoder's earlier session has the earlier groups. The next one has repeated its last few, which identifies it.
+        // An encoder's earlier session has the earlier groups. The next has repeated its last few, unless the encoder restarted.
         let (reply, epochs) = oneshot::channel();
         self.fetch_sender
             .send(FetcherRequest::ListEpochs(self.path.clone(), reply))
@@ -134,7 +135,7 @@ impl Fetcher {
             {
                 return self.search_epoch(epoch, GroupSearch::for_whole_epoch(sequence)).await.map(drop);
             }
-            // They are those of another encoder, whose failure does not concern this fetch.
+            // They are from before a restart, whose failure does not concern this fetch.
             self.groups.clear();
         }
         Ok(())

@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use trackmesh::{
-    EndReason, Event, FetchError, Frame, ListingEvent, Path, Prefix, PrefixSet, Subscriber, Watcher,
+    EndReason, Epoch, Event, FetchError, Frame, ListingEvent, Path, Prefix, PrefixSet, Subscriber, Watcher,
 };
 use trackmesh_auth::AccessPolicy;
 use trackmesh_service::log_limited;
@@ -180,7 +180,7 @@ impl Egress {
                     FetcherRequest::Start(path) => self.update_writer(&path, TrackWriter::start_track),
                     FetcherRequest::Fetch(fetch) => self.start_fetch(fetch),
                     // Sending fails only if the track has ended.
-                    FetcherRequest::ListEpochs(path, reply) => drop(reply.send(self.subscriber.list_epochs(&path))),
+                    FetcherRequest::ListEpochs(path, reply) => drop(reply.send(self.list_sibling_epochs(&path))),
                 },
                 Some(encoder) = self.encoder_receiver.recv() => self.add_local_encoder(encoder),
                 Some(Ok(prefix)) = self.encoder_ends.join_next() => self.remove_ended_encoders(&prefix),
@@ -286,6 +286,13 @@ impl Egress {
     fn start_fetch(&mut self, MeshFetch { path, epoch, groups, reply }: MeshFetch) {
         self.get_track(&path).writer.iter_mut().for_each(|writer| writer.record_fetch());
         self.fetch_replies.insert(self.subscriber.request_groups(path, epoch, groups), reply);
+    }
+
+    /// Returns the epochs of `path` that other sessions of the delivered encoder have published.
+    fn list_sibling_epochs(&self, path: &Path) -> Vec<Epoch> {
+        let Some(EgressTrack { source, .. }) = self.tracks.get(path) else { return Vec::new() };
+        let epochs = self.subscriber.list_epochs(path).into_iter();
+        epochs.filter(|(_, other)| other.id == source.id && other != source).map(|(epoch, _)| epoch).collect()
     }
 
     fn add_local_encoder(&mut self, (prefix, source_id, encoder, reply): LocalEncoder) {

@@ -27,6 +27,7 @@ impl Egress {
     ) {
         let prefix = get_broadcast_prefix(path);
         let has_outdated_first_hop = self.directory.update_broadcast(&prefix, |entry| {
+            entry.is_listing_partial = *self.unlisted_prefix_count.borrow() > 0;
             entry.update_source(path, source, previous_state, state);
             entry.follow_migration(|| {
                 let mut catalogs =

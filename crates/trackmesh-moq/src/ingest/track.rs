@@ -111,6 +111,15 @@ pub(super) async fn copy_track(
     let mut recovery_age = (!is_catalog).then_some(MAX_RECOVERY_AGE);
     let mut silence_start = None;
     loop {
+        if open_group.is_none() && queue.is_empty() && !is_catalog && matches!(track_result, Some(Ok(_))) {
+            let mut late_groups = pin!(receive_late_groups(&input, &mut queue));
+            loop {
+                tokio::select! {
+                    () = &mut late_groups => break,
+                    () = wait_for_removal() => output.write_keepalive(false)?,
+                }
+            }
+        }
         if open_group.is_none() {
             open_group = queue.pop_group(track_result.is_some());
             match (&open_group, &track_result) {
@@ -125,9 +134,6 @@ pub(super) async fn copy_track(
                         // Updating fails only if the track has closed, which the next read reports.
                         let _ = subscription.update(subscription.subscription().with_max_age(max_age));
                     }
-                }
-                (None, Some(Ok(_))) if !is_catalog && receive_late_groups(&input, &mut queue).await => {
-                    continue;
                 }
                 // An IETF encoder closes its session with NO_ERROR before the ends of its tracks are sent.
                 (None, Some(Ok(_) | Err(Error::Session(SessionError::Cancel)))) => {
@@ -146,7 +152,7 @@ pub(super) async fn copy_track(
         let reorder_deadline = queue.get_reorder_deadline().filter(|_| open_group.is_none());
         tokio::select! {
             () = async { sleep_until(reorder_deadline.unwrap_or_else(Instant::now)).await }, if reorder_deadline.is_some() => {}
-            () = wait_for_removal(), if is_continuous && track_result.is_none() => {
+            () = wait_for_removal(), if is_continuous => {
                 if silence_start.get_or_insert_with(Instant::now).elapsed() >= DRAIN_TIMEOUT {
                     output.end_epoch();
                     return Ok(outcome);
@@ -211,9 +217,9 @@ async fn find_resumption(input: &track::Consumer, output: &mut MeshTrack, is_con
     0
 }
 
-/// Queues the missing groups of a finished track that have arrived, and returns whether there was one. A subscription
+/// Queues the missing groups of a finished track that arrive next. A subscription
 /// ends with the last group, which a client sends before a backlog, so each poll needs a new one.
-async fn receive_late_groups(input: &track::Consumer, queue: &mut GroupQueue) -> bool {
+async fn receive_late_groups(input: &track::Consumer, queue: &mut GroupQueue) {
     let deadline = Instant::now() + LATE_GROUP_TIMEOUT;
     let preferences = track::Subscription::default().with_max_age(MAX_RECOVERY_AGE);
     while queue.has_missing_groups() && Instant::now() < deadline {
@@ -222,11 +228,10 @@ async fn receive_late_groups(input: &track::Consumer, queue: &mut GroupQueue) ->
             queue.push_group(remove_age_limit(input, group).await);
         }
         if !queue.is_empty() {
-            return true;
+            break;
         }
         sleep(LATE_GROUP_POLL_INTERVAL).await;
     }
-    false
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is only returned, never stored")]
@@ -287,11 +292,11 @@ mod tests {
             producer.create_group(group::Info { sequence: 1 })
         };
 
-        let (has_group, _late_group) =
-            tokio::join!(receive_late_groups(&input, &mut queue), create_late_group);
+        let ((), _late_group) = tokio::join!(receive_late_groups(&input, &mut queue), create_late_group);
 
-        assert_eq!((has_group, queue.pop_group(true).map(|group| group.sequence)), (true, Some(1)));
-        assert!(!receive_late_groups(&input, &mut queue).await, "group 0 does not exist");
+        assert_eq!(queue.pop_group(true).map(|group| group.sequence), Some(1));
+        receive_late_groups(&input, &mut queue).await;
+        assert!(queue.is_empty(), "group 0 does not exist");
         Ok(())
     }
 

@@ -81,11 +81,13 @@ impl SubscriberCore {
         })
     }
 
-    /// Returns the epochs of a covered `track` whose groups can be fetched, ended and unselected ones included.
-    pub fn list_epochs(&self, track: &Path) -> Vec<Epoch> {
+    /// Returns the epochs of a covered `track` whose groups can be fetched, with their sources. Ended and unselected ones count.
+    pub fn list_epochs(&self, track: &Path) -> Vec<(Epoch, crate::Source)> {
         let feed = self.0.role.get_feed();
         let ids = feed.get_store().get_index().iter_epochs(track);
-        ids.filter(|id| feed.find_supplier(*id).is_some()).map(|id| feed[id].epoch).collect()
+        ids.filter(|id| feed.find_supplier(*id).is_some())
+            .map(|id| (feed[id].epoch, feed[id].metadata.source))
+            .collect()
     }
 
     /// Returns the interest set after all requested edits.

@@ -93,11 +93,15 @@ async fn finds_the_groups_of_an_earlier_session_and_not_those_of_another_encoder
     let relay = Relay::start("r0", &[]);
     let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
     let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap());
+    // Both encoders are silent where the new session starts.
+    let build_payload = |label: &str, sequence| {
+        if (10..=12).contains(&sequence) { "silence".into() } else { format!("{label} {sequence}") }
+    };
     // Each group lasts 1 s.
     let write_group = |camera: &Camera, label: &str, sequence| {
         let mut group = camera.video.create_group(group::Info { sequence }).unwrap();
         let timestamp = Timestamp::from_scale(sequence * VIDEO_TIMESCALE, VIDEO_TIMESCALE).unwrap();
-        group.write_frame(timestamp, format!("{label} {sequence}")).unwrap();
+        group.write_frame(timestamp, build_payload(label, sequence)).unwrap();
         group.finish().unwrap();
     };
     let mut sessions = Vec::new();
@@ -112,7 +116,7 @@ async fn finds_the_groups_of_an_earlier_session_and_not_those_of_another_encoder
         tokio::time::sleep(std::time::Duration::from_secs(2)).await;
         for sequence in first_sequence + 1..=12 {
             write_group(&camera, label, sequence);
-            expect_group(&mut track, sequence, &format!("{label} {sequence}")).await;
+            expect_group(&mut track, sequence, &build_payload(label, sequence)).await;
         }
         sessions.push((encoder, camera, viewer, track));
     }

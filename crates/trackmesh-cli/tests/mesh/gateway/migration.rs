@@ -333,3 +333,23 @@ async fn encoder_that_reconnects_after_a_reset_continues_its_open_group() {
     assert_eq!(read_frame(&mut received).await.unwrap().unwrap().payload, "delta");
     assert!(read_frame(&mut received).await.unwrap().is_none());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn keeps_the_first_hop_when_an_older_publisher_begins_a_sibling_track() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    wait_until("readiness", || gateway.request_admin("/readyz").is_ok());
+    let (viewer, mut old_publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    old_publisher.write_frame("/earlier/score", true, b"key");
+    viewer.wait_for_announcement("earlier").await;
+    let mut new_publisher = JsonPublisher::spawn(&[&relay], &[]);
+    new_publisher.write_frame("/match/video", true, b"key");
+    let first_hop = read_first_hop(&viewer, "match").await;
+
+    old_publisher.write_frame("/match/score", true, b"key");
+    wait_until("the sibling", || relay.list_tracks().len() == 3);
+    old_publisher.write_frame("/next/score", true, b"key");
+    viewer.wait_for_announcement("next").await;
+
+    assert_eq!(read_first_hop(&gateway.connect_client(), "match").await, first_hop);
+}
