@@ -10,5 +10,7 @@ once both are full. It may still try the slow relay, which delays frames for a f
 
 **Cost.** If all viewers are behind a full path, and no split fits, the publisher keeps that path although its own slow link may be faster.
 
-**Test.** `slow_fallbacks::viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay` failed 2 of 40 cases before. Seed 602951 still fails,
-and its test is expected to.
+**Test.** `slow_fallbacks::viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay` failed 2 of 40 cases before. The tester's script lost nothing in one run, with 11 interruptions.
+
+**Open.** Seed 602951 still fails, and its test is expected to. While the publishers try the slow relay, the subscriber follows them there, and
+then splits between both relays. Probing the fallback before the trial would avoid that, and was not tried.

@@ -78,5 +78,5 @@ The variants were switches in one `sim` profile binary, started alternately, 9 o
 
 ## Not covered
 
-- A demand that needs three relays, or that does not fit on two. The client stays on one, although two would lose less.
+- A publisher whose demand does not fit on two relays stays on one. For a subscriber, see `bug-613-spare-capacity.md`.
 - Tracks of one share that together exceed each relay.

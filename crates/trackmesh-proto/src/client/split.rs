@@ -1,4 +1,4 @@
-//! Dividing a client's tracks between two sessions, if no relay can carry them alone (L8, `journal/client-splits.md`).
+//! Dividing a client's tracks between several sessions, if no relay can carry them alone (L8, `journal/client-splits.md`).
 
 use super::lag::BACKLOG_DURATION;
 use super::overloads::REPORT_LIFETIME;
@@ -13,7 +13,7 @@ use crate::statistics::Counter;
 use crate::store::Track;
 use crate::{PeerKind, Timestamp};
 
-/// A split ends after this many reviews in which both sessions lag, and carry no more than the demand.
+/// A split ends after this many reviews in which all sessions lag, and carry no more than the demand.
 /// Unless it has shown a gain, they then share their bottleneck.
 const MAX_OVERLOADED_REVIEWS: u32 = 2;
 /// Covers the error of [`Track::rate`].
@@ -42,21 +42,21 @@ pub(super) struct Splitter {
     retry_at: Timestamp,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct Split {
     /// The older session comes first.
-    slots: [Slot; 2],
+    slots: Vec<Slot>,
     /// In bytes per second.
-    capacities: [f64; 2],
+    capacities: Vec<f64>,
     /// That of the faster relay before the split.
     single_capacity: f64,
-    /// Has a bit for each share of the second session.
-    mask: usize,
+    /// The index in `slots` of each share.
+    assignment: [usize; Share::COUNT],
     reviewed_at: Timestamp,
     /// Those of the links at `reviewed_at`, and when they were sampled.
-    byte_counts: ([u64; 2], Timestamp),
+    byte_counts: (Vec<u64>, Timestamp),
     overloaded_review_count: u32,
-    /// Whether both sessions together have carried more than `single_capacity` without lag.
+    /// Whether the sessions together have carried more than `single_capacity` without lag.
     has_shown_gain: bool,
 }
 
@@ -95,15 +95,34 @@ impl Splitter {
     }
 }
 
+impl Split {
+    /// Balances the shares within each pair of sessions.
+    fn reassign_shares(&mut self, rates: [f64; Share::COUNT]) {
+        let count = self.slots.len();
+        for pair in (0..count).flat_map(|first| (first + 1..count).map(move |second| [first, second])) {
+            let old_assignment = self.assignment;
+            let shares = (0..Share::COUNT).filter(|share| pair.contains(&old_assignment[*share]));
+            let (mut pair_rates, mut old_mask) = ([0.0; Share::COUNT], 0);
+            for share in shares.clone() {
+                pair_rates[share] = rates[share];
+                old_mask |= usize::from(old_assignment[share] == pair[1]) << share;
+            }
+            let (mask, _) =
+                Splitter::assign_shares(pair_rates, pair.map(|index| self.capacities[index]), Some(old_mask));
+            shares.for_each(|share| self.assignment[share] = pair[mask >> share & 1]);
+        }
+    }
+}
+
 impl Client {
-    /// Returns `None` unless the client is split. Both sessions of a split are active, work, and are in one partition.
+    /// Returns `None` unless the client is split. The sessions of a split are active, work, and are in one partition.
     /// The result changes only in `handle_closed`, and in a `select_sessions` that returns true.
     pub fn get_split(&self) -> Option<ShareSlots> {
-        self.splitter.split.map(|split| std::array::from_fn(|index| split.slots[split.mask >> index & 1]))
+        self.splitter.split.as_ref().map(|split| split.assignment.map(|index| split.slots[index]))
     }
 
     pub(super) fn is_in_split(&self, slot: Slot) -> bool {
-        self.splitter.split.is_some_and(|split| split.slots.contains(&slot))
+        self.splitter.split.as_ref().is_some_and(|split| split.slots.contains(&slot))
     }
 
     /// Returns whether the client has left an overloaded relay, so that the next overload may split it.
@@ -149,15 +168,31 @@ impl Client {
 
     /// Starts, changes or ends the split.
     pub(super) fn update_split(&mut self, node: &mut Node) {
-        match self.splitter.split {
-            Some(split) => self.splitter.split = self.review_split(node, split),
-            None => {
-                if let Some((split, index)) = self.plan_split(node) {
-                    self.splitter.split = Some(split);
-                    self.activate_link(node, index);
-                }
-            }
+        self.splitter.split = match self.splitter.split.take() {
+            Some(split) => self.review_split(node, split),
+            None => self.plan_split(node),
+        };
+        if let Some(index) =
+            self.links.iter().position(|link| !link.is_active() && self.is_in_split(link.slot))
+        {
+            self.activate_link(node, index);
         }
+    }
+
+    /// Iterates over the standby sessions to which an overload may move the client.
+    fn iter_standbys<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Link> + Clone {
+        self.links.iter().filter(|link| {
+            !link.is_active() && node.sessions[link.slot].is_working() && self.may_move_to(node, link)
+        })
+    }
+
+    /// Returns the fastest standby session that can share the tracks of `active`, and how many more could join the split.
+    fn select_standby<'a>(&'a self, node: &'a Node, active: &Link) -> Option<(&'a Link, usize)> {
+        let get_capacity = |link: &Link| self.overloads.get_throughput(link.relay_index);
+        let standbys = self.iter_standbys(node).filter(|link| self.may_split(node, [active, link]));
+        let standby =
+            standbys.clone().max_by(|left, right| get_capacity(left).total_cmp(&get_capacity(right)))?;
+        Some((standby, if self.kind == PeerKind::Subscriber { standbys.count() - 1 } else { 0 }))
     }
 
     fn may_split(&self, node: &Node, links: [&Link; 2]) -> bool {
@@ -165,29 +200,25 @@ impl Client {
             && links.iter().all(|link| !link.is_draining && self.accepts_shares(link.slot))
     }
 
-    /// Returns a split in which the demand fits, and the index of its standby link, if every relay is too slow alone.
-    fn plan_split(&self, node: &Node) -> Option<(Split, usize)> {
+    /// Returns a split of two sessions in which the demand fits, or that can grow until it does, if every relay is too slow alone.
+    fn plan_split(&self, node: &Node) -> Option<Split> {
         let (now, active) = (node.now(), self.links.first()?);
         let start = now.saturating_sub(BACKLOG_DURATION);
-        let standbys = (self.links.iter().enumerate().skip(1))
-            .filter(|(_, link)| node.sessions[link.slot].is_working() && self.may_move_to(node, link));
         if now < self.splitter.retry_at
             || self.iter_active_slots().count() != 1
             || !self.overloads.has_reports_since(active.relay_index, start)
             || node.context.local_health.has_shortage_since(start)
-            || standbys.clone().any(|(_, link)| !self.overloads.has_reports(link.relay_index))
+            || self.iter_standbys(node).any(|link| !self.overloads.has_reports(link.relay_index))
         {
             return None;
         }
         let get_capacity = |link: &Link| self.overloads.get_throughput(link.relay_index);
-        let (index, standby) = standbys
-            .filter(|(_, link)| self.may_split(node, [active, link]))
-            .max_by(|left, right| get_capacity(left.1).total_cmp(&get_capacity(right.1)))?;
+        let (standby, further_count) = self.select_standby(node, active)?;
         let capacities = [active, standby].map(get_capacity);
         let single_capacity = capacities[0].max(capacities[1]);
         let rates = self.splitter.estimate_rates(single_capacity);
         let demand = rates.iter().sum::<f64>();
-        if !(single_capacity..2.0 * single_capacity).contains(&demand)
+        if !(single_capacity..(2 + further_count) as f64 * single_capacity).contains(&demand)
             || rates.iter().any(|rate| *rate > single_capacity)
         {
             return None;
@@ -197,45 +228,49 @@ impl Client {
         let capacities = capacities
             .map(|capacity| capacity.max(demand * RATE_MARGIN - single_capacity).min(single_capacity));
         let (mask, _) = Splitter::assign_shares(rates, capacities, None);
-        let byte_counts = ([active.byte_count, standby.byte_count], self.sampled_at);
-        let slots = [active.slot, standby.slot];
+        let byte_counts = (vec![active.byte_count, standby.byte_count], self.sampled_at);
+        let slots = vec![active.slot, standby.slot];
         let split = Split {
             slots,
-            capacities,
+            capacities: capacities.into(),
             single_capacity,
-            mask,
+            assignment: std::array::from_fn(|share| mask >> share & 1),
             byte_counts,
             reviewed_at: now,
             overloaded_review_count: 0,
             has_shown_gain: false,
         };
-        (utilisation <= 1.0).then_some((split, index))
+        (utilisation <= 1.0 || further_count > 0).then_some(split)
     }
 
     /// Returns what replaces `split`, or `None` if it ends.
     fn review_split(&mut self, node: &mut Node, mut split: Split) -> Option<Split> {
-        let [first, second] = split.slots.map(|slot| self.links.iter().find(|link| link.slot == slot));
-        let (now, links) = (node.now(), [first?, second?]);
-        if !self.may_split(node, links) || self.iter_active_slots().count() != 2 {
+        let links = split.slots.iter().map(|slot| self.links.iter().find(|link| link.slot == *slot));
+        let (now, links) = (node.now(), links.collect::<Option<Vec<_>>>()?);
+        if !links[1..].iter().all(|link| self.may_split(node, [links[0], link]))
+            || self.iter_active_slots().count() != links.len()
+        {
             return None;
         }
         if now < split.reviewed_at + REPORT_LIFETIME {
             return Some(split);
         }
         split.reviewed_at = now;
-        let byte_counts = links.map(|link| link.byte_count);
+        let byte_counts = Vec::from_iter(links.iter().map(|link| link.byte_count));
         let (old_counts, sampled_at) =
-            std::mem::replace(&mut split.byte_counts, (byte_counts, self.sampled_at));
+            std::mem::replace(&mut split.byte_counts, (byte_counts.clone(), self.sampled_at));
         let duration = self.sampled_at.duration_since(sampled_at).max(SAMPLE_INTERVAL).as_secs_f64();
         let (demand, start) = (self.splitter.rates.iter().sum::<f64>(), now.saturating_sub(BACKLOG_DURATION));
-        let is_overloaded = links.map(|link| self.overloads.has_reports_since(link.relay_index, start));
-        if is_overloaded == [false; 2] {
+        let is_overloaded = Vec::from_iter(
+            links.iter().map(|link| self.overloads.has_reports_since(link.relay_index, start)),
+        );
+        if !is_overloaded.contains(&true) {
             split.overloaded_review_count = 0;
             split.has_shown_gain |= demand > split.single_capacity * RATE_MARGIN;
             return (demand * MIN_RECOVERY_RATIO > split.capacities[0].min(split.single_capacity))
                 .then_some(split);
         }
-        split.capacities = std::array::from_fn(|index| {
+        split.capacities = Vec::from_iter((0..links.len()).map(|index| {
             let throughput = (byte_counts[index] - old_counts[index]) as f64 / duration;
             match is_overloaded[index] {
                 true => throughput.max(links[index].throughput).min(links[index].path_throughput).max(1.0),
@@ -244,27 +279,37 @@ impl Client {
                     .min(split.single_capacity)
                     .max(throughput * RATE_MARGIN),
             }
-        });
-        let is_full =
-            is_overloaded == [true; 2] && split.capacities[0] + split.capacities[1] < demand * RATE_MARGIN;
-        if is_full {
+        }));
+        let (old_assignment, total_capacity) = (split.assignment, split.capacities.iter().sum::<f64>());
+        if !is_overloaded.contains(&false) && total_capacity < demand * RATE_MARGIN {
             // One session alone would spare the subscribers that are not behind its full path.
-            let is_remote = links.map(|link| self.overloads.has_only_remote_reports(link.relay_index));
+            let is_remote =
+                [0, 1].map(|index| self.overloads.has_only_remote_reports(links[index].relay_index));
             if is_remote[0] != is_remote[1] {
                 self.splitter.retry_at = now + RETURN_DELAY;
                 return None;
             }
             split.overloaded_review_count += 1;
-            let has_gain = split.has_shown_gain
-                || split.capacities[0] + split.capacities[1] > split.single_capacity * MIN_RECOVERY_RATIO;
-            if has_gain || split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
-                return Some(split);
-            }
-            self.splitter.retry_at = now + 4 * RETURN_DELAY;
-            return None;
+            // The capacity that the newest session has added, as a ratio of `single_capacity`, plus 1.
+            let gain_ratio = total_capacity / split.single_capacity - (links.len() - 2) as f64;
+            let standby = self.select_standby(node, links[0]).filter(|_| self.kind == PeerKind::Subscriber);
+            let Some((standby, _)) = standby.filter(|_| gain_ratio > MIN_RECOVERY_RATIO) else {
+                let has_gain =
+                    split.has_shown_gain || total_capacity > split.single_capacity * MIN_RECOVERY_RATIO;
+                if has_gain || split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
+                    return Some(split);
+                }
+                self.splitter.retry_at = now + 4 * RETURN_DELAY;
+                return None;
+            };
+            split.slots.push(standby.slot);
+            split.capacities.push(total_capacity / links.len() as f64);
+            split.byte_counts.0.push(standby.byte_count);
+            // The first pass leaves the older sessions uneven.
+            split.reassign_shares(self.splitter.rates);
         }
-        let (mask, _) = Splitter::assign_shares(self.splitter.rates, split.capacities, Some(split.mask));
-        node.context.statistics.add(Counter::LoadMoves, (mask != split.mask).into());
-        Some(Split { mask, ..split })
+        split.reassign_shares(self.splitter.rates);
+        node.context.statistics.add(Counter::LoadMoves, (split.assignment != old_assignment).into());
+        Some(split)
     }
 }

@@ -233,6 +233,85 @@ fn split_carries_its_tracks_again_after_a_surge_or_a_dip() {
     });
 }
 
+/// Returns a subscriber with `edge_count` edges of one hub, which has 16 tracks. Also returns the hub and the edges.
+fn start_edges(
+    simulation: &mut Simulation,
+    edge_count: usize,
+    encoding: Encoding,
+) -> Result<(NodeId, NodeId, Vec<NodeId>)> {
+    let (world, link) = (&mut simulation.world, build_link(10, BUFFER_SIZES[0]));
+    let hub = world.add_relay("hub");
+    let (publisher, subscriber) =
+        (world.add_publisher("encoder", &[hub]), world.add_subscriber("viewer", &[]));
+    let edges = Vec::from_iter((0..edge_count).map(|index| add_edge(world, index, 0)));
+    edges.iter().for_each(|edge| world.add_link(*edge, hub, link));
+    edges.iter().for_each(|edge| world.add_link(subscriber, *edge, link));
+    simulation.set_interest(subscriber, &["/league"]);
+    simulation.run_for(seconds(3))?;
+    for index in 0..16 {
+        simulation.publish_track(
+            publisher,
+            &format!("/league/camera-{index}"),
+            encoding.build_pattern(TOTAL_RATE / 16),
+        );
+    }
+    simulation.run_for(seconds(10))?;
+    simulation.oracle.conditions.allows_loss = true;
+    Ok((subscriber, hub, edges))
+}
+
+/// The count of edges and the percentage of the demand that each carries, whether the subscriber's own links are the
+/// limit, and the encoding.
+type EdgeCase = ((usize, usize), bool, Encoding);
+
+fn check_wide_split(
+    simulation: &mut Simulation,
+    &((edge_count, percentage), is_own_link, encoding): &EdgeCase,
+) -> Result<usize> {
+    let (subscriber, hub, edges) = start_edges(simulation, edge_count, encoding)?;
+    for edge in edges {
+        limit_link(
+            simulation,
+            [edge, if is_own_link { subscriber } else { hub }],
+            Some(TOTAL_RATE * percentage / 100),
+        );
+    }
+    let start = simulation.world.now() + seconds(25);
+    simulation.run_for(seconds(75))?;
+    check_at_most(
+        "lost frames",
+        35 * 25 * 16 - count_delivered_frames(simulation, start..start + seconds(35)),
+        0,
+    )
+}
+
+#[test]
+fn subscriber_whose_tracks_need_three_relays_settles_without_loss() {
+    run_cases(iproduct!([(3, 45), (3, 50)], [false, true], ENCODINGS), check_wide_split);
+}
+
+// Bug 613 is open for four relays whose own upstream links are full.
+#[test]
+#[should_panic(expected = "lost frames is")]
+fn subscriber_whose_tracks_need_four_relays_settles_without_loss() {
+    run_cases(iproduct!([(4, 33)], [false], ENCODINGS), check_wide_split);
+}
+
+#[test]
+fn split_of_three_relays_behind_one_bottleneck_costs_at_most_a_tenth_of_the_frames() {
+    run_cases([40, 60], |simulation, &percentage| {
+        let count_frames = |simulation: &mut Simulation, edge_count| -> Result<usize> {
+            let (_, hub, edges) = start_edges(simulation, edge_count, Encoding::Constant)?;
+            let start = simulation.world.now();
+            limit_uplink(simulation, hub, &edges, TOTAL_RATE * percentage / 100);
+            simulation.run_for(seconds(300))?;
+            Ok(count_delivered_frames(simulation, start..simulation.world.now()))
+        };
+        let ratio = count_frames(simulation, 3)? * 1_000 / count_frames(&mut Simulation::new(0), 1)?;
+        check_at_most("frames lost to splits, in thousandths", 1_000 - ratio as i64, 100)
+    });
+}
+
 #[test]
 fn subscriber_that_is_short_of_cpu_does_not_split() {
     run_cases([Bottleneck::SubscriberLink], |simulation, &bottleneck| {
