@@ -1,5 +1,5 @@
 # For gateways that are scraped as the job `trackmesh-gateway`. The readiness, restart, reload and
-# certificate rules of alerts.yml cover them too. docs/gateway.md says what to do about each alert.
+# certificate rules of alerts.yml cover them too. docs/operations.md says what to do about each alert.
 groups:
   - name: trackmesh-gateway
     interval: 5s
