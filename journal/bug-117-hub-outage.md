@@ -9,3 +9,4 @@
 - **Cost.** The status is also 1 if a neighbour stops for good while its last viewers of a prefix leave, because the origin cannot tell that they have.
 - **Tests.** In `flush_results::`: `flush_fails_exactly_if_the_outage_of_a_hub_outlasts_retention` (18 of 48 cases failed before), `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` (1 of 2 without the rule for isolation),
   and `lost_link_with_a_detour_fails_no_flush` against false failures.
+- **Also a cost.** `UNDELIVERED` follows 9.5 s after the last round trip, so a break that ends just within retention can give status 1 without a loss.

@@ -84,7 +84,7 @@ impl Relay {
     pub fn update_isolation(&mut self, node: &mut Node) {
         self.has_had_link = true;
         let is_ready = matches!(self.phase, Phase::Ready);
-        self.origin_tracks.leaves.update_links(&mut node.context, &self.neighbours, is_ready);
+        self.origin_tracks.leaves.update_links(node, &self.neighbours, is_ready);
         if !self.iter_neighbours(node).any(|session| session.is_usable) {
             self.isolated_at.get_or_insert(node.now());
             self.schedule_isolation(&mut node.context);

@@ -12,7 +12,7 @@ use super::admission::Admission;
 use super::denials::{Denials, forward_denial};
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
-use super::origin::{LinkLoss, OriginTracks};
+use super::origin::OriginTracks;
 use super::route_window::RouteWindow;
 use crate::batch::Batch;
 use crate::context::Context;
@@ -167,7 +167,7 @@ impl Relay {
     /// Lets clients' listings finish, and paths through this relay be advertised (L3).
     pub fn finish_start(&mut self, node: &mut Node) {
         self.phase = Phase::Ready;
-        self.origin_tracks.leaves.update_links(&mut node.context, &self.neighbours, true);
+        self.origin_tracks.leaves.update_links(node, &self.neighbours, true);
         self.forwarder.enable_client_listings(&mut node.context);
         self.enable_transit(node);
     }
@@ -385,11 +385,12 @@ impl Role for Relay {
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
-        if self.isolated_at.is_some()
-            && !self.is_standalone()
-            && self.origin_tracks.leaves.last_loss == LinkLoss::Transit
+        if let Some(isolated_at) = self.isolated_at.filter(|_| !self.is_standalone())
+            && !self.origin_tracks.leaves.have_all_leaves_stopped()
         {
-            self.origin_tracks.lost_interest.insert_isolation(&mut node.context);
+            // A leaf could request the older tracks before that, so its lost interest stands for them.
+            let min_start = Some(isolated_at).filter(|_| self.origin_tracks.leaves.has_lost_only_leaves());
+            self.origin_tracks.lost_interest.insert_isolation(&mut node.context, min_start);
         }
     }
 
@@ -443,7 +444,6 @@ impl Role for Relay {
         let neighbour = self.get_neighbour(session);
         if let Some(origin) = neighbour {
             self.neighbours.remove(&origin);
-            self.update_isolation(node);
             if session.is_usable {
                 self.origin_tracks.handle_lost_link(
                     &mut node.context,
@@ -452,6 +452,7 @@ impl Role for Relay {
                     Some(reason.code),
                 );
             }
+            self.update_isolation(node);
             if reason.code.is_timeout() {
                 self.hold_down_deadlines.retain(|_, deadline| node.now() < *deadline);
                 self.hold_down_deadlines.insert(origin, node.now() + node.timers().retention);
@@ -503,8 +504,7 @@ impl Role for Relay {
             Timer::Confirm(slot) => {
                 // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = (self.is_standalone() && !matches!(self.phase, Phase::Starting))
-                    || (self.isolated_at.is_some()
-                        && self.origin_tracks.leaves.last_loss == LinkLoss::StoppedLeaf);
+                    || (self.isolated_at.is_some() && self.origin_tracks.leaves.have_all_leaves_stopped());
                 self.origin_tracks.confirmations.advance(node, &mut self.forwarder, slot, is_standalone);
             }
             Timer::LostInterest => self.origin_tracks.lost_interest.advance(node, &self.forwarder),

@@ -222,3 +222,77 @@ fn hub_that_crashes_again_before_its_edge_returns_is_no_leaf() -> Result<()> {
     simulation.run_for(seconds(1))?;
     check_flush_result(simulation, [chain.publisher, chain.subscriber], track, false)
 }
+
+/// How an origin loses its path to the subscriber, such that the last link to close is that of a relay with no other.
+#[derive(Clone, Copy, Debug)]
+enum Isolation {
+    SilentHubThenLeaf,
+    HubLosesItsEdgeFirst,
+}
+
+#[test]
+fn stop_of_a_leaf_hides_no_earlier_loss_of_a_link() {
+    run_cases([Isolation::SilentHubThenLeaf, Isolation::HubLosesItsEdgeFirst], |simulation, isolation| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let last_relay = match isolation {
+            Isolation::SilentHubThenLeaf => {
+                let leaf = simulation.world.add_relay("leaf");
+                simulation.world.add_link(leaf, chain.relays[0], LinkConfig::default());
+                simulation.run_for(seconds(3))?;
+                Break::Silent.inject(&mut simulation.world, chain.get_ends(Hop::Origin));
+                leaf
+            }
+            Isolation::HubLosesItsEdgeFirst => {
+                Break::Reset.inject(&mut simulation.world, chain.get_ends(Hop::Transit));
+                chain.relays[1]
+            }
+        };
+        simulation.run_for(millis(1_500))?;
+        simulation.world.crash_node(last_relay);
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(2))?;
+        check_flush_result(simulation, [chain.publisher, chain.subscriber], track, false)
+    });
+}
+
+#[test]
+fn long_silence_between_two_relays_fails_only_a_track_that_the_other_may_want() {
+    run_cases([false, true], |simulation, &starts_in_outage| {
+        let relays: [NodeId; 2] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("publisher", &relays[..1]);
+        let subscriber = add_viewer(simulation, relays[usize::from(starts_in_outage)], "/league");
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        if starts_in_outage {
+            Break::Silent.inject(&mut simulation.world, relays);
+        }
+        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(5))?;
+        if !starts_in_outage {
+            Break::Silent.inject(&mut simulation.world, relays);
+        }
+        simulation.run_for(seconds(15))?;
+        Break::Silent.repair(&mut simulation.world, relays);
+        simulation.run_for(seconds(4))?;
+        check_flush_result(simulation, [publisher, subscriber], track, !starts_in_outage)
+    });
+}
+
+#[test]
+fn viewer_that_narrows_as_it_moves_fails_no_flush() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let [edge, origin, fallback] = add_chain(&mut simulation.world, LinkConfig::default());
+    let publisher = simulation.world.add_publisher("publisher", &[origin]);
+    let subscriber = simulation.world.add_subscriber("subscriber", &[edge, fallback]);
+    simulation.set_interest(subscriber, &["/league"]);
+    simulation.run_for(seconds(3))?;
+    let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+    simulation.world.crash_node(edge);
+    simulation.set_interest(subscriber, &[CAMERA]);
+    simulation.run_for(seconds(3))?;
+    check_flush_result(simulation, [publisher, subscriber], track, true)
+}

@@ -35,6 +35,8 @@ struct LostPrefix {
     relay_id: Option<Arc<str>>,
     /// The neighbour may lack the records that have arrived since.
     lost_at: Timestamp,
+    /// Excludes the tracks that began over `close_timeout` earlier. A failure is detected within that time.
+    min_start: Option<Timestamp>,
     /// Where the one scan of its tracks continues.
     next_path: Option<Path>,
     /// For each publisher's session, the arrival of the first such record.
@@ -59,11 +61,12 @@ impl LostInterest {
         self.schedule_pass(context);
     }
 
-    /// Called periodically while the relay is cut off from a mesh, any part of which may want its tracks.
-    pub fn insert_isolation(&mut self, context: &mut Context) {
+    /// Called periodically while the relay is cut off from a mesh, any part of which may want its tracks from `min_start` on.
+    pub fn insert_isolation(&mut self, context: &mut Context, min_start: Option<Timestamp>) {
         if context.now >= self.next_isolation_at {
             self.next_isolation_at = context.now + context.timers.retention / 2;
-            self.prefixes.push_back(LostPrefix::new(&Prefix::root(), None, context.now));
+            self.prefixes
+                .push_back(LostPrefix { min_start, ..LostPrefix::new(&Prefix::root(), None, context.now) });
             self.schedule_pass(context);
         }
     }
@@ -111,7 +114,14 @@ impl LostInterest {
 impl LostPrefix {
     fn new(prefix: &Prefix, relay_id: Option<&Arc<str>>, lost_at: Timestamp) -> Self {
         let (next_path, relay_id) = (Some(prefix.clone()), relay_id.cloned());
-        Self { prefix: prefix.clone(), relay_id, lost_at, next_path, first_arrivals: BTreeMap::new() }
+        Self {
+            prefix: prefix.clone(),
+            relay_id,
+            lost_at,
+            min_start: None,
+            next_path,
+            first_arrivals: BTreeMap::new(),
+        }
     }
 
     /// Adds one slice of tracks to `first_arrivals`.
@@ -123,7 +133,15 @@ impl LostPrefix {
         self.next_path = Some(slice_end).filter(|path| *path < end);
         node.context.budget.spend(Work::Visit, ids.len());
         for id in ids.into_iter().filter(|id| !supply.is_held[*id]) {
-            let log = &supply.store[id].log;
+            let (track, log) = (&supply.store[id], &supply.store[id].log);
+            // A subscriber may have narrowed its interest as it moved.
+            if (self.relay_id.is_some() && is_requested(node, forwarder, &track.path))
+                || self.min_start.is_some_and(|time| {
+                    time + track.get_age(node.now()) > node.now() + node.timers().close_timeout
+                })
+            {
+                continue;
+            }
             if let Some(session) = supply.find_publisher(id).and_then(|slot| node.sessions.get(slot))
                 && let Some(record) = log.find_first_written(self.lost_at).and_then(|seq| log.get(seq))
             {

@@ -13,7 +13,6 @@ pub(super) use self::confirmations::Confirmations;
 use self::expired_publishers::ExpiredPublishers;
 use self::holds::Holds;
 use self::leaves::Leaves;
-pub(super) use self::leaves::LinkLoss;
 use self::local_watch::LocalWatch;
 use self::lost_interest::LostInterest;
 use self::switches::Switches;
@@ -54,8 +53,11 @@ impl OriginTracks {
         link: &Session,
         code: Option<CloseCode>,
     ) {
-        self.leaves.record_loss(link.id, code);
-        self.lost_interest.insert_link(context, forwarder, link);
+        self.leaves.record_loss(link, code);
+        // The subscribers that a leaf's drain has not moved have gone, or have no other path.
+        if code != Some(CloseCode::Draining) || !self.leaves.is_leaf(link.id) {
+            self.lost_interest.insert_link(context, forwarder, link);
+        }
     }
 
     pub fn handle_watch_synced(&mut self, context: &mut Context, prefix: &Prefix) {
