@@ -305,7 +305,6 @@ impl Role for Relay {
             (SessionMessage::Expiry(expiry), true) => {
                 self.recalls.handle_expiry(node, &self.router, id, expiry)
             }
-            (SessionMessage::RelayLoss(origin), true) => self.recalls.handle_relay_loss(node, origin),
             (SessionMessage::OriginDrain(origin), true) => {
                 self.recalls.handle_origin_drain(node, &self.router, Some(id), origin)
             }

@@ -153,7 +153,6 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             origin: OriginId(reader.read_u64()?),
             age: reader.read_duration("age")?,
         }),
-        MessageType::RelayLoss => Message::Session(SessionMessage::RelayLoss(OriginId(reader.read_u64()?))),
         MessageType::LastPartition => Message::Session(SessionMessage::LastPartition {
             partition: reader.read_origin()?,
             age: reader.read_duration("age")?,

@@ -187,10 +187,6 @@ impl SessionMessage<'_> {
                 body.write_duration(*age);
                 MessageType::RelayCrash
             }
-            Self::RelayLoss(origin) => {
-                body.write_u64(origin.0);
-                MessageType::RelayLoss
-            }
             Self::OriginDrain(origin) => {
                 body.write_u64(origin.0);
                 MessageType::OriginDrain

@@ -56,7 +56,6 @@ pub(super) enum MessageType {
     Expiry = 0x4e,
     // Peers before 0.5.0 send 0x55 and 0x56, which must not be reused.
     OriginDrain = 0x5c,
-    RelayLoss = 0x5e,
     RelayCrash = 0x5d,
     LastPartition = 0x57,
     Lag = 0x4a,
@@ -201,8 +200,6 @@ pub enum SessionMessage<'a> {
     Expiry(Expiry),
     /// The origin was draining when a working link with it closed (D12).
     OriginDrain(OriginId),
-    /// A relay has stopped without a drain, or has had no link with a neighbour for 60 s (D12).
-    RelayLoss(OriginId),
     /// A subscriber lost its session with `origin` `age` ago, and that has restarted without a drain (D12).
     RelayCrash {
         origin: OriginId,

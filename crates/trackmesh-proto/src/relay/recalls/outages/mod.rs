@@ -3,7 +3,6 @@
 //! Every time in this module is on the clock of [`get_time`].
 
 mod history;
-mod lost_relays;
 mod reports;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -47,7 +46,6 @@ pub(super) struct Outages {
     incarnations: BTreeMap<String, OriginId>,
     reports: BTreeMap<SessionId, Report>,
     isolation_reported_at: Timestamp,
-    lost_relays: lost_relays::LostRelays,
 }
 
 /// The last relevant message of a session.
@@ -235,7 +233,6 @@ impl Outages {
 
     /// Sends the gaps that are due, and drops the brief histories that nobody needs.
     pub fn send_gaps(&mut self, node: &mut Node, forwarder: &Forwarder) {
-        self.lost_relays.send_gaps(node, forwarder);
         let (now, mut subscribers) = (get_time(&node.context), None);
         while let Some(&(time, origin)) = self.deadlines.first() {
             let context = &mut node.context;

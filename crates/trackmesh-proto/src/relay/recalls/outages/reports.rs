@@ -36,12 +36,8 @@ impl Recalls {
     ) {
         let (peer, outages) = (node.sessions[session.into()].get_peer(), &mut self.outages);
         let joins_partition = peer.partition.is_none() || peer.partition != router.get_partition();
-        outages.lost_relays.deadlines.remove(&origin);
         match outages.incarnations.insert(peer.name.clone(), origin) {
             Some(previous) if previous != origin => {
-                if outages.lost_relays.deadlines.contains_key(&previous) {
-                    outages.lost_relays.insert_relay(node, previous, true);
-                }
                 self.handle_origin_stop(node, router, None, previous, Duration::ZERO)
             }
             None if outages.incarnations.len() % MAX_INCARNATIONS == 0 => {
@@ -104,7 +100,7 @@ impl Recalls {
         origin: OriginId,
     ) {
         if self.outages.reports.get(&session.id) != Some(&Report::Drain) {
-            return self.outages.lost_relays.insert_relay(node, origin, false);
+            return;
         }
         let has_exited = code == CloseCode::Draining && session.is_closed_by_peer;
         if has_exited || session.is_usable {
@@ -113,10 +109,6 @@ impl Recalls {
         if has_exited {
             self.handle_origin_stop(node, router, None, origin, Duration::ZERO);
         }
-    }
-
-    pub fn handle_relay_loss(&mut self, node: &mut Node, origin: OriginId) {
-        self.outages.lost_relays.insert_relay(node, origin, true);
     }
 
     /// Records that `origin` has drained, and passes that on once.
