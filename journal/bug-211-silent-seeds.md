@@ -1,7 +1,17 @@
 # 211: silent seeds (open)
 
 - **Found by:** a search of simulator seeds.
-- **Symptom:** In the simulator, one saved scenario loses an epoch silently, and another stalls without a notice.
+- **Symptom:** In the simulator, one saved scenario lost an epoch silently, and another stalls without a notice.
+
+## The lost epoch (seed 723347, fixed)
+
+- **Cause:** A partition gave a clip two origins, and ended just before the clip expired. The publisher withdrew it from both at once. Each origin still had the other's route,
+  and so kept no tombstone. A subscriber that returned later was told nothing.
+- **Wrong guess:** The seed passed after unrelated fixes, as did 300 variations of it, which had only moved its timing. It was diagnosed at `7232cd8`.
+- **Fix:** An origin always keeps the tombstone of an ended track that its publisher withdraws.
+- **Test:** `clip_is_named_if_it_expires_at_two_origins_at_once` failed in 3 of 10 cases before the fix.
+
+## The stall (dense seed 4005727, open)
+
 - **Cause:** Not confirmed.
-- **Tried:** No fix yet.
-- **Test:** `seeds.rs` has a test that is expected to fail for each file in `failing-scenarios/`. Seed 723347 passes since other fixes, without a diagnosis, and is among the saved scenarios.
+- **Test:** `scenario_silent_stall_4005727_passes` is expected to fail.

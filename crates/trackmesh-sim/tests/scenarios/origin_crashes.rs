@@ -9,7 +9,9 @@ use crate::client_limits::encode_session;
 use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
-use crate::prefix_gaps::{FORGET_TIME, add_camera, add_league_subscriber, check_gaps, start_drain};
+use crate::prefix_gaps::{
+    FORGET_TIME, add_camera, add_league_subscriber, check_gap_count, check_gaps, start_drain,
+};
 use crate::recalls::{CLIP, is_prefix_gap, publish_clip};
 
 struct Mesh {
@@ -81,10 +83,19 @@ fn gap_covers_a_clip_whose_publisher_stops_between_the_cut_and_the_crash_of_its_
 }
 
 /// One publisher has exited, and its tombstone keeps a claim that no other origin makes.
+#[test]
+fn crash_causes_one_gap_however_many_publishers_survive() {
+    check_crash_with_surviving_publishers(1);
+}
+
 // Bug 816 is open.
 #[test]
 #[should_panic(expected = "`gap_count` of")]
 fn crash_causes_no_gap_if_all_active_idle_and_standby_publishers_survive() {
+    check_crash_with_surviving_publishers(0);
+}
+
+fn check_crash_with_surviving_publishers(expected_gap_count: usize) {
     let cases = iproduct!([0, 1, 30], [0, 3].map(seconds), [8, 100].map(seconds));
     run_cases(cases, |simulation, &(camera_count, pause, downtime)| {
         let world = &mut simulation.world;
@@ -103,7 +114,7 @@ fn crash_causes_no_gap_if_all_active_idle_and_standby_publishers_survive() {
         world.crash_node(origin);
         world.run_for(downtime);
         world.restart_node(origin);
-        check_gaps(world, &[(mesh.subscriber, false)])
+        check_gap_count(world, mesh.subscriber, expected_gap_count)
     });
 }
 

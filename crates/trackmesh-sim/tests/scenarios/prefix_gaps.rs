@@ -30,6 +30,13 @@ pub fn start_drain(world: &mut World, origin: NodeId, is_draining: bool) {
     }
 }
 
+/// Runs for `FORGET_TIME`, and checks how many prefix gaps `subscriber` has ever had.
+pub fn check_gap_count(world: &mut World, subscriber: NodeId, expected_count: usize) -> Result<()> {
+    let gap_count = count_events(&collect_observations(world, FORGET_TIME), subscriber, is_prefix_gap);
+    ensure!(gap_count == expected_count, "`gap_count` of {subscriber:?} is {gap_count}");
+    Ok(())
+}
+
 /// Runs for `FORGET_TIME`, and checks for each subscriber whether it has ever had a prefix gap.
 pub fn check_gaps(world: &mut World, expectations: &[(NodeId, bool)]) -> Result<()> {
     let observations = collect_observations(world, FORGET_TIME);
@@ -40,10 +47,19 @@ pub fn check_gaps(world: &mut World, expectations: &[(NodeId, bool)]) -> Result<
     Ok(())
 }
 
+#[test]
+fn crashed_origin_causes_one_gap_although_its_publisher_reconnects() {
+    check_crash_with_reconnect(1);
+}
+
 // Bug 816 is open.
 #[test]
 #[should_panic(expected = "`gap_count` of")]
 fn crashed_origin_causes_no_gap_if_its_publisher_reconnects() {
+    check_crash_with_reconnect(0);
+}
+
+fn check_crash_with_reconnect(expected_gap_count: usize) {
     let cases = iproduct!([8, 20, 50, 100].map(seconds), [true, false], [5, 400].map(seconds));
     let cases = cases.filter(|(downtime, has_fallback, _)| *has_fallback || *downtime < seconds(60));
     run_cases(cases, |simulation, &(downtime, has_fallback, uptime)| {
@@ -55,7 +71,7 @@ fn crashed_origin_causes_no_gap_if_its_publisher_reconnects() {
         world.crash_node(origin);
         world.run_for(downtime);
         world.restart_node(origin);
-        check_gaps(world, &[(subscriber, false)])
+        check_gap_count(world, subscriber, expected_gap_count)
     });
 }
 

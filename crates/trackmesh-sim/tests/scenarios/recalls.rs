@@ -7,6 +7,7 @@ use trackmesh_proto::Event;
 use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
+use crate::prefix_gaps::{add_camera, add_league_subscriber};
 
 pub const CLIP: &str = "/league/match-17/clips/goal";
 
@@ -446,6 +447,29 @@ fn new_claim_of_an_origin_with_evicted_tombstones_causes_a_gap_only_after_a_brea
         let observations = collect_observations(world, seconds(10));
         let has_gaps = viewers.map(|viewer| count_events(&observations, viewer, is_prefix_gap) > 0);
         ensure!(has_gaps == [has_break; 2], "`has_gaps` is {has_gaps:?}");
+        Ok(())
+    });
+}
+
+/// A partition gives the clip two origins. It ends just before the clip expires, so that each has the other's route then.
+#[test]
+fn clip_is_named_if_it_expires_at_two_origins_at_once() {
+    run_cases((8_000..10_000).step_by(200).map(millis), |simulation, &duration| {
+        let world = &mut simulation.world;
+        let origins @ [first, second] = ["first", "second"].map(|id| world.add_relay(id));
+        add_camera(world, &[first], "/other/first");
+        add_camera(world, &[second], "/other/second");
+        let publisher = world.add_publisher("publisher", &origins);
+        let [.., subscriber] = [first, second, first].map(|relay| add_league_subscriber(world, relay));
+        world.run_for(seconds(3));
+        Break::Reset.inject(world, [first, subscriber]);
+        publish_clip(world, publisher, CLIP);
+        world.run_for(duration);
+        world.add_link(second, first, LinkConfig::with_delay(millis(50)));
+        world.run_for(seconds(15));
+        Break::Reset.repair(world, [first, subscriber]);
+        let observations = collect_observations(world, RECOVERY_TIME);
+        ensure!(count_events(&observations, subscriber, is_clip_notice) == 1, "the clip has no notice");
         Ok(())
     });
 }

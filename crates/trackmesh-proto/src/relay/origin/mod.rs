@@ -23,6 +23,7 @@ use crate::Seq;
 use crate::context::Context;
 use crate::relay::demand::Change;
 use crate::relay::forwarder::Forwarder;
+use crate::relay::local_tracks::LocalState;
 use crate::routing::Router;
 use crate::session::Session;
 use crate::source::OVERLAP_TIMEOUT;
@@ -80,11 +81,13 @@ impl OriginTracks {
         if was_claimed != is_local {
             self.is_claimed[id] = is_local;
             let (track, path) = (&supply.store[id], supply.store[id].path.clone());
+            // An ended track expires at all its origins at once, so the route from another may be about to go too.
+            let has_expired = track.is_ended && supply.local_tracks.get_state(id) == LocalState::Absent;
             if is_local {
                 if router.add_local_track(context.now, &path) {
                     self.confirmations.delay_by_round_trips(context, 1);
                 }
-            } else if supply.is_available(id) || track.known_end == Seq::ZERO {
+            } else if (supply.is_available(id) && !has_expired) || track.known_end == Seq::ZERO {
                 router.remove_local_track(context.now, &path);
             } else {
                 self.tombstones.insert(context, router, Tombstone::from_track(context.now, track));
