@@ -235,7 +235,8 @@ impl Subscriber {
         if !is_at_limit || (missing_seq < end_seq && !is_overdue) {
             return false;
         }
-        if first_seq < end_seq {
+        // A backup that ended before the stall has only its end record left.
+        if first_seq < end_seq && !(feed[backup].is_ended && first_seq >= feed[backup].join.seq) {
             self.end_delivery(feed, id, EndReason::Superseded);
             self.deliver_backup(context, feed, backup, start, end_seq);
             let progress = &mut self.get_subscription(id).progress;

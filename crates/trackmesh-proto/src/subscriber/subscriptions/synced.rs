@@ -26,13 +26,16 @@ impl Subscriber {
 
     /// Removes track `id` from `deferred_starts` unless a `SEEK` is outstanding.
     pub(super) fn resolve_deferred_start(&mut self, context: &mut Context, id: TrackId) {
-        let is_deferred = self.subscriptions.get(&id).is_some_and(|subscription| match *subscription {
+        let retry_at = self.subscriptions.get(&id).and_then(|subscription| match *subscription {
             Subscription { progress: Progress::Seeking { retry_at }, .. }
             | Subscription { probe: Probe::Sent { retry_at }, .. }
-            | Subscription { switch_start: SwitchStart::Sent { retry_at, .. }, .. } => context.now < retry_at,
-            _ => false,
+            | Subscription { switch_start: SwitchStart::Sent { retry_at, .. }, .. } => Some(retry_at),
+            _ => None,
         });
-        if !is_deferred && self.deferred_starts.remove(&id) && !self.deferred_syncs.is_empty() {
+        if let Some(retry_at) = retry_at.filter(|time| context.now < *time) {
+            // A track that has lost its route repeats no `SEEK`, so nothing else would end the wait.
+            context.timer_table.set_if_earlier(Timer::Track(id), retry_at);
+        } else if self.deferred_starts.remove(&id) && !self.deferred_syncs.is_empty() {
             context.schedule_work(Timer::NewTracks);
         }
     }
