@@ -72,7 +72,7 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 
 ## Changes in 0.5.0
 
-Two independent model testers found the first four loosenings. An independent model reviewer read the changes to checks from 49c0647 to 8eade4e, compared
+Two independent model testers found the first four loosenings. An independent model reviewer read the changes to checks from 49c0647 to 7db105a, compared
 replaced scripts with their originals, and ran a few scripts but no Rust test.
 
 | Less strict | What is no longer checked |
@@ -81,11 +81,12 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail` | A predecessor's record that never arrives. |
 | `tail_that_a_crashed_origin_has_read_goes_to_the_fallback` (0eb498e) | The flush may time out. That is the undecidable case of bug 819. |
 | `new_origin_fetches_what_only_the_old_one_confirmed` (0eb498e) | That the flush completes. |
-| Nine tests of "no `prefix_gap` after a crash" are expected failures (046b7d9, bug 816) | One failing case satisfies each grid. Two have twins that require the gap, and four have twins with a draining origin, which omit its power loss in one. The CLI test still requires lossless delivery. Two have no twin, and nothing bounds the number of notices. |
+| Nine tests of "no `prefix_gap` after a crash" are expected failures (046b7d9, bug 816) | One failing case satisfies each grid. Four have passing twins that require the gap, two of them exactly one. Four have twins with a draining origin, of which one omits its power loss. The CLI test still requires lossless delivery. |
 | Oracle: `lost` (1532486) | An interrupted epoch may end as `lost` wherever it may be `superseded`, so a needless `lost` passes. No further frame is excused. |
-| `long_group_goes_dark.py` (bug 522) | An abort and the next group replace all 9,000 frames. The late viewer gets no frame of that group and no abort, and passes. |
+| `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` (fd07a1e) | A correction for the longer cache: the outage is 18 s instead of 14 s. Outages of 10 to 14 s, which lose nothing but fail the flush (bug 611), are unchecked. |
+| Case 613 has other arguments | Its original workload, with three relays, runs only in the simulator. |
 | `drained_edge_blocks_finish.py`, `restarts_block_confirmation.py`, `library_flush.py concurrent` (bede54e) | A correction for the longer flush: the bound is an undisturbed flush plus 2 s, instead of 3 s. A confirmation that is late by under one retention is now invisible. The last one also requires success, but was not shown to fail on 0.4.0. |
-| `earlier_epoch_at_farther_origin.py`, `confirmed_clip_first_groups.py` | Unchanged, but they wait for the later exit of `pub`, and so have lost their triggers. |
+| `confirmed_clip_first_groups.py` | Unchanged, but its crash follows the later exit of `pub`, so it has lost its trigger. |
 
 | Other change | Verdict | Reason |
 |---|---|---|
@@ -94,16 +95,22 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | Oracle: a flushed frame that only a relay holds | Stricter | It is required again, which undoes a loosening of 0eb498e. |
 | Promise check: another source's frame excuses ±1.3 s instead of ±3 s | Stricter, and a correction | A sparse track's frame counts until its next one, which is wider: 100 s for the catalog. |
 | `relay_crash_at_any_time_of_a_flush_loses_nothing` | Stricter | The 3 s cut is back, and every flush must succeed. |
-| `seeds`; saved scenarios 723347 and 727429 | Stricter | Each open scenario has its own test, which any violation satisfies. The two moved unchanged, and nobody knows why they pass. |
+| `seeds`; saved scenarios 723347, 727429 and 903501 | Stricter | Each open scenario has its own test, which any violation satisfies. The three moved unchanged. Why the first two pass is unknown. |
 | Three expected failures of bugs 202 and 604 | Stricter | They must pass, with the same bodies. |
 | Gateway: `read_label`; `token_file_owner.py` | Stricter | A retraction no longer excuses a wrong frame, nor a warning a failed renewal. |
 | `blocked_subscriber_origin_crash.py`, `confirmed_clip_in_short_break.py` | Stricter | The fault keeps its length, and status 1 no longer excuses a loss. |
-| `confirmed_tail_dropped.py` | As strict | The successor starts during the final wait. It fails on 0.4.0. |
+| `confirmed_tail_dropped.py`, `earlier_epoch_at_farther_origin.py` | As strict | The successor starts during the final wait. They fail on 0.4.0. |
+| `long_group_goes_dark.py` | As strict | It first accepted an abort instead of all frames. With `whole` it has the old condition, and bug 522 stays open. |
+| `isolated_relay_confirms_nothing`, `check_flush_result`, the gateway's fetch from an earlier session | Stricter | One more assertion, an oracle violation is no longer a failed flush, and the two encoders share frames. |
+| `cpu_monitor`: 10 ms of running and 30 ms of waiting is no shortage | Correction | That rule caused bug 614. A contended sample is still asserted, and no scenario changed. |
+| Three CLI tests no longer await readiness before a first link | Correction | That readiness was bug 315. A new test requires 503. |
+| `client_with_many_prefixes_gives_way_to_one_with_few` | Correction | It expected bug 407. All three clients must now be served. |
 | `restarted_publisher_starts_a_new_epoch_at_group_zero` expects `lost` | Correction | `superseded` hid that the killed publisher's tail is unknown. |
 | `wire`, `scripted_peers`, `reports_of_one_publisher_neither_fill_a_link_nor_displace_those_of_another` (removed) | Correction | `ORIGIN_RESET` and `PUBLISHER_COUNT` are gone. A new test shows that the former prevents no gap. |
-| `extensions` skips `HISTORY`; `accepts_groups_that_are_one_retention_late` names two versions | As strict | The assertions stay. |
+| `extensions` skips `HISTORY`; the unit test of bug 533; `accepts_groups_that_are_one_retention_late` names two versions | As strict | The assertions stay. |
 | Bug 517's expected failure waits for the next announcement | Correction | Only a longer stall still shows the bug. |
 | `decomposed_broadcast_name.py` accepts a refusal | Correction | Its first version required frames. A test asserts that the encoder gets the refusal. |
 
 The reviewer also found that the fixes of bugs 819 and 116 let a publisher that announces a distant end deliver new frames for 14 s after its token's
-expiry, 20 s after a narrower renewal, and 33 s with both. 0.4.0 delivers none.
+expiry, 20 s after a narrower renewal, and 33 s with both. 0.4.0 delivers none. The expiry is fixed (bug 416). The 20 s remain, as documented,
+but only while the earlier token is valid, so they give nothing that the publisher would not have without renewing.
