@@ -83,6 +83,7 @@ pub enum Event {
         track: String,
         epoch: String,
     },
+    TrackResumed {},
     TrackEnded {
         track: String,
         epoch: String,

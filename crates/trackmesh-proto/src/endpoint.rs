@@ -89,6 +89,8 @@ pub struct SessionOptions {
     pub max_lag: Option<Duration>,
     /// On a client, the index of the dialled relay in its list (L8).
     pub relay_index: usize,
+    /// On a client, the length of that list.
+    pub relay_count: usize,
 }
 
 /// What the transport has proved about a peer.

@@ -172,6 +172,8 @@ impl SubscriberTask {
                 };
                 checker::Event::TrackEnded { track: track.as_str(), epoch: epoch.0, reason }
             }
+            // The checker counts an interruption up to the next frame.
+            Event::TrackResumed { .. } => return,
             Event::Fetched { .. } => unreachable!("the replayer requests no group"),
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         };

@@ -350,7 +350,10 @@ impl Egress {
                 None => drop(self.fetch_replies.remove(&fetch_id).map(|reply| reply.send(result))),
             },
             Event::TrackInterrupted { track, .. } => self.get_track(&track).tail.record_stop(true),
-            Event::Synced { .. } | Event::TrackSkipped { .. } | Event::PrefixGap { .. } => {}
+            Event::Synced { .. }
+            | Event::TrackResumed { .. }
+            | Event::TrackSkipped { .. }
+            | Event::PrefixGap { .. } => {}
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
         }
     }

@@ -148,6 +148,11 @@ impl Client {
         self.links.iter().filter(|link| link.is_active()).map(|link| link.slot)
     }
 
+    /// Returns whether a standby session is about to be activated, because its relay is in another partition.
+    pub fn has_pending_activation(&self) -> bool {
+        self.links.iter().any(|link| !link.is_active() && link.change_at.is_some())
+    }
+
     pub fn wake_sessions(&self, context: &mut Context) {
         self.iter_active_slots().for_each(|slot| context.urgent.push(slot));
     }
@@ -297,6 +302,11 @@ impl Client {
         self.links
             .iter()
             .any(|link| link.slot == slot && self.overloads.contains(link.relay_index, Overload::Session))
+    }
+
+    /// Returns whether the active session in `slot` is about to be closed, because another replaces it.
+    pub fn is_redundant(&self, slot: Slot) -> bool {
+        self.links.iter().any(|link| link.slot == slot && link.is_active() && link.change_at.is_some())
     }
 
     /// Returns whether a publisher sends on the session in `slot`. A redundant one gets half of its remaining time, in which

@@ -88,8 +88,9 @@ pub(super) struct PublisherSession {
     pub shares: ShareSet,
     /// Includes `shares`, and until [`Timer::ShareOverlap`] those that have moved to another session.
     pub announced_shares: ShareSet,
-    /// The value of the last `SPLIT`.
     pub is_split: bool,
+    /// The value of the last `SPLIT`.
+    pub is_partial: bool,
     /// Whether its relay has sent `UNDELIVERED`.
     pub has_undelivered_records: bool,
     /// The revoked tracks that it had not announced, and now must not.
@@ -296,6 +297,7 @@ impl Role for Publisher {
                 shares: NO_SHARES,
                 announced_shares: NO_SHARES,
                 is_split: false,
+                is_partial: false,
                 has_undelivered_records: false,
                 refused_tracks: self.revoked_tracks.clone(),
                 tracks_after_token: None,
@@ -366,6 +368,10 @@ impl Role for Publisher {
                 self.check_flushes(node);
             }
             SessionMessage::Undelivered => self.handle_undelivered(node, slot),
+            SessionMessage::Yield { source_id } => {
+                let paths = self.stall_detector.handle_yield(&mut node.context, source_id);
+                self.announce_states(&mut node.context, paths);
+            }
             SessionMessage::Deny { path, epoch, is_denied } => {
                 self.tracks.observe_denial(&path, epoch, is_denied);
                 self.last_denied_path = is_denied.then_some(path).or(self.last_denied_path.take());

@@ -38,6 +38,8 @@ pub(crate) struct Requester {
     policy: RequesterPolicy,
     /// In [`crate::wire::Chunk::DELAY_UNIT`] (L6).
     link_delay: u8,
+    /// The `queue_delay` of the latest chunk.
+    chunk_delay: u8,
     state: DirectionState,
     edits: EditQueue,
     cut: Option<Box<InboundCut>>,
@@ -100,6 +102,7 @@ impl Requester {
         Self {
             slot,
             link_delay: 0,
+            chunk_delay: 0,
             policy,
             state,
             edits,
@@ -119,6 +122,10 @@ impl Requester {
 
     pub fn set_link_delay(&mut self, link_delay: u8) {
         self.link_delay = link_delay;
+    }
+
+    pub fn get_chunk_delay(&self) -> u8 {
+        self.chunk_delay
     }
 
     pub fn get_link_delay(&self) -> u8 {

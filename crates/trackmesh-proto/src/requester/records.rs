@@ -55,6 +55,7 @@ impl Requester {
         encoded_bytes: usize,
     ) -> Result<EntryId, CloseReason> {
         let (id, entry) = self.resolve_alias(chunk.alias)?;
+        self.chunk_delay = chunk.queue_delay;
         if let Some(seq) = chunk.first_seq {
             let next_seq = std::mem::replace(&mut self.tracks[entry].next_seq, seq);
             if seq < next_seq || self.fetches.is_repairing() {

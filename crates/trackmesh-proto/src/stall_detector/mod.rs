@@ -63,6 +63,8 @@ struct Activity {
     /// Only an origin fills it, because a publisher does not know whether it has a backup.
     continuous_tracks: ContinuousTracks,
     track_failure: Option<TrackFailure>,
+    /// Until when it stays stalled at its publisher, because one of its origins has sent `YIELD`.
+    yields_until: Timestamp,
     probe: Option<Box<BackupProbe>>,
 }
 
@@ -229,6 +231,7 @@ impl StallDetector {
                     sampled_tracks: SampledTracks::default(),
                     continuous_tracks: ContinuousTracks::default(),
                     track_failure: None,
+                    yields_until: Timestamp::ZERO,
                     probe: None,
                 })
         });
@@ -311,6 +314,7 @@ impl StallDetector {
         source.set_state(match source.state {
             State::Starting => State::Sending { since: now },
             State::Sending { .. } => source.state,
+            State::Stalled { .. } if now < source.yields_until => source.state,
             State::Stalled { .. } if source.track_failure == Some(TrackFailure::WithBackup) => source.state,
             State::Stalled { .. } => State::Recovering { since: now, arrival_count: 1 },
             State::Recovering { since, arrival_count } => {
@@ -382,6 +386,13 @@ impl StallDetector {
         let source = self.sources.get_mut(&(slot, track.metadata.source.id))?;
         source.track_failure = Some(TrackFailure::WithBackup);
         source.probe.get_or_insert_default().next_path = Some(track.path.clone());
+        source.mark_stalled(context, false)
+    }
+
+    /// Handles `YIELD` at a publisher. The origin repeats it at each probe.
+    pub fn handle_yield(&mut self, context: &mut Context, source_id: u64) -> Option<Range<Path>> {
+        let source = self.sources.get_mut(&(Slot::LOCAL, source_id))?;
+        source.yields_until = context.now + 2 * PROBE_INTERVAL;
         source.mark_stalled(context, false)
     }
 

@@ -211,7 +211,7 @@ impl TrackStore {
         if announce.scope.has_records() && (announce.is_ended || announce.state <= RouteState::Stalled) {
             track.known_end = track.known_end.max(announce.end_seq);
         }
-        self.observe_join_point(id, announce.join, now.saturating_sub(announce.join_age));
+        track.observe_join_point(announce.join, now, announce.join_age);
         self.observe_group_runs(id, &announce.group_runs);
         self.raise_first_allowed(id, announce.metadata.first_allowed);
     }
@@ -256,8 +256,8 @@ impl TrackStore {
         self.observe_join_point(id, end, now);
     }
 
-    pub fn observe_join_point(&mut self, id: TrackId, join: JoinPoint, time: Timestamp) {
-        self.tracks[id.index()].observe_join_point(join, time);
+    pub fn observe_join_point(&mut self, id: TrackId, join: JoinPoint, now: Timestamp) {
+        self.tracks[id.index()].observe_join_point(join, now, std::time::Duration::ZERO);
         self.update_tier(id);
     }
 

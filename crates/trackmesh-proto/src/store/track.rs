@@ -131,7 +131,7 @@ impl Track {
             start_micros: compute_start_micros(now, announce.age),
             max_start_error_ms: announce.get_max_error_ms(),
             join,
-            join_time_ms: to_wrapping_millis(now.saturating_sub(announce.age)),
+            join_time_ms: to_wrapping_millis(now, announce.age),
             is_ended,
             head_seq,
             known_end,
@@ -155,7 +155,7 @@ impl Track {
     pub fn to_announce(&self, now: Timestamp, scope: Scope, state: RouteState, next_seq: Seq) -> Announce {
         let Self { alias, epoch, is_ended, start_offset, join, known_end: end_seq, .. } = *self;
         let (path, metadata) = (self.path.clone(), TrackMetadata::clone(&self.metadata));
-        let (age, join_age) = (self.get_age(now), now.duration_since(self.get_join_time(now)));
+        let (age, join_age) = (self.get_age(now), self.get_join_age(now));
         Announce {
             scope,
             alias,
@@ -186,8 +186,14 @@ impl Track {
 
     /// Returns when the record at `join` was published, or a later time.
     pub fn get_join_time(&self, now: Timestamp) -> Timestamp {
-        let age_ms = to_wrapping_millis(now).wrapping_sub(self.join_time_ms);
-        now.min(Timestamp::from_micros(now.as_micros().div_ceil(1000).saturating_sub(age_ms.into()) * 1000))
+        now.saturating_sub(self.get_join_age(now))
+    }
+
+    /// Returns the age of the record at `join`, or less. Unlike a [`Timestamp`], it can precede the start of this process.
+    fn get_join_age(&self, now: Timestamp) -> Duration {
+        let age_ms = to_wrapping_millis(now, Duration::ZERO).wrapping_sub(self.join_time_ms);
+        let rounding = Duration::from_micros(now.as_micros().next_multiple_of(1000) - now.as_micros());
+        Duration::from_millis(age_ms.into()).saturating_sub(rounding)
     }
 
     pub fn get_rank(&self) -> Rank {
@@ -243,9 +249,9 @@ impl Track {
     }
 
     #[inline]
-    pub(super) fn observe_join_point(&mut self, join: JoinPoint, time: Timestamp) {
+    pub(super) fn observe_join_point(&mut self, join: JoinPoint, now: Timestamp, age: Duration) {
         if join.seq > self.join.seq {
-            (self.join, self.join_time_ms) = (join, to_wrapping_millis(time));
+            (self.join, self.join_time_ms) = (join, to_wrapping_millis(now, age));
             self.open_group_bytes = 0;
         }
     }
@@ -262,9 +268,11 @@ impl Track {
         let allocated_bytes = self.log.insert(now, seq, record, max_segment_bytes)?;
         match record.kind {
             RecordKind::Continuation => {}
-            RecordKind::GroupStart { group } => self.observe_join_point(JoinPoint { seq, group }, now),
+            RecordKind::GroupStart { group } => {
+                self.observe_join_point(JoinPoint { seq, group }, now, Duration::ZERO)
+            }
             RecordKind::End { group_count } => {
-                self.observe_join_point(JoinPoint { seq, group: group_count }, now);
+                self.observe_join_point(JoinPoint { seq, group: group_count }, now, Duration::ZERO);
                 self.is_ended = true;
             }
         }
@@ -284,6 +292,8 @@ pub(super) fn compute_start_micros(now: Timestamp, age: Duration) -> i64 {
     now.as_micros() as i64 - age.as_micros() as i64
 }
 
-fn to_wrapping_millis(time: Timestamp) -> u32 {
-    time.as_micros().div_ceil(1000) as u32
+/// Returns the time that is `age` before `now`, rounded up.
+fn to_wrapping_millis(now: Timestamp, age: Duration) -> u32 {
+    let age = age.min(Duration::from_millis((u32::MAX / 2).into()));
+    (compute_start_micros(now, age) + 999).div_euclid(1000) as u32
 }

@@ -54,6 +54,12 @@ pub enum Event {
         track: Path,
         epoch: Epoch,
     },
+    /// An interrupted track has a path again, and is only idle. A frame or a gap also ends an interruption.
+    #[non_exhaustive]
+    TrackResumed {
+        track: Path,
+        epoch: Epoch,
+    },
     #[non_exhaustive]
     TrackEnded {
         track: Path,

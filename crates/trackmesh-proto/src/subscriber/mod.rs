@@ -5,6 +5,7 @@ mod delivery;
 mod epochs;
 mod event;
 mod feed;
+mod first_dials;
 mod group_fetches;
 mod interest;
 mod lost_relays;

@@ -6,6 +6,7 @@ use crate::wire::{Chunk, QueryBody};
 use std::collections::BTreeSet;
 
 use super::feed::{Feed, FeedEvent};
+use super::first_dials::FirstDials;
 use super::interest::{Interest, Request};
 use super::lost_relays::LostRelays;
 use super::recalls::Recalls;
@@ -55,7 +56,7 @@ pub(super) trait Consumer: Default {
     );
     fn handle_track_readable(&mut self, _context: &mut Context, _feed: &mut Feed, _id: TrackId) {}
     /// The sweep visits each track that [`Self::needs_records`] once a second.
-    fn handle_track_swept(&mut self, _context: &Context, _feed: &Feed, _id: TrackId) {}
+    fn handle_track_swept(&mut self, _context: &mut Context, _feed: &Feed, _id: TrackId) {}
     fn handle_track_overdue(&mut self, _context: &Context, _feed: &Feed, _id: TrackId) {}
     fn handle_message(
         &mut self,
@@ -92,6 +93,9 @@ pub(super) struct Receiver<C> {
     unfinished_cut: Option<Request>,
     /// Added prefixes whose `Synced` event is still due.
     unsynced: BTreeSet<Prefix>,
+    first_dials: FirstDials,
+    /// Whether a complete listing is unreported, because a fallback may be in another partition.
+    has_deferred_listing: bool,
     recalls: Recalls,
     lost_relays: LostRelays,
     /// Whether a relay has just refused a request, which must then not be applied.
@@ -113,11 +117,14 @@ impl<C: Consumer> Receiver<C> {
         );
         let (interest, consumer, unfinished_cut, unsynced, recalls, lost_relays, is_refused) =
             Default::default();
+        let (first_dials, has_deferred_listing) = Default::default();
         Engine::new(
             node,
             Self {
                 client,
                 feed,
+                first_dials,
+                has_deferred_listing,
                 interest,
                 consumer,
                 unfinished_cut,
@@ -200,9 +207,23 @@ impl<C: Consumer> Receiver<C> {
         }
     }
 
+    /// Returns whether `Synced` waits for a fallback that may list other tracks than the active sessions.
+    fn try_defer_listing(&mut self, now: Timestamp) -> bool {
+        let should_defer = self.first_dials.is_pending(now) || self.client.has_pending_activation();
+        self.has_deferred_listing |= should_defer;
+        should_defer
+    }
+
     /// Reports the added prefixes within `ancestor` whose listings are complete.
     fn report_synced(&mut self, context: &mut Context, ancestor: &Prefix) {
         self.recalls.handle_listing(context, &self.feed, ancestor);
+        self.report_listed_prefixes(context, ancestor);
+    }
+
+    fn report_listed_prefixes(&mut self, context: &mut Context, ancestor: &Prefix) {
+        if self.try_defer_listing(context.now) {
+            return;
+        }
         for prefix in Vec::from_iter(
             self.unsynced.extract_if(ancestor.to_range(), |prefix| self.feed.is_synced(prefix)),
         ) {
@@ -265,7 +286,7 @@ impl<C: Consumer> Receiver<C> {
                 }
             }
             self.recalls.handle_listing(context, &self.feed, &prefix);
-            if self.feed.is_synced(&prefix) {
+            if self.feed.is_synced(&prefix) && !self.try_defer_listing(context.now) {
                 self.consumer.handle_synced(context, &mut self.feed, prefix);
             } else {
                 self.unsynced.insert(prefix);
@@ -294,6 +315,7 @@ impl<C: Consumer> Role for Receiver<C> {
         if C::CLASS.has_records() {
             self.lost_relays.handle_established(&node.sessions[session.into()]);
         }
+        self.first_dials.handle_established(&node.context, &node.sessions[session.into()].options);
         Ok(())
     }
 
@@ -307,6 +329,7 @@ impl<C: Consumer> Role for Receiver<C> {
         self.recalls.handle_closed(context, session);
         self.lost_relays.handle_closed(context.now, session, self.client.is_draining(slot));
         self.is_refused = !session.is_standby && reason.code.is_refusal();
+        self.first_dials.record_end(session.options.relay_index);
         self.client.handle_closed(slot);
         self.interest.handle_closed(slot);
         self.feed.remove_link(context, slot);
@@ -406,6 +429,7 @@ impl<C: Consumer> Role for Receiver<C> {
     }
 
     fn handle_ack(&mut self, context: &mut Context, slot: Slot, _bytes_read: u64) {
+        self.feed.handle_ack(context.now, slot);
         if self
             .feed
             .iter_unlisted_prefixes(slot)
@@ -440,6 +464,8 @@ impl<C: Consumer> Role for Receiver<C> {
             self.finish_cut(&mut node.context);
             for slot in self.client.iter_active_slots() {
                 self.feed.update_link(&mut node.context, slot, node.sessions[slot].is_working());
+                self.feed
+                    .set_heartbeat_interval(slot, node.sessions[slot].get_heartbeat_interval(node.timers()));
             }
             if std::mem::take(&mut self.is_refused) {
                 self.assign_shares(&mut node.context);
@@ -475,6 +501,9 @@ impl<C: Consumer> Role for Receiver<C> {
                     self.send_recalls(context, &node.sessions);
                 }
             }
+        }
+        if std::mem::take(&mut self.has_deferred_listing) {
+            self.report_listed_prefixes(context, &Prefix::root());
         }
         if self.recalls.has_changes() {
             self.send_recalls(context, &node.sessions);

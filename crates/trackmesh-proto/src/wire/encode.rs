@@ -143,6 +143,10 @@ impl SessionMessage<'_> {
                 body.write_duration(*lag);
                 MessageType::LinkLag
             }
+            Self::Yield { source_id } => {
+                body.write_u64(*source_id);
+                MessageType::Yield
+            }
             Self::Split(is_split) => {
                 body.push((*is_split).into());
                 MessageType::Split

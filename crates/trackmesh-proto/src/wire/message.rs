@@ -72,6 +72,7 @@ pub(super) enum MessageType {
     History = 0x73,
     Limits = 0x70,
     Certificate = 0x71,
+    Yield = 0x74,
     Probe = 0x51,
     Padding = 0x52,
     UplinkProbe = 0x53,
@@ -172,6 +173,10 @@ pub enum SessionMessage<'a> {
     LinkLag(Duration),
     /// Whether the publisher sends some of its tracks only to another origin (L8).
     Split(bool),
+    /// Tells a publisher that has sent `Split` that this source yields to a backup, for a stopped continuous track (S2).
+    Yield {
+        source_id: u64,
+    },
     /// Whether the sending relay has no other link (D9).
     Leaf(bool),
     /// Records of the publisher expire, and the peer that requested them is still unreachable (D9).

@@ -255,6 +255,16 @@ impl Track<'_> {
         Ok(())
     }
 
+    /// Only an interruption is revoked, and only if no frame is overdue.
+    pub fn check_resumption(&self, delivery: &mut Delivery) -> CheckResult {
+        let Context { now, conditions, .. } = *self.context;
+        let next_frame = self.publication.find_frame(delivery.cursor);
+        let is_idle = next_frame.is_none_or(|frame| frame.written_at + conditions.propagation_bound >= now);
+        ensure!(delivery.interrupted_at.is_some() && is_idle, "false resumption", "{self} {delivery:?}");
+        delivery.advance_cursor(now, delivery.cursor);
+        Ok(())
+    }
+
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn check_end(&self, delivery: &mut Delivery, reason: EndReason) -> CheckResult {
         let now = self.context.now;

@@ -79,6 +79,7 @@ impl SubscriberModel {
             | Event::Frame(Frame { track, epoch, .. })
             | Event::Gap(Gap { track, epoch, .. })
             | Event::TrackInterrupted { track, epoch, .. }
+            | Event::TrackResumed { track, epoch, .. }
             | Event::TrackSkipped { track, epoch, .. }
             | Event::TrackEnded { track, epoch, .. } => (track.as_str(), *epoch),
             _ => unreachable!("`event` is {event:?}, which has no match arm"),
@@ -133,6 +134,7 @@ impl SubscriberModel {
                 }
                 Ok(())
             }
+            Event::TrackResumed { .. } => track.check_resumption(delivery),
             _ => track.check_interruption(delivery),
         }
     }

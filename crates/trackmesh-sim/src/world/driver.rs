@@ -96,6 +96,7 @@ impl World {
             credential: if has_token { Credential::Anonymous } else { Credential::Trusted },
             link_cost: config.cost,
             max_lag: config.max_lag,
+            relay_count: self.nodes[node.0].links.len(),
             relay_index: self.nodes[node.0]
                 .links
                 .partition_point(|link| *link < self.connections[socket.connection as usize].link),

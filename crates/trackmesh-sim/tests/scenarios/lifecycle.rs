@@ -160,7 +160,7 @@ fn gap_before_a_withdrawal_is_passed_on() -> CheckResult {
     simulation.world.flush_publisher(publisher, seconds(1));
     simulation.run_for(seconds(30))?;
 
-    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "finished"]);
+    assert_eq!(list_transitions(&simulation, subscriber, track), ["started at 0", "interrupted", "finished"]);
     assert_eq!(list_gaps(&simulation, subscriber).len(), 1);
     Ok(())
 }

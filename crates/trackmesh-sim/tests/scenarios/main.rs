@@ -39,6 +39,7 @@ mod flushing;
 mod grid;
 mod held_epochs;
 mod interest_monitor;
+mod isolated_listings;
 mod isolation;
 mod join_times;
 mod large_edit_storms;

@@ -83,3 +83,34 @@ fn oracle_refuses_a_skip_once_the_subscriber_has_caught_up() -> Result<()> {
     let result = simulation.oracle.check_observation(&simulation.world, subscriber, &observation);
     crate::oracle_checks::check_violation(result, "needless gap")
 }
+
+#[test]
+fn slow_application_skips_what_waits_in_the_socket() {
+    run_cases([()], |simulation, ()| {
+        let relay = simulation.world.add_relay("relay");
+        let publisher = Encoder::DEFAULT.add_publisher(&mut simulation.world, "publisher", relay);
+        let subscriber =
+            add_linked_subscriber(&mut simulation.world, relay, LinkConfig::default(), Some(millis(500)));
+        simulation.set_interest(subscriber, &["/league"]);
+        let track = simulation.publish_track(
+            publisher,
+            CAMERA,
+            TrackPattern { group_frames: 5, ..TrackPattern::VIDEO },
+        );
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.world.set_read_rate(subscriber, Some(0));
+        simulation.run_for(millis(1_800))?;
+        simulation.world.set_read_rate(subscriber, None);
+        let frame_count = count_frames(simulation, subscriber);
+        simulation.run_for(seconds(1))?;
+        let max_delay = list_delays(simulation, subscriber, track).into_iter().skip(frame_count + 15).max();
+        check_at_most(
+            "delay after the first 600 ms of the backlog",
+            max_delay.context("no frame")?,
+            millis(700),
+        )?;
+        finish_tracks(simulation)
+    });
+}

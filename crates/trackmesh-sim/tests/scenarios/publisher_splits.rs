@@ -309,3 +309,38 @@ fn division_that_cannot_help_costs_little() {
     });
     print_maximum("frames lost to divisions, in thousandths", costs);
 }
+
+#[test]
+fn stopped_continuous_track_switches_the_tracks_of_both_origins() {
+    run_cases(BOTTLENECKS, |simulation, &bottleneck| {
+        let mesh = Mesh::start_split(simulation, Encoding::Constant, bottleneck)?;
+        let backup = mesh.add_backup(&mut simulation.world);
+        let source =
+            simulation.world.update_publisher(mesh.publisher, |core, now| core.create_source(now, 1));
+        let options = TrackOptions::default().with_continuous(true);
+        let mut publish_tracks = |publisher, options| {
+            let paths = (0..16).map(|index| format!("/league/audio-{index}"));
+            let pattern = TrackPattern::with_frame_bytes(50);
+            paths.map(|path| simulation.publish_track_with(publisher, &path, pattern, options)).collect_vec()
+        };
+        let (mains, backups) = (
+            publish_tracks(mesh.publisher, options.with_source(Some(source))),
+            publish_tracks(backup, options),
+        );
+        simulation.run_for(seconds(4))?;
+        for (is_frozen, expected_index) in [(true, 1), (false, 0)] {
+            simulation.set_track_frozen(mains[0], is_frozen);
+            simulation.run_for(seconds(8))?;
+            let start = simulation.world.now();
+            simulation.run_for(seconds(4))?;
+            for (main, backup) in mains.iter().zip(&backups) {
+                let index = find_selected_epoch(simulation, mesh.viewer, &[*main, *backup], start)?;
+                ensure!(
+                    index == Some(expected_index),
+                    "{main:?} has epoch {index:?}, expected {expected_index}"
+                );
+            }
+        }
+        Ok(())
+    });
+}

@@ -402,3 +402,47 @@ fn tail_of_a_publisher_that_is_cut_off_precedes_a_later_source() {
         Reception::new(simulation, viewer, first)?.check_complete()
     });
 }
+
+#[test]
+fn backup_replaces_a_main_source_that_restarts_while_the_edge_is_down() {
+    run_cases([false, true], |simulation, &crashes| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let first = publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        simulation.world.crash_node(edge);
+        simulation.run_for(millis(500))?;
+        if crashes {
+            simulation.world.restart_node(main)
+        } else {
+            simulation.end_track(first)
+        }
+        simulation.run_for(seconds(4))?;
+        publish_camera(simulation, main);
+        simulation.run_for(millis(1_500))?;
+        simulation.world.restart_node(edge);
+        check_continuity(simulation, viewer)
+    });
+}
+
+#[test]
+fn switch_loses_nothing_while_the_edge_restarts() {
+    run_cases([Change::MainEnds, Change::MainCrashes, Change::MainFreezes], |simulation, &change| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let main_track = publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        simulation.world.crash_node(edge);
+        simulation.run_for(millis(500))?;
+        match change {
+            Change::MainEnds => simulation.end_track(main_track),
+            Change::MainCrashes => simulation.world.crash_node(main),
+            _ => simulation.set_frozen(main, true),
+        }
+        simulation.run_for(millis(4_500))?;
+        simulation.world.restart_node(edge);
+        check_continuity(simulation, viewer)
+    });
+}

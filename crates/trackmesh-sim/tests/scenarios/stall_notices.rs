@@ -7,6 +7,7 @@ use trackmesh_proto::{Event, Timestamp};
 use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
+use crate::reception::*;
 
 const SCORE: &str = "/league/match-17/score";
 const NOTICE_TIMEOUT: Duration = seconds(3);
@@ -192,5 +193,96 @@ fn subscriber_with_late_timers_checks_all_of_its_tracks_once_a_second() {
         ensure!(notice_times.len() == TRACK_COUNT, "{} notices, expected {TRACK_COUNT}", notice_times.len());
         let duration = notice_times[TRACK_COUNT - 1].duration_since(notice_times[0]);
         check_at_most("the time from the first notice to the last", duration, seconds(1) + PAUSE_DURATION)
+    });
+}
+
+#[test]
+fn frame_whose_fragments_arrive_slowly_gets_a_notice() {
+    run_cases(iproduct!(HOPS, PHASES_MS), |simulation, &(hop, phase_ms)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let camera = simulation.publish_track(chain.publisher, CAMERA, IDLE);
+        simulation.run_for(millis(1_000 + phase_ms))?;
+        throttle_hop(simulation, &chain, hop, Some(12_500));
+        let due_at = simulation.world.now();
+        simulation.write_frame(camera, true, 70_000);
+        simulation.run_for(seconds(5))?;
+        check_notice(simulation, camera, due_at)?;
+        throttle_hop(simulation, &chain, hop, None);
+        finish_tracks(simulation)
+    });
+}
+
+#[test]
+fn keyframes_on_a_slow_subscriber_link_cause_timely_notices() {
+    run_cases(PHASES_MS, |simulation, &phase_ms| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let pattern =
+            TrackPattern { group_frames: 50, keyframe_bytes: 20_000, ..TrackPattern::with_frame_bytes(500) };
+        let paths = (0..8).map(|index| format_track_path("/league", index));
+        let tracks =
+            paths.map(|path| simulation.publish_track(chain.publisher, &path, pattern)).collect_vec();
+        simulation.run_for(millis(5_000 + phase_ms))?;
+        throttle_hop(simulation, &chain, Hop::Subscriber, Some(12_500));
+        simulation.run_for(seconds(20))?;
+        tracks.iter().try_for_each(|track| {
+            Reception::new(simulation, chain.subscriber, *track)?.check_silence().map(drop)
+        })
+    });
+}
+
+#[test]
+fn short_delays_of_many_links_add_up() {
+    run_cases([()], |simulation, ()| {
+        let relays: [_; 13] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = Encoder::DEFAULT.add_publisher(&mut simulation.world, "publisher", relays[0]);
+        add_viewer(simulation, relays[12], "/league");
+        simulation.begin_faults();
+        simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        let score = simulation.publish_track(publisher, SCORE, IDLE);
+        simulation.run_for(seconds(4))?;
+        for delay_ms in (1..=300).step_by(5) {
+            for ends in relays.windows(2) {
+                simulation.world.update_link(ends[0], ends[1], |link| link.delay = millis(delay_ms));
+            }
+            simulation.run_for(millis(150))?;
+        }
+        let due_at = simulation.world.now();
+        simulation.write_frame(score, true, 10);
+        simulation.run_for(NOTICE_TIMEOUT)?;
+        check_notice(simulation, score, due_at)
+    });
+}
+
+#[test]
+fn idle_track_is_resumed_once_its_path_has_recovered() {
+    run_cases(iproduct!(HOPS, [false, true]), |simulation, &(hop, is_cut)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.publish_track(chain.publisher, CAMERA, TrackPattern::with_frame_bytes(1_000));
+        let score = simulation.publish_track(chain.publisher, SCORE, IDLE);
+        simulation.run_for(seconds(2))?;
+        let ends = chain.get_ends(hop);
+        if is_cut {
+            Break::Silent.inject(&mut simulation.world, ends)
+        } else {
+            throttle_hop(simulation, &chain, hop, Some(5_000))
+        }
+        simulation.run_for(seconds(6))?;
+        if is_cut {
+            Break::Silent.repair(&mut simulation.world, ends)
+        } else {
+            throttle_hop(simulation, &chain, hop, None)
+        }
+        simulation.run_for(seconds(8))?;
+
+        let score_epoch = simulation.oracle.history.get_publication(score).epoch;
+        let notices = iter_events(simulation, chain.subscriber).filter_map(|event| match event {
+            Event::TrackInterrupted { epoch, .. } if *epoch == score_epoch => Some("interrupted"),
+            Event::TrackResumed { epoch, .. } if *epoch == score_epoch => Some("resumed"),
+            _ => None,
+        });
+        let notices = notices.dedup().collect_vec();
+        ensure!(notices == ["interrupted", "resumed"], "`notices` is {notices:?}");
+        finish_tracks(simulation)
     });
 }

@@ -46,7 +46,7 @@ impl<R: Role> Reconnector<R> {
         loop {
             match self.receive_event().await {
                 TaskEvent::Dial(DialEvent::Connected { target, stream }) => {
-                    self.sessions.open_session(&self.shared, target, stream)
+                    self.sessions.open_session(&self.shared, target, self.relays.len(), stream)
                 }
                 TaskEvent::Dial(DialEvent::Failed) => {
                     let error = self.take_dial_error();

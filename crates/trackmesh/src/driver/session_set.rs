@@ -37,8 +37,19 @@ impl SessionSet {
         self.sessions.len()
     }
 
-    pub fn open_session<R: Role>(&mut self, shared: &Shared<R>, target: usize, stream: Stream) {
-        let options = SessionOptions { is_dialler: true, relay_index: target, ..SessionOptions::default() };
+    pub fn open_session<R: Role>(
+        &mut self,
+        shared: &Shared<R>,
+        target: usize,
+        relay_count: usize,
+        stream: Stream,
+    ) {
+        let options = SessionOptions {
+            is_dialler: true,
+            relay_index: target,
+            relay_count,
+            ..SessionOptions::default()
+        };
         let id = shared.update(|state, now| state.role.get_endpoint().open_session(now, options));
         self.sessions.push(Session::new(id, target, stream));
     }

@@ -24,6 +24,7 @@ enum Record<'a> {
     PrefixGap { prefix: &'a str, reason: &'a str },
     Gap { track: &'a str, epoch: String, first_group: u64, last_group: u64, reason: &'a str },
     TrackInterrupted { track: &'a str, epoch: String },
+    TrackResumed { track: &'a str, epoch: String },
     TrackSkipped { track: &'a str, epoch: String, is_final: bool },
     TrackEnded { track: &'a str, epoch: String, reason: &'a str },
     Fetched { fetch_id: u64, payloads: Vec<String> },
@@ -31,10 +32,12 @@ enum Record<'a> {
     SessionClosed { reason: &'a str, detail: &'a str },
 }
 
-/// Prints events until an error. Output is flushed whenever no further event is ready.
+/// Prints events until an error. Output is flushed whenever no further event is ready. If the subscriber `has_max_lag`,
+/// it is flushed after each event, so that a backlog stays where its age is known.
 pub async fn print_events(
     subscriber: &mut Subscriber,
     mut edits: EditReader,
+    has_max_lag: bool,
 ) -> Result<Infallible, CliError> {
     let (mut stdout, base64) = (StdoutBuffer::default(), create_base64_engine());
     loop {
@@ -54,7 +57,11 @@ pub async fn print_events(
                 Notification::SessionClosed(reason) => encode_close(&mut stdout.bytes, reason)?,
                 _ => unreachable!("`notification` is {notification:?}, which has no match arm"),
             }
-            next = if stdout.is_full() { Ok(None) } else { subscriber.try_receive_notification() };
+            next = if has_max_lag || stdout.is_full() {
+                Ok(None)
+            } else {
+                subscriber.try_receive_notification()
+            };
         }
         if let Err(Error::Refused(reason)) = &next {
             encode_close(&mut stdout.bytes, reason)?;
@@ -101,6 +108,9 @@ fn encode_event(output: &mut Vec<u8>, event: &Event, base64: &impl Engine) -> io
         }
         Event::TrackInterrupted { track, epoch, .. } => {
             Record::TrackInterrupted { track: track.as_str(), epoch: epoch.to_string() }
+        }
+        Event::TrackResumed { track, epoch, .. } => {
+            Record::TrackResumed { track: track.as_str(), epoch: epoch.to_string() }
         }
         Event::TrackEnded { track, epoch, reason, .. } => {
             Record::TrackEnded { track: track.as_str(), epoch: epoch.to_string(), reason: reason.into() }

@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<(), CliError> {
             let prefixes = args.prefixes.into_iter().collect();
             if args.json {
                 let edits = edits::EditReader::spawn(subscriber.handle(), prefixes);
-                json::print_events(&mut subscriber, edits).await
+                json::print_events(&mut subscriber, edits, args.max_lag.is_some()).await
             } else {
                 subscriber.set_interest(prefixes);
                 text::print_events(&mut subscriber).await

@@ -63,6 +63,7 @@ async fn receive_line(subscriber: &mut Subscriber, summary: &mut Summary) -> Res
             }
             Event::PrefixGap { prefix, reason, .. } => ("gap", format!("tracks below {prefix}: {reason}")),
             Event::TrackInterrupted { track, .. } => ("interrupted", track.to_string()),
+            Event::TrackResumed { track, .. } => ("resumed", track.to_string()),
             Event::TrackSkipped { track, epoch, .. } => ("skipped", format!("epoch {epoch} of {track}")),
             Event::TrackEnded { track, reason, .. } => {
                 summary.track_count -= 1;

@@ -14,6 +14,8 @@ use crate::{OriginId, Scope, Timestamp};
 
 /// A link with this delay starts an `OVERDUE`. The links after it add theirs, however short.
 const MIN_LINK_DELAY: Duration = Duration::from_millis(500);
+/// This delay suffices for a link whose latest chunk had already waited for [`MIN_LINK_DELAY`] upstream.
+const MIN_ADDED_DELAY: Duration = Duration::from_millis(100);
 
 impl Forwarder {
     /// Handles `OVERDUE`, which may follow the withdrawal of its routes.
@@ -36,7 +38,8 @@ impl Forwarder {
         let chunk_delay = if queue_delay == 0 || self.is_silent(context, id) { 0 } else { queue_delay };
         for (slot, inbound) in self.supply.fan_in.iter_suppliers(id) {
             let delay = chunk_delay.max(self.supply.fan_in[slot].get_link_delay());
-            if Chunk::decode_delay(delay) >= MIN_LINK_DELAY {
+            let is_added = Chunk::decode_delay(self.supply.fan_in[slot].get_chunk_delay()) >= MIN_LINK_DELAY;
+            if Chunk::decode_delay(delay) >= if is_added { MIN_ADDED_DELAY } else { MIN_LINK_DELAY } {
                 let scopes = inbound.routes.iter_live_scopes();
                 let origins = scopes.filter_map(|scope| self.find_supplied_origin(slot, scope));
                 origin_delays.extend(origins.map(|origin| (origin, delay)));

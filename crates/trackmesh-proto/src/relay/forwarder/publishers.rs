@@ -21,7 +21,7 @@ use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::{Eviction, TrackId};
 use crate::timer::Timer;
-use crate::wire::{Query, QueryBody, RouteState, SeekTarget};
+use crate::wire::{Query, QueryBody, RouteState, SeekTarget, SessionMessage};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -74,6 +74,9 @@ impl Forwarder {
             if !self.supply.stall_detector.has_overdue_track(slot, source_id) {
                 self.probe_backups(context, id);
             } else if self.has_backup(context, id, &failed_sources) {
+                if self.supply.stall_detector.is_split(slot) {
+                    context.try_send_message(slot, SessionMessage::Yield { source_id });
+                }
                 let paths = self.supply.stall_detector.yield_to_backup(context, slot, &self.supply.store[id]);
                 return self.refresh_local_paths(context, paths);
             }

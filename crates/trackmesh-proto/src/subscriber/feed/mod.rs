@@ -56,6 +56,9 @@ struct Link {
     scopes: SmallVec<[Scope; 1]>,
     /// Whether each outstanding marker answers a request.
     markers: VecDeque<bool>,
+    last_ack_at: Timestamp,
+    /// The longest time between two `ACK`s of its relay.
+    heartbeat_interval: Duration,
     has_requested_rates: bool,
     has_changed_scopes: bool,
 }
@@ -186,6 +189,8 @@ impl Feed {
                 is_working: false,
                 scopes: smallvec![self.scope],
                 markers: VecDeque::new(),
+                last_ack_at: context.now,
+                heartbeat_interval: context.timers.heartbeat_interval,
                 has_requested_rates: false,
                 has_changed_scopes: false,
             });
@@ -204,6 +209,13 @@ impl Feed {
             // A listing may have waited only for this session.
             self.events.extend((!is_working).then(|| FeedEvent::Synced(Prefix::root())));
         }
+    }
+
+    pub fn set_heartbeat_interval(&mut self, slot: Slot, interval: Duration) {
+        self.links
+            .iter_mut()
+            .filter(|link| link.slot == slot)
+            .for_each(|link| link.heartbeat_interval = interval);
     }
 
     pub fn set_link_delay(&mut self, slot: Slot, link_delay: u8) {

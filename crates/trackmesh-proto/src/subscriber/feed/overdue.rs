@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Feed, FeedEvent};
+use super::{Feed, FeedEvent, Link};
 use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
@@ -38,10 +38,40 @@ impl Feed {
         }
     }
 
-    /// Checks the delay of the subscriber's own links, whose queues no `OVERDUE` can overtake.
+    /// Returns whether the application has made the records of track `id` wait for its `max_lag` before they are read.
+    pub fn is_input_late(&self, context: &Context, id: TrackId) -> bool {
+        let timers = &context.timers;
+        // A record may have been written one heartbeat after the `CLOCK` that precedes it.
+        let is_late = |delay| {
+            self.max_lag
+                .is_some_and(|max_lag| Chunk::decode_delay(delay) >= max_lag + timers.heartbeat_interval)
+        };
+        context.now < context.input_resumed_at + timers.get_pending_timeout()
+            && self
+                .iter_routes(id)
+                .map(|(link, _)| link.requester.get_link_delay())
+                .min()
+                .is_some_and(is_late)
+    }
+
+    /// Records an `ACK` on the session in `slot`.
+    pub fn handle_ack(&mut self, now: Timestamp, slot: Slot) {
+        self.links.iter_mut().filter(|link| link.slot == slot).for_each(|link| link.last_ack_at = now);
+    }
+
+    /// Checks the delay of the subscriber's own links, whose queues no `OVERDUE` can overtake. A `CLOCK` shows a queue
+    /// only once it has passed through it, so the time for which the next `ACK` is overdue counts too.
     pub(super) fn check_link_delays(&mut self, context: &Context, id: TrackId) {
-        if let Some(link_delay) = self.iter_routes(id).map(|(link, _)| link.requester.get_link_delay()).min()
-        {
+        let estimate_delay = |link: &Link| {
+            let wait = context.now.duration_since(link.last_ack_at + link.heartbeat_interval);
+            let is_local = wait.is_zero() || context.local_health.do_pauses_explain(context.now, wait);
+            link.requester.get_link_delay().saturating_add(if is_local {
+                0
+            } else {
+                Chunk::encode_delay(wait)
+            })
+        };
+        if let Some(link_delay) = self.iter_routes(id).map(|(link, _)| estimate_delay(link)).min() {
             self.check_path_delay(context, id, 0, link_delay);
         }
     }

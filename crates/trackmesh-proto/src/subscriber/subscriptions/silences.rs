@@ -1,0 +1,62 @@
+//! Telling a delivered track that is idle from one that is stalled (D8, D16).
+
+use std::time::Duration;
+
+use super::Subscriber;
+use crate::context::Context;
+use crate::interest::Availability;
+use crate::store::TrackId;
+use crate::subscriber::epochs::Progress;
+use crate::subscriber::feed::Feed;
+use crate::{Seq, Timestamp};
+
+impl Subscriber {
+    /// Examines track `id` once a second. If it is interrupted without a current reason, its publisher is probed.
+    pub(super) fn review_silence(&mut self, context: &mut Context, feed: &Feed, id: TrackId) {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return };
+        let Progress::Delivering(delivery) = &mut subscription.progress else { return };
+        if delivery.has_slow_frame(context) {
+            subscription.overdue_at = context.now;
+            return delivery.report_stall(context, &feed[id], &mut self.queue);
+        }
+        if subscription.unreachable_at.is_some()
+            || subscription.state < Availability::Stalled
+            || delivery.get_cursor() < feed[id].known_end
+        {
+            return;
+        }
+        // A route shows a break within this time (L4).
+        let time = context.now.saturating_sub(context.timers.retention / 2);
+        if !delivery.is_interrupted() {
+            if context.input_resumed_at <= time {
+                subscription.idle_until = subscription.idle_until.max(time);
+            }
+        } else if context.now >= subscription.overdue_at + 2 * context.timers.get_pending_timeout()
+            && let Some(slot) = feed.find_supplier(id)
+        {
+            subscription.overdue_at = context.now;
+            self.send_seek(context, slot, feed, id, Duration::ZERO);
+        }
+    }
+
+    /// Revokes the interruption of track `id`, if this prompt answer to its probe shows no undelivered record.
+    pub(super) fn handle_idle_answer(
+        &mut self,
+        context: &Context,
+        feed: &Feed,
+        id: TrackId,
+        sent_at: Timestamp,
+        end_seq: Seq,
+    ) {
+        if let Some(subscription) = self.subscriptions.get_mut(&id)
+            && let Progress::Delivering(delivery) = &mut subscription.progress
+            && sent_at == subscription.overdue_at
+            && context.now < sent_at + context.timers.get_pending_timeout()
+            && delivery.is_interrupted()
+            && delivery.get_cursor() >= end_seq.max(feed[id].known_end)
+            && subscription.interrupted_at.is_none()
+        {
+            delivery.report_resumption(context.now, &feed[id], &mut self.queue);
+        }
+    }
+}
