@@ -233,8 +233,6 @@ impl Supply {
 }
 
 impl TrackProvider for Supply {
-    const REPORTS_DELAY: bool = true;
-
     #[inline]
     fn get_store(&self) -> &TrackStore {
         &self.store

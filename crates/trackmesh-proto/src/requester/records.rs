@@ -69,7 +69,7 @@ impl Requester {
             || self.tracks[entry].next_seq + chunk.record_count.into() > store[id].head_seq
         {
             let (queue_delay, publisher_delay) =
-                if self.policy.is_client { (0, self.link_delay) } else { (self.get_lag(chunk), 0) };
+                if self.policy.is_client { (0, self.get_lag(chunk)) } else { (self.get_lag(chunk), 0) };
             store.set_delays(now, id, queue_delay, publisher_delay);
         }
         if self.tracks[entry].rate_bucket == 0 {

@@ -1,7 +1,7 @@
 //! One track's position and routes on one session, and their expiry (E6).
 
 use super::scheduler::Class;
-use super::{Responder, ResponderEvent, TrackProvider};
+use super::{Responder, ResponderEvent};
 use crate::context::Context;
 use crate::interest::{RouteKey, Routes};
 use crate::store::{EntryId, Readers, Track, TrackEntry, TrackId};
@@ -94,14 +94,9 @@ impl Cursor {
 
     /// Returns the `queue_delay` of a chunk, if the next live record arrived at `arrival`.
     #[inline]
-    pub(super) fn get_queue_delay<P: TrackProvider>(
-        &self,
-        now: Timestamp,
-        track: &Track,
-        arrival: Timestamp,
-    ) -> u8 {
+    pub(super) fn get_queue_delay(&self, now: Timestamp, track: &Track, arrival: Timestamp) -> u8 {
         let wait = Chunk::encode_delay(now.duration_since(arrival.max(self.changed_at)));
-        if P::REPORTS_DELAY { track.queue_delay.saturating_add(wait) } else { 0 }
+        track.queue_delay.saturating_add(wait)
     }
 
     /// Returns the class of records that have become available, by a repair if `is_repair`.

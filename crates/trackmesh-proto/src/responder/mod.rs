@@ -141,9 +141,6 @@ impl ResponderPolicy {
 
 /// A responder's read-only view of its endpoint: the store, and which of its tracks are offered.
 pub(crate) trait TrackProvider {
-    /// Whether chunks have a `queue_delay`. Neither another path nor a skip downstream shortens a wait at the publisher.
-    const REPORTS_DELAY: bool = false;
-
     fn get_store(&self) -> &TrackStore;
 
     /// Returns the best availability of a track among the origins that `origin` selects.

@@ -75,7 +75,7 @@ impl Responder {
             } else if let Some(record) = track.log.get(cursor.next_seq) {
                 self.end_repair_wait(context.now, entry);
                 let Some(gap) = self.skip_late_groups(context, track, &self.cursors[entry], record) else {
-                    self.write_live_run::<P>(context, track, entry, record, batch);
+                    self.write_live_run(context, track, entry, record, batch);
                     continue;
                 };
                 gap
@@ -144,7 +144,7 @@ impl Responder {
     }
 
     #[inline]
-    fn write_live_run<P: TrackProvider>(
+    fn write_live_run(
         &mut self,
         context: &mut Context,
         track: &Track,
@@ -154,7 +154,7 @@ impl Responder {
     ) {
         let run = first_record.get_run(u64::MAX, batch.count_free_bytes());
         let cursor = &mut self.cursors[entry];
-        let queue_delay = cursor.get_queue_delay::<P>(context.now, track, first_record.get_arrival());
+        let queue_delay = cursor.get_queue_delay(context.now, track, first_record.get_arrival());
         if cursor.state != CursorState::Live
             && (self.policy.names_origins || self.has_used_shares)
             && track.is_rate_reported()

@@ -19,7 +19,7 @@ use crate::budget::Work;
 use crate::cache::Log;
 use crate::collections::CompactList;
 use crate::context::Context;
-use crate::wire::{JoinPoint, Record, RecordKind};
+use crate::wire::{Chunk, JoinPoint, Record, RecordKind};
 use crate::{Alias, Epoch, OriginId, Path, Seq, Timestamp};
 
 /// The index of a track in its store. It is reused after the track is freed.
@@ -78,7 +78,7 @@ pub(crate) struct Track {
     pub is_denied: bool,
     /// That of the latest chunk, or the highest of the latest burst.
     pub queue_delay: u8,
-    /// The delay of the link on which the latest chunk arrived, if that is from a publisher. Only operators see it.
+    /// How long the latest chunk has waited at its publisher and on that link, if it is from one. It is not passed on.
     pub publisher_delay: u8,
     pub share: Share,
     /// That at which it is published (R9).
@@ -253,6 +253,8 @@ impl Track {
         if join.seq > self.join.seq {
             (self.join, self.join_time_ms) = (join, to_wrapping_millis(now, age));
             self.open_group_bytes = 0;
+        } else if join.seq == self.join.seq && age > self.get_join_age(now) {
+            self.join_time_ms = to_wrapping_millis(now, age);
         }
     }
 
@@ -266,13 +268,12 @@ impl Track {
         max_segment_bytes: usize,
     ) -> Option<usize> {
         let allocated_bytes = self.log.insert(now, seq, record, max_segment_bytes)?;
+        let age = Chunk::decode_delay(self.publisher_delay);
         match record.kind {
             RecordKind::Continuation => {}
-            RecordKind::GroupStart { group } => {
-                self.observe_join_point(JoinPoint { seq, group }, now, Duration::ZERO)
-            }
+            RecordKind::GroupStart { group } => self.observe_join_point(JoinPoint { seq, group }, now, age),
             RecordKind::End { group_count } => {
-                self.observe_join_point(JoinPoint { seq, group: group_count }, now, Duration::ZERO);
+                self.observe_join_point(JoinPoint { seq, group: group_count }, now, age);
                 self.is_ended = true;
             }
         }
@@ -296,4 +297,23 @@ pub(super) fn compute_start_micros(now: Timestamp, age: Duration) -> i64 {
 fn to_wrapping_millis(now: Timestamp, age: Duration) -> u32 {
     let age = age.min(Duration::from_millis((u32::MAX / 2).into()));
     (compute_start_micros(now, age) + 999).div_euclid(1000) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn announces_a_join_age_that_exceeds_the_uptime() {
+        let (now, path) = (Timestamp::from_micros(1_000_000), "/a".parse::<Path>().unwrap());
+        let announce = Announce {
+            age: Duration::from_secs(60),
+            ..Announce::new(Scope::ANY, Alias::default(), path.clone(), Epoch(1))
+        };
+        let mut track =
+            Track::new(now, path, Alias::default(), &announce, Arc::new(announce.metadata.clone()));
+        let join_age = Duration::from_secs(5);
+        track.observe_join_point(JoinPoint { seq: Seq(9), group: 1 }, now, join_age);
+        assert_eq!(track.to_announce(now, Scope::ANY, RouteState::Live, Seq(9)).join_age, join_age);
+    }
 }

@@ -446,3 +446,22 @@ fn switch_loses_nothing_while_the_edge_restarts() {
         check_continuity(simulation, viewer)
     });
 }
+
+#[test]
+fn backup_covers_the_lag_of_a_main_source_whose_uplink_then_fails() {
+    run_cases(iproduct!(BREAKS, [4_000, 1 << 20]), |simulation, &(kind, send_buffer_bytes)| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        let pattern = TrackPattern { group_frames: 10, ..TrackPattern::with_frame_bytes(1_000) };
+        simulation.publish_track(main, CAMERA, pattern);
+        simulation.run_for(seconds(1))?;
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        simulation.world.update_link(main, main_origin, |link| {
+            (link.bytes_per_second, link.send_buffer_bytes) = (Some(10_000), send_buffer_bytes);
+        });
+        simulation.run_for(seconds(6))?;
+        kind.inject(&mut simulation.world, [main, main_origin]);
+        simulation.world.power_off_node(main);
+        check_continuity(simulation, viewer)
+    });
+}
