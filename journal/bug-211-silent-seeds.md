@@ -15,3 +15,9 @@
 
 - **Cause:** Not confirmed.
 - **Test:** `scenario_silent_stall_4005727_passes` is expected to fail.
+
+## Seed 4005727
+
+A subscriber moves to an edge whose upstream waits for a repair. The edge's first announcement shows two records beyond the cursor, but only a repeated announcement counts as a wait, and none follows.
+The subscriber then closes that session, and the grace period of its pending route makes the notice late. Repeating the announcement at once for a cursor beyond the relay's cache did not fix the seed,
+and repeated it for each record of a stalled track, so it was removed.

@@ -1,7 +1,13 @@
-# 704: split mixes sources (open)
+# 704: a stopped track left half of a split source's tracks on each encoder
 
-- **Found by:** an independent model tester (admitted defects).
-- **Symptom:** During a split, a stopped track leaves half of the tracks on each encoder.
-- **Cause:** By reading, each origin judges a stopped track by itself (`relay/forwarder/publishers.rs`).
-- **Tried:** No fix yet.
-- **Test:** `e2e/cases/run.sh 704`, which is expected to fail.
+**Found by** an independent model tester (admitted defects): 4 tracks from each encoder, 5 to 10 s after the stop.
+
+**Cause.** Each origin judges only its own continuous tracks, so the other origin kept its half live.
+
+**Fix.** An origin that makes a split source yield sends `YIELD` to its publisher, once a second. The publisher announces the source as stalled on every session, until 2 s after the last.
+
+**Rejected.** The other origin could watch the first one's routes, but sees them only where their claims overlap.
+
+**Cost.** A split source returns up to 2 s later.
+
+**Test.** `publisher_splits::stopped_continuous_track_switches_the_tracks_of_both_origins`, and `e2e/cases/edge_cases/split_mixes_sources.py`.

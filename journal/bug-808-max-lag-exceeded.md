@@ -2,10 +2,12 @@
 
 **Found by** an independent model tester (clients): 8 s and 20 s with `--max-lag 500ms`.
 
-**Cause.** A subscriber fetched every missing record, however long that took. Its queue of 1 MiB was invisible to the relay.
+**Cause.** A subscriber fetched every missing record, however long that took. A slow reader's backlog was in its queue of 1 MiB, and then in the socket's buffers.
+The relay skips only records that wait in its own cache, and had written these at once.
 
 **Fix.** A running delivery whose repair has taken `max_lag` skips to the newest group, with an `overload` gap. The driver stops reading while its oldest event is half of `max_lag` old.
+If the application has thus delayed the link by `max_lag`, the subscriber starts no group until it has read the backlog, and then skips to the newest. `sub --json` writes each line at once if it has a `max_lag`.
 
-**Test.** `subscriber_recovery::max_lag_bounds_the_delay_after_a_reconnect`, which failed before, and `e2e/cases/clients/max_lag_exceeded.py reader`.
+**Tried.** The bound on the queue alone left 18.3 s. With the skip, but with batches of 32 KiB on stdout, it was 3.6 s, of which the pipe holds 1.3 s.
 
-**Open.** `max_lag_exceeded.py reader` still had 18.3 s of lag on a release build, and is expected to fail. That is undiagnosed.
+**Tests.** `subscriber_recovery::max_lag_bounds_the_delay_after_a_reconnect`, `max_lag::slow_application_skips_what_waits_in_the_socket`, and `e2e/cases/clients/max_lag_exceeded.py`.

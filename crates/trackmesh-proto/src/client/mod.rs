@@ -304,11 +304,6 @@ impl Client {
             .any(|link| link.slot == slot && self.overloads.contains(link.relay_index, Overload::Session))
     }
 
-    /// Returns whether the active session in `slot` is about to be closed, because another replaces it.
-    pub fn is_redundant(&self, slot: Slot) -> bool {
-        self.links.iter().any(|link| link.slot == slot && link.is_active() && link.change_at.is_some())
-    }
-
     /// Returns whether a publisher sends on the session in `slot`. A redundant one gets half of its remaining time, in which
     /// interest reaches the new origin. It gets none if its records would compete with those of the new session.
     pub fn may_send_records(&self, now: Timestamp, slot: Slot) -> bool {

@@ -88,9 +88,8 @@ pub(super) struct PublisherSession {
     pub shares: ShareSet,
     /// Includes `shares`, and until [`Timer::ShareOverlap`] those that have moved to another session.
     pub announced_shares: ShareSet,
-    pub is_split: bool,
     /// The value of the last `SPLIT`.
-    pub is_partial: bool,
+    pub is_split: bool,
     /// Whether its relay has sent `UNDELIVERED`.
     pub has_undelivered_records: bool,
     /// The revoked tracks that it had not announced, and now must not.
@@ -297,7 +296,6 @@ impl Role for Publisher {
                 shares: NO_SHARES,
                 announced_shares: NO_SHARES,
                 is_split: false,
-                is_partial: false,
                 has_undelivered_records: false,
                 refused_tracks: self.revoked_tracks.clone(),
                 tracks_after_token: None,

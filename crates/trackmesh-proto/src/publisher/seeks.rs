@@ -25,6 +25,10 @@ impl<R: Readers> Readers for JoiningReader<'_, R> {
     fn can_refetch_records(&self) -> bool {
         self.0.can_refetch_records()
     }
+
+    fn may_serve_recovery(&self) -> bool {
+        self.0.may_serve_recovery()
+    }
 }
 
 impl Publisher {

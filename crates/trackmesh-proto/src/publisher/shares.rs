@@ -33,10 +33,8 @@ impl Publisher {
         let old_shares = std::mem::replace(&mut session.shares, shares);
         let (was_split, is_split) =
             (std::mem::replace(&mut session.is_split, split.is_some()), split.is_some());
-        // A redundant session falls silent before the routes of its successor have crossed the mesh.
-        let is_partial = is_split || self.client.is_redundant(slot);
-        if std::mem::replace(&mut session.is_partial, is_partial) != is_partial {
-            node.context.send_message(slot, SessionMessage::Split(is_partial));
+        if is_split != was_split {
+            node.context.send_message(slot, SessionMessage::Split(is_split));
         }
         if subtract_shares(old_shares, shares) != NO_SHARES {
             // Interest needs a round trip through the mesh to reach the other origin.

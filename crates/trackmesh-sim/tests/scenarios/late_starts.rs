@@ -134,22 +134,27 @@ fn position_that_overtakes_the_end_of_its_track_starts_no_unwritten_group() {
 
 #[test]
 fn stalled_successor_keeps_the_groups_that_it_begins_during_the_tail() {
-    let mut script = ScriptedSession::start();
-    let announce = |index: u64, group, state| {
-        TrackMessage::Announce(Announce {
-            epoch: Epoch(index),
-            start_offset: index,
-            state,
-            ..build_announce(index, group)
-        })
-    };
-    script.send_messages([announce(0, 60, RouteState::Live), announce(1, 5, RouteState::Stalled)]);
-    script.send_messages([announce(0, 60, RouteState::Stalled)]);
-    script.run_for(millis(400));
-    script.send_messages([announce(0, 60, RouteState::Held), announce(1, 9, RouteState::Live)]);
-    script.send_bytes(&encode_record(0, RecordKind::GroupStart { group: 60 }));
-    script.run_for(seconds(1));
-    assert_eq!(script.list_start_groups(), [60, 5]);
+    for has_tail in [true, false] {
+        let mut script = ScriptedSession::start();
+        let announce = |index: u64, group, state| {
+            TrackMessage::Announce(Announce {
+                epoch: Epoch(index),
+                start_offset: index,
+                state,
+                ..build_announce(index, group)
+            })
+        };
+        script.send_messages([announce(0, 60, RouteState::Live), announce(1, 5, RouteState::Stalled)]);
+        script.send_messages([announce(0, 60, RouteState::Stalled)]);
+        script.run_for(millis(400));
+        script.send_messages([announce(0, 60, RouteState::Held), announce(1, 9, RouteState::Live)]);
+        if has_tail {
+            script.send_bytes(&encode_record(0, RecordKind::GroupStart { group: 60 }));
+        }
+        // A known record is awaited for one retention.
+        script.run_for(seconds(if has_tail { 1 } else { 11 }));
+        assert_eq!(script.list_start_groups(), [60, 5]);
+    }
 }
 
 /// The origin of the first epoch has yet to close the silent session when the second has been delivered.

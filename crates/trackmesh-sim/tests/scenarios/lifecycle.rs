@@ -113,30 +113,39 @@ fn publisher_that_finishes_after_a_move_stays_for_repairs() -> CheckResult {
 /// The subscriber is cut off until the publisher has gone, so it cannot fetch from the publisher.
 #[test]
 fn new_origin_fetches_what_only_the_old_one_confirmed() -> CheckResult {
-    let mut simulation = Simulation::new(1);
-    let world = &mut simulation.world;
-    let [origin, edge, fallback] = add_chain(world, LinkConfig::with_delay(millis(10)));
-    let (publisher, subscriber) =
-        (world.add_publisher("publisher", &[origin, fallback]), world.add_subscriber("subscriber", &[edge]));
-    simulation.set_interest(subscriber, &["/"]);
-    let track = simulation.publish_track(publisher, TRACK, TrackPattern::with_frame_bytes(20_000));
-    simulation.run_for(seconds(3))?;
+    for crashes in [true, false] {
+        let mut simulation = Simulation::new(1);
+        let world = &mut simulation.world;
+        let [origin, edge, fallback] = add_chain(world, LinkConfig::with_delay(millis(10)));
+        let (publisher, subscriber) = (
+            world.add_publisher("publisher", &[origin, fallback]),
+            world.add_subscriber("subscriber", &[edge]),
+        );
+        simulation.set_interest(subscriber, &["/"]);
+        let track = simulation.publish_track(publisher, TRACK, TrackPattern::with_frame_bytes(20_000));
+        simulation.run_for(seconds(3))?;
 
-    simulation.begin_faults();
-    [origin, fallback].into_iter().for_each(|relay| simulation.world.cut_link(relay, edge));
-    simulation.run_for(millis(2_500))?;
-    simulation.world.crash_node(origin);
-    simulation.end_track(track);
-    simulation.world.flush_publisher(publisher, seconds(20));
-    simulation.run_for(millis(2_500))?;
-    simulation.world.crash_node(publisher);
-    simulation.world.heal_link(fallback, edge);
-    simulation.end_faults(RECOVERY_TIME)?;
+        simulation.begin_faults();
+        [origin, fallback].into_iter().for_each(|relay| simulation.world.cut_link(relay, edge));
+        simulation.run_for(millis(2_500))?;
+        simulation.world.crash_node(origin);
+        simulation.end_track(track);
+        simulation.world.flush_publisher(publisher, seconds(20));
+        simulation.run_for(millis(2_500))?;
+        if crashes {
+            simulation.world.crash_node(publisher);
+        }
+        simulation.world.heal_link(fallback, edge);
+        simulation.run_for(crate::fixtures::RETENTION)?;
+        assert!(!simulation.world.has_process(publisher));
+        assert_eq!(crate::publisher_exit::check_flushed(&simulation).is_ok(), !crashes);
+        simulation.end_faults(RECOVERY_TIME)?;
 
-    assert_eq!(
-        count_frames(&simulation, subscriber),
-        simulation.oracle.history.get_publication(track).frames.len()
-    );
+        assert_eq!(
+            count_frames(&simulation, subscriber),
+            simulation.oracle.history.get_publication(track).frames.len()
+        );
+    }
     Ok(())
 }
 

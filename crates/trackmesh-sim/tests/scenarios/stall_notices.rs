@@ -241,6 +241,8 @@ fn short_delays_of_many_links_add_up() {
         simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
         let score = simulation.publish_track(publisher, SCORE, IDLE);
         simulation.run_for(seconds(4))?;
+        // The oracle takes a limited link for a fault, but not a longer delay.
+        simulation.world.update_link(relays[0], relays[1], |link| link.bytes_per_second = Some(10_000_000));
         for delay_ms in (1..=300).step_by(5) {
             for ends in relays.windows(2) {
                 simulation.world.update_link(ends[0], ends[1], |link| link.delay = millis(delay_ms));

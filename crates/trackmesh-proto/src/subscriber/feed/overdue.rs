@@ -107,6 +107,10 @@ impl Feed {
         }
     }
 
+    pub fn has_lagging_source(&self) -> bool {
+        !self.lagging_sources.is_empty()
+    }
+
     pub(super) fn expire_lagging_sources(&mut self, context: &Context) {
         self.lagging_sources.retain(|_, time| context.now < *time + context.timers.get_pending_timeout());
     }

@@ -10,6 +10,25 @@ use crate::subscriber::epochs::Progress;
 use crate::subscriber::feed::Feed;
 use crate::{Seq, Timestamp};
 
+/// The probes of one second. Thousands would delay the records of a link that has just recovered.
+const MAX_PROBE_COUNT: usize = 32;
+
+#[derive(Debug, Default)]
+pub(super) struct ProbeAllowance {
+    interval_end: Timestamp,
+    probe_count: usize,
+}
+
+impl ProbeAllowance {
+    fn try_spend(&mut self, now: Timestamp) -> bool {
+        if now >= self.interval_end {
+            *self = Self { interval_end: now + Duration::from_secs(1), probe_count: 0 };
+        }
+        self.probe_count += 1;
+        self.probe_count <= MAX_PROBE_COUNT
+    }
+}
+
 impl Subscriber {
     /// Examines track `id` once a second. If it is interrupted without a current reason, its publisher is probed.
     pub(super) fn review_silence(&mut self, context: &mut Context, feed: &Feed, id: TrackId) {
@@ -32,7 +51,9 @@ impl Subscriber {
                 subscription.idle_until = subscription.idle_until.max(time);
             }
         } else if context.now >= subscription.overdue_at + 2 * context.timers.get_pending_timeout()
+            && !feed.has_lagging_source()
             && let Some(slot) = feed.find_supplier(id)
+            && self.probe_allowance.try_spend(context.now)
         {
             subscription.overdue_at = context.now;
             self.send_seek(context, slot, feed, id, Duration::ZERO);
