@@ -12,5 +12,5 @@ once both are full. It may still try the slow relay, which delays frames for a f
 
 **Test.** `slow_fallbacks::viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay` failed 2 of 40 cases before. The tester's script lost nothing in one run, with 11 interruptions.
 
-**Open.** Seed 602951 still fails, and its test is expected to. While the publishers try the slow relay, the subscriber follows them there, and
+**Open.** Seed 602951 has passed since the commits for bugs 218, 805 and 811, without a diagnosis, and is among the saved scenarios. Its cause is not fixed, and no test shows it now. While the publishers try the slow relay, the subscriber follows them there, and
 then splits between both relays. Probing the fallback before the trial would avoid that, and was not tried.

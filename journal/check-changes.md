@@ -78,9 +78,9 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | Less strict | What is no longer checked |
 |---|---|
 | `tail_that_died_with_its_publisher_delays_another_source_only_until_it_expires` | It allows 10 s of delay instead of 2.2 s. That is the cost of bug 202's fix. |
-| `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail` | A predecessor's record that never arrives. |
+| `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail` | That case is back, but the successor may take one retention instead of 1 s. Not reviewed. |
 | `tail_that_a_crashed_origin_has_read_goes_to_the_fallback` (0eb498e) | The flush may time out. That is the undecidable case of bug 819. |
-| `new_origin_fetches_what_only_the_old_one_confirmed` (0eb498e) | That the flush completes. |
+| `new_origin_fetches_what_only_the_old_one_confirmed` (0eb498e) | The flush must succeed again, but only after the fallback's link has healed. Not reviewed. |
 | Nine tests of "no `prefix_gap` after a crash" are expected failures (046b7d9, bug 816) | One failing case satisfies each grid. Four have passing twins that require the gap, two of them exactly one. Four have twins with a draining origin, of which one omits its power loss. The CLI test still requires lossless delivery. |
 | Oracle: `lost` (1532486) | An interrupted epoch may end as `lost` wherever it may be `superseded`, so a needless `lost` passes. No further frame is excused. |
 | `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` (fd07a1e) | A correction for the longer cache: the outage is 18 s instead of 14 s. Outages of 10 to 14 s, which lose nothing but fail the flush (bug 611), are unchecked. |

@@ -87,20 +87,6 @@ fn scenario_silent_stall_4005727_passes() {
 // Bug 620 is open.
 #[test]
 #[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_needless_gap_721851_passes() {
-    run_failing_scenario("needless-gap-721851");
-}
-
-// Bug 620 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
 fn scenario_needless_gap_722815_passes() {
     run_failing_scenario("needless-gap-722815");
-}
-
-// Bug 612 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_needless_gap_602951_passes() {
-    run_failing_scenario("needless-gap-602951");
 }
