@@ -58,6 +58,10 @@ impl GroupLog {
         self.0.keys().next().copied()
     }
 
+    pub(super) fn get_last_sequence(&self) -> Option<u64> {
+        self.0.keys().next_back().copied()
+    }
+
     /// Returns the lowest missing sequence above the first, or `None` if the log is empty.
     pub(super) fn find_missing_sequence(&self) -> Option<u64> {
         self.0.keys().map(|sequence| sequence.saturating_add(1)).find(|next| !self.contains_group(*next))

@@ -33,6 +33,8 @@ pub(super) struct Overlap {
     /// Whether the new session has yet to reach `min_sequence`.
     is_behind: bool,
     first_skip_time: Option<Instant>,
+    /// Whether the old session had stopped before the new one began, and no group has yet linked the two.
+    pub is_unlinked: bool,
     /// Whether the new session has other content than the old one.
     pub has_diverged: bool,
 }
@@ -48,10 +50,17 @@ impl Overlap {
 
     pub(super) fn start_group(&mut self, sequence: u64) -> GroupAction {
         self.is_behind &= sequence < self.min_sequence;
+        // An encoder that has restarted with higher group numbers repeats no group that could differ.
+        if !self.is_behind && std::mem::take(&mut self.is_unlinked) {
+            self.has_diverged |= self.log.get_last_sequence().is_some_and(|last| sequence > last + 1);
+        }
         let suspended_group = self.suspended_groups.extract_if(.., |group| group.sequence == sequence).next();
         let (repeated_frame_count, action) = match suspended_group {
             Some(group) => (group.frame_count(), GroupAction::Continue(group)),
-            None if sequence < self.min_sequence || self.log.contains_group(sequence) => {
+            None if self.has_diverged
+                || sequence < self.min_sequence
+                || self.log.contains_group(sequence) =>
+            {
                 (usize::MAX, GroupAction::Skip)
             }
             None => {
@@ -131,6 +140,16 @@ mod tests {
             overlap.start_group(sequence);
             let actual = ["key", "delta"].map(|payload| overlap.accept_frame(payload.as_bytes()));
             assert_eq!((actual, overlap.has_diverged), (expected, false), "group {sequence}");
+        }
+    }
+
+    #[test]
+    fn does_not_continue_a_stopped_session_after_missing_groups() {
+        for (sequences, expected) in [([6, 20], false), ([8, 20], false), ([9, 10], true), ([3, 20], true)] {
+            let mut overlap = end_first_session();
+            overlap.is_unlinked = true;
+            sequences.into_iter().for_each(|sequence| drop(overlap.start_group(sequence)));
+            assert_eq!(overlap.has_diverged, expected, "groups {sequences:?}");
         }
     }
 

@@ -191,7 +191,7 @@ impl EgressTrack {
         match (std::mem::take(&mut self.is_superseded), &mut self.writer) {
             (true, Some(writer)) if source != previous_source && source.id == previous_source.id => {
                 self.lost_sources.pop_if(|lost| lost.source == previous_source);
-                writer.await_next_epoch();
+                writer.await_next_epoch(!self.tail.has_recent_frame());
                 self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
             }
             (true, _) => self.end_writer(false),

@@ -340,11 +340,13 @@ impl TrackWriter {
     }
 
     /// Continues the MoQ track with the next epoch, which has the same groups from another session of the encoder.
-    pub(super) fn await_next_epoch(&mut self) {
+    /// `has_paused` says whether the previous epoch had stopped.
+    pub(super) fn await_next_epoch(&mut self, has_paused: bool) {
         if let Some(backfill) = &mut self.backfill {
             return backfill.discard_frames();
         }
         self.release_held_frames();
+        self.overlap.is_unlinked = has_paused;
         (self.cursor, self.migration_sequence) = (None, self.producer.latest());
         if let Some(sequence) = self.overlap.end_session(self.open_group.take()) {
             self.backfill.insert(Backfill::new(self.timescale)).set_target(sequence, MAX_BACKFILL_DURATION);
