@@ -25,6 +25,8 @@ A stalled epoch now covers nothing.
 answer. At each stall it fetches the backup's groups of that time, and switches to them and back in one step (`missed_stalls.rs`). The main source loses no frame.
 `HISTORY` is optional and the ordinary `POSITION` ends the wait, so an older publisher or relay causes no timeout.
 
+An independent model tester (core fixes) found the same hole for an epoch that begins within the break. A new epoch that is over 2 s old, and has a backup, now asks too.
+
 **Rejected.** Sampling both epochs with `SEEK` needs no new message, but cannot tell a stall from a long group.
 
 **Cost.** One round trip to the publisher after a break of over 1 s, on paths with a backup, and two more for each stall. Each step gives up after 5 s.

@@ -465,3 +465,25 @@ fn backup_covers_the_lag_of_a_main_source_whose_uplink_then_fails() {
         check_continuity(simulation, viewer)
     });
 }
+
+#[test]
+fn backup_replaces_the_stall_of_an_epoch_that_begins_during_a_break() {
+    run_cases(iproduct!(BREAKS, [300, 1_500].map(millis)), |simulation, &(kind, restart_delay)| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let first = publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        kind.inject(&mut simulation.world, [edge, viewer]);
+        simulation.end_track(first);
+        simulation.run_for(restart_delay)?;
+        let second = publish_camera(simulation, main);
+        for (duration_ms, is_frozen) in [(1_500, true), (2_500, false), (1_500, false)] {
+            simulation.run_for(millis(duration_ms))?;
+            simulation.set_frozen(main, is_frozen);
+        }
+        kind.repair(&mut simulation.world, [edge, viewer]);
+        check_continuity(simulation, viewer)?;
+        Reception::new(simulation, viewer, second)?.check_complete()
+    });
+}

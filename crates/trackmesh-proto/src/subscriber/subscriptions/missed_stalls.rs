@@ -30,6 +30,8 @@ const MAX_SEARCHED_EPOCHS: usize = 16;
 pub(super) struct MissedStalls {
     /// Each has the first record after it. `None` until they are listed.
     stalls: Option<VecDeque<(Seq, Range<Timestamp>)>>,
+    /// Whether `stalls` has only the time before the epoch's first record, so that the listing is still to come.
+    is_unlisted: bool,
     /// That of the listing, by which its times may be late.
     round_trip: Duration,
     step: Step,
@@ -94,16 +96,21 @@ impl Subscriber {
         if feed[id].path_id.is_none() || feed.get_max_lag().is_some() {
             return false;
         }
-        let period = self.find_delivered_until(context, feed, id).map(|time| time..started_at);
-        let Some(period) = period.filter(|period| {
-            period.start + context.timers.unusable_timeout < period.end
-                && self.find_backup(now, feed, id, period).is_some()
-        }) else {
-            return false;
+        let Some(delivered_until) = self.find_delivered_until(context, feed, id) else { return false };
+        let has_backup = |period: &Range<Timestamp>, min_duration| {
+            period.start + min_duration < period.end && self.find_backup(now, feed, id, period).is_some()
         };
-        let stalls = Some(VecDeque::from([(feed[id].metadata.first_allowed.seq, period)]));
+        let period = delivered_until..started_at;
+        let stalls = has_backup(&period, context.timers.unusable_timeout)
+            .then(|| VecDeque::from([(feed[id].metadata.first_allowed.seq, period)]));
+        // The epoch may have stalled since its start.
+        let may_have_stalled = has_backup(&(delivered_until.max(started_at)..now), 2 * MIN_PAST_STALL);
+        if stalls.is_none() && !may_have_stalled {
+            return false;
+        }
+        let is_unlisted = stalls.is_some() && may_have_stalled;
         let round_trip = Duration::from_millis(feed[id].max_start_error_ms.into());
-        self.missed_stalls.insert(id, MissedStalls { stalls, round_trip, step: Step::new(now) });
+        self.missed_stalls.insert(id, MissedStalls { stalls, is_unlisted, round_trip, step: Step::new(now) });
         true
     }
 
@@ -134,7 +141,12 @@ impl Subscriber {
                     (stall.next_seq, now.saturating_sub(stall.start_age)..now.saturating_sub(stall.end_age))
                 });
                 let round_trip = now.duration_since(recovery.step.started_at);
-                *recovery = MissedStalls { stalls: Some(stalls.collect()), round_trip, step: Step::new(now) };
+                *recovery = MissedStalls {
+                    stalls: Some(stalls.collect()),
+                    is_unlisted: false,
+                    round_trip,
+                    step: Step::new(now),
+                };
             }
         }
         self.reconcile_epochs(context, feed, current);
@@ -164,7 +176,8 @@ impl Subscriber {
                     limit < cursor || self.try_replace_stall(context, feed, id, &mut recovery, period)
                 }
                 None => {
-                    recovery.step.send_seeks(context, feed, id, &[delivered_until]);
+                    let started_at = context.now.saturating_sub(feed[id].get_age(context.now));
+                    recovery.step.send_seeks(context, feed, id, &[delivered_until.max(started_at)]);
                     false
                 }
             };
@@ -173,6 +186,7 @@ impl Subscriber {
                 return context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
             }
             recovery.stalls.as_mut().and_then(VecDeque::pop_front);
+            recovery.stalls.take_if(|_| std::mem::take(&mut recovery.is_unlisted));
             recovery.step = Step::new(context.now);
         }
     }
