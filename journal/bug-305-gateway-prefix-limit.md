@@ -11,6 +11,6 @@
 
 - **Symptom:** A relay that restarted with a lower `max_client_prefixes`, or had a low `max_client_edit_rate`, still ended the gateway.
 - **Cause:** Every refusal of the subscriber was final, and no `HELLO` states the edit rate.
-- **Fix:** After those two refusals the gateway connects a new subscriber, and its tracks continue through a fetch of what they missed. It refuses the tracks above the new limit, or a quarter if the limit is a link's. It sends at most one edit in 100 ms, and doubles that interval at each further refusal.
+- **Fix:** After those two refusals the gateway connects a new subscriber, and its tracks continue through a fetch of what they missed. It refuses the tracks above the new limit, or a quarter if the limit is a link's. It sends at most one edit in 100 ms, and doubles that interval at each further refusal. The new subscriber starts with the token that the relays accept, which an independent model tester found missing by reading.
 - **Cost:** That interval delays joins until the gateway restarts. Fetches in flight fail.
 - **Test:** `gateway::isolation::keeps_its_viewers_when_a_relay_refuses_its_edit_rate` and `refuses_the_excess_tracks_when_a_relay_restarts_with_a_lower_prefix_limit`, which fail with the old gateway.

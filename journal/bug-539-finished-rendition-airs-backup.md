@@ -5,4 +5,4 @@
 - **Cause:** A regression of the fix of 533, whose wait of 2 s wrote no keepalive.
 - **Fix:** It writes them.
 - **Cost:** None.
-- **Test:** `e2e/cases/run.sh 539`. It is not in CI, because a pause of the host also airs the backup.
+- **Test:** `gateway::catalogs::keeps_a_removed_rendition_live_while_it_awaits_a_missing_group`, and `e2e/cases/run.sh 539`.

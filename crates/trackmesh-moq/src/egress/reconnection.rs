@@ -48,10 +48,16 @@ impl Reconnection {
     fn start_dialling(&mut self) {
         let (relays, mut options, token) =
             (self.relays.clone(), self.client_options.clone(), self.token.clone());
-        self.token.mark_unchanged();
+        let fallback_token = self.current_subscriber.borrow().get_fallback_token();
+        // A relay may accept the newest token later, so the next subscriber gets that as a renewal.
+        if fallback_token.is_some() {
+            self.token.mark_changed()
+        } else {
+            self.token.mark_unchanged()
+        }
         self.task.spawn(async move {
             loop {
-                options.token = token.borrow().clone();
+                options.token = fallback_token.clone().or_else(|| token.borrow().clone());
                 match Subscriber::connect(&relays, options.clone()).await {
                     result @ (Ok(_) | Err(Error::Refused(_))) => return result,
                     Err(_) => sleep(RETRY_DELAY).await,

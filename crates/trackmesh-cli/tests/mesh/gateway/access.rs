@@ -416,3 +416,28 @@ async fn serves_no_cached_group_of_a_denied_track() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reconnects_after_a_limit_with_the_token_that_the_relay_accepts() {
+    let issuer = Issuer::generate();
+    let directory = ConfigDirectory::create_with_tls("r0", &issuer, "limits.max_client_edit_rate = 1");
+    let (relay, [ca, token_file]) = (directory.start_relay("r0"), directory.get_client_flags());
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[&ca, &token_file]);
+    let token_path = directory.get_path("gateway.token");
+    let write_token = |issuer: &Issuer| {
+        std::fs::write(&token_path, issue_token(issuer, &[], &["/"], TOKEN_LIFETIME)).unwrap()
+    };
+    write_token(&issuer);
+    let gateway = Gateway::start(&relay, &[&ca, "--token-file", &token_path]);
+    write_token(&Issuer::generate());
+    gateway.wait_for_metric("reload_failed", 1);
+    let (viewer, mut tracks) = (gateway.connect_client(), Vec::new());
+
+    while !gateway.process.get_stderr().contains("exceeded a limit") {
+        let name = format!("cam-{}", tracks.len());
+        publisher.write_frame(&format!("/{name}/video"), true, b"key");
+        expect_group(tracks.push_mut(viewer.subscribe_track(&name, "video").await.unwrap()), 0, "key").await;
+    }
+
+    gateway.wait_for_metric("reload_failed", 1);
+}

@@ -206,3 +206,25 @@ async fn delivers_the_groups_of_a_removed_rendition_that_its_catalog_has_overtak
     expect_group(&mut track, 1, "last").await;
     assert!(await_with_timeout("the end", track.recv_group()).await.unwrap().is_none());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn keeps_a_removed_rendition_live_while_it_awaits_a_missing_group() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/cam/video%2Fhd"]);
+    let [encoder, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let mut camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    for sequence in [0, 2] {
+        camera.start_group(sequence, "key").finish().unwrap();
+        expect_group(&mut track, sequence, "key").await;
+    }
+
+    camera.video.finish().unwrap();
+    camera.catalog.write_frame(Timestamp::now(), r#"{"audio":{"renditions":{"audio":{}}}}"#).unwrap();
+
+    let last_payload = std::cell::Cell::new(serde_json::Value::Null);
+    subscriber.receive_until("two keepalives", |event, _| {
+        event["payload"].is_string() && last_payload.replace(event["payload"].clone()) == event["payload"]
+    });
+}
