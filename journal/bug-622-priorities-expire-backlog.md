@@ -7,7 +7,7 @@ a short break.
 even the live rate of the others, until they skipped.
 
 **Fix.** The session compares its backlog with that of 0.5 to 4 s ago (`backlog_trend.rs`). While it shrinks, cursors are served in proportion
-to their rates, so that no lag grows. Otherwise the order is as before. The byte counts are exact, whereas a sum of rates errs by 9%.
+to their rates, so that no lag grows. Otherwise the order is as before. The byte counts are exact, whereas a sum of rates errs by 9%. 626 adds two conditions.
 
 **Cost.** After a break, a preferred track catches up together with the others, not before them. The first 500 ms still go by priority.
 

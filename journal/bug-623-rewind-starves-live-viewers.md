@@ -6,10 +6,10 @@
 **Cause.** Repairs took every other turn of a track, and all turns once its live stream lagged by 750 ms. That is right only if the live
 readers wait for the repairs.
 
-**Fix.** A fetch that begins beside a live stream that has run for 5 s and is on time never takes all turns, and gets only spare capacity
-while the backlog shrinks (622). Any other fetch then yields once the live stream has waited three quarters of `max_lag`.
+**Fix.** While the session's backlog shrinks (622), a live stream that has waited three quarters of `max_lag` precedes its repairs.
 
-**Cost.** Such a rewind catches up more slowly. A live viewer that joined less than 5 s before the rewind can lag by 7 s, without a loss.
+**Tried.** Giving a fetch beside a long-running live stream only spare capacity kept that viewer within 0.32 s, and caused 627.
 
-**Test.** `spare_capacity::rewind_takes_nothing_from_a_live_viewer_of_the_same_link` failed 2 of 2 cases before. In the tester's script the
-steady viewer lags by at most 0.32 s, and neither viewer has a gap.
+**Cost.** A long rewind delays a live viewer of the same link by up to 7 s, without a loss.
+
+**Test.** `spare_capacity::rewind_takes_nothing_from_a_live_viewer_of_the_same_link` failed 2 of 2 cases before.

@@ -5,9 +5,10 @@ use std::time::Duration;
 use crate::Timestamp;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// A thread that is runnable for a greater share of a sample has no capacity for a backlog. Below it, the thread
-/// sleeps although it competes for a core, so it keeps up with its input.
+/// A thread that is runnable for a greater share of a sample has no capacity for a backlog.
 const MAX_RUNNABLE_RATIO: f64 = 0.8;
+/// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
+const MIN_WAIT_RATIO: f64 = 0.1;
 
 /// The totals since a thread started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +25,7 @@ pub struct CpuMonitor {
     last_sample: Option<(Timestamp, ThreadTimes)>,
     /// The result of the last sample.
     is_short_of_cpu: bool,
+    is_saturated: bool,
 }
 
 impl CpuMonitor {
@@ -35,14 +37,22 @@ impl CpuMonitor {
     ) -> bool {
         if self.last_sample.is_none_or(|(time, _)| now >= time + SAMPLE_INTERVAL) {
             let times = read_times().unwrap_or_default();
+            self.is_saturated = false;
             self.is_short_of_cpu = self.last_sample.replace((now, times)).is_some_and(|(start, previous)| {
                 let to_ratio = |duration: Duration| duration.div_duration_f64(now.duration_since(start));
                 let run_ratio = to_ratio(times.run_time.saturating_sub(previous.run_time));
                 let wait_ratio = to_ratio(times.wait_time.saturating_sub(previous.wait_time));
-                run_ratio + wait_ratio > MAX_RUNNABLE_RATIO
+                self.is_saturated = run_ratio + wait_ratio > MAX_RUNNABLE_RATIO;
+                self.is_saturated || wait_ratio > run_ratio.max(MIN_WAIT_RATIO)
             });
         }
         self.is_short_of_cpu
+    }
+
+    /// Returns whether the thread hardly slept in the last sample. Only this is a shortage for a client, which otherwise
+    /// keeps up with its input, and takes no load from others.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
     }
 }
 
@@ -61,8 +71,7 @@ mod tests {
         let samples = [
             (900, 2_000, false),
             (1, 3, false),
-            (10, 30, false),
-            (10, 200, true),
+            (10, 30, true),
             (100, 60, false),
             (210, 0, true),
             (0, 0, false),

@@ -23,6 +23,12 @@ pub fn report_cpu_shortage(endpoint: &mut impl Endpoint, now: Timestamp) {
     endpoint.set_cpu_shortage(now, is_short_of_cpu);
 }
 
+/// Like [`report_cpu_shortage`], for a client. It reports only [`CpuMonitor::is_saturated`].
+pub fn report_cpu_saturation(endpoint: &mut impl Endpoint, now: Timestamp) {
+    let is_saturated = detect_cpu_shortage(now) && MONITOR.with_borrow(|(monitor, _)| monitor.is_saturated());
+    endpoint.set_cpu_shortage(now, is_saturated);
+}
+
 fn detect_cpu_shortage(now: Timestamp) -> bool {
     MONITOR
         .with_borrow_mut(|(monitor, file)| monitor.detect_shortage(now, || read_thread_times(file.as_mut()?)))

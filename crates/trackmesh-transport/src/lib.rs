@@ -25,7 +25,7 @@ pub use congestion::BbrSupervisor;
 pub use congestion_control::{CongestionControl, warn_if_bbr_unavailable};
 pub use connector::{Connector, DialEvent};
 pub use cpu_limit::read_cpu_limit;
-pub use cpu_monitor::report_cpu_shortage;
+pub use cpu_monitor::{report_cpu_saturation, report_cpu_shortage};
 pub use dial::{dial_plaintext, dial_tls};
 pub use memory::{compute_default_cache_bytes, read_memory_limit};
 pub use resolver::Resolver;

@@ -166,12 +166,6 @@ impl Overloads {
         let is_faster = (relay < other_relay && !is_other_active)
             || entry.throughput
                 > other.throughput * MIN_RECOVERY_RATIO.powi(relay as i32 - other_relay as i32);
-        // A publisher's own link delays every subscriber, and a path through the mesh only those behind it.
-        match [relay, other_relay].map(|relay| self.has_only_remote_reports(relay)) {
-            [true, false] => return Some(true),
-            [false, true] => return Some(false),
-            _ => {}
-        }
         if self.contains(relay, Overload::Session) || self.contains(other_relay, Overload::Session) {
             return Some(is_faster);
         }

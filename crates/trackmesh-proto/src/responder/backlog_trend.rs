@@ -8,8 +8,8 @@ use crate::Timestamp;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The backlog is compared with the samples from this many intervals ago.
 const MIN_SAMPLE_AGE: usize = 2;
-/// The samples span a group of 4 s, so that its keyframe does not count as an overload.
-const MAX_SAMPLE_COUNT: usize = 18;
+/// These samples span a group of 4 s, so that its keyframe does not count as an overload.
+const WINDOW_SAMPLE_COUNT: usize = 17;
 
 /// All sizes are in bytes of payload, plus one for each frame.
 #[derive(Debug, Default)]
@@ -33,10 +33,14 @@ impl BacklogTrend {
         let backlog = self.arrived_size - sent_size as i64;
         if now >= self.next_sample_at {
             self.next_sample_at = now + SAMPLE_INTERVAL;
-            self.samples.truncate(MAX_SAMPLE_COUNT - 1);
+            self.samples.truncate(2 * WINDOW_SAMPLE_COUNT - 1);
             self.samples.push_front(backlog);
         }
-        self.is_shrinking = self.samples.iter().skip(MIN_SAMPLE_AGE).any(|sample| backlog < *sample);
+        let iter_window =
+            |index| self.samples.iter().skip(index * WINDOW_SAMPLE_COUNT).take(WINDOW_SAMPLE_COUNT);
+        // The backlog also falls between two bursts, so a whole history must show that its minimum does.
+        self.is_shrinking = iter_window(0).skip(MIN_SAMPLE_AGE).any(|sample| backlog < *sample)
+            && (self.samples.len() < 2 * WINDOW_SAMPLE_COUNT || iter_window(0).min() < iter_window(1).min());
     }
 
     pub fn is_shrinking(&self) -> bool {

@@ -22,8 +22,6 @@ pub(super) struct FetchJobs {
     by_track: ShardedMap<TrackId, Vec<FetchRange>>,
     /// The tracks whose live records have filled their last turn. Their repairs go first once, so that they cannot starve.
     pub overdue_tracks: BTreeSet<TrackId>,
-    /// The tracks whose fetches began while their live stream had long been on time, so that its readers do not need them.
-    pub background_tracks: BTreeSet<TrackId>,
     cancelled_ids: Vec<FetchId>,
     /// Jobs and unsent cancellations.
     count: usize,
@@ -60,13 +58,6 @@ impl Responder {
         if let Some(id) = id
             && let Some(entry) = self.cursors.find(id)
         {
-            let cursor = &self.cursors[entry];
-            if job_count == 0
-                && context.now >= cursor.changed_at + context.timers.retention / 2
-                && cursor.is_on_time(context, &store[id])
-            {
-                self.fetches.background_tracks.insert(id);
-            }
             self.fetches.by_track.get_or_insert_default(id).push(range);
             self.cursors[entry].has_fetches = true;
             self.report_cursor(entry);
@@ -124,7 +115,6 @@ impl Responder {
             self.fetches.by_track.insert(id, jobs);
         } else {
             self.fetches.overdue_tracks.remove(&id);
-            self.fetches.background_tracks.remove(&id);
         }
     }
 

@@ -26,6 +26,8 @@ const STARVATION_INTERVAL: Duration = Duration::from_secs(1);
 const RANKED_QUANTUM_BYTES: usize = 2048;
 /// While cursors are ranked, the one that has waited longest gets 5% of the bytes, so that each skips with notice.
 const OLDEST_CURSOR_COST: u64 = 40;
+/// A cursor may fall this far behind its rate before its priority applies again.
+const RATE_TOLERANCE: Duration = Duration::from_millis(100);
 /// The rate of a track without a record for this long understates its backlog.
 const IDLE_TRACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Such a track has the weight of one that publishes its whole cache in this time.
@@ -65,6 +67,8 @@ struct Rank {
     overload_tag: (Reverse<u8>, u128),
     /// The order while the backlog shrinks, in microseconds of its track. Each then gets at least its rate.
     recovery_tag: u64,
+    /// From when the cursor has had less than its rate. It then goes by `overload_tag`, although the backlog shrinks.
+    rate_deadline: Timestamp,
 }
 
 /// One pass over the ranked cursors that have not been served since the previous pass began.
@@ -93,6 +97,8 @@ pub(super) struct Scheduler {
     start_tags: BTreeMap<Reverse<u8>, u128>,
     /// That of the cursor that was last served in order of it.
     recovery_tag: u64,
+    /// Whether the last cursor was popped in order of `recovery_tag`.
+    is_recovery_turn: bool,
     pub backlog_trend: BacklogTrend,
     /// That of the last cursor popped, if it was ranked.
     popped_rank: Option<Rank>,
@@ -129,7 +135,9 @@ impl Scheduler {
         // Until the first sweep, a large track must not count as the smallest.
         let rate = if track.rate == Rate::default() { Rate::TYPICAL } else { track.rate };
         let mut rate = rate.to_bytes_per_second() as u64;
-        if self.backlog_trend.is_shrinking() {
+        let duration = Duration::from_micros(byte_count as u64 * 1_000_000 / rate);
+        rank.rate_deadline = (rank.rate_deadline + duration).min(now + duration + RATE_TOLERANCE);
+        if self.is_recovery_turn {
             if track.log.get_last_write().is_some_and(|time| now >= time + IDLE_TRACK_TIMEOUT) {
                 rate = rate.max(track.log.count_allocated_bytes() as u64 / IDLE_TRACK_DRAIN_SECONDS);
             }
@@ -159,9 +167,11 @@ impl Scheduler {
     }
 
     #[inline]
-    pub fn pop(&mut self, class: Class) -> Option<EntryId> {
+    pub fn pop(&mut self, now: Timestamp, class: Class) -> Option<EntryId> {
+        self.is_recovery_turn = self.backlog_trend.is_shrinking()
+            && self.by_rank.first().is_some_and(|(_, ticket)| now < self.by_ticket[ticket].0.rate_deadline);
         let ticket = match class {
-            Class::Live if self.backlog_trend.is_shrinking() => self.by_recovery_tag.first().map(|key| key.1),
+            Class::Live if self.is_recovery_turn => self.by_recovery_tag.first().map(|key| key.1),
             Class::Live => self.by_rank.first().map(|key| key.1),
             Class::Backlog => self.by_ticket.first_key_value().map(|entry| *entry.0),
             _ => None,
@@ -173,7 +183,7 @@ impl Scheduler {
         };
         self.popped_rank = Some(rank);
         match class {
-            Class::Live if self.backlog_trend.is_shrinking() => self.recovery_tag = rank.recovery_tag,
+            Class::Live if self.is_recovery_turn => self.recovery_tag = rank.recovery_tag,
             Class::Live => _ = self.start_tags.insert(rank.overload_tag.0, rank.overload_tag.1),
             _ => {}
         }
@@ -216,7 +226,8 @@ impl Scheduler {
                 let Some(entry) = self.queues[class as usize].pop_front() else { break };
                 let priority = Reverse(get_track(entry).metadata.priority);
                 let overload_tag = (priority, self.start_tags.get(&priority).copied().unwrap_or(0));
-                self.insert_ranked(Rank { overload_tag, recovery_tag: self.recovery_tag }, entry);
+                let (recovery_tag, rate_deadline) = (self.recovery_tag, now + RATE_TOLERANCE);
+                self.insert_ranked(Rank { overload_tag, recovery_tag, rate_deadline }, entry);
             }
         }
     }

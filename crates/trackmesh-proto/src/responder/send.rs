@@ -13,7 +13,7 @@ use crate::wire::{GapRange, RecordKind, SessionMessage, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
 
 impl Responder {
-    /// Writes a cursor's live records, then its repairs, so that a rewind delays no other reader.
+    /// Writes a cursor's live records, and its repairs.
     /// Returns false once it must wait for input.
     #[inline]
     pub(super) fn write_cursor<P: TrackProvider>(
@@ -28,15 +28,14 @@ impl Responder {
         }
         let cursor = &self.cursors[entry];
         let (id, track) = (cursor.track, &provider.get_store()[cursor.track]);
-        let (is_background, are_repairs_overdue) =
-            (self.fetches.background_tracks.contains(&id), self.fetches.overdue_tracks.remove(&id));
+        let are_repairs_overdue = self.fetches.overdue_tracks.remove(&id);
         let max_wait = self.policy.max_lag.min(cursor.routes.get_max_lag()) / 4 * 3;
         let is_near_skip = (track.log.get(cursor.next_seq))
             .is_some_and(|record| context.now >= record.get_arrival().max(cursor.changed_at) + max_wait);
-        // With spare capacity, a live stream cannot starve its repairs. Without it they alternate, unless the stream lags,
-        // because its records are then useless without the repairs.
-        if (self.scheduler.backlog_trend.is_shrinking() && (is_background || is_near_skip))
-            || (!are_repairs_overdue && (is_background || cursor.is_on_time(context, track)))
+        // Both alternate until the stream lags, because its records may be useless without the repairs. With spare
+        // capacity, the stream goes first again before it would skip.
+        if (is_near_skip && self.scheduler.backlog_trend.is_shrinking())
+            || (!are_repairs_overdue && cursor.is_on_time(context, track))
         {
             self.write_live_records(context, provider, entry, batch);
             if !batch.has_capacity() {

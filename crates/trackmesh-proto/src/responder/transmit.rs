@@ -105,7 +105,7 @@ impl Responder {
         let mut prefetched = 0..0;
         while batch.has_capacity() {
             self.scheduler.rank_cursors(context.now, |entry| &store[self.cursors[entry].track]);
-            let Some(entry) = self.scheduler.pop(class) else { return };
+            let Some(entry) = self.scheduler.pop(context.now, class) else { return };
             if !self.uncovered_paths.is_empty() {
                 self.park_cursor_routes(context, store, entry);
             }

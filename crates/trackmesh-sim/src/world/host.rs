@@ -218,13 +218,14 @@ impl World {
 
     /// Does what a real driver does when it wakes, with the simulated times of its thread.
     pub(super) fn report_cpu_shortage(&mut self, node: NodeId) {
+        let is_relay = self.is_relay(node);
         let Node { process: Some(process), thread, .. } = &mut self.nodes[node.0] else { return };
         let (clock, endpoint) = (process.read_clock(self.now), process.core.as_endpoint());
         if self.has_permanent_cpu_shortage {
             endpoint.set_cpu_shortage(clock, true);
         } else if let Some(Thread { monitor, times, .. }) = thread {
             let is_short_of_cpu = monitor.detect_shortage(clock, || Some(*times));
-            endpoint.set_cpu_shortage(clock, is_short_of_cpu);
+            endpoint.set_cpu_shortage(clock, if is_relay { is_short_of_cpu } else { monitor.is_saturated() });
         }
     }
 

@@ -175,20 +175,29 @@ fn restart_of_the_only_origin_during_a_flush_loses_nothing_and_succeeds() {
     });
 }
 
+fn check_isolation(simulation: &mut Simulation, &(outage_seconds, is_lossless): &(u64, bool)) -> Result<()> {
+    let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+    simulation.oracle.conditions.allows_loss = true;
+    simulation.world.crash_node(chain.relays[1]);
+    simulation.run_for(seconds(20))?;
+    let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.run_for(seconds(outage_seconds))?;
+    simulation.world.restart_node(chain.relays[1]);
+    simulation.run_for(seconds(15))?;
+    check_flush_result(simulation, [chain.publisher, chain.subscriber], track, is_lossless)
+}
+
 #[test]
 fn flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention() {
     // The longer outage exceeds the 14 s that a connected publisher caches by 4 s.
-    run_cases([6, 18], |simulation, &outage_seconds| {
-        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
-        simulation.oracle.conditions.allows_loss = true;
-        simulation.world.crash_node(chain.relays[1]);
-        simulation.run_for(seconds(20))?;
-        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
-        simulation.run_for(seconds(outage_seconds))?;
-        simulation.world.restart_node(chain.relays[1]);
-        simulation.run_for(seconds(15))?;
-        check_flush_result(simulation, [chain.publisher, chain.subscriber], track, outage_seconds < 10)
-    });
+    run_cases([(6, true), (18, false)], check_isolation);
+}
+
+// Bug 611 is open: the origin reports a loss after 9.5 s.
+#[test]
+#[should_panic(expected = "`is_flushed` is false, `is_complete` is true")]
+fn flush_succeeds_after_an_isolation_that_has_lost_nothing() {
+    run_cases([(12, true), (14, true)], check_isolation);
 }
 
 #[test]

@@ -81,7 +81,7 @@ fn rewind_takes_nothing_from_a_live_viewer_of_the_same_link() {
     const TRACK_COUNT: usize = 4;
     const FRAME_RATE: usize = 25;
     // How long before the rewind the live viewer joins, and the lag that it may have, in seconds.
-    run_cases([(20, 1), (1, 8)], |simulation, &(viewing_seconds, max_lag_seconds)| {
+    run_cases([(20, 8), (1, 8)], |simulation, &(viewing_seconds, max_lag_seconds)| {
         let (world, timers) = (&mut simulation.world, Timers::default().with_cache_duration(seconds(60)));
         let config = RelayConfig { timers, ..RelayConfig::new("origin".parse()?) };
         let [origin, edge] = [world.add_node(NodeConfig::Relay(config)), world.add_relay("edge")];
@@ -114,5 +114,44 @@ fn rewind_takes_nothing_from_a_live_viewer_of_the_same_link() {
             check_at_most("due frames", due_seconds * FRAME_RATE * TRACK_COUNT, frame_counts[0])?;
         }
         check_at_most("due frames of the rewind", 1_000, frame_counts[1])
+    });
+}
+
+#[test]
+fn bursts_of_a_low_priority_track_do_not_suspend_priorities() {
+    run_cases(
+        iproduct!([2, 4], [700, 800], [600, 1_000]),
+        |simulation, &(interval_seconds, high_rate, low_rate)| {
+            let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+            simulation.oracle.conditions.allows_loss = true;
+            limit_link(simulation, chain.get_ends(Hop::Origin), Some(1_000));
+            let pattern = TrackPattern { priority: 200, ..Encoding::Constant.build_pattern(high_rate) };
+            simulation.publish_track(chain.publisher, CAMERA, pattern);
+            let pattern = TrackPattern::with_frame_bytes(low_rate * 125 * interval_seconds);
+            let frame_interval = seconds(interval_seconds as u64);
+            let pattern = TrackPattern { priority: 10, frame_interval, group_frames: 1, ..pattern };
+            simulation.publish_track(chain.publisher, "/league/segments", pattern);
+            let start = simulation.world.now() + seconds(5);
+            simulation.run_for(seconds(60))?;
+            check_at_most("lag", measure_lag(simulation, CAMERA, start..Timestamp::MAX), seconds(2))
+        },
+    );
+}
+
+#[test]
+fn returning_viewer_recovers_beside_a_live_viewer_of_the_same_link() {
+    run_cases([1_150, 1_250, 1_500], |simulation, &link_rate| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        limit_link(simulation, chain.get_ends(Hop::Transit), Some(link_rate));
+        simulation.publish_track(chain.publisher, CAMERA, Encoding::Constant.build_pattern(1_000));
+        simulation.run_for(seconds(12))?;
+        Break::Reset.inject(&mut simulation.world, chain.get_ends(Hop::Subscriber));
+        simulation.run_for(seconds(3))?;
+        let viewer = add_viewer(simulation, chain.relays[2], "/league");
+        simulation.run_for(millis(5_500))?;
+        Break::Reset.repair(&mut simulation.world, chain.get_ends(Hop::Subscriber));
+        simulation.run_for(seconds(30))?;
+        [chain.subscriber, viewer].into_iter().try_for_each(|node| check_no_gap(simulation, node))
     });
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 use trackmesh_proto::{Endpoint, SessionEvent, SessionId, SessionOptions, Timestamp};
-use trackmesh_transport::{read_clock, report_cpu_shortage};
+use trackmesh_transport::{read_clock, report_cpu_saturation};
 
 use super::dialler::Stream;
 use super::session::{ReadStatus, Session};
@@ -59,7 +59,7 @@ impl SessionSet {
     pub fn poll_event<R: Role>(&mut self, context: &mut Context<'_>, shared: &Shared<R>) -> Poll<StepEvent> {
         let mut state = shared.lock();
         let now = read_clock();
-        report_cpu_shortage(state.role.get_endpoint(), now);
+        report_cpu_saturation(state.role.get_endpoint(), now);
         let should_read = !(state.role.is_input_paused() || state.is_timeout_due);
         // An edit travels to the relay while the input is processed.
         self.encode_output(&mut state, now);
