@@ -183,7 +183,7 @@ fn main_source_does_not_yield_to_a_backup_that_has_lost_a_track() {
 
 // Bug 701 is open for a backup at a distant origin, whose loss is announced after the main source has yielded.
 #[test]
-#[should_panic(expected = "cases fail")]
+#[should_panic(expected = "in the order [0, 1], expected [0]")]
 fn main_source_does_not_yield_to_a_distant_backup_that_loses_the_same_track() {
     let layouts = iter_main_first_layouts();
     let layouts = layouts.filter(|layout| layout.backup_relay_index > 0 && layout.link_delay > millis(1));

@@ -6,9 +6,7 @@ use crate::load_fixtures::*;
 
 const TOTAL_RATE: usize = 800;
 
-// Bug 612 is open.
 #[test]
-#[should_panic(expected = "needless gap")]
 fn viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay() {
     let cases = iproduct!([15, 30, 45, 60, 80], [1, 2], [false, true], [false, true]);
     run_cases(cases, |simulation, &(percentage, publisher_count, has_fallback, is_shared)| {
