@@ -194,7 +194,13 @@ impl Requester {
         scope: Scope,
         seqs: Range<Seq>,
     ) {
-        let next_seq = self.get_track(id).expect("the caller found a route").next_seq;
+        let inbound = self.get_track(id).expect("the caller found a route");
+        // A held route has no live stream, and may have stopped before the last known record.
+        let next_seq = if inbound.routes.has_live_stream() {
+            inbound.next_seq
+        } else {
+            inbound.next_seq.max(store[id].known_end)
+        };
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
         let is_under_pressure = store.has_evicted_unread_records();
         // The answer may be evicted before use, so it must fit in a small part of the cache.
