@@ -72,19 +72,16 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 
 ## Changes in 0.5.0
 
-Two independent model testers found the first four loosenings. An independent model reviewer read the changes to checks from 49c0647 to 7db105a, compared
+Two independent model testers found the first two loosenings, and three that are undone. An independent model reviewer read the changes to checks from 49c0647 to fc7629c, compared
 replaced scripts with their originals, and ran a few scripts but no Rust test.
 
 | Less strict | What is no longer checked |
 |---|---|
 | `tail_that_died_with_its_publisher_delays_another_source_only_until_it_expires` | It allows 10 s of delay instead of 2.2 s. That is the cost of bug 202's fix. |
-| `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail` | That case is back, but the successor may take one retention instead of 1 s. Not reviewed. |
 | `tail_that_a_crashed_origin_has_read_goes_to_the_fallback` (0eb498e) | The flush may time out. That is the undecidable case of bug 819. |
-| `new_origin_fetches_what_only_the_old_one_confirmed` (0eb498e) | The flush must succeed again, but only after the fallback's link has healed. Not reviewed. |
 | Nine tests of "no `prefix_gap` after a crash" are expected failures (046b7d9, bug 816) | One failing case satisfies each grid. Four have passing twins that require the gap, two of them exactly one. Four have twins with a draining origin, of which one omits its power loss. The CLI test still requires lossless delivery. |
 | Oracle: `lost` (1532486) | An interrupted epoch may end as `lost` wherever it may be `superseded`, so a needless `lost` passes. No further frame is excused. |
-| `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` (fd07a1e) | A correction for the longer cache: the outage is 18 s instead of 14 s. Outages of 10 to 14 s, which lose nothing but fail the flush (bug 611), are unchecked. |
-| Case 613 has other arguments | Its original workload, with three relays, runs only in the simulator. |
+| `rewind_takes_nothing_from_a_live_viewer_of_the_same_link` (f2eabb1) | A live viewer may lag by 8 s instead of 1 s. The test is new in 0.5.0, and its limit was raised to admit the fix of bug 627. It still accepts no gap. |
 | `drained_edge_blocks_finish.py`, `restarts_block_confirmation.py`, `library_flush.py concurrent` (bede54e) | A correction for the longer flush: the bound is an undisturbed flush plus 2 s, instead of 3 s. A confirmation that is late by under one retention is now invisible. The last one also requires success, but was not shown to fail on 0.4.0. |
 | `confirmed_clip_first_groups.py` | Unchanged, but its crash follows the later exit of `pub`, so it has lost its trigger. |
 
@@ -95,14 +92,18 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | Oracle: a flushed frame that only a relay holds | Stricter | It is required again, which undoes a loosening of 0eb498e. |
 | Promise check: another source's frame excuses ±1.3 s instead of ±3 s | Stricter, and a correction | A sparse track's frame counts until its next one, which is wider: 100 s for the catalog. |
 | `relay_crash_at_any_time_of_a_flush_loses_nothing` | Stricter | The 3 s cut is back, and every flush must succeed. |
-| `seeds`; saved scenarios 723347, 727429 and 903501 | Stricter | Each open scenario has its own test, which any violation satisfies. The three moved unchanged. Why the first two pass is unknown. |
+| `seeds`; saved scenarios 723347, 727429, 903501, 602951 and 721851 | Stricter | Each open scenario has its own test, which any violation satisfies. The five moved unchanged, but only the fix of 903501 is known. Bug 612 is open, and has lost its failing scenario. |
 | Three expected failures of bugs 202 and 604 | Stricter | They must pass, with the same bodies. |
 | Gateway: `read_label`; `token_file_owner.py` | Stricter | A retraction no longer excuses a wrong frame, nor a warning a failed renewal. |
 | `blocked_subscriber_origin_crash.py`, `confirmed_clip_in_short_break.py` | Stricter | The fault keeps its length, and status 1 no longer excuses a loss. |
 | `confirmed_tail_dropped.py`, `earlier_epoch_at_farther_origin.py` | As strict | The successor starts during the final wait. They fail on 0.4.0. |
 | `long_group_goes_dark.py` | As strict | It first accepted an abort instead of all frames. With `whole` it has the old condition, and bug 522 stays open. |
 | `isolated_relay_confirms_nothing`, `check_flush_result`, the gateway's fetch from an earlier session | Stricter | One more assertion, an oracle violation is no longer a failed flush, and the two encoders share frames. |
-| `cpu_monitor`: 10 ms of running and 30 ms of waiting is no shortage | Correction | That rule caused bug 614. A contended sample is still asserted, and no scenario changed. |
+| `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention`: 18 s instead of 14 s | Correction | The cache is longer. Outages of 12 and 14 s, which fail the flush without a loss, are an expected failure of bug 611. |
+| `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail`, `new_origin_fetches_what_only_the_old_one_confirmed` | Restored | A record that never arrives, now awaited for 11 s, and a successful flush are tested again. |
+| `gap_before_a_withdrawal_is_passed_on` expects an interruption | Correction | Its frame takes 13 s, and that silence was bug 811. |
+| Oracle: `TrackResumed` | Stricter | It must follow an interruption, with no frame overdue. The promise check ignores that event. |
+| Simulator: only saturation is a client's CPU shortage | Correction | The real driver does the same. |
 | Three CLI tests no longer await readiness before a first link | Correction | That readiness was bug 315. A new test requires 503. |
 | `client_with_many_prefixes_gives_way_to_one_with_few` | Correction | It expected bug 407. All three clients must now be served. |
 | `restarted_publisher_starts_a_new_epoch_at_group_zero` expects `lost` | Correction | `superseded` hid that the killed publisher's tail is unknown. |
