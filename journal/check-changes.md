@@ -92,7 +92,7 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | Oracle: a flushed frame that only a relay holds | Stricter | It is required again, which undoes a loosening of 0eb498e. |
 | Promise check: another source's frame excuses ±1.3 s instead of ±3 s | Stricter, and a correction | A sparse track's frame counts until its next one, which is wider: 100 s for the catalog. |
 | `relay_crash_at_any_time_of_a_flush_loses_nothing` | Stricter | The 3 s cut is back, and every flush must succeed. |
-| `seeds`; saved scenarios 723347, 727429, 903501, 602951 and 721851 | Stricter | Each open scenario has its own test, which any violation satisfies. The five moved unchanged, but only the fix of 903501 is known. Bug 612 is open, and has lost its failing scenario. |
+| `seeds`; saved scenarios 723347, 727429, 903501, 602951 and 721851 | Stricter | Each open scenario has its own test, which any violation satisfies. The five moved unchanged, but only the fix of 903501 is known. Bug 612 is open, and 602951 has passed and failed with unrelated changes. |
 | Three expected failures of bugs 202 and 604 | Stricter | They must pass, with the same bodies. |
 | Gateway: `read_label`; `token_file_owner.py` | Stricter | A retraction no longer excuses a wrong frame, nor a warning a failed renewal. |
 | `blocked_subscriber_origin_crash.py`, `confirmed_clip_in_short_break.py` | Stricter | The fault keeps its length, and status 1 no longer excuses a loss. |
