@@ -11,4 +11,4 @@
 
 No fix was tried for the last two.
 
-**Test.** `saved_scenarios_pass` has the first two. `seeds.rs` has a test that is expected to fail for each of the others.
+**Test.** `saved_scenarios_pass` has the first three. `seeds.rs` has a test that is expected to fail for the last.

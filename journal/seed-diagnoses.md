@@ -58,4 +58,4 @@ Seeds 0 to 999 and 700,000 to 704,999 found these before the release. The first 
 | 891 | A backup that had ended before a stall was started at its end record. | It is not started. |
 | 700778 | A track lost its route with a `SEEK` outstanding, and no timer ended the wait of its prefix's `Synced`. | The wait has its own timer. |
 | 702337, 703433, 703471, 704859 | An earlier epoch that ended was taken for a backup of the later, stalled one of the same source. | A replaced epoch is no backup. |
-| 701524 | A new source waits for an unreachable epoch, for up to one retention, which is longer than the oracle allows here. | It still fails. |
+| 701524 | A new source waits for an unreachable epoch, for up to one retention, which is longer than the oracle allows here. | It still fails: bug 631. |

@@ -90,3 +90,10 @@ fn scenario_silent_stall_4005727_passes() {
 fn scenario_needless_gap_722815_passes() {
     run_failing_scenario("needless-gap-722815");
 }
+
+// Bug 631 is open.
+#[test]
+#[should_panic(expected = "the scenario of an open bug fails")]
+fn scenario_late_start_701524_passes() {
+    run_failing_scenario("late-start-701524");
+}

@@ -38,7 +38,9 @@ impl SubscriberModel {
                 let track = Track { context, publication, subscriber: self.node, covered_since };
                 self.check_stopped_epoch(&track)?;
                 if let Some(delivery) = self.deliveries.get(&publication.epoch) {
-                    track.check_replacements(delivery, &self.list_started_epochs(&track))?;
+                    let prefix_gaps = self.prefix_gaps.iter().filter(|(prefix, _)| is_within(path, prefix));
+                    let prefix_gap_at = prefix_gaps.map(|(_, time)| *time).max();
+                    track.check_replacements(delivery, &self.list_started_epochs(&track), prefix_gap_at)?;
                 }
             }
         }

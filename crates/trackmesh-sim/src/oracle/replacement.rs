@@ -15,10 +15,21 @@ const MAX_SWITCH_DURATION: Duration = seconds(1);
 impl Track<'_> {
     /// Checks that another epoch was delivered in place of each group that `delivery` has omitted without a notice.
     /// A group is exempt if it was written after the switch, and no path could carry it.
-    pub fn check_replacements(&self, delivery: &Delivery, started_epochs: &StartedEpochs) -> CheckResult {
+    /// A `PrefixGap` at `prefix_gap_at` is a notice for a tail, if it follows the switch: the successor has died unread.
+    pub fn check_replacements(
+        &self,
+        delivery: &Delivery,
+        started_epochs: &StartedEpochs,
+        prefix_gap_at: Option<Timestamp>,
+    ) -> CheckResult {
         let ranges = Vec::from_iter(delivery.iter_ranges());
         let is_superseded = delivery.end_reason == Some(EndReason::Superseded);
-        let tail = is_superseded.then_some(delivery.cursor..Position { group: u64::MAX, index: 0 });
+        let has_successor = started_epochs
+            .iter()
+            .any(|(_, other)| other.ended_at.is_none() || other.ended_at > delivery.ended_at);
+        let is_reported = !has_successor && prefix_gap_at > delivery.ended_at;
+        let tail = (is_superseded && !is_reported)
+            .then_some(delivery.cursor..Position { group: u64::MAX, index: 0 });
         for omitted in ranges.windows(2).map(|pair| pair[0].end..pair[1].start).chain(tail) {
             let frames = self.publication.iter_group_remainders(omitted.start);
             for frame in frames.take_while(|frame| frame.position < omitted.end) {

@@ -1,0 +1,8 @@
+# 220: A switch dropped records that were queued on a slow link
+
+- **Found by:** seed 310 of the `small-slices` build, once the oracle refused `superseded` as a notice. Not shown on real processes.
+- **Symptom:** A sparse epoch that lagged by seconds ended as `superseded`. Its queued records were neither delivered nor named.
+- **Cause:** The subscriber waited for the hold only within 500 ms of the last record, however long that had been queued. It also ignored the `end_seq` of a hold that had overtaken records.
+- **Fix:** It waits for as long as the last record was delayed, and a change from live to held makes those records known.
+- **Cost:** A switch away from a lagging epoch waits for its queued records.
+- **Test:** The saved scenario `hold-overtakes-records-310.ron` and seed 310 of `small-slices`; both failed without the fix. With `small-slices`, the saved scenario has a needless `overload` gap on another track, which is undiagnosed.
