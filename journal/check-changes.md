@@ -111,6 +111,7 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | `extensions` skips `HISTORY`; the unit test of bug 533; `accepts_groups_that_are_one_retention_late` names two versions | As strict | The assertions stay. |
 | Bug 517's expected failure waits for the next announcement | Correction | Only a longer stall still shows the bug. |
 | `decomposed_broadcast_name.py` accepts a refusal | Correction | Its first version required frames. A test asserts that the encoder gets the refusal. |
+| Oracle: a later `prefix_gap` is the notice for a superseded tail if no successor has started (b82de07) | Correction, wider than needed | An independent model reviewer read the change and the log of seed 270, and ran nothing. The tail and its successor died with the publisher and its only relay, and `prefix_gap` followed the switch by 2.4 s. The check ignored that notice. But any later `prefix_gap` over the path now counts, however late, and the check does not require that a successor existed or died. The subscriber knew the successor's name, so P4 also calls for `track_skipped`. The run ends before that is due, and the oracle accepts the `prefix_gap` instead. |
 
 The reviewer also found that the fixes of bugs 819 and 116 let a publisher that announces a distant end deliver new frames for 14 s after its token's
 expiry, 20 s after a narrower renewal, and 33 s with both. 0.4.0 delivers none. The expiry is fixed (bug 416). The 20 s remain, as documented,
