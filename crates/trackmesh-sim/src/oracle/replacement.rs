@@ -15,7 +15,7 @@ const MAX_SWITCH_DURATION: Duration = seconds(1);
 impl Track<'_> {
     /// Checks that another epoch was delivered in place of each group that `delivery` has omitted without a notice.
     /// A group is exempt if it was written after the switch, and no path could carry it.
-    /// A `PrefixGap` at `prefix_gap_at` is a notice for a tail, if it follows the switch: the successor has died unread.
+    /// A `PrefixGap` at `prefix_gap_at` is a notice for a tail, if it follows the switch to a successor that has died unread.
     pub fn check_replacements(
         &self,
         delivery: &Delivery,
@@ -27,7 +27,13 @@ impl Track<'_> {
         let has_successor = started_epochs
             .iter()
             .any(|(_, other)| other.ended_at.is_none() || other.ended_at > delivery.ended_at);
-        let is_reported = !has_successor && prefix_gap_at > delivery.ended_at;
+        let has_dead_successor = self.context.history.iter_epochs(&self.publication.path).any(|other| {
+            other.epoch != self.publication.epoch
+                && started_epochs.iter().all(|(started, _)| started.epoch != other.epoch)
+                && Some(other.created_at) <= delivery.ended_at
+                && other.stopped_at.is_some_and(|time| Some(time) <= prefix_gap_at)
+        });
+        let is_reported = !has_successor && has_dead_successor && prefix_gap_at > delivery.ended_at;
         let tail = (is_superseded && !is_reported)
             .then_some(delivery.cursor..Position { group: u64::MAX, index: 0 });
         for omitted in ranges.windows(2).map(|pair| pair[0].end..pair[1].start).chain(tail) {
