@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import bisect
 import collections
 import gc
 import hashlib
@@ -431,11 +432,15 @@ class Subscriber:
             print(f"{event['time_s'] - self.mesh.start_s:7.2f} s {fields}")
 
 
+MAX_SWITCH_S = 1.3
+
+
 class History:
     """Compares one subscriber's events with `publications`, which it covered from before their first frame.
 
     A missing frame counts as reported if a `gap` names its group, if it follows the last delivered
-    frame of an epoch that ended as `lost` or `superseded` or is interrupted, or if its epoch was skipped.
+    frame of an epoch that ended as `lost` or is interrupted, or if its epoch was skipped. `superseded` is no notice: it accounts
+    only for the frames within MAX_SWITCH_S of one that another epoch of the path has delivered or reported.
     `lost` and a non-final `track_skipped` report nothing once the epoch has started again: it must then have a `gap`.
     A `prefix_gap` reports only the epochs below its prefix that began before it and have no event of their own.
     """
@@ -443,6 +448,7 @@ class History:
     def __init__(self, subscriber, publications):
         self.errors, self.losses = [], []
         self.delivered = collections.defaultdict(set)
+        self.received = collections.defaultdict(set)  # As `delivered`, also for the ids outside `publications`.
         self.epoch_order = collections.defaultdict(list)  # Publication ids by track, in delivery order.
         self.max_delay_s, self.epochs = 0, {}
         self.check_order(subscriber, {publication.id for publication in publications})
@@ -479,13 +485,29 @@ class History:
                     silent = {index for index in silent if index > first_index}
                 elif event.get("reason") in ("lost", "superseded") or is_interrupted:
                     last_index = max(self.delivered[publication.id], default=-1)
-                    silent = {index for index in silent if index < last_index}
+                    is_superseded = event.get("reason") == "superseded"
+                    silent = {index for index in silent if index < last_index
+                              or is_superseded and not self.is_replaced(subscriber, publication, index)}
                 else:
                     continue
                 reasons.add(event.get("reason", event["event"]))
             self.missing_count += len(missing)
             self.silent_count += len(silent)
             self.losses.append((publication, sorted(missing), len(silent), sorted(reasons)))
+
+    def is_replaced(self, subscriber, publication, index):
+        """Return whether another epoch accounts for the time at which frame `index` of `publication` was written."""
+        for other in subscriber.mesh.publications:
+            if other is publication or other.track != publication.track:
+                continue
+            start = bisect.bisect_left(other.frame_times, publication.frame_times[index] - MAX_SWITCH_S)
+            end = bisect.bisect_right(other.frame_times, publication.frame_times[index] + MAX_SWITCH_S)
+            gaps = [gap for gap in subscriber.get_notices("gap") if gap["epoch"] == self.epochs.get(other.id)]
+            if any(other_index in self.received[other.id]
+                   or any(gap["first_group"] <= other_index // other.group_frames <= gap["last_group"] for gap in gaps)
+                   for other_index in range(start, end)):
+                return True
+        return False
 
     def check_order(self, subscriber, publication_ids):
         """Check integrity, order, duplicates and coverage of every track, including edited ones."""
@@ -526,6 +548,7 @@ class History:
                 self.epochs[publication_id] = event["epoch"]
                 if self.epoch_order[track][-1:] != [publication_id]:
                     self.epoch_order[track].append(publication_id)
+                self.received[publication_id].add(event["index"])
                 if publication_id in publication_ids:
                     if event["index"] in self.delivered[publication_id]:
                         self.errors.append(f"duplicate frame: {event}")
