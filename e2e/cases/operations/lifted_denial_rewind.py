@@ -28,9 +28,11 @@ def check_gateway(mesh):
         gateway.reload_files()
         time.sleep(duration_s)
     viewer.request_track("video", max_age_ms=5000)
-    viewer.request_track("video", command_type="fetch", group=9 if IS_CONTROL else 4)
+    time.sleep(3 if IS_CONTROL else 0)
+    viewer.request_track("video", command_type="fetch", group=11 if IS_CONTROL else 4)
     time.sleep(2)
     groups = [int(payload.split()[2]) for payload in viewer.get_payloads(2)]
+    assert groups or not IS_CONTROL, "the fetch of an allowed group has failed"
     denied_count = sum(2 < group < 7 for group in groups)
     return not denied_count, f"{denied_count} of {len(groups)} fetched frames are from the denied period"
 

@@ -57,6 +57,10 @@ impl Directory {
         self.denied_prefixes.covers(path)
     }
 
+    pub(super) fn get_denied_prefixes(&self) -> &PrefixSet {
+        &self.denied_prefixes
+    }
+
     /// Replaces the announcements that the change affects.
     pub(super) fn set_denied_prefixes(&mut self, prefixes: PrefixSet) {
         let old_prefixes = std::mem::replace(&mut self.denied_prefixes, prefixes);

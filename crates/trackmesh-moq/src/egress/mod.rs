@@ -9,6 +9,7 @@ mod group_log;
 mod group_search;
 mod handle;
 mod interest;
+mod lifted_denials;
 mod open_group;
 mod overlap;
 mod prefetch;
@@ -46,6 +47,7 @@ use self::fetch::{FetcherRequest, MeshFetch};
 pub(crate) use self::handle::EgressHandle;
 use self::handle::{LocalEncoder, TaskActivity};
 use self::interest::Interest;
+use self::lifted_denials::LiftedDenials;
 use self::reconnection::Reconnection;
 use self::sweep::SweepQueue;
 use self::track::EgressTrack;
@@ -72,6 +74,7 @@ pub(crate) struct Egress {
     policy: watch::Receiver<AccessPolicy>,
     unlisted_prefix_count: watch::Sender<usize>,
     directory: Directory,
+    lifted_denials: LiftedDenials,
     request_receiver: mpsc::Receiver<TrackRequest>,
     /// Each viewed track has at most one fetch in flight.
     fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
@@ -132,6 +135,7 @@ impl Egress {
             policy,
             unlisted_prefix_count,
             directory,
+            lifted_denials: LiftedDenials::default(),
             request_receiver,
             fetch_sender,
             fetch_receiver,
@@ -252,7 +256,9 @@ impl Egress {
     }
 
     fn apply_deny_list(&mut self) {
-        self.directory.set_denied_prefixes(self.policy.borrow().deny_list.prefixes.clone());
+        let prefixes = self.policy.borrow().deny_list.prefixes.clone();
+        self.lifted_denials.record_change(self.directory.get_denied_prefixes(), &prefixes);
+        self.directory.set_denied_prefixes(prefixes);
         for path in Vec::from_iter(self.tracks.keys().filter(|path| self.directory.is_denied(path)).cloned())
         {
             self.deny_track(&path);
@@ -320,6 +326,7 @@ impl Egress {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Frame(frame) => {
+                self.lifted_denials.record_live_frame(&frame);
                 let path = frame.track.clone();
                 let track = self.get_track(&path);
                 track.handle_frame(frame);
@@ -342,13 +349,16 @@ impl Egress {
                     track.open_group.retain_suspended(|_| prefixes.covers(path));
                 }
             }
-            Event::Fetched { fetch_id, result, .. } => match self.backfill_paths.remove(&fetch_id) {
-                Some(path) => {
-                    self.update_writer(&path, |writer| writer.handle_backfill_result(fetch_id, result))
+            Event::Fetched { fetch_id, result, .. } => {
+                let result = result.and_then(|frames| self.lifted_denials.check_frames(frames));
+                match self.backfill_paths.remove(&fetch_id) {
+                    Some(path) => {
+                        self.update_writer(&path, |writer| writer.handle_backfill_result(fetch_id, result))
+                    }
+                    // Sending fails only if the track has ended.
+                    None => drop(self.fetch_replies.remove(&fetch_id).map(|reply| reply.send(result))),
                 }
-                // Sending fails only if the track has ended.
-                None => drop(self.fetch_replies.remove(&fetch_id).map(|reply| reply.send(result))),
-            },
+            }
             Event::TrackInterrupted { track, .. } => self.get_track(&track).tail.record_stop(true),
             Event::Synced { .. }
             | Event::TrackResumed { .. }
