@@ -87,6 +87,9 @@ define_snapshots! {
         pub priority: u8,
         /// How long the newest records had waited at earlier hops, in steps of 50 ms up to 12,750.
         pub queue_delay_ms: u64,
+        /// At the origin: for how long the publisher's queue of this track has not been empty, up to 65,535.
+        #[cfg_attr(feature = "serde", serde(default))]
+        pub publisher_backlog_ms: u64,
         /// The start of the newest group.
         pub join_seq: u64,
         /// One more than the newest record received.

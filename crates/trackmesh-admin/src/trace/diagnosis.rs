@@ -95,8 +95,9 @@ pub(super) fn diagnose_delivery(hops: &[Hop], publisher: String, max_delay: Dura
         let relay = hop.relay.clone();
         let upstream = hop.upstream.clone().unwrap_or_default();
         let Some(track) = &hop.track else { return Diagnosis::NotAnnounced { relay, peer: upstream } };
-        // Only the receiver sees the wait in the buffers of a link.
-        if is_excessive(track.queue_delay_ms) {
+        // Only the receiver sees the wait in the buffers of a link. Behind a standing backlog, a writer also
+        // waits in `wait_for_capacity`, before its frames have a time.
+        if is_excessive(track.queue_delay_ms.max(track.publisher_backlog_ms)) {
             return Diagnosis::Lagging { relay: upstream, peer: relay, lag_ms: track.queue_delay_ms };
         }
         if let Some(route) = hop.downstream.as_ref().filter(|route| is_excessive(route.lag_ms)) {
@@ -196,6 +197,16 @@ mod tests {
         hops[..2].iter_mut().for_each(|hop| hop.track.as_mut().unwrap().queue_delay_ms = 3_000);
 
         let expected = Diagnosis::Lagging { relay: "venue".into(), peer: "hub".into(), lag_ms: 3_000 };
+        assert_eq!(diagnose_delivery(&hops, "encoder".into(), Duration::from_secs(2)), expected);
+    }
+
+    #[test]
+    fn reports_the_standing_backlog_of_a_publisher() {
+        let mut hops = build_flowing_hops();
+        let track = hops[2].track.as_mut().unwrap();
+        (track.queue_delay_ms, track.publisher_backlog_ms) = (900, 3_000);
+
+        let expected = Diagnosis::Lagging { relay: "encoder".into(), peer: "venue".into(), lag_ms: 900 };
         assert_eq!(diagnose_delivery(&hops, "encoder".into(), Duration::from_secs(2)), expected);
     }
 

@@ -156,6 +156,7 @@ impl<'a> TrackView<'a> {
             priority: track.metadata.priority,
             queue_delay_ms: Chunk::decode_delay(track.queue_delay.max(track.publisher_delay)).as_millis()
                 as u64,
+            publisher_backlog_ms: track.publisher_backlog_ms.into(),
             join_seq: track.join.seq.0,
             head_seq: track.head_seq.0,
             idle_ms: track.log.get_last_write().map_or(age_ms, elapsed_ms),

@@ -71,6 +71,11 @@ impl Requester {
             let (queue_delay, publisher_delay) =
                 if self.policy.is_client { (0, self.get_lag(chunk)) } else { (self.get_lag(chunk), 0) };
             store.set_delays(now, id, queue_delay, publisher_delay);
+            store.update_publisher_backlog(
+                now,
+                id,
+                if self.policy.is_client { chunk.queue_delay } else { 0 },
+            );
         }
         if self.tracks[entry].rate_bucket == 0 {
             self.set_rate_bucket(entry, Some(store[id].rate));

@@ -38,7 +38,7 @@ pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
 pub(crate) use self::track::{Eviction, Rank, Track, TrackId};
 use crate::collections::compute_growth;
 use crate::context::Context;
-use crate::wire::{Announce, GroupRun, JoinPoint, Record, RecordKind};
+use crate::wire::{Announce, Chunk, GroupRun, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
 /// Chunks of one track that arrive at most this far apart form a burst.
@@ -322,6 +322,18 @@ impl TrackStore {
         {
             track.queue_delay = queue_delay;
         }
+    }
+
+    /// Continues or ends the backlog of a publisher, whose chunk has waited there for `queue_delay`.
+    #[inline]
+    pub fn update_publisher_backlog(&mut self, now: Timestamp, id: TrackId, queue_delay: u8) {
+        let track = &mut self.tracks[id.index()];
+        let interval = track.log.get_last_write().map(|time| now.duration_since(time));
+        track.publisher_backlog_ms =
+            match interval.filter(|interval| *interval < Chunk::decode_delay(queue_delay)) {
+                Some(interval) => track.publisher_backlog_ms.saturating_add(interval.as_millis() as u16),
+                None => 0,
+            };
     }
 
     /// Keeps the gaps of a withdrawn route, without which readers could not reach the records after them.

@@ -80,6 +80,8 @@ pub(crate) struct Track {
     pub queue_delay: u8,
     /// How long the latest chunk has waited at its publisher and on that link, if it is from one. It is not passed on.
     pub publisher_delay: u8,
+    /// For how long each record was written while the previous one was still on its way from the publisher.
+    pub publisher_backlog_ms: u16,
     pub share: Share,
     /// That at which it is published (R9).
     pub rate: Rate,
@@ -140,6 +142,7 @@ impl Track {
             is_denied: false,
             queue_delay: 0,
             publisher_delay: 0,
+            publisher_backlog_ms: 0,
             has_skipped_records: false,
             eviction: None,
             path_id: None,

@@ -7,7 +7,7 @@ use trackmesh_proto::Prefix;
 use crate::common::*;
 use crate::fixtures::add_viewer;
 use crate::grid::Result;
-use crate::load_fixtures::limit_link;
+use crate::load_fixtures::{Encoding, limit_link};
 
 /// Sends tracks of 80 kbit/s, at one frame a second, over 4 Mbit/s. The first `starved_count` have a low priority.
 fn check_lag_figures(track_count: usize, group_frames: usize, starved_count: usize) -> Result<()> {
@@ -72,6 +72,32 @@ fn both_ends_of_a_link_show_the_lag_of_its_slowest_track() -> Result<()> {
 #[test]
 fn route_that_gets_only_gaps_shows_the_age_of_its_first_unsent_record() -> Result<()> {
     check_lag_figures(250, 1, 200)
+}
+
+#[test]
+fn origin_shows_a_standing_backlog_of_its_publisher_but_not_that_of_keyframes() -> Result<()> {
+    let mut simulation = Simulation::new(1);
+    let origin = simulation.world.add_relay("origin");
+    let publisher = simulation.world.add_publisher("encoder", &[origin]);
+    add_viewer(&mut simulation, origin, "/league");
+    simulation.run_for(seconds(3))?;
+    simulation.publish_track(publisher, "/league/cam", Encoding::Keyframes.build_pattern(3_000));
+
+    for (kilobit_rate, has_backlog) in [(4_500, false), (2_400, true), (9_000, false)] {
+        limit_link(&mut simulation, [publisher, origin], Some(kilobit_rate));
+        simulation.run_for(seconds(8))?;
+        for _ in 0..20 {
+            simulation.run_for(millis(170))?;
+            let tracks =
+                simulation.world.update_relay(origin, |core, now| core.list_tracks(now, &Prefix::root(), 1));
+            assert_eq!(
+                tracks[0].publisher_backlog_ms > 2_000,
+                has_backlog,
+                "{kilobit_rate} kbit/s: {tracks:?}"
+            );
+        }
+    }
+    Ok(())
 }
 
 #[test]
