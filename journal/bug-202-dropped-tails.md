@@ -12,7 +12,7 @@ whose publisher was away yielded to a backup as soon as it was interrupted.
 - The waiting successor's earlier records are fetched meanwhile, because they would expire.
 - An epoch whose end is unknown may have records that a successor does not replace, if that began over 750 ms after the break (`may_lose_records`).
   Without a route, it waits until the break has lasted one retention. If stalled, it waits for the answer to a probe, which tells a frozen encoder from a silent link.
-  If it still yields, it ends as `lost`. An idle track's break counts from 5 s before it was noticed, so a catalog follows its video to a running backup.
+  If it still yields, it ends as `lost`. The wait counts from the break of the source ([706](bug-706-young-backup.md)), and `max_lag` bounds it ([825](bug-825-cold-standby.md)).
 - An epoch that returns after `lost` at a later group reports a gap.
 - An unselected epoch that has lost its publisher continues the path, as an ended one does. The stricter checks found that loss in 14 exploration cases.
 

@@ -1,7 +1,11 @@
-# 706: A young backup's catalog switches late (open)
+# 706: a young backup's catalog switched late
 
 - **Found by:** an independent model tester (fixes of the core).
-- **Symptom:** The main source dies with its origin 1 to 3.5 s after a backup has started. The backup's video starts after 0.9 s, and its catalog after 5.0 s. At 49c0647 both took 0.9 s.
-- **Cause:** A regression from the fix of bug 202, which stays because it ends a silent loss. The wait is decided for each track, and an idle track's `idle_until` trails by 5 s. This is by reading.
-- **Fix:** None tried.
-- **Test:** `e2e/cases/run.sh 706`, which is expected to fail. It failed in 2 of 2 runs at b82de07.
+- **Symptom:** The main source dies with its origin 1 to 3.5 s after a backup has started. The backup's video started after 0.9 s, and its catalog after 5.0 s. At 49c0647 both took 0.9 s.
+- **Cause:** A regression from the fix of [202](bug-202-dropped-tails.md). Each track decided its wait from the start of its own break, which an idle track knows only to within 5 s.
+  The same error ended the catalog's wait up to 5 s before the video's, if the backup began after the break.
+- **Fix:** The wait counts from the latest break start of any delivered track of the source (`tail_waits.rs`).
+- **Not done:** Using that time for the end reason too. A starved track, or one at a split publisher's other origin, can lack records from before it, and would lose them as `superseded`.
+  The idle catalog of such a switch therefore still ends as `lost`.
+- **Cost:** An idle track waits up to 5 s longer for a source that starts after the break, as its video always has.
+- **Test:** `unreachable_epochs::idle_track_switches_together_with_the_video_of_its_source`: 26 of 30 cases failed before, by up to 7.9 s. `e2e/cases/run.sh 706` runs real processes.

@@ -103,3 +103,4 @@ mod transit_limits;
 mod transit_recalls;
 mod two_origins;
 mod two_sessions;
+mod unreachable_epochs;

@@ -272,7 +272,7 @@ impl Subscriber {
     ) {
         let progress = &mut self.subscriptions.get_mut(&id).expect("the caller found it").progress;
         let mut delivery = progress
-            .try_resume(context.now, start)
+            .try_resume(context.now, &feed[id], start, &mut self.queue)
             .unwrap_or_else(|| Delivery::start(context.now, &feed[id], start, &mut self.queue));
         delivery.limit = Some(end_seq);
         delivery.set_hole_policy(HolePolicy::SkipAll(GapReason::Expired));

@@ -1,0 +1,151 @@
+//! The wait for a delivered epoch that has no route, and its return after `lost` (D8).
+
+use trackmesh_proto::{Event, Timestamp};
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+use crate::reception::*;
+
+const MAIN: Encoder = Encoder { priority: 200, ..Encoder::DEFAULT };
+const CATALOG: &str = "/league/match-17/catalog";
+const VIDEO: TrackPattern = TrackPattern { group_frames: 10, ..TrackPattern::VIDEO };
+const IDLE: TrackPattern = TrackPattern { frame_interval: seconds(3_600), ..TrackPattern::VIDEO };
+
+/// An edge with a viewer, between the origins of two sources.
+struct Mesh {
+    main: NodeId,
+    backup: NodeId,
+    main_origin: NodeId,
+    backup_origin: NodeId,
+    edge: NodeId,
+    viewer: NodeId,
+}
+
+impl Mesh {
+    fn start(simulation: &mut Simulation, max_lag: Option<std::time::Duration>) -> Result<Self> {
+        let world = &mut simulation.world;
+        let [main_origin, edge, backup_origin] = add_chain(world, LinkConfig::with_delay(millis(10)));
+        let main = MAIN.add_publisher(world, "main", main_origin);
+        let backup = Encoder::DEFAULT.add_publisher(world, "backup", backup_origin);
+        let viewer = add_linked_subscriber(world, edge, LinkConfig::default(), max_lag);
+        simulation.set_interest(viewer, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        Ok(Self { main, backup, main_origin, backup_origin, edge, viewer })
+    }
+}
+
+#[test]
+fn idle_track_switches_together_with_the_video_of_its_source() {
+    // A negative age means that the backup starts after the break, so that both tracks wait.
+    let backup_ages_ms = [3_500i64, 2_000, 1_000, 200, -2_000];
+    let cases = iproduct!(BREAKS, [1, 8].map(seconds), backup_ages_ms);
+    run_cases(cases, |simulation, &(kind, lead_time, backup_age_ms)| {
+        let Mesh { main, backup, main_origin, edge, viewer, .. } = Mesh::start(simulation, None)?;
+        let start_encoder = |simulation: &mut Simulation, publisher| {
+            [(CATALOG, IDLE), (CAMERA, VIDEO)]
+                .map(|(path, pattern)| simulation.publish_track(publisher, path, pattern))
+        };
+        start_encoder(simulation, main);
+        simulation.run_for(lead_time)?;
+        let early_tracks = (backup_age_ms > 0).then(|| start_encoder(simulation, backup));
+        simulation.run_for(millis(backup_age_ms.max(0).unsigned_abs()))?;
+        kind.inject(&mut simulation.world, [main_origin, edge]);
+        simulation.world.power_off_node(main);
+        simulation.run_for(millis(backup_age_ms.min(0).unsigned_abs()))?;
+        let tracks = early_tracks.unwrap_or_else(|| start_encoder(simulation, backup));
+        simulation.run_for(seconds(12))?;
+        let [catalog_time, video_time] = tracks
+            .map(|track| Reception::new(simulation, viewer, track)?.find_arrival_after(Timestamp::ZERO));
+        let times = [catalog_time?, video_time?];
+        let difference = times[0].max(times[1]).duration_since(times[0].min(times[1]));
+        check_at_most("time between the switches of the two tracks", difference, millis(200)).map(drop)
+    });
+}
+
+#[test]
+fn max_lag_bounds_the_wait_for_an_unreachable_epoch() {
+    let cases = iproduct!(BREAKS, [500, 2_000].map(millis), [false, true]);
+    run_cases(cases, |simulation, &(kind, max_lag, has_unsent_tail)| {
+        let Mesh { main, backup, main_origin, edge, viewer, .. } = Mesh::start(simulation, Some(max_lag))?;
+        let first = simulation.publish_track(main, CAMERA, VIDEO);
+        simulation.run_for(seconds(3))?;
+        if has_unsent_tail {
+            simulation.world.update_link(main, main_origin, |link| link.bytes_per_second = Some(125_000));
+            (0..200).for_each(|index| simulation.write_frame(first, index % 10 == 0, 2_500));
+            simulation.end_track(first);
+            simulation.run_for(seconds(2))?;
+        }
+        kind.inject(&mut simulation.world, [main_origin, edge]);
+        simulation.world.power_off_node(main);
+        simulation.run_for(seconds(2))?;
+        let second = simulation.publish_track(backup, CAMERA, VIDEO);
+        simulation.run_for(seconds(12))?;
+        Reception::new(simulation, viewer, first)?.check_losses_reported()?;
+        check_at_most("delay", get_max_delay(simulation, viewer, second), max_lag + millis(500)).map(drop)
+    });
+}
+
+/// The backup is on air until its break, in which the main source starts. That source later stalls.
+#[test]
+fn gap_of_a_lost_backup_omits_the_groups_that_the_main_source_has_replaced() {
+    let cases = iproduct!([false, true], [4, 30].map(seconds), [1, 10, 100]);
+    run_cases(cases, |simulation, &(is_paused, break_duration, group_frames)| {
+        let Mesh { main, backup, backup_origin, viewer, .. } = Mesh::start(simulation, None)?;
+        let backup_track = simulation.publish_track(backup, CAMERA, TrackPattern { group_frames, ..VIDEO });
+        simulation.run_for(millis(3_100))?;
+        simulation.set_frozen(backup, is_paused);
+        Break::Silent.inject(&mut simulation.world, [backup, backup_origin]);
+        simulation.run_for(seconds(3))?;
+        let main_start = simulation.world.now();
+        simulation.publish_track(main, CAMERA, VIDEO);
+        simulation.run_for(break_duration - seconds(3))?;
+        Break::Silent.repair(&mut simulation.world, [backup, backup_origin]);
+        simulation.set_frozen(backup, false);
+        simulation.run_for(seconds(20))?;
+        simulation.set_frozen(main, true);
+        simulation.run_for(seconds(3))?;
+        finish_tracks(simulation)?;
+
+        Reception::new(simulation, viewer, backup_track)?.check_losses_reported()?;
+        let gaps = list_gaps(simulation, viewer);
+        ensure!(gaps.is_empty() == is_paused, "`gaps` is {gaps:?}");
+        let publication = simulation.oracle.history.get_publication(backup_track);
+        let head = publication.find_head(main_start + millis(200)).context("the backup has no frame")?;
+        ensure!(
+            gaps.iter().all(|gap| gap.last_group <= head.position.group),
+            "{gaps:?} exceed {:?}",
+            head.position
+        );
+        let is_backup_frame =
+            |event: &Event| matches!(event, Event::Frame(frame) if frame.epoch == publication.epoch);
+        let last_frame =
+            iter_events(simulation, viewer).filter(|event| matches!(event, Event::Frame(_))).last();
+        ensure!(last_frame.is_some_and(is_backup_frame), "the backup has not returned");
+        Ok(())
+    });
+}
+
+/// Until the publisher resumes, the viewer's input is the same as if it had exited during the drain.
+#[test]
+fn tail_arrives_if_its_publisher_returns_to_a_restarted_origin_just_within_retention() {
+    run_cases([2_000, 9_700].map(millis), |simulation, &break_duration| {
+        let Mesh { main, backup, main_origin, viewer, .. } = Mesh::start(simulation, None)?;
+        let first = simulation.publish_track(main, CAMERA, VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.world.drain_relay(main_origin, millis(1));
+        simulation.run_for(millis(600))?;
+        simulation.end_track(first);
+        simulation.world.pause_node(main);
+        simulation.world.restart_node(main_origin);
+        simulation.run_for(millis(800))?;
+        let second = simulation.publish_track(backup, CAMERA, VIDEO);
+        simulation.run_for(break_duration - millis(1_400))?;
+        simulation.world.resume_node(main);
+        finish_tracks(simulation)?;
+        [first, second]
+            .into_iter()
+            .try_for_each(|track| Reception::new(simulation, viewer, track)?.check_complete())
+    });
+}
