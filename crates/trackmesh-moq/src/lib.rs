@@ -2,7 +2,7 @@
 //!
 //! `quic` and `web` accept connections, `access` and `load` admit each, and `session` runs it. `ingest`
 //! copies a client's broadcasts into the mesh, and `egress` serves the mesh's tracks to all viewers.
-//! `message` defines how a MoQ track is carried in between.
+//! `message` defines how a MoQ track is carried in between. `lite` handles what differs between moq-lite viewers.
 
 mod access;
 mod admin;
@@ -13,6 +13,7 @@ mod egress;
 mod ids;
 mod ingest;
 mod listeners;
+mod lite;
 mod load;
 mod message;
 mod names;

@@ -18,6 +18,7 @@ use web_transport_moq::noq;
 use crate::access::Access;
 use crate::context::{Context, Phase};
 use crate::ingest::Ingest;
+use crate::lite::{FilteredTransport, filter_requests};
 use crate::names::get_broadcast_name;
 use crate::quic::resize_windows;
 use crate::refusal::Refusal;
@@ -71,8 +72,9 @@ pub(crate) async fn accept_session<S>(
 where
     S: web_transport_trait::Session<SendStream: 'static, RecvStream: 'static>,
 {
-    let transport = moq_tokio::transport::Session::new(transport);
-    let mut handshake = moq_net::Server::new().accept_request(Instant::now(), transport).await?;
+    let transport = FilteredTransport::new(transport);
+    let adapter = moq_tokio::transport::Session::new(transport.clone());
+    let mut handshake = moq_net::Server::new().accept_request(Instant::now(), adapter).await?;
     let target = if handshake.path().is_empty() { &link.target } else { handshake.path() };
     let (access, role) = (context.authorize_client(target, handshake.token()), handshake.role());
     let refuse_client = |refusal: Refusal| {
@@ -91,12 +93,19 @@ where
     if let Ok(origin) = ingest.origin.scope(root_name, &access.publishable) {
         handshake = handshake.with_subscriber(origin);
     }
-    if let Ok(origin) = context.egress.origin.scope(root_name, &access.viewable)
-        && role != Some(Role::Publisher)
-    {
+    let viewed_origin = context
+        .egress
+        .origin
+        .scope(root_name, &access.viewable)
+        .ok()
+        .filter(|_| role != Some(Role::Publisher));
+    if let Some(origin) = &viewed_origin {
         handshake = handshake.with_publisher(origin);
     }
     let (session, driver) = handshake.ok().await?;
+    if let Some(origin) = viewed_origin {
+        filter_requests(transport, session.version(), origin);
+    }
     tokio::spawn(moq_net::time::run(driver).in_current_span());
     let status = SessionStatus {
         id: 0,

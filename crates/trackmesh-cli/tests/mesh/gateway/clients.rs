@@ -41,6 +41,12 @@ pub async fn await_with_timeout<T>(description: &str, future: impl Future<Output
         .unwrap_or_else(|_| panic!("timeout waiting for {description}"))
 }
 
+pub fn build_config(version: &str) -> moq_tokio::connect::Config {
+    let mut config = moq_tokio::connect::Config::default();
+    config.version = vec![version.parse().unwrap()];
+    config
+}
+
 async fn forward_bytes(
     reader: OwnedReadHalf,
     mut writer: OwnedWriteHalf,
@@ -155,19 +161,33 @@ impl Gateway {
         self.connect_with_origin(scheme, path_and_query, config, moq_tokio::origin::spawn())
     }
 
+    pub fn connect_with_version(&self, scheme: &str, path_and_query: &str, version: &str) -> MoqClient {
+        self.connect_with_config(scheme, path_and_query, build_config(version))
+    }
+
     /// Connects by WebSocket, through a proxy that holds both directions while the result is false, and closes when that is dropped.
     pub async fn connect_through_proxy(&mut self) -> (MoqClient, watch::Sender<bool>) {
+        let link = watch::Sender::new(true);
+        (self.connect_with_links(Default::default(), link.subscribe(), link.subscribe()).await, link)
+    }
+
+    /// The same with a switch for each direction.
+    pub async fn connect_with_links(
+        &mut self,
+        config: moq_tokio::connect::Config,
+        is_uplink_open: watch::Receiver<bool>,
+        is_downlink_open: watch::Receiver<bool>,
+    ) -> MoqClient {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = std::mem::replace(&mut self.address, listener.local_addr().unwrap().to_string());
-        let client = self.connect_url("ws", "/");
+        let client = self.connect_with_config("ws", "/", config);
         self.address = address;
         let (client_reader, client_writer) =
             await_with_timeout("the client", listener.accept()).await.unwrap().0.into_split();
         let (server_reader, server_writer) = TcpStream::connect(&self.address).await.unwrap().into_split();
-        let link = watch::Sender::new(true);
-        tokio::spawn(forward_bytes(client_reader, server_writer, link.subscribe()));
-        tokio::spawn(forward_bytes(server_reader, client_writer, link.subscribe()));
-        (client, link)
+        tokio::spawn(forward_bytes(client_reader, server_writer, is_uplink_open));
+        tokio::spawn(forward_bytes(server_reader, client_writer, is_downlink_open));
+        client
     }
 
     /// Sessions that share `viewed` are one viewer, which moves between them.

@@ -1,6 +1,7 @@
 //! The gateway, driven by the moq client crates.
 
 mod access;
+mod announcements;
 mod breaks;
 mod catalogs;
 mod clients;

@@ -3,12 +3,9 @@
 use std::time::Duration;
 
 use moq_tokio::moq_net::track;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
 
-use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
-use crate::harness::{JsonPublisher, JsonSubscriber, Relay, wait_until};
+use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group};
+use crate::harness::{JsonPublisher, JsonSubscriber, Relay};
 
 /// Returns the groups that arrive before group `last_sequence`.
 async fn receive_sequences(track: &mut track::Subscriber, last_sequence: u64) -> Vec<u64> {
@@ -78,80 +75,4 @@ async fn second_viewer_of_a_native_track_starts_at_the_group_that_it_names() {
 
     sequences.extend(receive_sequences(&mut track, 10).await);
     assert!(sequences.contains(&8), "the second viewer has skipped groups");
-}
-
-/// Bug 517.
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the old broadcast has a frame of the new encoder")]
-async fn request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder() {
-    let relay = Relay::start("r0", &[]);
-    let mut gateway = Gateway::start(&relay, &[]);
-    let [old_encoder, new_encoder, observer] = [(); 3].map(|()| gateway.connect_client());
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = std::mem::replace(&mut gateway.address, listener.local_addr().unwrap().to_string());
-    let (downlink, mut is_open) = watch::channel(true);
-    tokio::spawn(async move {
-        let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
-        let (mut server_reader, mut server_writer) = TcpStream::connect(address).await?.into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut server_writer).await });
-        let mut buffer = [0; 4096];
-        while let byte_count @ 1.. = server_reader.read(&mut buffer).await? {
-            drop(is_open.wait_for(|is_open| *is_open).await);
-            client_writer.write_all(&buffer[..byte_count]).await?;
-        }
-        std::io::Result::Ok(())
-    });
-    // This version subscribes without asking for the track's properties first.
-    let mut config = moq_tokio::connect::Config::default();
-    config.version = vec!["moq-lite-04".parse().unwrap()];
-    let viewer = gateway.connect_with_config("ws", "/", config);
-    let _old_camera = old_encoder.publish_camera("cam");
-    let mut catalog = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
-    await_with_timeout("the catalog", catalog.recv_group()).await.unwrap();
-    let old_broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
-    let observed_broadcast = observer.viewed.routed_broadcast("cam").await.unwrap();
-
-    downlink.send_replace(false);
-    let new_camera = new_encoder.publish_camera("cam");
-    new_camera.start_group(0, "new").finish().unwrap();
-    await_with_timeout("the retraction", observed_broadcast.closed()).await;
-    await_with_timeout("the next announcement", observer.viewed.routed_broadcast("cam")).await.unwrap();
-    let input = old_broadcast.track(VIDEO_TRACK).unwrap();
-    let reader = tokio::spawn(async move {
-        let mut track = input.subscribe(None).await.ok()?;
-        read_frame(&mut track.recv_group().await.ok()??).await.ok()?
-    });
-    wait_until("the request", || {
-        let mut interest = relay.list_sessions().into_iter().flat_map(|session| session.outbound.interest);
-        reader.is_finished() || interest.any(|entry| entry.prefix.to_string().contains("video"))
-    });
-    downlink.send_replace(true);
-
-    let frame = await_with_timeout("the answer", reader).await.unwrap();
-    assert!(frame.is_none(), "the old broadcast has a frame of the new encoder");
-}
-
-/// Bug 523.
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the second announcement has closed the session")]
-async fn moq_lite_02_viewer_follows_a_broadcast_that_precedes_its_session() {
-    let relay = Relay::start("r0", &[]);
-    let gateway = Gateway::start(&relay, &[]);
-    let [mut old_publisher, mut new_publisher] = [(); 2].map(|()| JsonPublisher::spawn(&[&relay], &[]));
-    old_publisher.write_frame("/cam/video", true, b"old");
-    gateway.connect_client().wait_for_announcement("cam").await;
-    let mut config = moq_tokio::connect::Config::default();
-    config.version = vec!["moq-lite-02".parse().unwrap()];
-    let viewer = gateway.connect_with_config("http", "/", config);
-    let mut track = viewer.subscribe_track("cam", "video").await.unwrap();
-    expect_group(&mut track, 0, "old").await;
-    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
-
-    new_publisher.write_frame("/cam/video", true, b"new");
-
-    await_with_timeout("the retraction", broadcast.closed()).await;
-    tokio::select! {
-        _ = viewer.connection.closed() => panic!("the second announcement has closed the session"),
-        Ok(_) = viewer.subscribe_track("cam", "video") => {}
-    }
 }

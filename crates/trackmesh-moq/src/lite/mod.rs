@@ -1,0 +1,104 @@
+//! The part of a moq-lite viewer's session that depends on that viewer. The MoQ library serves all from one table.
+//!
+//! The gateway reads the first message of each request. It serves announcements itself, refuses a request that may have
+//! crossed a retraction, and passes the others to the library.
+
+mod announcements;
+mod retractions;
+mod transport;
+mod wire;
+
+use std::sync::Arc;
+
+use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
+use moq_net::{PathOwned, StreamError, Version, origin};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tracing::Instrument;
+
+use self::announcements::AnnouncementStream;
+use self::retractions::Retractions;
+pub(crate) use self::transport::FilteredTransport;
+use self::transport::{ReplayedStream, RequestStream};
+use self::wire::{Draft, Request};
+
+/// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+
+struct Viewer<S: Session> {
+    transport: S,
+    draft: Draft,
+    /// Has the broadcasts that the viewer may get.
+    origin: origin::Consumer,
+    retractions: Retractions,
+    library_sender: mpsc::UnboundedSender<RequestStream<S>>,
+}
+
+/// Handles the requests of `transport` until it closes, if `version` is moq-lite. Must precede the session's driver.
+pub(crate) fn filter_requests<S>(transport: FilteredTransport<S>, version: Version, origin: origin::Consumer)
+where
+    S: Session<SendStream: 'static, RecvStream: 'static>,
+{
+    let Some(draft) = Draft::from_version(version) else { return };
+    let (library_sender, retractions) = (transport.divert_requests(), Retractions::default());
+    let viewer = Arc::new(Viewer { transport: transport.inner, draft, origin, retractions, library_sender });
+    tokio::spawn(viewer.accept_requests().in_current_span());
+}
+
+impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
+    async fn accept_requests(self: Arc<Self>) {
+        let mut requests = JoinSet::new();
+        let accept_streams = async {
+            while let Ok((writer, reader)) = self.transport.accept_bi().await {
+                while requests.try_join_next().is_some() {}
+                requests.spawn(self.clone().handle_request(writer, reader));
+            }
+        };
+        tokio::select! { () = accept_streams => {} () = self.library_sender.closed() => {} }
+    }
+
+    async fn handle_request(self: Arc<Self>, mut writer: S::SendStream, mut reader: S::RecvStream) {
+        let mut head = Vec::new();
+        let error = match self.read_request(&mut reader, &mut head).await {
+            None => StreamError::Cancel,
+            Some(Request::Announcements { prefix }) => {
+                self.serve_announcements(prefix, &mut writer, &mut reader).await;
+                StreamError::Cancel
+            }
+            Some(Request::Track { broadcast, .. }) if !self.retractions.admit_request(&broadcast) => {
+                StreamError::Unroutable
+            }
+            // Sending fails only if the session has closed.
+            Some(_) => {
+                let reader = ReplayedStream { head: head.into(), inner: reader };
+                return drop(self.library_sender.send((writer, reader)));
+            }
+        };
+        writer.reset(error.to_code());
+        reader.stop(error.to_code());
+    }
+
+    /// Appends to `head` until that has a request. Returns `None` if the stream ends first.
+    async fn read_request(&self, reader: &mut S::RecvStream, head: &mut Vec<u8>) -> Option<Request> {
+        while head.len() < MAX_REQUEST_BYTES {
+            head.extend_from_slice(&reader.read_chunk(MAX_REQUEST_BYTES).await.ok()??);
+            if let Some(request) = self.draft.decode_request(head) {
+                return Some(request);
+            }
+        }
+        Some(Request::Other)
+    }
+
+    /// Runs until the client ends the stream.
+    async fn serve_announcements(
+        self: Arc<Self>,
+        prefix: PathOwned,
+        writer: &mut S::SendStream,
+        reader: &mut S::RecvStream,
+    ) {
+        tokio::select! {
+            _ = AnnouncementStream::new(self, prefix).write_announcements(writer) => {}
+            _ = reader.read_chunk(1) => {}
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The transport that the MoQ library gets: the client's own, except that its requests can pass through the gateway first.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use moq_net::web_transport_trait::{RecvStream, Session, Stats};
+use tokio::sync::{Mutex, mpsc};
+
+pub(super) type RequestStream<S> = (<S as Session>::SendStream, ReplayedStream<<S as Session>::RecvStream>);
+
+#[derive(Clone)]
+pub(crate) struct FilteredTransport<S: Session> {
+    pub(super) inner: S,
+    /// Once set, the source of the bidirectional streams that the MoQ library accepts.
+    requests: Arc<OnceLock<Mutex<mpsc::UnboundedReceiver<RequestStream<S>>>>>,
+}
+
+/// A stream of which `head` has been read already.
+pub(crate) struct ReplayedStream<R> {
+    pub(super) head: Bytes,
+    pub(super) inner: R,
+}
+
+impl<R> From<R> for ReplayedStream<R> {
+    fn from(inner: R) -> Self {
+        Self { head: Bytes::new(), inner }
+    }
+}
+
+impl<S: Session> FilteredTransport<S> {
+    pub(crate) fn new(inner: S) -> Self {
+        Self { inner, requests: Arc::default() }
+    }
+
+    /// Makes the MoQ library accept only the bidirectional streams that are sent to the result.
+    pub(super) fn divert_requests(&self) -> mpsc::UnboundedSender<RequestStream<S>> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.requests.get_or_init(|| receiver.into());
+        sender
+    }
+}
+
+impl<S: Session> Session for FilteredTransport<S> {
+    type SendStream = S::SendStream;
+    type RecvStream = ReplayedStream<S::RecvStream>;
+    type Error = S::Error;
+
+    async fn accept_bi(&self) -> Result<RequestStream<S>, S::Error> {
+        if let Some(requests) = self.requests.get()
+            && let Some(stream) = requests.lock().await.recv().await
+        {
+            return Ok(stream);
+        }
+        self.inner.accept_bi().await.map(|(writer, reader)| (writer, reader.into()))
+    }
+
+    async fn accept_uni(&self) -> Result<Self::RecvStream, S::Error> {
+        self.inner.accept_uni().await.map(Into::into)
+    }
+
+    async fn open_bi(&self) -> Result<RequestStream<S>, S::Error> {
+        self.inner.open_bi().await.map(|(writer, reader)| (writer, reader.into()))
+    }
+
+    async fn open_uni(&self) -> Result<S::SendStream, S::Error> {
+        self.inner.open_uni().await
+    }
+
+    fn send_datagram(&self, payload: Bytes) -> Result<(), S::Error> {
+        self.inner.send_datagram(payload)
+    }
+
+    async fn recv_datagram(&self) -> Result<Bytes, S::Error> {
+        self.inner.recv_datagram().await
+    }
+
+    fn max_datagram_size(&self) -> usize {
+        self.inner.max_datagram_size()
+    }
+
+    fn protocol(&self) -> Option<&str> {
+        self.inner.protocol()
+    }
+
+    fn close(&self, code: u32, reason: &str) {
+        self.inner.close(code, reason)
+    }
+
+    async fn closed(&self) -> S::Error {
+        self.inner.closed().await
+    }
+
+    fn stats(&self) -> impl Stats {
+        self.inner.stats()
+    }
+}
+
+impl<R: RecvStream> RecvStream for ReplayedStream<R> {
+    type Error = R::Error;
+
+    async fn read(&mut self, output: &mut [u8]) -> Result<Option<usize>, R::Error> {
+        let Some(chunk) = self.read_chunk(output.len()).await? else { return Ok(None) };
+        output[..chunk.len()].copy_from_slice(&chunk);
+        Ok(Some(chunk.len()))
+    }
+
+    async fn read_chunk(&mut self, max_length: usize) -> Result<Option<Bytes>, R::Error> {
+        match self.head.len() {
+            0 => self.inner.read_chunk(max_length).await,
+            length => Ok(Some(self.head.split_to(length.min(max_length)))),
+        }
+    }
+
+    fn stop(&mut self, code: u32) {
+        self.inner.stop(code)
+    }
+
+    async fn closed(&mut self) -> Result<(), R::Error> {
+        self.inner.closed().await
+    }
+}
