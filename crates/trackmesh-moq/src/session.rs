@@ -104,7 +104,7 @@ where
     }
     let (session, driver) = handshake.ok().await?;
     if let Some(origin) = viewed_origin {
-        filter_requests(transport, session.version(), origin);
+        filter_requests(transport, session.version(), origin, context.egress.start_sender.clone());
     }
     tokio::spawn(moq_net::time::run(driver).in_current_span());
     let status = SessionStatus {

@@ -25,8 +25,9 @@ pub(super) struct Backfill {
     timescale: Option<Timescale>,
     /// The fetched frames, and then the live ones. All are of one epoch.
     pub frames: Vec<Frame>,
-    /// The first MoQ group that viewers need and their max age, once these are known.
-    target: Option<(u64, Duration)>,
+    /// The first MoQ group that viewers need, and their max age.
+    target: (u64, Duration),
+    is_started: bool,
     /// That of the fetch in flight.
     pub fetch_id: Option<u64>,
     /// The mesh cannot supply the groups before this one.
@@ -37,29 +38,46 @@ pub(super) struct Backfill {
 impl Backfill {
     pub(super) fn new(timescale: Option<Timescale>) -> Self {
         let deadline = Instant::now() + MAX_BACKFILL_DURATION;
-        Self { timescale, frames: Vec::new(), target: None, fetch_id: None, oldest_group: 0, deadline }
+        Self {
+            timescale,
+            frames: Vec::new(),
+            target: (u64::MAX, Duration::ZERO),
+            is_started: false,
+            fetch_id: None,
+            oldest_group: 0,
+            deadline,
+        }
     }
 
-    /// Requests the MoQ groups from `sequence` that are younger than `max_age`. Only the first call has an effect.
+    /// Extends the target, and starts to fetch it.
     pub(super) fn set_target(&mut self, sequence: u64, max_age: Duration) {
-        self.target.get_or_insert((sequence, max_age.min(MAX_BACKFILL_DURATION)));
+        self.extend_target(sequence, max_age);
+        self.is_started = true;
+    }
+
+    /// Adds the MoQ groups from `sequence` that are younger than `max_age`.
+    pub(super) fn extend_target(&mut self, sequence: u64, max_age: Duration) {
+        self.target = (self.target.0.min(sequence), self.target.1.max(max_age).min(MAX_BACKFILL_DURATION));
+    }
+
+    pub(super) fn has_expired(&self) -> bool {
+        Instant::now() >= self.deadline
     }
 
     /// Starts again with the same target, when the next live frame will not follow `frames`.
     pub(super) fn discard_frames(&mut self) {
-        *self = Self { target: self.target, ..Self::new(self.timescale) };
+        *self = Self { target: self.target, is_started: self.is_started, ..Self::new(self.timescale) };
     }
 
     /// Returns whether `frames` can be written. Otherwise it may call `request_groups`, which returns a `fetch_id`.
     pub(super) fn poll_completion(&mut self, request_groups: impl FnOnce(Epoch, Range<u64>) -> u64) -> bool {
-        if Instant::now() >= self.deadline {
+        if self.has_expired() {
             return true;
         }
-        let (Some((sequence, max_age)), None, Some(first_frame)) =
-            (self.target, self.fetch_id, self.frames.first())
-        else {
+        let (true, None, Some(first_frame)) = (self.is_started, self.fetch_id, self.frames.first()) else {
             return false;
         };
+        let (sequence, max_age) = self.target;
         let (first_sequence, duration) = self.measure_frames();
         let has_target = first_sequence.is_some_and(|first| first <= sequence);
         if first_frame.group <= self.oldest_group

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use moq_net::origin;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
-use trackmesh::{Prefix, Source, SubscriberHandle, WatcherHandle};
+use trackmesh::{Path, Prefix, Source, SubscriberHandle, WatcherHandle};
 
 use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
@@ -25,10 +25,19 @@ pub(super) struct TaskActivity {
 /// that tells it the listed source with that id.
 pub(super) type LocalEncoder = (Prefix, u64, mpsc::Sender<TrackName>, oneshot::Sender<Option<Source>>);
 
+/// A subscription that names its first group. It begins when `reply` is dropped.
+pub(crate) struct StartRequest {
+    pub path: Path,
+    pub group: u64,
+    pub max_age: Duration,
+    pub reply: oneshot::Sender<()>,
+}
+
 pub(crate) struct EgressHandle {
     /// Has every broadcast that viewers may get.
     pub origin: origin::Consumer,
     pub switches: Arc<SwitchCounters>,
+    pub start_sender: mpsc::UnboundedSender<StartRequest>,
     pub(super) subscriber: watch::Receiver<SubscriberHandle>,
     pub(super) watcher: WatcherHandle,
     pub(super) encoder_sender: mpsc::UnboundedSender<LocalEncoder>,

@@ -44,7 +44,7 @@ use self::announcement::TrackRequest;
 use self::broadcast::Binding;
 use self::directory::Directory;
 use self::fetch::{FetcherRequest, MeshFetch};
-pub(crate) use self::handle::EgressHandle;
+pub(crate) use self::handle::{EgressHandle, StartRequest};
 use self::handle::{LocalEncoder, TaskActivity};
 use self::interest::Interest;
 use self::lifted_denials::LiftedDenials;
@@ -76,6 +76,7 @@ pub(crate) struct Egress {
     directory: Directory,
     lifted_denials: LiftedDenials,
     request_receiver: mpsc::Receiver<TrackRequest>,
+    start_receiver: mpsc::UnboundedReceiver<StartRequest>,
     /// Each viewed track has at most one fetch in flight.
     fetch_sender: mpsc::UnboundedSender<FetcherRequest>,
     fetch_receiver: mpsc::UnboundedReceiver<FetcherRequest>,
@@ -109,6 +110,7 @@ impl Egress {
         watcher.enable_source_events();
         watcher.set_granted_interest(config.prefixes.clone());
         let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (start_sender, start_receiver) = mpsc::unbounded_channel();
         let (fetch_sender, fetch_receiver) = mpsc::unbounded_channel();
         let (encoder_sender, encoder_receiver) = mpsc::unbounded_channel();
         let mut directory = Directory::new(spawn_origin(config.cache_bytes), request_sender);
@@ -121,6 +123,7 @@ impl Egress {
             activity: activity.clone(),
             origin: directory.origin.consume(),
             switches: directory.switches.clone(),
+            start_sender,
             subscriber: reconnection.watch_subscriber(),
             watcher: watcher.handle(),
             encoder_sender,
@@ -137,6 +140,7 @@ impl Egress {
             directory,
             lifted_denials: LiftedDenials::default(),
             request_receiver,
+            start_receiver,
             fetch_sender,
             fetch_receiver,
             fetch_replies: HashMap::new(),
@@ -179,6 +183,9 @@ impl Egress {
                 event = self.watcher.receive_event() => self.handle_listing_event(event?),
                 _ = self.request_receiver.recv_many(&mut requests, MAX_QUEUED_REQUESTS) => {
                     requests.drain(..).for_each(|request| self.handle_request(request));
+                }
+                Some(StartRequest { path, group, max_age, reply }) = self.start_receiver.recv() => {
+                    self.update_writer(&path, |writer| writer.prepare_start(group, max_age, reply))
                 }
                 Some(request) = self.fetch_receiver.recv() => match request {
                     FetcherRequest::Start(path) => self.update_writer(&path, TrackWriter::start_track),

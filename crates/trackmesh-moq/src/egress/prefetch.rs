@@ -1,13 +1,14 @@
 //! Adds the recent groups to a MoQ track that has started without them.
 //!
 //! A viewer that comes from another gateway may have stopped before the group at which the first viewer started the
-//! track. The MoQ library shows only the aggregate subscription, which has no start if one viewer names none, so
-//! these groups are fetched whether or not a viewer has named them.
+//! track. Its subscription waits for these groups. The gateway sees the start of a moq-lite subscription only, so it also
+//! fetches them in advance if no viewer can get them without asking.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use moq_net::{Timescale, group, track};
+use moq_net::{Timescale, Timestamp, group, track};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use trackmesh::{Epoch, Frame};
 
@@ -23,32 +24,76 @@ const DECLARED_GROUP_COUNT: u64 = 5;
 pub(super) struct Prefetch {
     pub backfill: Backfill,
     producer: track::Producer,
-    timescale: Timescale,
+    /// `None` for a native track.
+    timescale: Option<Timescale>,
+    /// That of a native track's earlier frames, which are then too old for a viewer whose max age is zero.
+    start_timestamp: Timestamp,
     write_time: Instant,
+    /// The groups that are to be written next. The track has had those from its end on.
+    pending_groups: Range<u64>,
+    /// Dropping one lets its subscription begin.
+    subscriptions: Vec<oneshot::Sender<()>>,
 }
 
 impl Prefetch {
-    /// Must precede the creation of the track's first group `sequence`, whose first frame is `frame`.
-    /// Returns `None` if there are no earlier groups, or if a viewer that has not asked for them could get them.
+    /// Must precede the creation of the track's first group `sequence`, whose first frame is `frame`. `info` is `None`
+    /// for a native track. Returns `None` if there are no earlier groups.
     pub(super) fn new(
-        mut producer: track::Producer,
-        info: &track::Info,
+        producer: track::Producer,
+        info: Option<&track::Info>,
         sequence: u64,
         frame: &Frame,
     ) -> Option<Self> {
-        let subscription = producer.subscription()?;
+        let subscription = producer.subscription();
+        let timescale = info.map(|info| info.timescale);
+        let mut prefetch = (frame.group > 0).then(|| Self {
+            backfill: Backfill::new(timescale),
+            producer,
+            timescale,
+            start_timestamp: Timestamp::now(),
+            write_time: Instant::now() + WRITE_DELAY,
+            pending_groups: sequence..sequence,
+            subscriptions: Vec::new(),
+        })?;
+        prefetch.backfill.frames.push(frame.clone());
         // A moq-transport or moq-lite 02 viewer that has joined the empty track has neither a start nor a max age.
-        if frame.group == 0 || subscription.start.is_none() && subscription.max_age >= info.max_age {
-            return None;
+        if let Some((subscription, info)) = subscription.zip(info)
+            && (subscription.start.is_some() || subscription.max_age < info.max_age)
+        {
+            // A client abandons its open group if the track starts above it. That is right if the backfill has missed the group.
+            if subscription.start.is_none_or(|start| start.group >= sequence) {
+                prefetch.producer.start_at(sequence.saturating_sub(DECLARED_GROUP_COUNT)).ok()?;
+            }
+            prefetch.extend_target(0, MAX_BACKFILL_DURATION);
         }
-        // A client abandons its open group if the track starts above it. That is right if the backfill has missed the group.
-        if subscription.start.is_none_or(|start| start.group >= sequence) {
-            producer.start_at(sequence.saturating_sub(DECLARED_GROUP_COUNT)).ok()?;
+        Some(prefetch)
+    }
+
+    fn extend_target(&mut self, sequence: u64, max_age: Duration) {
+        self.backfill.set_target(sequence, max_age);
+        self.pending_groups.start = self.pending_groups.start.min(sequence);
+    }
+
+    /// Keeps `subscription` until the track has the groups from `sequence` that are younger than `max_age`.
+    pub(super) fn hold_subscription(
+        &mut self,
+        sequence: u64,
+        max_age: Duration,
+        subscription: oneshot::Sender<()>,
+    ) {
+        if sequence < self.pending_groups.end {
+            self.extend_target(sequence, max_age);
+            self.subscriptions.push(subscription);
         }
-        let mut backfill = Backfill::new(Some(info.timescale));
-        backfill.set_target(0, MAX_BACKFILL_DURATION);
-        backfill.frames.push(frame.clone());
-        Some(Self { backfill, producer, timescale: info.timescale, write_time: Instant::now() + WRITE_DELAY })
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        !self.pending_groups.is_empty()
+    }
+
+    /// Returns whether no later subscription can need more.
+    pub(super) fn is_exhausted(&self) -> bool {
+        !self.is_pending() && (self.pending_groups.end == 0 || self.backfill.has_expired())
     }
 
     /// Writes the fetched groups below `end_sequence` when they are due, and returns whether it has done so.
@@ -58,28 +103,39 @@ impl Prefetch {
         end_sequence: u64,
         request_groups: impl FnOnce(Epoch, Range<u64>) -> u64,
     ) -> bool {
-        if !self.backfill.poll_completion(request_groups) || Instant::now() < self.write_time {
+        if !self.is_pending()
+            || !self.backfill.poll_completion(request_groups)
+            || Instant::now() < self.write_time
+        {
             return false;
         }
         // A fetch of small groups reads far ahead, possibly into those that viewers had before a switch.
         let live_time =
             self.backfill.frames.last().and_then(|frame| match Message::decode(frame.payload.clone())? {
-                Message::Frame { timestamp, .. } => parse_timestamp(timestamp, self.timescale).ok(),
+                Message::Frame { timestamp, .. } => parse_timestamp(timestamp, self.timescale?).ok(),
                 _ => None,
             });
         let min_time = live_time.map_or(Duration::ZERO, Duration::from).saturating_sub(MAX_BACKFILL_DURATION);
         // The live groups do not depend on an earlier one that is malformed.
-        let (_, mut groups) = decode_groups(std::mem::take(&mut self.backfill.frames), Some(self.timescale))
-            .unwrap_or_default();
-        groups.retain(|_, frames| frames.iter().any(|(timestamp, _)| Duration::from(*timestamp) >= min_time));
+        let (_, mut groups) = decode_groups(self.backfill.frames.clone(), self.timescale).unwrap_or_default();
+        groups.retain(|sequence, frames| {
+            self.pending_groups.contains(sequence)
+                && *sequence < end_sequence
+                && frames.iter().any(|(timestamp, _)| Duration::from(*timestamp) >= min_time)
+        });
         // These calls fail only if the track has closed, or a viewer's fetch has created the group.
-        for (sequence, frames) in groups.into_iter().filter(|(sequence, _)| *sequence < end_sequence) {
+        for (sequence, mut frames) in groups {
+            if self.timescale.is_none() {
+                frames.iter_mut().for_each(|(timestamp, _)| *timestamp = self.start_timestamp);
+            }
             let _ = self
                 .producer
                 .create_group(group::Info { sequence })
                 .and_then(|group| write_frames(group, frames));
         }
         let _ = self.producer.start_at(None);
+        self.pending_groups.end = self.pending_groups.start;
+        self.subscriptions.clear();
         true
     }
 }
@@ -109,13 +165,13 @@ mod tests {
         let producer = broadcast::Info::new().produce().create_track("hd", info.clone()).unwrap();
         let subscription = track::Subscription::default().with_max_age(max_age);
         let viewer = producer.subscribe(subscription.with_start(start.map(track::Position::group)));
-        (Prefetch::new(producer, &info, LIVE_GROUP, &build_frames(LIVE_GROUP)[1]), viewer)
+        (Prefetch::new(producer, Some(&info), LIVE_GROUP, &build_frames(LIVE_GROUP)[1]), viewer)
     }
 
     #[tokio::test]
     async fn does_not_start_for_a_viewer_without_a_start_and_a_max_age() {
-        assert!(start_prefetch(None, Duration::MAX).0.is_none());
-        assert!(start_prefetch(None, Duration::from_secs(1)).0.is_some());
+        assert!(!start_prefetch(None, Duration::MAX).0.unwrap().is_pending());
+        assert!(start_prefetch(None, Duration::from_secs(1)).0.unwrap().is_pending());
     }
 
     #[tokio::test(start_paused = true)]

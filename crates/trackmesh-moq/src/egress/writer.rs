@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use moq_net::{Error, Timescale, Timestamp, group, track};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 use trackmesh::{Epoch, FetchError, Frame};
@@ -93,9 +93,11 @@ pub(super) struct TrackWriter {
     overlap: Overlap,
     /// `Some` until the first viewer's start is known and fetched, and again when the encoder migrates.
     backfill: Option<Backfill>,
-    /// `Some` until the first group. A catalog or a native track has none: its earlier groups would look current.
+    /// `None` for a native track.
+    info: Option<track::Info>,
+    /// True until the first group. A catalog has no prefetch, because its earlier groups are obsolete.
     /// Nor has a source that returns, whose earlier groups viewers have had.
-    prefetch_info: Option<track::Info>,
+    needs_prefetch: bool,
     prefetch: Option<Prefetch>,
     hold_deadline: Option<Instant>,
     held_frames: Vec<Frame>,
@@ -130,8 +132,8 @@ impl TrackWriter {
         ));
         Self {
             newest_group,
-            prefetch_info: info
-                .filter(|_| !is_catalog(&first_frame.track) && overlap.log.get_first_sequence().is_none()),
+            info,
+            needs_prefetch: !is_catalog(&first_frame.track) && overlap.log.get_first_sequence().is_none(),
             prefetch: None,
             producer,
             timescale,
@@ -158,7 +160,22 @@ impl TrackWriter {
         let Some(backfill) = &mut self.backfill else { return };
         match subscription.start {
             Some(start) => backfill.set_target(start.group, subscription.max_age),
-            None => backfill.set_target(0, Duration::ZERO),
+            None => backfill.set_target(u64::MAX, Duration::ZERO),
+        }
+    }
+
+    /// Fetches the groups from `sequence` for a subscription that is about to begin. It does when `subscription` is dropped.
+    pub(super) fn prepare_start(
+        &mut self,
+        sequence: u64,
+        max_age: Duration,
+        subscription: oneshot::Sender<()>,
+    ) {
+        match (&mut self.prefetch, &mut self.backfill) {
+            (Some(prefetch), _) => prefetch.hold_subscription(sequence, max_age, subscription),
+            // The aggregate subscription has no start if one viewer names none.
+            (None, Some(backfill)) if self.needs_prefetch => backfill.extend_target(sequence, max_age),
+            _ => {}
         }
     }
 
@@ -168,8 +185,11 @@ impl TrackWriter {
             self.hold_deadline = self.producer.latest().is_none().then(|| Instant::now() + HOLD_DURATION);
             self.finish_backfill();
         }
-        let end_sequence = self.overlap.log.get_first_sequence().unwrap_or(0);
-        self.prefetch.take_if(|prefetch| prefetch.poll_completion(end_sequence, request_groups));
+        let end_sequence = self.overlap.log.get_first_sequence().unwrap_or(u64::MAX);
+        self.prefetch.take_if(|prefetch| {
+            prefetch.poll_completion(end_sequence, request_groups);
+            prefetch.is_exhausted()
+        });
     }
 
     pub(super) fn handle_backfill_result(&mut self, fetch_id: u64, result: Result<Vec<Frame>, FetchError>) {
@@ -294,8 +314,8 @@ impl TrackWriter {
             return Ok(());
         }
         self.abort_next_group();
-        if let Some(info) = self.prefetch_info.take() {
-            self.prefetch = Prefetch::new(self.producer.clone(), &info, sequence, frame);
+        if std::mem::take(&mut self.needs_prefetch) {
+            self.prefetch = Prefetch::new(self.producer.clone(), self.info.as_ref(), sequence, frame);
         }
         self.open_group = match self.producer.create_group(group::Info { sequence }) {
             // Another session of the encoder may repeat a fetched group, which `overlap` does not record.
@@ -385,7 +405,9 @@ impl TrackWriter {
     }
 
     pub(super) fn is_starting(&self) -> bool {
-        self.backfill.is_some() || self.prefetch.is_some() || self.hold_deadline.is_some()
+        self.backfill.is_some()
+            || self.prefetch.as_ref().is_some_and(Prefetch::is_pending)
+            || self.hold_deadline.is_some()
     }
 
     /// Returns whether a session is sending a recent, complete group.

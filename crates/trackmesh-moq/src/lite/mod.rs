@@ -1,7 +1,7 @@
 //! The part of a moq-lite viewer's session that depends on that viewer. The MoQ library serves all from one table.
 //!
 //! The gateway reads the first message of each request. It serves announcements itself, refuses a request that may have
-//! crossed a retraction, and passes the others to the library.
+//! crossed a retraction, and passes the others to the library. A subscription first waits for the groups that it names.
 
 mod announcements;
 mod retractions;
@@ -9,10 +9,11 @@ mod transport;
 mod wire;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
-use moq_net::{PathOwned, StreamError, Version, origin};
-use tokio::sync::mpsc;
+use moq_net::{Path, PathOwned, StreamError, Version, origin};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
@@ -21,6 +22,8 @@ use self::retractions::Retractions;
 pub(crate) use self::transport::FilteredTransport;
 use self::transport::{ReplayedStream, RequestStream};
 use self::wire::{Draft, Request};
+use crate::egress::StartRequest;
+use crate::names::{build_track_path, parse_broadcast_prefix};
 
 /// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -31,17 +34,29 @@ struct Viewer<S: Session> {
     /// Has the broadcasts that the viewer may get.
     origin: origin::Consumer,
     retractions: Retractions,
+    start_sender: mpsc::UnboundedSender<StartRequest>,
     library_sender: mpsc::UnboundedSender<RequestStream<S>>,
 }
 
 /// Handles the requests of `transport` until it closes, if `version` is moq-lite. Must precede the session's driver.
-pub(crate) fn filter_requests<S>(transport: FilteredTransport<S>, version: Version, origin: origin::Consumer)
-where
+pub(crate) fn filter_requests<S>(
+    transport: FilteredTransport<S>,
+    version: Version,
+    origin: origin::Consumer,
+    start_sender: mpsc::UnboundedSender<StartRequest>,
+) where
     S: Session<SendStream: 'static, RecvStream: 'static>,
 {
     let Some(draft) = Draft::from_version(version) else { return };
     let (library_sender, retractions) = (transport.divert_requests(), Retractions::default());
-    let viewer = Arc::new(Viewer { transport: transport.inner, draft, origin, retractions, library_sender });
+    let viewer = Arc::new(Viewer {
+        transport: transport.inner,
+        draft,
+        origin,
+        retractions,
+        start_sender,
+        library_sender,
+    });
     tokio::spawn(viewer.accept_requests().in_current_span());
 }
 
@@ -65,7 +80,9 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
                 self.serve_announcements(prefix, &mut writer, &mut reader).await;
                 StreamError::Cancel
             }
-            Some(Request::Track { broadcast, .. }) if !self.retractions.admit_request(&broadcast) => {
+            Some(Request::Track { broadcast, name, start })
+                if !self.admit_request(&broadcast, &name, start).await =>
+            {
                 StreamError::Unroutable
             }
             // Sending fails only if the session has closed.
@@ -87,6 +104,22 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
             }
         }
         Some(Request::Other)
+    }
+
+    /// Returns whether the library may serve a request for the track `name`, once that has the groups from `start`.
+    async fn admit_request(&self, broadcast: &Path<'_>, name: &str, start: Option<(u64, Duration)>) -> bool {
+        if let Some((group, max_age)) = start.filter(|(_, max_age)| !max_age.is_zero())
+            && self.retractions.admit_request(broadcast)
+            && self.origin.allowed().matches(broadcast.as_str())
+            && let Ok(prefix) = parse_broadcast_prefix(self.origin.absolute(broadcast).as_str())
+            && let Ok(path) = build_track_path(&prefix, name)
+        {
+            let (reply, completion) = oneshot::channel();
+            // Sending fails only at shutdown.
+            let _ = self.start_sender.send(StartRequest { path, group, max_age, reply });
+            let _ = completion.await;
+        }
+        self.retractions.admit_request(broadcast)
     }
 
     /// Runs until the client ends the stream.

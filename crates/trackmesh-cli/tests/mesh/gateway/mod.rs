@@ -5,6 +5,7 @@ mod announcements;
 mod breaks;
 mod catalogs;
 mod clients;
+mod cold_tracks;
 mod fetches;
 mod ingest;
 mod isolation;

@@ -1,11 +1,9 @@
 //! Tests that show open bugs, and are expected to fail.
 
-use std::time::Duration;
-
 use moq_tokio::moq_net::track;
 
 use super::clients::{Gateway, VIDEO_TRACK, await_with_timeout, expect_group};
-use crate::harness::{JsonPublisher, JsonSubscriber, Relay};
+use crate::harness::Relay;
 
 /// Returns the groups that arrive before group `last_sequence`.
 async fn receive_sequences(track: &mut track::Subscriber, last_sequence: u64) -> Vec<u64> {
@@ -49,30 +47,4 @@ async fn viewer_that_moves_gets_a_group_that_a_newer_one_has_overtaken() {
         sequences.push(group.sequence);
     }
     assert!(sequences.contains(&1), "the move has dropped group 1");
-}
-
-/// Bug 516.
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the second viewer has skipped groups")]
-async fn second_viewer_of_a_native_track_starts_at_the_group_that_it_names() {
-    let relay = Relay::start("r0", &[]);
-    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
-    (0..10).for_each(|_| publisher.write_frame("/cam/audio", true, b"key"));
-    JsonSubscriber::spawn(&[&relay], &["/"]).receive_until("the last group", |event, _| event["group"] == 9);
-    let gateway = Gateway::start(&relay, &[]);
-    let [first_viewer, second_viewer] = [(); 2].map(|()| gateway.connect_client());
-    let mut first_track = first_viewer.subscribe_track("cam", "audio").await.unwrap();
-    expect_group(&mut first_track, 9, "key").await;
-
-    let broadcast =
-        await_with_timeout("the broadcast", second_viewer.viewed.routed_broadcast("cam")).await.unwrap();
-    let subscription = track::Subscription::default()
-        .with_max_age(Duration::from_secs(5))
-        .with_start(track::Position::group(8));
-    let mut track = broadcast.track("audio").unwrap().subscribe(subscription).await.unwrap();
-    let mut sequences = receive_sequences(&mut track, 9).await;
-    publisher.write_frame("/cam/audio", true, b"key");
-
-    sequences.extend(receive_sequences(&mut track, 10).await);
-    assert!(sequences.contains(&8), "the second viewer has skipped groups");
 }
