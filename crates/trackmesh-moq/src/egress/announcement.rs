@@ -46,8 +46,8 @@ impl Announcement {
         self.route.is_some()
     }
 
-    pub(super) fn announce_route(&mut self, first_hop: Hop) {
-        let route = vec![first_hop].try_into().ok().map(|hops| origin::Route::default().with_hops(hops));
+    pub(super) fn announce_route(&mut self, hops: Vec<Hop>) {
+        let route = hops.try_into().ok().map(|hops| origin::Route::default().with_hops(hops));
         self.route = route.filter(|route| self.producer.announce(route.clone()).is_ok());
     }
 

@@ -119,20 +119,22 @@ impl Broadcast {
         delivered.map(|(id, _)| id).or_else(|| Some(self.select_listed_source()?.id)).or(self.local_source_id)
     }
 
-    /// Returns the first hop of a new announcement, which differs from the last, or `None` until a source is known.
-    pub(super) fn choose_first_hop(
+    /// Returns the hops of a new announcement, or `None` until a source is known. The first differs from that of the
+    /// previous announcement, and the last is the same on all gateways.
+    pub(super) fn choose_hops(
         &mut self,
         prefix: &Prefix,
         retired_hops: &mut RetiredHops,
-    ) -> Option<Hop> {
+    ) -> Option<Vec<Hop>> {
         let previous_hop = self.announced.take().map(|(_, hop)| hop);
         let source_id = self.select_source_id()?;
         // An announcement covers the names below it, so two broadcasts of one source must not share a hop.
         let seeds = [source_id].into_iter().chain((0..).map(|index| !source_id ^ index));
         let mut hops = seeds.flat_map(|seed| Hop::new(derive_id(seed, prefix.as_str()) % MAX_HOP_ID + 1));
+        let source_hop = hops.clone().next()?;
         let hop = hops.find(|hop| Some(*hop) != previous_hop && !retired_hops.contains_hop(*hop))?;
         self.announced = Some((source_id, hop));
-        Some(hop)
+        Some(if hop == source_hop { vec![hop] } else { vec![hop, source_hop] })
     }
 
     pub(super) fn get_first_hop(&self) -> Option<Hop> {
@@ -149,13 +151,13 @@ impl Broadcast {
     }
 
     /// Keeps the announcement when the encoder has a second session, as after `GOAWAY`. Both carry the same groups.
-    /// The first may have stalled, if viewers still have a catalog.
-    pub(super) fn follow_migration(&mut self, is_catalog_viewed: impl FnOnce() -> bool) {
+    /// The first may have stalled, if viewers still have a track, whose next groups then show whether the content is the same.
+    pub(super) fn follow_migration(&mut self, is_viewed: impl FnOnce() -> bool) {
         if let Some(bound) = self.bound_source
             && let Some(selected) = self.sources.select_source(Some(bound))
             && selected != bound
             && selected.id == bound.id
-            && (self.sources.is_live(bound) || is_catalog_viewed())
+            && (self.sources.is_live(bound) || is_viewed())
         {
             self.clear_bindings();
             self.bound_source = Some(selected);

@@ -158,13 +158,13 @@ impl Directory {
                 && !announcement.as_ref().is_some_and(Announcement::is_announced)
                 && !self.denied_prefixes.covers(&prefix)
                 && !self.closing_prefixes.contains(&prefix)
-                && let Some(first_hop) = broadcast.choose_first_hop(&prefix, &mut self.retired_hops)
+                && let Some(hops) = broadcast.choose_hops(&prefix, &mut self.retired_hops)
             {
                 if announcement.is_none() {
                     *announcement = Announcement::create(&self.origin, prefix, self.request_sender.clone());
                 }
                 if let Some(announcement) = announcement {
-                    announcement.announce_route(first_hop);
+                    announcement.announce_route(hops);
                     announcement.serve_descendants(&self.origin, broadcast.has_unknown_tracks());
                 }
             }

@@ -30,9 +30,8 @@ impl Egress {
             entry.is_listing_partial = *self.unlisted_prefix_count.borrow() > 0;
             entry.update_source(path, source, previous_state, state);
             entry.follow_migration(|| {
-                let mut catalogs =
-                    self.viewed_tracks.iter_paths(&prefix).take(MAX_TRACKS).filter(|path| is_catalog(path));
-                catalogs.any(|path| self.tracks.get(path).is_some_and(EgressTrack::is_writing))
+                let mut paths = self.viewed_tracks.iter_paths(&prefix).take(MAX_TRACKS);
+                paths.any(|path| self.tracks.get(path).is_some_and(EgressTrack::is_writing))
             });
             entry.has_outdated_first_hop()
         });

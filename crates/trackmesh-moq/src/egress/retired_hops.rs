@@ -1,7 +1,8 @@
 //! The first hops that an announcement must not have, because viewers have had a finished track under them.
 //!
 //! A client that receives a retraction and an announcement together, as after a break, resumes its tracks if the first
-//! hop is the same. It would take a track's next epoch for the continuation of the finished one.
+//! hop is the same. It would take a track's next epoch for the continuation of the finished one. A moq-lite viewer never
+//! receives them together, and keeps the first hop.
 
 use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::web_transport_trait::{RecvStream, SendStream, Session};
-use moq_net::{PathOwned, Pattern, announce, origin};
+use moq_net::{Hop, PathOwned, Pattern, announce, origin};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -88,7 +88,9 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
         }
         let Viewer { draft, origin, .. } = &*self.viewer;
         let previous_id = self.ids.get(&suffix).copied();
-        let message = draft.encode_announcement(&suffix, previous_id, &route, origin.hop());
+        // All gateways share the last hop. An earlier one only tells this announcement from the last, as the deferral does.
+        let first_hop = route.hops.as_slice().last().copied().unwrap_or(Hop::UNKNOWN);
+        let message = draft.encode_announcement(&suffix, previous_id, route.cost, [first_hop, origin.hop()]);
         if previous_id.is_none() {
             self.ids.insert(suffix, self.next_id);
             self.next_id += 1;

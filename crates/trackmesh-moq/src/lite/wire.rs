@@ -136,10 +136,10 @@ impl Draft {
         self,
         suffix: &Path,
         previous_id: Option<u64>,
-        route: &origin::Route,
-        own_hop: Hop,
+        cost: origin::Cost,
+        [first_hop, own_hop]: [Hop; 2],
     ) -> Vec<u8> {
-        let (mut body, mut hops) = (Vec::new(), Vec::from_iter(route.hops.iter().copied()));
+        let (mut body, mut hops) = (Vec::new(), vec![first_hop]);
         match (self.0, previous_id) {
             (..=4, Some(_)) => return Vec::new(),
             (6.., Some(id)) => write_integer(&mut body, id),
@@ -155,8 +155,8 @@ impl Draft {
         if self.0 <= 5 {
             return encode_message(None, &body);
         }
-        write_integer(&mut body, route.cost.warm);
-        write_integer(&mut body, route.cost.cold);
+        write_integer(&mut body, cost.warm);
+        write_integer(&mut body, cost.cold);
         encode_message(Some(if previous_id.is_some() { 2 } else { 0 }), &body)
     }
 

@@ -88,3 +88,26 @@ async fn request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder() {
 async fn moq_transport_request_that_crosses_a_retraction_gets_no_frame_of_the_next_encoder() {
     check_request_that_crosses_a_retraction("moq-transport-14", false).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn viewer_whose_link_stalls_while_a_native_track_restarts_gets_the_next_epoch() {
+    let relay = Relay::start("r0", &[]);
+    let mut gateway = Gateway::start(&relay, &[]);
+    let ((viewer, link), observer) = (gateway.connect_through_proxy().await, gateway.connect_client());
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
+    publisher.write_frame("/cam/video", true, b"first");
+    let mut track = viewer.subscribe_track("cam", "video").await.unwrap();
+    expect_group(&mut track, 0, "first").await;
+    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+    let observed_broadcast = observer.viewed.routed_broadcast("cam").await.unwrap();
+
+    link.send_replace(false);
+    publisher.end_track("/cam/video");
+    await_with_timeout("the retraction", observed_broadcast.closed()).await;
+    publisher.write_frame("/cam/video", true, b"second");
+    expect_group(&mut observer.subscribe_track("cam", "video").await.unwrap(), 0, "second").await;
+    link.send_replace(true);
+
+    await_with_timeout("the viewer's retraction", broadcast.closed()).await;
+    expect_group(&mut viewer.subscribe_track("cam", "video").await.unwrap(), 0, "second").await;
+}

@@ -268,10 +268,11 @@ async fn new_session_of_an_earlier_encoder_does_not_replace_a_later_one() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn next_epoch_of_a_finished_native_track_has_another_first_hop() {
+async fn next_epoch_of_a_finished_native_track_has_another_first_hop_on_moq_transport() {
     let relay = Relay::start("r0", &[]);
     let gateway = Gateway::start(&relay, &[]);
-    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    let viewer = gateway.connect_with_version("http", "/", "moq-transport-22");
+    let mut publisher = JsonPublisher::spawn(&[&relay], &[]);
     let mut hops = Vec::new();
     for payload in ["first", "second", "third"] {
         publisher.write_frame("/cam/video", true, payload.as_bytes());
@@ -352,4 +353,55 @@ async fn keeps_the_first_hop_when_an_older_publisher_begins_a_sibling_track() {
     viewer.wait_for_announcement("next").await;
 
     assert_eq!(read_first_hop(&gateway.connect_client(), "match").await, first_hop);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn gateway_that_starts_later_has_the_same_first_hop_for_a_native_track_that_has_restarted() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    publisher.write_frame("/cam/video", true, b"first");
+    let mut track = viewer.subscribe_track("cam", "video").await.unwrap();
+    expect_group(&mut track, 0, "first").await;
+    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+    publisher.end_track("/cam/video");
+    await_with_timeout("the retraction", broadcast.closed()).await;
+    publisher.write_frame("/cam/video", true, b"second");
+
+    let new_gateway = Gateway::start(&relay, &[]);
+
+    assert_eq!(
+        read_first_hop(&new_gateway.connect_client(), "cam").await,
+        read_first_hop(&viewer, "cam").await
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn stalled_encoder_that_reconnects_continues_a_track_whose_catalog_has_no_viewer() {
+    let relay = Relay::start("r0", &[]);
+    let mut gateway = Gateway::start(&relay, &[]);
+    let (old_session, link) = gateway.connect_through_proxy().await;
+    let [new_session, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let route = origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap());
+    let [old_camera, new_camera] =
+        [old_session.publish_camera_with("cam", route.clone()), new_session.create_camera("cam")];
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let mut groups = [&old_camera, &new_camera].map(|camera| camera.start_group(100, "key"));
+    let mut received = expect_group(&mut track, 100, "key").await;
+    let timestamp = Timestamp::from_scale(100, VIDEO_TIMESCALE).unwrap();
+    // Only a source with a known frame interval can stall.
+    for _ in 0..50 {
+        groups.iter_mut().for_each(|group| group.write_frame(timestamp, "delta").unwrap());
+        assert_eq!(read_frame(&mut received).await.unwrap().unwrap().payload, "delta");
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+
+    link.send_replace(false);
+    groups[1].write_frame(timestamp, "last").unwrap();
+    groups[1].finish().unwrap();
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    new_camera.broadcast.announce(route).unwrap();
+
+    assert_eq!(read_frame(&mut received).await.unwrap().unwrap().payload, "last");
+    assert!(read_frame(&mut received).await.unwrap().is_none());
 }
