@@ -1,7 +1,10 @@
-# 516: a viewer that moves to a cold track skips frames (open)
+# 516: a viewer that moves to a cold track skips frames (fixed for moq-lite)
 
 - **Found by:** this project's journal ([gateway restarts](gateway-restarts.md)).
-- **Symptom:** The second viewer of a native track named group 8, and began at 9. The other two cases were not run.
-- **Cause:** Only the first subscription's start is fetched, and a native track has no prefetch.
-- **Tried:** On paper only. The MoQ library shows only the aggregate of the subscriptions, which has no start once one viewer names none, and it selects groups by age alone. Earlier native groups that the second viewer could get would therefore also reach the first, after its newest group and stamped as current. That would misorder each cold join to save a rare move. moq-relay has no native tracks, so there is no control.
-- **Test:** `gateway::open_bugs::second_viewer_of_a_native_track_starts_at_the_group_that_it_names`, which is expected to fail, and did in 9 of 9 runs.
+- **Symptom:** The second viewer of a native track named group 6, and got only 9. After a first viewer on moq-transport 14, one that named 10 got only 19.
+- **Cause:** The MoQ library shows only the aggregate of a track's subscriptions, which has no start once one viewer names none. The prefetch that stood in for it was off in both cases. While it was pending, a viewer gave up an open group that was over 5 groups old (by reading).
+- **Fix:** The gateway reads each moq-lite `SUBSCRIBE` before the library does. One that names an earlier group waits until that has been fetched and written. Earlier native frames get the first live frame's timestamp, so a viewer with no max age does not get them.
+- **Not built:** A prefetch at every cold join of a native track, whose frames have no timestamps, so that each first viewer would get old groups as current. A backfill at every cold join, which delays all of them.
+- **What remains:** A viewer that moves on moq-transport, whose requests the gateway does not decode, still depends on the prefetch in advance.
+- **Cost:** That subscription begins at least 100 ms after the track's first group, and at most 5 s. A first viewer with a max age gets the fetched groups too, after its first.
+- **Test:** `gateway::cold_tracks`, whose two moq-lite tests fail with the old gateway. The third is expected to fail.

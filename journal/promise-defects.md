@@ -53,7 +53,7 @@ See `client-splits.md`, `publisher-splits.md` and `client-probes.md`.
 ## The gateway
 
 - Audio that is in flight as a client changes gateways was dropped or repeated in about one move of 100.
-- By reading, a moving viewer can skip frames just after another viewer has reached a cold track, in the three cases of `gateway-restarts.md`.
+- A moq-transport viewer that moves can skip frames just after another viewer has reached a cold track (bug 516).
 
 ## By reading only
 

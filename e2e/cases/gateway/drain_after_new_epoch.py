@@ -2,18 +2,19 @@
 
 The subscription to the second epoch must continue through the drain. `control`: the track has only one epoch.
 `two_publishers`: it has one epoch, and another `pub` begins a sibling track after the viewer has joined.
-The second gateway then restarts, as in a rolling restart.
+The second gateway then restarts, as in a rolling restart. `sibling`: a viewed sibling restarts instead of the track.
+`version=` is the viewer's.
 """
 import time
 
-from gateway_helpers import Gateway, MoqClient, NativePublisher, Proxy, Relay, has_argument, run_main, start_thread
+from gateway_helpers import Gateway, MoqClient, NativePublisher, Proxy, Relay, get_option, has_argument, run_main, start_thread
 
 TRACK = "/match/replay"
 
 
 def write_frames(publisher, track):
     for index in range(1000):
-        if index == 60 and not has_argument("control") and not has_argument("two_publishers"):
+        if index == 60 and (track != TRACK) == has_argument("sibling") and not has_argument("control") and not has_argument("two_publishers"):
             publisher.send_command("end", track=track)
         publisher.write_frame(track, str(index), index % 10 == 0)
         time.sleep(0.05)
@@ -23,9 +24,15 @@ def run_case():
     relay = Relay("relay").wait_until_ready()
     first, second = (Gateway(name, [relay], ["--drain-timeout=3s"]) for name in ("first", "second"))
     proxy = Proxy(first)
-    viewer = MoqClient(proxy)
+    viewer = MoqClient(proxy, version=get_option("version", "-"))
     viewer.on_event = lambda event: event["event"] == "announced" and viewer.request_track("replay", "match", max_age_ms=5000)
-    start_thread(write_frames, NativePublisher(relay), TRACK)
+    publisher = NativePublisher(relay)
+    start_thread(write_frames, publisher, TRACK)
+    if has_argument("sibling"):
+        start_thread(write_frames, publisher, "/match/clock")
+        time.sleep(1)
+        viewer.on_event = None
+        MoqClient(proxy).request_track("clock", "match")
     time.sleep(3)
     if has_argument("two_publishers"):
         start_thread(write_frames, NativePublisher(relay), "/match/clock")
