@@ -50,6 +50,8 @@ pub(crate) enum Timer {
     Stall(Slot, u64),
     /// A local track stops waiting to be held or released (S2).
     Hold(TrackId),
+    /// The publisher is asked which group of the track was open when its denial was lifted (D14).
+    Lift(TrackId),
     /// The publisher's flush may be complete (D9).
     Confirm(Slot),
     /// The interest of lost links is examined (D9).
@@ -94,7 +96,11 @@ impl Lane {
     pub const ALL: [Self; 2] = [Self::Sessions, Self::Tracks];
 
     fn from_timer(timer: Timer) -> Self {
-        if matches!(timer, Timer::Track(_) | Timer::Hold(_)) { Self::Tracks } else { Self::Sessions }
+        if matches!(timer, Timer::Track(_) | Timer::Hold(_) | Timer::Lift(_)) {
+            Self::Tracks
+        } else {
+            Self::Sessions
+        }
     }
 }
 

@@ -91,8 +91,15 @@ impl PublishedTracks {
         self.last_start_time
     }
 
-    /// Handles `DENY`.
+    /// Handles `DENY`. The announcements keep the first allowed group, because the origin may restart.
     pub fn observe_denial(&mut self, path: &Path, epoch: crate::Epoch, is_denied: bool) {
+        if let Some(id) = self.store.find(path, epoch)
+            && self.store[id].is_denied
+            && !is_denied
+            && !self.store[id].is_ended
+        {
+            self.store.withhold_groups(id, self.store[id].join, true);
+        }
         self.store.observe_denial(path, epoch, is_denied);
     }
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::forwarder::Forwarder;
+use super::lifts::Lifts;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::node::Node;
@@ -13,17 +13,14 @@ use crate::path::PathRanges;
 use crate::responder::DenialPolicy;
 use crate::routing::Router;
 use crate::slot::Slot;
-use crate::wire::{QueryBody, SeekTarget, SessionMessage, TrackMessage};
-use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, Prefix, PrefixSet, Scope, Timestamp};
+use crate::wire::{SessionMessage, TrackMessage};
+use crate::{CloseReason, Epoch, OriginId, Path, PeerKind, PrefixSet, Scope};
 
 pub(super) struct Denials {
     prefixes: Arc<PrefixSet>,
     /// For each session, the paths whose denial it has yet to be told about.
     unreviewed_paths: BTreeMap<Slot, PathRanges>,
-    /// The prefixes that were denied until each recent change. Some cache may still have their records from then.
-    former_prefixes: Vec<(Timestamp, PrefixSet)>,
-    /// When each prefix was last allowed again. An origin's `cache_duration` is unknown, so none is forgotten.
-    lift_times: BTreeMap<Prefix, Timestamp>,
+    pub lifts: Lifts,
 }
 
 impl Denials {
@@ -31,8 +28,7 @@ impl Denials {
         Self {
             prefixes: Arc::new(prefixes.clone()),
             unreviewed_paths: BTreeMap::new(),
-            former_prefixes: Vec::new(),
-            lift_times: BTreeMap::new(),
+            lifts: Lifts::default(),
         }
     }
 
@@ -46,7 +42,7 @@ impl Denials {
     pub fn set_prefixes(&mut self, node: &mut Node, forwarder: &mut Forwarder, prefixes: &PrefixSet) {
         let (removed, added) = self.prefixes.compute_edit(prefixes);
         self.prefixes = Arc::new(prefixes.clone());
-        self.lift_prefixes(&node.context, forwarder, removed.iter().cloned().collect());
+        self.lifts.insert_prefixes(&mut node.context, forwarder, removed.iter().cloned().collect());
         let index = forwarder.get_supply().store.get_index();
         let changed = PrefixSet::from_iter(
             removed
@@ -72,31 +68,6 @@ impl Denials {
         }
     }
 
-    /// Keeps what was published below `prefixes` until now from being delivered.
-    fn lift_prefixes(&mut self, context: &Context, forwarder: &mut Forwarder, prefixes: PrefixSet) {
-        for prefix in prefixes.iter() {
-            self.lift_times.insert(prefix.clone(), context.now);
-            let index = forwarder.get_supply().store.get_index();
-            for id in Vec::from_iter(index.iter_range(Scope::ANY, prefix.to_range())) {
-                forwarder.withhold_past_groups(id);
-            }
-        }
-        if !prefixes.is_empty() {
-            self.former_prefixes.push((context.now, prefixes));
-        }
-    }
-
-    /// Keeps a client's `SEEK` for an age from reaching into a lifted denial.
-    pub fn limit_seek(&self, now: Timestamp, query: &mut QueryBody) {
-        if let QueryBody::Seek { path, target: SeekTarget::Age(age), .. } = query
-            && !self.lift_times.is_empty()
-        {
-            let lift_times =
-                (0..=path.segments().count()).filter_map(|depth| self.lift_times.get(&path.truncate(depth)));
-            *age = lift_times.map(|time| now.duration_since(*time)).fold(*age, Duration::min);
-        }
-    }
-
     /// Passes `message` to `forwarder`, and applies present and lifted denials to a track that it announces.
     #[inline]
     pub fn handle_message(
@@ -107,24 +78,14 @@ impl Denials {
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
         self.observe_message(context, forwarder, slot, &message);
-        // A segment expires as a whole, so a record can outlive its retention.
-        let max_age =
-            context.timers.retention.max(context.timers.cache_duration) + context.timers.retention / 2;
-        self.former_prefixes.retain(|(lifted_at, _)| context.now < *lifted_at + max_age);
         let TrackMessage::Announce(announce) = &message else {
             return forwarder.handle_message(context, slot, message);
         };
-        let lift = self.former_prefixes.iter().rfind(|(_, prefixes)| prefixes.covers(&announce.path));
-        let lift = lift.map(|(lifted_at, _)| (*lifted_at, announce.path.clone(), announce.epoch));
+        let lift = self.lifts.find_recent_time(context, &announce.path);
+        let lift = lift.map(|lifted_at| (lifted_at, announce.path.clone(), announce.epoch));
         forwarder.handle_message(context, slot, message)?;
-        // A relay that did not carry the track at the time of the change did not know its newest group.
-        let store = &forwarder.get_supply().store;
-        if let Some((lifted_at, path, epoch)) = lift
-            && let Some(id) = store.find(&path, epoch)
-            && lifted_at + store[id].get_age(context.now) > context.now
-            && (!store.is_past_withheld(id) || store[id].get_join_time(context.now) <= lifted_at)
-        {
-            forwarder.withhold_past_groups(id);
+        if let Some((lifted_at, path, epoch)) = lift {
+            self.lifts.handle_announce(context, forwarder, (&path, epoch), lifted_at);
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ mod fan_out;
 mod forwarder;
 mod grant_history;
 mod lifecycle;
+mod lifts;
 mod link_snapshot;
 mod listing_waits;
 mod local_tracks;

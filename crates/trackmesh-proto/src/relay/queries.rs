@@ -117,8 +117,8 @@ impl Relay {
             }
             query.return_path.push(session);
         }
-        if kind != PeerKind::Relay {
-            self.denials.limit_seek(context.now, &mut query.body);
+        if kind != PeerKind::Relay || query.scope.get_origin() == Some(self.origin) {
+            self.denials.lifts.limit_seek(context.now, &mut query.body);
         }
         let next_hop = match (&query.body, kind) {
             (QueryBody::Seek { path, epoch, target }, _) => {
@@ -309,10 +309,15 @@ impl Relay {
 
     fn return_answer(&mut self, node: &mut Node, mut answer: Box<Query>) {
         let Some(session) = answer.return_path.pop() else {
-            if let QueryBody::Position { path, epoch, end_seq, .. } = &answer.body {
-                return self.forwarder.observe_backup(&mut node.context, path, *epoch, *end_seq);
-            }
-            return self.recalls.handle_answer(node, &self.forwarder, *answer);
+            return match &answer.body {
+                QueryBody::Position { path, epoch, end_seq, .. } if answer.query_id == 0 => {
+                    self.forwarder.observe_backup(&mut node.context, path, *epoch, *end_seq)
+                }
+                QueryBody::Position { .. } | QueryBody::History { .. } => {
+                    self.denials.lifts.handle_answer(&mut node.context, &mut self.forwarder, &answer)
+                }
+                _ => self.recalls.handle_answer(node, &self.forwarder, *answer),
+            };
         };
         let Some(slot) = node.find_slot(session) else { return };
         // A publisher can write any return path.

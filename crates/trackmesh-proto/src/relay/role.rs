@@ -190,6 +190,7 @@ impl Relay {
             ForwarderEvent::TrackFreed(id) => {
                 self.origin_tracks.holds.remove_track(context, id);
                 self.origin_tracks.switches.remove_track(id);
+                self.denials.lifts.remove_track(context, id);
             }
             ForwarderEvent::StreamPaused(id, scope) => self.report_paused_stream(context, id, scope),
             ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
@@ -501,6 +502,7 @@ impl Role for Relay {
             Timer::Refusal(slot) => self.forwarder.refuse_blocked_prefixes(context, slot),
             Timer::Stall(slot, source_id) => self.forwarder.check_source(context, slot, source_id),
             Timer::Hold(id) => self.origin_tracks.holds.handle_timeout(context, &mut self.forwarder, id),
+            Timer::Lift(id) => self.denials.lifts.send_question(context, &mut self.forwarder, id),
             Timer::Confirm(slot) => {
                 // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = (self.is_standalone() && !matches!(self.phase, Phase::Starting))

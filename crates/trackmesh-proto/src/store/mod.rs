@@ -67,6 +67,8 @@ pub(crate) struct TrackStore {
     group_indexes: ShardedMap<TrackId, GroupIndex>,
     /// For other origins' tracks that this relay has denied to its clients, and allows again.
     first_allowed_to_clients: BTreeMap<TrackId, JoinPoint>,
+    /// The tracks whose first allowed group is still unknown, each with whether this relay is its origin.
+    pending_lifts: BTreeMap<TrackId, bool>,
     evictor: Evictor,
     /// The next track that the sweep visits.
     sweep_index: usize,
@@ -89,6 +91,7 @@ impl TrackStore {
             withdrawn_gaps,
             group_indexes: ShardedMap::default(),
             first_allowed_to_clients: BTreeMap::new(),
+            pending_lifts: BTreeMap::new(),
             evictor,
             sweep_index,
         }
@@ -222,17 +225,27 @@ impl TrackStore {
         }
     }
 
-    /// Withholds the groups before the newest of track `id` from clients, and also from relays if it `is_local` (D14).
-    pub fn withhold_past_groups(&mut self, id: TrackId, is_local: bool) {
+    /// Withholds the groups of track `id` before `start` from clients, and also from relays if it `is_local` (D14).
+    pub fn withhold_groups(&mut self, id: TrackId, start: JoinPoint, is_local: bool) {
         if is_local {
-            self.raise_first_allowed(id, self[id].join);
-        } else {
-            self.first_allowed_to_clients.insert(id, self[id].join);
+            self.raise_first_allowed(id, start);
+        } else if start.seq > self.get_first_allowed(id, false).seq {
+            self.first_allowed_to_clients.insert(id, start);
         }
     }
 
-    pub fn is_past_withheld(&self, id: TrackId) -> bool {
-        self.first_allowed_to_clients.contains_key(&id) || self[id].metadata.first_allowed.seq > Seq::ZERO
+    /// Sets or clears the entry of track `id` in `pending_lifts`, and returns whether it had one.
+    pub fn set_lift_pending(&mut self, id: TrackId, is_local: Option<bool>) -> bool {
+        match is_local {
+            Some(is_local) => self.pending_lifts.insert(id, is_local).is_some(),
+            None => self.pending_lifts.remove(&id).is_some(),
+        }
+    }
+
+    /// Returns whether a relay, or else a client, may have no group of track `id` yet.
+    #[inline]
+    pub fn is_lift_pending(&self, id: TrackId, is_relay: bool) -> bool {
+        self.pending_lifts.get(&id).is_some_and(|is_local| *is_local || !is_relay)
     }
 
     /// Returns the first group of track `id` that a relay, or else a client, may have.

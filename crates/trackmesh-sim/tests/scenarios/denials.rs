@@ -224,3 +224,110 @@ fn track_that_its_next_origin_denies_ends_as_denied() {
         },
     );
 }
+
+/// Writes `count` groups of one frame, 100 ms apart.
+fn write_groups(world: &mut World, publisher: NodeId, track: TrackHandle, count: usize) {
+    for _ in 0..count {
+        world.update_publisher(publisher, |core, now| {
+            core.write_frame(now, track, true, &[0; 5_000]).unwrap()
+        });
+        world.run_for(millis(100));
+    }
+}
+
+/// Lists the groups that have been delivered, of which none may be in a gap.
+fn list_groups(world: &mut World) -> Vec<u64> {
+    let observations = collect_observations(world, seconds(12));
+    Vec::from_iter(observations.iter().filter_map(|(_, observation)| match observation {
+        Observation::Subscriber(Event::Frame(frame)) => Some(frame.group),
+        Observation::Subscriber(Event::Gap(gap)) => panic!("{gap:?}"),
+        _ => None,
+    }))
+}
+
+#[test]
+fn failover_to_a_relay_that_has_lifted_a_denial_loses_nothing() {
+    for (first_index, tail_count) in [(0, 30), (0, 4), (2, 30), (2, 4)] {
+        let world = &mut World::new(1);
+        let hub = world.add_relay("hub");
+        let relays = ["a", "b", "e", "f"].map(|name| world.add_relay(name));
+        for relay in relays {
+            world.add_link(relay, hub, LinkConfig::default());
+        }
+        let publisher = world.add_publisher("publisher", &relays[..2]);
+        let subscriber = world.add_subscriber("subscriber", &relays[2..]);
+        request_interest(world, subscriber, &["/"]);
+        deny_prefixes(world, relays[first_index + 1], &["/league"]);
+        world.run_for(seconds(3));
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        write_groups(world, publisher, track, 20);
+        deny_prefixes(world, relays[first_index + 1], &[]);
+        write_groups(world, publisher, track, 50);
+
+        world.cut_link(relays[first_index], hub);
+        world.cut_link(relays[first_index], if first_index == 0 { publisher } else { subscriber });
+        write_groups(world, publisher, track, tail_count);
+        world.update_publisher(publisher, |core, now| core.end_track(now, track).unwrap());
+
+        assert_eq!(list_groups(world), Vec::from_iter(0..70 + tail_count as u64), "relay {first_index}");
+    }
+}
+
+#[test]
+fn lift_behind_a_backlog_delivers_nothing_of_the_denied_period() {
+    for (is_at_edge, is_silent) in [(false, false), (false, true), (true, false), (true, true)] {
+        let world = &mut World::new(1);
+        let [origin, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = world.add_subscriber("subscriber", &[edge]);
+        let (upstream, relay) = if is_at_edge { (origin, edge) } else { (publisher, origin) };
+        request_interest(world, subscriber, &["/"]);
+        deny_prefixes(world, relay, &["/league"]);
+        world.run_for(seconds(3));
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        write_groups(world, publisher, track, 10);
+        world.update_link(upstream, relay, |link| link.bytes_per_second = (!is_silent).then_some(20_000));
+        write_groups(world, publisher, track, 25);
+        if is_silent {
+            world.cut_link(upstream, relay);
+        }
+        write_groups(world, publisher, track, 5);
+
+        deny_prefixes(world, relay, &[]);
+        world.update_link(upstream, relay, |link| link.bytes_per_second = None);
+        if is_silent {
+            world.heal_link(upstream, relay);
+        }
+        write_groups(world, publisher, track, 30);
+
+        let groups = list_groups(world);
+        assert!(
+            groups[0] >= 39 && groups == Vec::from_iter(groups[0]..70),
+            "{is_at_edge} {is_silent}: {groups:?}"
+        );
+    }
+}
+
+#[test]
+fn origin_that_restarts_after_a_lift_serves_nothing_of_the_denied_period() {
+    let world = &mut World::new(1);
+    let [origin, edge] = add_chain(world, LinkConfig::default());
+    let publisher = world.add_publisher("publisher", &[origin]);
+    let config = ClientConfig { name: "subscriber".into(), rewind: seconds(10), ..ClientConfig::default() };
+    let subscriber = world.add_node(NodeConfig::Subscriber(config));
+    world.add_link(subscriber, edge, LinkConfig::default());
+    deny_prefixes(world, origin, &["/league"]);
+    world.run_for(seconds(3));
+    let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+    write_groups(world, publisher, track, 20);
+    deny_prefixes(world, origin, &[]);
+    world.run_for(millis(100));
+    write_groups(world, publisher, track, 10);
+
+    world.crash_node(origin);
+    world.restart_node(origin);
+    write_groups(world, publisher, track, 40);
+    request_interest(world, subscriber, &["/"]);
+
+    assert_eq!(list_groups(world), Vec::from_iter(19..70));
+}

@@ -145,8 +145,16 @@ impl Forwarder {
     }
 
     /// Follows the end of a denial of track `id`.
-    pub fn withhold_past_groups(&mut self, id: TrackId) {
-        self.supply.store.withhold_past_groups(id, self.supply.is_local(id));
+    pub fn withhold_groups(&mut self, id: TrackId, first_allowed: crate::wire::JoinPoint) {
+        self.supply.store.withhold_groups(id, first_allowed, self.supply.is_local(id));
+    }
+
+    /// Sets whether all of track `id` stays withheld, because its first allowed group is unknown.
+    pub fn set_lift_pending(&mut self, context: &mut Context, id: TrackId, is_pending: bool) {
+        if self.supply.store.set_lift_pending(id, is_pending.then(|| self.supply.is_local(id))) && !is_pending
+        {
+            self.refresh_track(context, id);
+        }
     }
 
     /// Limits the prefixes that are requested on a session (E10).
