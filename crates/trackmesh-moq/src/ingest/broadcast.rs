@@ -144,7 +144,8 @@ impl BroadcastCopy {
             let is_expected = |tracks: &NamedTracks| {
                 prefix == self.prefix
                     && match is_catalog_name(&name) {
-                        true => was_served || !tracks.has_catalog(),
+                        // A denial cancels the copy before its outcome is known.
+                        true => was_served || outcome.is_none() || !tracks.has_catalog(),
                         false => tracks.contains_track(&name) || self.extra_track_names.contains(&name),
                     }
             };
