@@ -25,6 +25,7 @@ pub struct DialPolicy {
     role: Role,
     targets: Vec<Target>,
     attempt_delay: Duration,
+    retention: Duration,
     /// When the next target gets its first attempt.
     next_start_at: Timestamp,
     may_redial: bool,
@@ -43,6 +44,8 @@ enum Role {
 struct Target {
     state: TargetState,
     backoff: Backoff,
+    /// Until when it counts as a relay that accepts this client, although its established session has closed.
+    accepts_until: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -56,9 +59,12 @@ enum TargetState {
 
 impl DialPolicy {
     /// Returns the policy of a client with `relay_count` relays. It stops if the first attempt on each
-    /// fails, or at the refusal of an active session.
+    /// fails, or at the refusal of an active session. A refused handshake does not stop it while another relay may return.
     pub fn for_client(relay_count: usize, timers: &Timers, seed: u64) -> Self {
-        Self::new(Role::Client, relay_count, timers.unusable_timeout, seed)
+        Self {
+            retention: timers.retention,
+            ..Self::new(Role::Client, relay_count, timers.unusable_timeout, seed)
+        }
     }
 
     /// Returns the policy of a relay for one peer, which is target 0. It stops only at a self-dial.
@@ -119,9 +125,22 @@ impl DialPolicy {
         let TargetState::InSession { opened_at, is_established } = self.targets[target].state else {
             panic!("`target` {target} is {:?}, expected a session", self.targets[target].state)
         };
+        if reason.code.is_refusal() {
+            self.targets[target].accepts_until = Timestamp::ZERO;
+        } else if is_established {
+            self.targets[target].accepts_until = now + self.retention;
+        }
+        let is_accepted_elsewhere = || {
+            self.targets.iter().any(|other| {
+                now < other.accepts_until
+                    || matches!(other.state, TargetState::InSession { is_established: true, .. })
+            })
+        };
         let is_refused = match self.role {
             Role::Relay => reason.code == CloseCode::SelfDial,
-            Role::Client | Role::Resolver => reason.code.is_refusal() && !is_standby,
+            Role::Client | Role::Resolver => {
+                reason.code.is_refusal() && !is_standby && (is_established || !is_accepted_elsewhere())
+            }
         };
         if is_refused {
             return self.stop_dialling(StopReason::Refused(reason.clone()));
@@ -178,14 +197,18 @@ impl DialPolicy {
     fn new(role: Role, target_count: usize, attempt_delay: Duration, seed: u64) -> Self {
         let ceiling =
             if role == Role::Relay { RELAY_CLOSED_PORT_CEILING } else { CLIENT_CLOSED_PORT_CEILING };
-        let create_target =
-            |index| Target { state: TargetState::Unstarted, backoff: Backoff::new(seed ^ index, ceiling) };
+        let create_target = |index| Target {
+            state: TargetState::Unstarted,
+            backoff: Backoff::new(seed ^ index, ceiling),
+            accepts_until: Timestamp::ZERO,
+        };
         let targets = (0..target_count as u64).map(create_target).collect();
         let (next_start_at, is_stopped, actions) = Default::default();
         let mut policy = Self {
             role,
             targets,
             attempt_delay,
+            retention: Duration::ZERO,
             next_start_at,
             may_redial: role == Role::Relay,
             is_stopped,
@@ -232,7 +255,7 @@ impl DialPolicy {
     ) {
         let precondition =
             if self.role == Role::Client { Some(Precondition::InputResumed) } else { precondition };
-        let Target { state, backoff } = &mut self.targets[target];
+        let Target { state, backoff, .. } = &mut self.targets[target];
         *state =
             TargetState::BackingOff { deadline: now + backoff.next_delay(session_duration), precondition };
         self.start_next_target(now);

@@ -19,6 +19,8 @@ struct Driver {
     hosts: Vec<Host>,
     now: Timestamp,
     is_precondition_met: bool,
+    /// Whether every target but the first is a standby.
+    has_standbys: bool,
     /// The actions of the last `run_for`, with the milliseconds since its start.
     actions: Vec<(u128, DialAction)>,
 }
@@ -26,7 +28,7 @@ struct Driver {
 impl Driver {
     fn new(policy: DialPolicy, hosts: &[Host]) -> Self {
         let (hosts, now) = (hosts.to_vec(), Timestamp::ZERO);
-        Self { policy, hosts, now, is_precondition_met: true, actions: Vec::new() }
+        Self { policy, hosts, now, is_precondition_met: true, has_standbys: true, actions: Vec::new() }
     }
 
     fn for_client(hosts: &[Host]) -> Self {
@@ -43,7 +45,12 @@ impl Driver {
     }
 
     fn close_session(&mut self, target: usize, code: CloseCode) {
-        self.policy.handle_session_closed(self.now, target, &CloseReason::new(code, ""), target > 0);
+        self.policy.handle_session_closed(
+            self.now,
+            target,
+            &CloseReason::new(code, ""),
+            self.has_standbys && target > 0,
+        );
     }
 
     fn run_for(&mut self, duration_ms: u64) {
@@ -186,4 +193,21 @@ fn refused_standby_session_is_redialled() {
     driver.run_for(3_000);
     assert_eq!(driver.list_connect_times(0), [0]);
     assert!(driver.list_connect_times(1).len() > 3 && !driver.policy.is_stopped(), "{:?}", driver.actions);
+}
+
+#[test]
+fn refusal_by_a_fallback_stops_a_client_only_if_its_own_relay_refuses_or_stays_away() {
+    let refusing = Closing(CloseCode::Unauthenticated);
+    for (own_host, expected_range) in [(Closed, 10_000..12_000), (refusing, 0..2_000)] {
+        let mut driver = Driver::for_client(&[Open, Closed]);
+        driver.run_for(1_000);
+        driver.close_session(0, CloseCode::HandshakeTimeout);
+        (driver.hosts, driver.has_standbys) = (vec![own_host, refusing], false);
+
+        driver.run_for(20_000);
+
+        let (time_ms, action) = driver.actions.last().unwrap();
+        assert!(matches!(action, DialAction::Stop(StopReason::Refused(_))), "{action:?}");
+        assert!(expected_range.contains(time_ms), "{time_ms} ms");
+    }
 }
