@@ -208,6 +208,11 @@ impl Prober {
         is_due
     }
 
+    /// Records that records begin to use the path. Only then can they disprove a recovery.
+    pub fn record_use(&mut self, now: Timestamp) {
+        self.recovered_at = self.recovered_at.and(Some(now));
+    }
+
     /// Records that the session is overloaded or late.
     pub fn record_overload(&mut self, now: Timestamp) {
         if now > self.overloaded_at + 2 * self.trial_delay + MIN_RECOVERY_DURATION {

@@ -82,6 +82,13 @@ impl Overloads {
             .and_modify(|entry| entry.reports.values_mut().for_each(|report| report.time = now));
     }
 
+    /// Records that the session with `relay` has become active.
+    pub fn record_activation(&mut self, now: Timestamp, relay: usize) {
+        // The session needs `BACKLOG_DURATION` to repeat them.
+        self.renew_reports(now, relay);
+        self.0.entry(relay).and_modify(|entry| entry.prober.record_use(now));
+    }
+
     /// Removes the reports of `relay` that are `lifetime` old.
     pub fn expire_reports(&mut self, now: Timestamp, relay: usize, lifetime: Duration) {
         self.0
@@ -90,13 +97,14 @@ impl Overloads {
     }
 
     /// Probes one reported path of the standby `relay` through `slot`, if that is due. To count as recovered, it must be
-    /// faster than `active_relay`. `link_path` is the client's own link.
+    /// faster than `capacity`, in bytes per second. `link_path` is the client's own link.
     pub fn start_probe(
         &mut self,
         context: &mut Context,
         slot: Slot,
         [relay, active_relay]: [usize; 2],
         link_path: ProbePath,
+        capacity: f64,
     ) {
         let (now, entry, active) = (context.now, &self.0[&relay], &self.0[&active_relay]);
         if !entry.prober.is_probe_due(now) {
@@ -110,7 +118,6 @@ impl Overloads {
             report.path.as_ref()
         }));
         let path = fastrand::Rng::with_seed(now.as_micros()).choice(paths).cloned().unwrap_or(link_path);
-        let capacity = active.throughput;
         if entry.prober.is_path_full() {
             self.renew_reports(now, relay);
         }

@@ -1,5 +1,6 @@
 //! Probing the standby relays whose reports prevent a move (L8).
 
+use super::selection::is_in_same_partition;
 use super::{Client, Link};
 use crate::PeerKind;
 use crate::context::Context;
@@ -17,7 +18,12 @@ impl Client {
             let is_overloaded = |other: &&Link| {
                 other.is_active() && self.overloads.has_reports_since(other.relay_index, session.opened_at)
             };
+            // A session that is still on trial may suffice, alone or in a split.
+            let is_on_trial = |other: &Link| {
+                other.is_active() && !is_overloaded(&other) && is_in_same_partition(node, link, other)
+            };
             if self.overloads.has_reports(link.relay_index)
+                && !self.links.iter().any(is_on_trial)
                 && let Some(active) = self.links.iter().find(is_overloaded)
                 && session.is_working()
                 && self.may_move_to(node, link)
@@ -28,7 +34,9 @@ impl Client {
                     _ => ProbePath::FromOrigin(origin),
                 };
                 let relays = [link.relay_index, active.relay_index];
-                self.overloads.start_probe(&mut node.context, link.slot, relays, link_path);
+                let capacity =
+                    self.get_split_capacity().unwrap_or(self.overloads.get_throughput(active.relay_index));
+                self.overloads.start_probe(&mut node.context, link.slot, relays, link_path, capacity);
             }
         }
     }

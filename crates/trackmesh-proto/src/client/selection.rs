@@ -153,8 +153,7 @@ impl Client {
             node.context.statistics.add(Counter::LoadMoves, is_overloaded.into());
             link.activated_at = Some(node.now());
             link.lag.deferral = Deferral::new(node.now());
-            // The session needs `BACKLOG_DURATION` to repeat them.
-            self.overloads.renew_reports(node.now(), link.relay_index);
+            self.overloads.record_activation(node.now(), link.relay_index);
             let session = &mut node.sessions[link.slot];
             session.is_standby = false;
             node.context.statistics.add(Counter::StandbySessionsActivated, session.peer.is_some().into());

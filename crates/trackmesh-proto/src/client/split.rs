@@ -16,14 +16,16 @@ use crate::{PeerKind, Timestamp};
 /// A split ends after this many reviews in which all sessions lag, and carry no more than the demand.
 /// Unless it has shown a gain, they then share their bottleneck.
 const MAX_OVERLOADED_REVIEWS: u32 = 2;
+/// A split waits for the trials of at most this many relays, each of which adds 2.5 s to the backlog.
+const MAX_TRIAL_COUNT: usize = 3;
 /// Covers the error of [`Track::rate`].
 const RATE_MARGIN: f64 = 1.1;
 /// The part of a share's rate that remains after one second. A rate is briefly too low after its publisher has moved.
 const RATE_DECAY: f64 = 0.9;
 /// The utilisation that a reassignment of all the demand must save, because the records in flight arrive twice.
 const MOVE_COST: f64 = 0.2;
-/// The assumed ratio of the demand to one relay's capacity while a rate is unknown. A split needs a ratio of 1 to 2.
-const ASSUMED_DEMAND_RATIO: f64 = 1.5;
+/// The assumed ratio of the demand to the capacity of all sessions while a rate is unknown.
+const ASSUMED_DEMAND_RATIO: f64 = 0.75;
 
 /// The session that carries each share.
 pub(crate) type ShareSlots = [Slot; Share::COUNT];
@@ -48,7 +50,7 @@ pub(super) struct Split {
     slots: Vec<Slot>,
     /// In bytes per second.
     capacities: Vec<f64>,
-    /// That of the faster relay before the split.
+    /// That of the fastest relay before the split.
     single_capacity: f64,
     /// The index in `slots` of each share.
     assignment: [usize; Share::COUNT],
@@ -63,9 +65,9 @@ pub(super) struct Split {
 impl Splitter {
     /// Returns `rates`, with the rest of the assumed demand divided among the shares in `unknown_rate_mask`.
     /// `RATE` accompanies a chunk, and an overloaded relay sends those of the largest tracks last.
-    fn estimate_rates(&self, single_capacity: f64) -> [f64; Share::COUNT] {
+    fn estimate_rates(&self, total_capacity: f64) -> [f64; Share::COUNT] {
         let unknown_demand =
-            (single_capacity * ASSUMED_DEMAND_RATIO - self.rates.iter().sum::<f64>()).max(0.0);
+            (total_capacity * ASSUMED_DEMAND_RATIO - self.rates.iter().sum::<f64>()).max(0.0);
         std::array::from_fn(|index| match self.unknown_rate_mask >> index & 1 {
             0 => self.rates[index],
             _ => self.rates[index] + unknown_demand / f64::from(self.unknown_rate_mask.count_ones()),
@@ -121,6 +123,11 @@ impl Client {
         self.splitter.split.as_ref().map(|split| split.assignment.map(|index| split.slots[index]))
     }
 
+    /// Returns what the sessions of a split carry together, in bytes per second.
+    pub(super) fn get_split_capacity(&self) -> Option<f64> {
+        self.splitter.split.as_ref().map(|split| split.capacities.iter().sum())
+    }
+
     pub(super) fn is_in_split(&self, slot: Slot) -> bool {
         self.splitter.split.as_ref().is_some_and(|split| split.slots.contains(&slot))
     }
@@ -172,7 +179,7 @@ impl Client {
             Some(split) => self.review_split(node, split),
             None => self.plan_split(node),
         };
-        if let Some(index) =
+        while let Some(index) =
             self.links.iter().position(|link| !link.is_active() && self.is_in_split(link.slot))
         {
             self.activate_link(node, index);
@@ -186,13 +193,14 @@ impl Client {
         })
     }
 
-    /// Returns the fastest standby session that can share the tracks of `active`, and how many more could join the split.
-    fn select_standby<'a>(&'a self, node: &'a Node, active: &Link) -> Option<(&'a Link, usize)> {
+    /// Lists the standby sessions that share the tracks of `active` in a split, fastest first. A publisher uses only one.
+    fn list_split_standbys<'a>(&'a self, node: &'a Node, active: &Link) -> Vec<&'a Link> {
         let get_capacity = |link: &Link| self.overloads.get_throughput(link.relay_index);
-        let standbys = self.iter_standbys(node).filter(|link| self.may_split(node, [active, link]));
-        let standby =
-            standbys.clone().max_by(|left, right| get_capacity(left).total_cmp(&get_capacity(right)))?;
-        Some((standby, if self.kind == PeerKind::Subscriber { standbys.count() - 1 } else { 0 }))
+        let mut standbys =
+            Vec::from_iter(self.iter_standbys(node).filter(|link| self.may_split(node, [active, link])));
+        standbys.sort_by(|left, right| get_capacity(right).total_cmp(&get_capacity(left)));
+        standbys.truncate(if self.kind == PeerKind::Subscriber { Share::COUNT - 1 } else { 1 });
+        standbys
     }
 
     fn may_split(&self, node: &Node, links: [&Link; 2]) -> bool {
@@ -200,7 +208,7 @@ impl Client {
             && links.iter().all(|link| !link.is_draining && self.accepts_shares(link.slot))
     }
 
-    /// Returns a split of two sessions in which the demand fits, or that can grow until it does, if every relay is too slow alone.
+    /// Returns a split in which the demand fits, if the relays are too slow alone.
     fn plan_split(&self, node: &Node) -> Option<Split> {
         let (now, active) = (node.now(), self.links.first()?);
         let start = now.saturating_sub(BACKLOG_DURATION);
@@ -208,39 +216,46 @@ impl Client {
             || self.iter_active_slots().count() != 1
             || !self.overloads.has_reports_since(active.relay_index, start)
             || node.context.local_health.has_shortage_since(start)
-            || self.iter_standbys(node).any(|link| !self.overloads.has_reports(link.relay_index))
         {
             return None;
         }
-        let get_capacity = |link: &Link| self.overloads.get_throughput(link.relay_index);
-        let (standby, further_count) = self.select_standby(node, active)?;
-        let capacities = [active, standby].map(get_capacity);
-        let single_capacity = capacities[0].max(capacities[1]);
-        let rates = self.splitter.estimate_rates(single_capacity);
+        let links = [vec![active], self.list_split_standbys(node, active)].concat();
+        let is_tried = |link: &Link| self.overloads.has_reports(link.relay_index);
+        if links.iter().filter(|link| is_tried(link)).count() < MAX_TRIAL_COUNT
+            && !self.iter_standbys(node).all(is_tried)
+        {
+            return None;
+        }
+        let capacities = links.iter().map(|link| self.overloads.get_throughput(link.relay_index));
+        let (single_capacity, count) = (capacities.clone().fold(0.0, f64::max), links.len() as f64);
+        let rates = self.splitter.estimate_rates(count * single_capacity);
         let demand = rates.iter().sum::<f64>();
-        if !(single_capacity..(2 + further_count) as f64 * single_capacity).contains(&demand)
+        if !(single_capacity..count * single_capacity).contains(&demand)
             || rates.iter().any(|rate| *rate > single_capacity)
+            || links.len() == 2 && Splitter::assign_shares(rates, [single_capacity; 2], None).1 > 1.0
         {
             return None;
         }
-        // The lower throughput may date from a move of the client at the other end, so the first review decides.
-        let (_, utilisation) = Splitter::assign_shares(rates, [single_capacity; 2], None);
-        let capacities = capacities
-            .map(|capacity| capacity.max(demand * RATE_MARGIN - single_capacity).min(single_capacity));
-        let (mask, _) = Splitter::assign_shares(rates, capacities, None);
-        let byte_counts = (vec![active.byte_count, standby.byte_count], self.sampled_at);
-        let slots = vec![active.slot, standby.slot];
-        let split = Split {
-            slots,
-            capacities: capacities.into(),
+        // A lower throughput may date from a move of the client at the other end, so the first review decides.
+        let min_capacity = (demand * RATE_MARGIN - single_capacity) / (count - 1.0);
+        let capacities =
+            Vec::from_iter(capacities.map(|capacity| capacity.max(min_capacity).min(single_capacity)));
+        let (mask, _) = Splitter::assign_shares(rates, [capacities[0], capacities[1]], None);
+        let mut split = Split {
+            slots: links.iter().map(|link| link.slot).collect(),
+            capacities,
             single_capacity,
             assignment: std::array::from_fn(|share| mask >> share & 1),
-            byte_counts,
+            byte_counts: (links.iter().map(|link| link.byte_count).collect(), self.sampled_at),
             reviewed_at: now,
             overloaded_review_count: 0,
             has_shown_gain: false,
         };
-        (utilisation <= 1.0 || further_count > 0).then_some(split)
+        if links.len() > 2 {
+            // The first pass leaves the older sessions uneven.
+            (0..2).for_each(|_| split.reassign_shares(rates));
+        }
+        Some(split)
     }
 
     /// Returns what replaces `split`, or `None` if it ends.
@@ -290,23 +305,13 @@ impl Client {
                 return None;
             }
             split.overloaded_review_count += 1;
-            // The capacity that the newest session has added, as a ratio of `single_capacity`, plus 1.
-            let gain_ratio = total_capacity / split.single_capacity - (links.len() - 2) as f64;
-            let standby = self.select_standby(node, links[0]).filter(|_| self.kind == PeerKind::Subscriber);
-            let Some((standby, _)) = standby.filter(|_| gain_ratio > MIN_RECOVERY_RATIO) else {
-                let has_gain =
-                    split.has_shown_gain || total_capacity > split.single_capacity * MIN_RECOVERY_RATIO;
-                if has_gain || split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
-                    return Some(split);
-                }
-                self.splitter.retry_at = now + 4 * RETURN_DELAY;
-                return None;
-            };
-            split.slots.push(standby.slot);
-            split.capacities.push(total_capacity / links.len() as f64);
-            split.byte_counts.0.push(standby.byte_count);
-            // The first pass leaves the older sessions uneven.
-            split.reassign_shares(self.splitter.rates);
+            let has_gain =
+                split.has_shown_gain || total_capacity > split.single_capacity * MIN_RECOVERY_RATIO;
+            if has_gain || split.overloaded_review_count < MAX_OVERLOADED_REVIEWS {
+                return Some(split);
+            }
+            self.splitter.retry_at = now + 4 * RETURN_DELAY;
+            return None;
         }
         split.reassign_shares(self.splitter.rates);
         node.context.statistics.add(Counter::LoadMoves, (split.assignment != old_assignment).into());

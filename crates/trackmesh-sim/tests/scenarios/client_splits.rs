@@ -290,11 +290,44 @@ fn subscriber_whose_tracks_need_three_relays_settles_without_loss() {
     run_cases(iproduct!([(3, 45), (3, 50)], [false, true], ENCODINGS), check_wide_split);
 }
 
-// Bug 613 is open for four relays whose own upstream links are full.
+/// Each link has a token bucket, so an idle one passes a probe at once.
 #[test]
-#[should_panic(expected = "lost frames is")]
+fn subscriber_splits_although_its_probes_show_false_recoveries() {
+    let cases = iproduct!([(3, 45), (3, 60), (3, 75), (4, 65)], [16_000, 64_000]);
+    run_cases(cases, |simulation, &((edge_count, percentage), burst_bytes): &(_, i64)| {
+        let (subscriber, _, edges) = start_edges(simulation, edge_count, Encoding::Constant)?;
+        let (start, rate) = (simulation.world.now(), TOTAL_RATE * percentage / 100);
+        let mut buckets = Vec::from_iter(edges.iter().map(|edge| (*edge, 0)));
+        for _ in 0..60 * 50 {
+            let old_counts = edges.iter().map(|edge| simulation.world.get_written_bytes(*edge, subscriber));
+            let old_counts = old_counts.collect_vec();
+            simulation.run_for(millis(20))?;
+            for ((edge, token_count), old_count) in buckets.iter_mut().zip(old_counts) {
+                let byte_count = simulation.world.get_written_bytes(*edge, subscriber) - old_count;
+                *token_count = burst_bytes.min(*token_count + rate as i64 * 5 / 2 - byte_count as i64);
+                let limit = if *token_count <= 0 { rate } else { 2 * rate };
+                limit_link(simulation, [*edge, subscriber], Some(limit));
+            }
+        }
+        let frame_count = count_delivered_frames(simulation, start..start + seconds(45));
+        check_at_most("lost frames", 45 * 25 * 16 - frame_count, 0)
+    });
+}
+
+#[test]
 fn subscriber_whose_tracks_need_four_relays_settles_without_loss() {
     run_cases(iproduct!([(4, 33)], [false], ENCODINGS), check_wide_split);
+}
+
+#[test]
+fn subscriber_that_needs_many_relays_loses_nothing_before_its_split() {
+    let limits = [(3, 40), (3, 65), (4, 30), (4, 33), (4, 40), (5, 25), (6, 33)];
+    run_cases(iproduct!(limits, [false, true], ENCODINGS), |simulation, case: &EdgeCase| {
+        check_wide_split(simulation, case)?;
+        let observations = simulation.observations.iter();
+        let gaps = observations.filter(|entry| matches!(entry.2, Observation::Subscriber(Event::Gap(_))));
+        check_at_most("gaps", gaps.count(), 0)
+    });
 }
 
 #[test]
