@@ -5,6 +5,6 @@ the track's rate, if another viewer had joined its edge 5.5 s earlier.
 
 **Cause.** A fetch beside a live stream of over 5 s counted as a rewind, and got only spare capacity, however near its records were to expiry.
 
-**Fix.** That class of fetches is deleted. The live viewer's bound in the test of 623 rose from 1 s to 8 s.
+**Fix.** Only a fetch of records that are over 15 s old counts as a rewind.
 
 **Test.** `spare_capacity::returning_viewer_recovers_beside_a_live_viewer_of_the_same_link`, and `e2e/cases/run.sh 627`, which failed before.

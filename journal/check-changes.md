@@ -37,6 +37,7 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 | `wire` had no fixture of the 9-byte `SeqnoRequest` | Its decoding is tested (dfae197). |
 | A drain of the encoder's gateway could repeat audio frames, and skip up to 20 frames | No discontinuity is accepted (5dc0db7). |
 | Gateway: `read_label` accepted another encoder's frame before a retraction (6a65dba) | It fails at once again. |
+| `rewind_takes_nothing_from_a_live_viewer_of_the_same_link` allowed a lag of 8 s instead of 1 s (f2eabb1) | It allows 1 s again. |
 | The recipes ran without the WebSocket fallback | They use the default (6a65dba). |
 | The oracle counted every link of a simulated host as slow | Only while a thread at one end has been runnable for 100 ms without sleeping (13b416a). A backlog that the product's own waste causes still counts. |
 
@@ -81,7 +82,6 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | `tail_that_a_crashed_origin_has_read_goes_to_the_fallback` (0eb498e) | The flush may time out. That is the undecidable case of bug 819. |
 | Nine tests of "no `prefix_gap` after a crash" are expected failures (046b7d9, bug 816) | One failing case satisfies each grid. Four have passing twins that require the gap, two of them exactly one. Four have twins with a draining origin, of which one omits its power loss. The CLI test still requires lossless delivery. |
 | Oracle: `lost` (1532486) | An interrupted epoch may end as `lost` wherever it may be `superseded`, so a needless `lost` passes. No further frame is excused. |
-| `rewind_takes_nothing_from_a_live_viewer_of_the_same_link` (f2eabb1) | A live viewer may lag by 8 s instead of 1 s. The test is new in 0.5.0, and its limit was raised to admit the fix of bug 627. It still accepts no gap. |
 | `drained_edge_blocks_finish.py`, `restarts_block_confirmation.py`, `library_flush.py concurrent` (bede54e) | A correction for the longer flush: the bound is an undisturbed flush plus 2 s, instead of 3 s. A confirmation that is late by under one retention is now invisible. The last one also requires success, but was not shown to fail on 0.4.0. |
 | `confirmed_clip_first_groups.py` | Unchanged, but its crash follows the later exit of `pub`, so it has lost its trigger. |
 

@@ -156,6 +156,18 @@ impl Log {
         (byte_count, duration)
     }
 
+    /// Returns the age of record `seq` at the record rate of the last `window`, or zero if the log is shorter than that.
+    pub fn estimate_age(&self, now: Timestamp, seq: Seq, window: Duration) -> Duration {
+        let old_count = self.segments.partition_point(|segment| segment.first_arrival() + window <= now);
+        let Some(first) = old_count.checked_sub(1).map(|index| &self.segments[index]) else {
+            return Duration::ZERO;
+        };
+        let end = self.segments.back().map_or(Seq::ZERO, |segment| segment.seqs().end);
+        let ratio = end.0.saturating_sub(seq.0) as f64 / (end - first.seqs().start) as f64;
+        Duration::try_from_secs_f64(now.duration_since(first.first_arrival()).as_secs_f64() * ratio)
+            .unwrap_or(Duration::MAX)
+    }
+
     /// Returns how many records of the size of the newest ones take `byte_count`.
     pub fn estimate_record_count(&self, byte_count: usize) -> u64 {
         self.segments.back().map_or(u64::MAX, |segment| {

@@ -22,6 +22,8 @@ pub(super) struct FetchJobs {
     by_track: ShardedMap<TrackId, Vec<FetchRange>>,
     /// The tracks whose live records have filled their last turn. Their repairs go first once, so that they cannot starve.
     pub overdue_tracks: BTreeSet<TrackId>,
+    /// The tracks whose fetches are all long rewinds. Their live records go first while the session has spare capacity.
+    pub background_tracks: BTreeSet<TrackId>,
     cancelled_ids: Vec<FetchId>,
     /// Jobs and unsent cancellations.
     count: usize,
@@ -58,6 +60,11 @@ impl Responder {
         if let Some(id) = id
             && let Some(entry) = self.cursors.find(id)
         {
+            if !self.cursors[entry].is_long_rewind(context, &store[id], range.seqs.start) {
+                self.fetches.background_tracks.remove(&id);
+            } else if job_count == 0 {
+                self.fetches.background_tracks.insert(id);
+            }
             self.fetches.by_track.get_or_insert_default(id).push(range);
             self.cursors[entry].has_fetches = true;
             self.report_cursor(entry);
@@ -115,6 +122,7 @@ impl Responder {
             self.fetches.by_track.insert(id, jobs);
         } else {
             self.fetches.overdue_tracks.remove(&id);
+            self.fetches.background_tracks.remove(&id);
         }
     }
 

@@ -28,14 +28,15 @@ impl Responder {
         }
         let cursor = &self.cursors[entry];
         let (id, track) = (cursor.track, &provider.get_store()[cursor.track]);
-        let are_repairs_overdue = self.fetches.overdue_tracks.remove(&id);
+        let (is_background, are_repairs_overdue) =
+            (self.fetches.background_tracks.contains(&id), self.fetches.overdue_tracks.remove(&id));
         let max_wait = self.policy.max_lag.min(cursor.routes.get_max_lag()) / 4 * 3;
         let is_near_skip = (track.log.get(cursor.next_seq))
             .is_some_and(|record| context.now >= record.get_arrival().max(cursor.changed_at) + max_wait);
         // Both alternate until the stream lags, because its records may be useless without the repairs. With spare
-        // capacity, the stream goes first again before it would skip.
-        if (is_near_skip && self.scheduler.backlog_trend.is_shrinking())
-            || (!are_repairs_overdue && cursor.is_on_time(context, track))
+        // capacity, the stream goes first again before it would skip, and always ahead of a long rewind.
+        if ((is_background || is_near_skip) && self.scheduler.backlog_trend.is_shrinking())
+            || (!are_repairs_overdue && (is_background || cursor.is_on_time(context, track)))
         {
             self.write_live_records(context, provider, entry, batch);
             if !batch.has_capacity() {

@@ -81,7 +81,7 @@ fn rewind_takes_nothing_from_a_live_viewer_of_the_same_link() {
     const TRACK_COUNT: usize = 4;
     const FRAME_RATE: usize = 25;
     // How long before the rewind the live viewer joins, and the lag that it may have, in seconds.
-    run_cases([(20, 8), (1, 8)], |simulation, &(viewing_seconds, max_lag_seconds)| {
+    run_cases([(20, 1), (1, 8)], |simulation, &(viewing_seconds, max_lag_seconds)| {
         let (world, timers) = (&mut simulation.world, Timers::default().with_cache_duration(seconds(60)));
         let config = RelayConfig { timers, ..RelayConfig::new("origin".parse()?) };
         let [origin, edge] = [world.add_node(NodeConfig::Relay(config)), world.add_relay("edge")];
