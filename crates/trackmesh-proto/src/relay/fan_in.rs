@@ -73,8 +73,7 @@ impl FanIn {
 
     pub fn remove_supplier(&mut self, store: &mut TrackStore, id: TrackId, slot: Slot) {
         self.suppliers[id].remove_first(|supplier| supplier.0 == slot);
-        store.clear_inbound_routes(id);
-        self.iter_suppliers(id).for_each(|(_, inbound)| store.observe_inbound_route(id, inbound.next_seq));
+        store.recount_inbound_routes(id, self.iter_suppliers(id).map(|(_, inbound)| inbound));
     }
 
     /// Calls `change` with each requester that has a route of a track, and the track's entry there.

@@ -149,8 +149,9 @@ impl Supply {
         if track.is_ended {
             RouteState::Live
         } else if self.is_held[id] {
-            // The origin of the greater source learns from this that the backup has lost a track.
-            if self.stall_detector.is_track_overdue(slot, id, track) {
+            // The origin of the greater source learns from this that the backup has lost a track. A subscriber learns
+            // that a silent publisher may have further records.
+            if self.stall_detector.is_track_overdue(slot, id, track) || !self.fan_in.is_usable(slot) {
                 RouteState::Stalled
             } else {
                 RouteState::Held

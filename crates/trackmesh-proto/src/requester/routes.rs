@@ -78,10 +78,8 @@ impl Requester {
             return Err(CloseReason::violation(detail));
         };
         store.observe_announce(context.now, self.tracks[entry].id, announce);
-        let previous_state = self.tracks[entry].routes.get(scope);
-        let has_overtaken_records = previous_state == Some(RouteState::Live) && state == RouteState::Held;
-        if (previous_state == Some(state) || has_overtaken_records) && scope.has_records() {
-            // A repeated announcement means that the live stream waits for a repair. A hold drops its queued records.
+        if self.tracks[entry].routes.get(scope) == Some(state) && scope.has_records() {
+            // A repeated announcement means that the live stream waits for a repair.
             store.observe_inbound_route(self.tracks[entry].id, announce.end_seq);
         }
         self.activate_route(store, entry, scope, next_seq, state);

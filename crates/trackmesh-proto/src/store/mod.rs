@@ -38,6 +38,7 @@ pub(crate) use self::side_tables::{EntryId, TrackColumn, TrackEntry, TrackMap};
 pub(crate) use self::track::{Eviction, Rank, Track, TrackId};
 use crate::collections::compute_growth;
 use crate::context::Context;
+use crate::requester::InboundTrack;
 use crate::wire::{Announce, Chunk, GroupRun, JoinPoint, Record, RecordKind};
 use crate::{Alias, OriginId, Scope, Seq, Timestamp};
 
@@ -210,8 +211,8 @@ impl TrackStore {
         track.start_micros = track.start_micros.min(track::compute_start_micros(now, announce.age));
         track.max_start_error_ms = track.max_start_error_ms.min(announce.get_max_error_ms());
         track.is_ended |= announce.is_ended;
-        // The live stream of a running track brings these records anyway, so no reader need wait for them.
-        if announce.scope.has_records() && (announce.is_ended || announce.state <= RouteState::Stalled) {
+        // The stream of a live route brings these records anyway, so no reader need wait for them.
+        if announce.scope.has_records() && (announce.is_ended || announce.state != RouteState::Live) {
             track.known_end = track.known_end.max(announce.end_seq);
         }
         track.observe_join_point(announce.join, now, announce.join_age);
@@ -288,11 +289,21 @@ impl TrackStore {
         }
     }
 
-    /// Undoes [`Self::observe_inbound_route`].
-    pub fn clear_inbound_routes(&mut self, id: TrackId) {
+    /// Undoes [`Self::observe_inbound_route`] for all sessions but those of the `remaining` tracks.
+    pub fn recount_inbound_routes<'a>(
+        &mut self,
+        id: TrackId,
+        remaining: impl Iterator<Item = &'a InboundTrack>,
+    ) {
         let track = &mut self.tracks[id.index()];
+        let known_end = track.known_end;
         track.has_inbound_route = false;
-        track.known_end = if track.is_ended { track.known_end } else { track.head_seq };
+        track.known_end = if track.is_ended { known_end } else { track.head_seq };
+        for inbound in remaining {
+            // A held route has no live stream, so its `next_seq` omits the records that the hold has overtaken.
+            let is_held = inbound.routes.iter_active().any(|(_, state)| state == RouteState::Held);
+            self.observe_inbound_route(id, inbound.next_seq.max(if is_held { known_end } else { Seq::ZERO }));
+        }
     }
 
     /// Records that `origin` offers the track.

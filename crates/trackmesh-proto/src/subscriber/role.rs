@@ -207,9 +207,12 @@ impl<C: Consumer> Receiver<C> {
         }
     }
 
-    /// Returns whether `Synced` waits for a fallback that may list other tracks than the active sessions.
+    /// Returns whether `Synced` waits for a fallback that may list other tracks than the active sessions, or for a cut
+    /// that may remove its prefix.
     fn try_defer_listing(&mut self, now: Timestamp) -> bool {
-        let should_defer = self.first_dials.is_pending(now) || self.client.has_pending_activation();
+        let should_defer = self.first_dials.is_pending(now)
+            || self.client.has_pending_activation()
+            || self.unfinished_cut.is_some();
         self.has_deferred_listing |= should_defer;
         should_defer
     }

@@ -232,10 +232,8 @@ impl Feed {
 
     /// Follows the removal of a route of track `id`.
     fn recount_routes(&mut self, id: TrackId) {
-        self.store.clear_inbound_routes(id);
-        for inbound in self.links.iter().filter_map(|link| link.requester.get_track(id)) {
-            self.store.observe_inbound_route(id, inbound.next_seq);
-        }
+        self.store
+            .recount_inbound_routes(id, self.links.iter().filter_map(|link| link.requester.get_track(id)));
     }
 
     /// Handles [`Timer::Reconnect`].
