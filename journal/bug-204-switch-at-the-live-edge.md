@@ -31,6 +31,6 @@ An independent model tester (core fixes) found the same hole for an epoch that b
 
 **Cost.** One round trip to the publisher after a break of over 1 s, on paths with a backup, and two more for each stall. Each step gives up after 5 s.
 
-**Not covered.** By reading: a single continuous track that stops and resumes within the break, which only the origin judges, and a break so short that no route changes.
+**Not covered.** By reading: a break so short that no route changes. Bugs 222 and 223 were further variants.
 
 **Test.** `source_switches::backup_replaces_the_stalls_that_the_main_source_has_during_a_break`.

@@ -102,6 +102,12 @@ impl Segment {
         self.first_arrival
     }
 
+    /// Iterates over the `seq` and the arrival time of each record.
+    pub fn iter_arrivals(&self) -> impl Iterator<Item = (Seq, Timestamp)> {
+        (0..self.entries.len())
+            .map(|index| (self.first_seq + index as u64, CachedRecord { segment: self, index }.get_arrival()))
+    }
+
     /// Returns whether any record starts a group or ends the track.
     pub fn has_boundary(&self) -> bool {
         self.count_boundaries_before(self.entries.len()) > 0

@@ -6,11 +6,8 @@ use super::role::Publisher;
 use crate::context::Context;
 use crate::slot::Slot;
 use crate::store::{Readers, Track, TrackId};
-use crate::wire::{PastStall, Query, QueryBody, SeekTarget};
+use crate::wire::{Query, QueryBody, SeekTarget};
 use crate::{Seq, Timestamp};
-
-/// Bounds one `HISTORY`.
-const MAX_STALL_COUNT: usize = 16;
 
 /// Adds to its readers one at the group that was open at its time. A subscriber that made its request then needs
 /// that group, however old its records are.
@@ -49,7 +46,7 @@ impl Publisher {
             let time = context.now.saturating_sub(age);
             let is_expired = matches!(position, QueryBody::Position { is_retained: false, .. });
             let expired_start = is_expired.then(|| self.tracks.find_group_start(id, time)).flatten();
-            let stalls = self.list_stalls(context.now, track, time);
+            let stalls = self.stall_detector.past_stalls.list_stalls(context.now, track, age);
             if expired_start.is_some() || !stalls.is_empty() {
                 let body = QueryBody::History {
                     path: track.path.clone(),
@@ -62,21 +59,5 @@ impl Publisher {
         }
         query.body = position;
         context.try_send_query(slot, query);
-    }
-
-    /// Lists the stalls that have ended after `time`, and that a cached record of `track` follows.
-    fn list_stalls(&self, now: Timestamp, track: &Track, time: Timestamp) -> Vec<PastStall> {
-        let periods = self.stall_detector.iter_past_stalls(track.metadata.source.id);
-        let stalls = periods.filter(|period| period.end > time).filter_map(|period| {
-            // Arrival times are rounded.
-            let middle = period.start + period.end.duration_since(period.start) / 2;
-            let mut next_seq = track.log.find_first_written(middle)?;
-            while track.log.get(next_seq)?.get_arrival() < middle {
-                next_seq += 1;
-            }
-            let [start_age, end_age] = [period.start, period.end].map(|time| now.duration_since(time));
-            (next_seq > Seq::ZERO).then_some(PastStall { next_seq, start_age, end_age })
-        });
-        stalls.take(MAX_STALL_COUNT).collect()
     }
 }

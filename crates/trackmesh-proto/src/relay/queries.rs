@@ -17,7 +17,7 @@ use crate::relay::local_tracks::LocalState;
 use crate::relay::role::Relay;
 use crate::slot::Slot;
 use crate::statistics::Counter;
-use crate::store::Track;
+use crate::store::{Track, TrackId};
 use crate::wire::Chunk;
 use crate::wire::Query;
 use crate::wire::QueryBody;
@@ -163,8 +163,10 @@ impl Relay {
                 match route {
                     Some(route) => query.scope = route.scope,
                     None => {
-                        query.body =
-                            answer_cached_seek(context, &self.forwarder.get_supply().store[id], *target)
+                        let target = *target;
+                        self.send_history(node, &query, id, target);
+                        let track = &self.forwarder.get_supply().store[id];
+                        query.body = answer_cached_seek(&mut node.context, track, target)
                     }
                 }
                 route.map(|route| route.slot)
@@ -267,6 +269,18 @@ impl Relay {
             None => self.return_answer(node, query),
         }
         Ok(())
+    }
+
+    /// Precedes this relay's answer to the `SEEK` in `query`. Only an origin has the times at which records were live.
+    fn send_history(&mut self, node: &mut Node, query: &Query, id: TrackId, target: SeekTarget) {
+        let supply = self.forwarder.get_supply();
+        let (SeekTarget::Age(age), true) = (target, supply.is_local(id)) else { return };
+        let track @ Track { path, epoch, .. } = &supply.store[id];
+        let stalls = supply.stall_detector.past_stalls.list_stalls(node.now(), track, age);
+        if !stalls.is_empty() {
+            let body = QueryBody::History { path: path.clone(), epoch: *epoch, expired_start: None, stalls };
+            self.return_answer(node, Query { body, ..query.clone() }.into());
+        }
     }
 
     /// Returns whether the client on `session` may send one more query.

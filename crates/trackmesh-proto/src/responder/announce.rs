@@ -12,6 +12,7 @@ use crate::budget::{SLICE_LENGTH, Work};
 use crate::context::Context;
 use crate::interest::Availability;
 use crate::limits::MAX_FRAGMENT_BYTES;
+use crate::stall_detector::MIN_PAST_STALL;
 use crate::statistics::Counter;
 use crate::store::{EntryId, Track, TrackId, TrackStore};
 use crate::wire::{AgeTiming, TrackMessage, UnparkRun};
@@ -222,8 +223,14 @@ impl Responder {
             }
             let entry =
                 *entry.get_or_insert_with(|| self.cursors.insert(Cursor { track: id, ..Cursor::default() }));
+            // `UNPARK` has no `end_seq`, without which the long open group of a held track could replace no stall (D8).
+            let hides_records = state == RouteState::Held
+                && scope.has_records()
+                && track.known_end > track.join.seq + 1
+                && context.now >= track.get_join_time(context.now) + MIN_PAST_STALL;
             // A slice may visit a track twice, and would then announce it to revoke a cache miss.
             let may_unpark = old_state == Some(RouteState::Parked)
+                && !hides_records
                 && self.cursors[entry].announced_extent != AnnouncedExtent::CacheMiss;
             let unpark_run =
                 self.position_cursor(context, provider, track, entry, scope).filter(|_| may_unpark);

@@ -13,8 +13,8 @@ const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct ContinuousTracks(HashMap<TrackId, TrackActivity>);
 
 #[derive(Debug)]
-struct TrackActivity {
-    last_arrival: Timestamp,
+pub(super) struct TrackActivity {
+    pub last_arrival: Timestamp,
     /// The track is overdue from this time until its next record.
     deadline: Timestamp,
     intervals: IntervalHistory,
@@ -24,13 +24,31 @@ struct TrackActivity {
     is_overdue: bool,
 }
 
+impl TrackActivity {
+    pub fn new(now: Timestamp) -> Self {
+        let (deadline, intervals) = (now + INITIAL_TIMEOUT, IntervalHistory::default());
+        Self { last_arrival: now, deadline, intervals, was_overdue: false, is_overdue: false }
+    }
+
+    /// Returns whether records at `now` were overdue, or `None` if they belong to the last arrival.
+    pub fn handle_arrival(&mut self, now: Timestamp) -> Option<bool> {
+        if now < self.last_arrival + MIN_INTERVAL {
+            return None;
+        }
+        let is_overdue = now >= self.deadline;
+        // One outage must not lengthen the timeout for the next. Two in a row mean a lower frame rate.
+        if !is_overdue || self.was_overdue {
+            self.intervals.push_interval(now.duration_since(self.last_arrival));
+        }
+        (self.last_arrival, self.was_overdue) = (now, is_overdue);
+        self.deadline = now + self.intervals.get_timeout().unwrap_or(INITIAL_TIMEOUT);
+        Some(is_overdue)
+    }
+}
+
 impl ContinuousTracks {
     pub fn insert_track(&mut self, now: Timestamp, id: TrackId) {
-        let (deadline, intervals) = (now + INITIAL_TIMEOUT, IntervalHistory::default());
-        self.0.insert(
-            id,
-            TrackActivity { last_arrival: now, deadline, intervals, was_overdue: false, is_overdue: false },
-        );
+        self.0.insert(id, TrackActivity::new(now));
     }
 
     pub fn remove_track(&mut self, id: TrackId) {
@@ -39,15 +57,8 @@ impl ContinuousTracks {
 
     /// Follows live records of track `id`. For a new arrival, returns by when its source must be checked again.
     pub fn handle_records(&mut self, now: Timestamp, id: TrackId) -> Option<Timestamp> {
-        let track = self.0.get_mut(&id).filter(|track| now >= track.last_arrival + MIN_INTERVAL)?;
-        let is_overdue = now >= track.deadline;
-        // One outage must not lengthen the timeout for the next. Two in a row mean a lower frame rate.
-        if !is_overdue || track.was_overdue {
-            track.intervals.push_interval(now.duration_since(track.last_arrival));
-        }
-        (track.last_arrival, track.was_overdue) = (now, is_overdue);
-        track.deadline = now + track.intervals.get_timeout().unwrap_or(INITIAL_TIMEOUT);
-        Some(if is_overdue { now + MIN_INTERVAL } else { track.deadline })
+        let track = self.0.get_mut(&id)?;
+        Some(if track.handle_arrival(now)? { now + MIN_INTERVAL } else { track.deadline })
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = TrackId> {

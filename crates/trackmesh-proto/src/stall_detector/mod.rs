@@ -3,11 +3,14 @@
 
 mod continuous_tracks;
 mod intervals;
+mod past_stalls;
 mod sampled_tracks;
 
 use self::continuous_tracks::ContinuousTracks;
 pub(crate) use self::intervals::STALL_INTERVAL_COUNT;
 use self::intervals::{IntervalHistory, MIN_INTERVAL};
+pub(crate) use self::past_stalls::MIN_PAST_STALL;
+use self::past_stalls::PastStalls;
 use self::sampled_tracks::SampledTracks;
 use crate::Epoch;
 use crate::Path;
@@ -33,9 +36,6 @@ use std::time::Duration;
 const MAX_ABSENT_SOURCES: usize = 256;
 /// How often an origin compares a source with its backups, if it is silent without a history or has an overdue track.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_PAST_STALLS: usize = 256;
-/// A live switch to a backup replaces little of a shorter stall.
-pub(crate) const MIN_PAST_STALL: Duration = Duration::from_secs(1);
 /// The number of paths that one such comparison covers.
 const MAX_PROBED_PATHS: usize = 16;
 
@@ -47,8 +47,7 @@ pub(crate) struct StallDetector {
     absent_sources: VecDeque<(u64, Activity)>,
     /// The sessions that have only some of a publisher's tracks. Their silence does not show that a source has stalled.
     split_slots: BTreeSet<Slot>,
-    /// A publisher's latest stalls that have ended, by source id and oldest first.
-    past_stalls: VecDeque<(u64, Range<Timestamp>)>,
+    pub past_stalls: PastStalls,
 }
 
 #[derive(Debug)]
@@ -145,11 +144,6 @@ impl Activity {
 impl StallDetector {
     pub fn is_stalled(&self, slot: Slot, track: &Track) -> bool {
         self.sources.get(&(slot, track.metadata.source.id)).is_some_and(|source| !source.state.is_sending())
-    }
-
-    /// Iterates over the periods in which a source of this publisher was stalled, oldest first.
-    pub fn iter_past_stalls(&self, source_id: u64) -> impl Iterator<Item = &Range<Timestamp>> {
-        self.past_stalls.iter().filter(move |stall| stall.0 == source_id).map(|stall| &stall.1)
     }
 
     /// Returns whether the last [`Self::update_overdue_tracks`] found the continuous track `id` overdue.
@@ -294,12 +288,8 @@ impl StallDetector {
         if now < source.last_arrival + MIN_INTERVAL && source.state != State::Starting {
             return None;
         }
-        if slot == Slot::LOCAL
-            && now >= source.last_arrival + MIN_PAST_STALL
-            && source.get_deadline().is_some_and(|time| now >= time)
-        {
-            self.past_stalls.drain(..usize::from(self.past_stalls.len() == MAX_PAST_STALLS));
-            self.past_stalls.push_back((source_id, source.last_arrival..now));
+        if source.get_deadline().is_some_and(|time| now >= time) && !self.split_slots.contains(&slot) {
+            self.past_stalls.push_stall(source_id, source.last_arrival..now);
         }
         let interval = now.duration_since(std::mem::replace(&mut source.last_arrival, now));
         // A stall must not lengthen the timeout for the next.

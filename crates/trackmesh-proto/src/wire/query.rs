@@ -27,7 +27,7 @@ pub enum QueryBody {
     /// Answers `Seek`. Unless the target `is_retained`, `start` is the first retained group.
     /// Every record below `end_seq` exists.
     Position { path: Path, epoch: Epoch, start: JoinPoint, is_retained: bool, end_seq: Seq },
-    /// Precedes a publisher's `Position` for an age. `expired_start` is the target, if that is not retained, and
+    /// Precedes a publisher's or an origin's `Position` for an age. `expired_start` is the target, if that is not retained, and
     /// `stalls` are those of the track's source since the target, oldest first.
     History { path: Path, epoch: Epoch, expired_start: Option<JoinPoint>, stalls: Vec<PastStall> },
     /// Asks for the tombstones within `prefix` that were created in the last `max_age`, from number `cursor`.

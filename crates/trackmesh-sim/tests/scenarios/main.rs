@@ -38,6 +38,7 @@ mod flush_results;
 mod flushing;
 mod grid;
 mod held_epochs;
+mod hidden_stalls;
 mod interest_monitor;
 mod isolated_listings;
 mod isolation;

@@ -8,19 +8,19 @@ use crate::fixtures::*;
 use crate::grid::*;
 use crate::reception::*;
 
-const MAIN: Encoder = Encoder { priority: 200, ..Encoder::DEFAULT };
+pub const MAIN: Encoder = Encoder { priority: 200, ..Encoder::DEFAULT };
 
 /// An edge with a viewer, and two origins. That of `main` is farther away.
-struct TwoSources {
-    main: NodeId,
-    backup: NodeId,
-    main_origin: NodeId,
-    edge: NodeId,
-    viewer: NodeId,
+pub struct TwoSources {
+    pub main: NodeId,
+    pub backup: NodeId,
+    pub main_origin: NodeId,
+    pub edge: NodeId,
+    pub viewer: NodeId,
 }
 
 impl TwoSources {
-    fn start(simulation: &mut Simulation, is_backup_at_edge: bool) -> Result<Self> {
+    pub fn start(simulation: &mut Simulation, is_backup_at_edge: bool) -> Result<Self> {
         let world = &mut simulation.world;
         let [main_origin, edge, backup_origin] = add_chain(world, LinkConfig::default());
         world.update_link(main_origin, edge, |link| link.delay = millis(20));
@@ -34,12 +34,12 @@ impl TwoSources {
     }
 }
 
-fn publish_camera(simulation: &mut Simulation, publisher: NodeId) -> TrackId {
+pub fn publish_camera(simulation: &mut Simulation, publisher: NodeId) -> TrackId {
     simulation.publish_track(publisher, CAMERA, TrackPattern { group_frames: 10, ..TrackPattern::VIDEO })
 }
 
 /// Checks that `viewer` has no gap, and a frame of some source for each second since its first frame.
-fn check_continuity(simulation: &mut Simulation, viewer: NodeId) -> Result<()> {
+pub fn check_continuity(simulation: &mut Simulation, viewer: NodeId) -> Result<()> {
     finish_tracks(simulation)?;
     let history = &simulation.oracle.history;
     let find_write_time = |event: &Event| {

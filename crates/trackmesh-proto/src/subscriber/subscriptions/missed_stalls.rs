@@ -2,7 +2,8 @@
 //! the time before its restart (D8).
 //!
 //! The delivery pauses before the first record after a stall. Once the backup's groups of that time are cached, one
-//! step switches to them and back, so that the choice between the epochs never sees the backup as selected.
+//! step switches to them and back, so that the choice between the epochs never sees the backup as selected. A backup
+//! without a route is awaited until its records expire. One that is not delivered is reported as skipped or lost.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -32,6 +33,8 @@ pub(super) struct MissedStalls {
     stalls: Option<VecDeque<(Seq, Range<Timestamp>)>>,
     /// Whether `stalls` has only the time before the epoch's first record, so that the listing is still to come.
     is_unlisted: bool,
+    /// The path is delivered up to this time, so that earlier stalls are not listed.
+    start_time: Timestamp,
     /// That of the listing, by which its times may be late.
     round_trip: Duration,
     step: Step,
@@ -44,6 +47,12 @@ struct Step {
     backup: Option<TrackId>,
     /// The backup's groups that were open at the start and at the end of the stall.
     bounds: [Option<JoinPoint>; 2],
+}
+
+impl MissedStalls {
+    fn new(now: Timestamp, start_time: Timestamp) -> Self {
+        Self { start_time, step: Step::new(now), ..Self::default() }
+    }
 }
 
 impl Step {
@@ -84,33 +93,73 @@ impl Subscriber {
             && context.now >= subscription.get_delivered_until() + MIN_PAST_STALL
             && iter_backups(feed, id).next().is_some()
         {
-            self.missed_stalls
-                .insert(id, MissedStalls { step: Step::new(context.now), ..MissedStalls::default() });
+            self.missed_stalls.insert(id, MissedStalls::new(context.now, subscription.get_delivered_until()));
         }
+    }
+
+    /// Precedes the delivery of epoch `id` from no later than `start`, which may be followed by stalls.
+    pub(super) fn start_backlog_recovery(
+        &mut self,
+        context: &Context,
+        feed: &Feed,
+        id: TrackId,
+        start: JoinPoint,
+    ) {
+        let start_seq = match &self.subscriptions[&id].progress {
+            Progress::Seeking { .. } => return,
+            Progress::Due(due_start) => due_start.seq.min(start.seq),
+            Progress::Lost(delivery) => delivery.get_cursor(),
+            _ => start.seq,
+        };
+        if let Some(time) = self.find_recovery_start(context, feed, id)
+            && feed[id].known_end > start_seq + 1
+            && self.has_backup(context.now, feed, id, time..context.now, 2 * MIN_PAST_STALL)
+        {
+            self.missed_stalls.insert(id, MissedStalls::new(context.now, time));
+        }
+    }
+
+    /// Returns the time from which the path of epoch `id` needs a backup for each stall.
+    fn find_recovery_start(&self, context: &Context, feed: &Feed, id: TrackId) -> Option<Timestamp> {
+        feed[id].path_id.filter(|_| feed.get_max_lag().is_none())?;
+        self.find_delivered_until(context, feed, id).or_else(|| self.coverage.get_start(&feed[id].path))
+    }
+
+    /// Returns whether `period` exceeds `min_duration`, and a backup of epoch `id` may have records from it.
+    fn has_backup(
+        &self,
+        now: Timestamp,
+        feed: &Feed,
+        id: TrackId,
+        period: Range<Timestamp>,
+        min_duration: Duration,
+    ) -> bool {
+        period.start + min_duration < period.end
+            && (self.find_backup(now, feed, id, &period).is_some()
+                || self.iter_cut_off_backups(now, feed, id, &period).next().is_some())
     }
 
     /// Precedes the delivery of epoch `id` from its first record. Returns whether a backup goes first, for the time
     /// from the end of the path's delivery to that record.
     pub(super) fn start_restart_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) -> bool {
         let (now, started_at) = (context.now, context.now.saturating_sub(feed[id].get_age(context.now)));
-        if feed[id].path_id.is_none() || feed.get_max_lag().is_some() {
-            return false;
-        }
-        let Some(delivered_until) = self.find_delivered_until(context, feed, id) else { return false };
-        let has_backup = |period: &Range<Timestamp>, min_duration| {
-            period.start + min_duration < period.end && self.find_backup(now, feed, id, period).is_some()
-        };
-        let period = delivered_until..started_at;
-        let stalls = has_backup(&period, context.timers.unusable_timeout)
-            .then(|| VecDeque::from([(feed[id].metadata.first_allowed.seq, period)]));
+        let Some(delivered_until) = self.find_recovery_start(context, feed, id) else { return false };
+        let (period, start_time) = (delivered_until..started_at, delivered_until.max(started_at));
+        let has_predecessor = self.find_delivered_until(context, feed, id).is_some();
+        let stalls = (has_predecessor
+            && self.has_backup(now, feed, id, period.clone(), context.timers.unusable_timeout))
+        .then(|| VecDeque::from([(feed[id].metadata.first_allowed.seq, period)]));
         // The epoch may have stalled since its start.
-        let may_have_stalled = has_backup(&(delivered_until.max(started_at)..now), 2 * MIN_PAST_STALL);
+        let may_have_stalled = self.has_backup(now, feed, id, start_time..now, 2 * MIN_PAST_STALL);
         if stalls.is_none() && !may_have_stalled {
             return false;
         }
         let is_unlisted = stalls.is_some() && may_have_stalled;
         let round_trip = Duration::from_millis(feed[id].max_start_error_ms.into());
-        self.missed_stalls.insert(id, MissedStalls { stalls, is_unlisted, round_trip, step: Step::new(now) });
+        self.missed_stalls.insert(
+            id,
+            MissedStalls { stalls, is_unlisted, round_trip, ..MissedStalls::new(now, start_time) },
+        );
         true
     }
 
@@ -138,14 +187,14 @@ impl Subscriber {
             body => {
                 let stalls = if let QueryBody::History { stalls, .. } = body { &stalls[..] } else { &[] };
                 let stalls = stalls.iter().map(|stall| {
-                    (stall.next_seq, now.saturating_sub(stall.start_age)..now.saturating_sub(stall.end_age))
+                    let start_time = now.saturating_sub(stall.start_age).max(recovery.start_time);
+                    (stall.next_seq, start_time..now.saturating_sub(stall.end_age))
                 });
                 let round_trip = now.duration_since(recovery.step.started_at);
                 *recovery = MissedStalls {
                     stalls: Some(stalls.collect()),
-                    is_unlisted: false,
                     round_trip,
-                    step: Step::new(now),
+                    ..MissedStalls::new(now, recovery.start_time)
                 };
             }
         }
@@ -157,7 +206,7 @@ impl Subscriber {
     pub(super) fn advance_stall_recovery(&mut self, context: &mut Context, feed: &mut Feed, id: TrackId) {
         let Some(mut recovery) = self.missed_stalls.remove(&id) else { return };
         while let Progress::Delivering(delivery) = &mut self.get_subscription(id).progress {
-            let (cursor, delivered_until) = (delivery.get_cursor(), delivery.delivered_until);
+            let cursor = delivery.get_cursor();
             let is_overdue = context.now >= recovery.step.started_at + context.timers.retention / 2;
             let stall = recovery.stalls.as_ref().map(|stalls| stalls.front().cloned());
             delivery.limit = match &stall {
@@ -176,8 +225,7 @@ impl Subscriber {
                     limit < cursor || self.try_replace_stall(context, feed, id, &mut recovery, period)
                 }
                 None => {
-                    let started_at = context.now.saturating_sub(feed[id].get_age(context.now));
-                    recovery.step.send_seeks(context, feed, id, &[delivered_until.max(started_at)]);
+                    recovery.step.send_seeks(context, feed, id, &[recovery.start_time]);
                     false
                 }
             };
@@ -191,7 +239,7 @@ impl Subscriber {
         }
     }
 
-    /// Returns the greatest backup of epoch `id` that can be fetched, and has begun a group since the start of `period`.
+    /// Returns the greatest backup of epoch `id` that can be fetched, and may have records from `period`.
     fn find_backup(
         &self,
         now: Timestamp,
@@ -200,16 +248,37 @@ impl Subscriber {
         period: &Range<Timestamp>,
     ) -> Option<TrackId> {
         let backups = iter_backups(feed, id).filter(|other| {
-            self.subscriptions.get(other).is_some_and(|subscription| match &subscription.progress {
+            let (track, Some(subscription)) = (&feed[*other], self.subscriptions.get(other)) else {
+                return false;
+            };
+            let has_unread_records = match &subscription.progress {
                 Progress::Lost(delivery) | Progress::Superseded(delivery) => {
-                    delivery.get_cursor() < feed[*other].known_end
+                    delivery.get_cursor() < track.known_end
                 }
                 progress => !progress.is_final(),
-            }) && feed.get_availability(*other).to_announced_state().is_some()
-                && now.saturating_sub(feed[*other].get_age(now)) < period.end
-                && feed[*other].get_join_time(now) > period.start
+            };
+            let has_long_group = subscription.is_running(track) && track.known_end > track.join.seq + 1;
+            has_unread_records
+                && feed.get_availability(*other).to_announced_state().is_some()
+                && now.saturating_sub(track.get_age(now)) < period.end
+                && (track.get_join_time(now) > period.start || has_long_group)
         });
         backups.max_by_key(|other| feed[*other].get_rank())
+    }
+
+    /// Iterates over the backups of epoch `id` that may have records from `period`, each with the loss of its route.
+    fn iter_cut_off_backups(
+        &self,
+        now: Timestamp,
+        feed: &Feed,
+        id: TrackId,
+        period: &Range<Timestamp>,
+    ) -> impl Iterator<Item = (TrackId, Timestamp)> {
+        iter_backups(feed, id)
+            .filter(move |other| now.saturating_sub(feed[*other].get_age(now)) < period.end)
+            .filter_map(|other| {
+                Some((other, self.subscriptions.get(&other)?.find_cutoff_time(&feed[other])?))
+            })
     }
 
     /// Delivers a backup for the stall of epoch `id` in `period`. Returns false if that has to wait.
@@ -224,13 +293,25 @@ impl Subscriber {
         let now = context.now;
         let is_overdue = now >= step.started_at + context.timers.retention / 2;
         let Some(backup) = self.find_backup(now, feed, id, &period) else {
-            return is_overdue || !feed.awaits_listing(id);
+            let backups = Vec::from_iter(self.iter_cut_off_backups(now, feed, id, &period));
+            if backups.iter().any(|(_, cutoff_time)| now < *cutoff_time + context.timers.retention) {
+                *step = Step::new(now);
+                return false;
+            }
+            if !is_overdue && feed.awaits_listing(id) {
+                return false;
+            }
+            backups.into_iter().for_each(|(backup, _)| self.report_missed_backup(context, feed, id, backup));
+            return true;
         };
         if step.backup.replace(backup).is_some_and(|previous| previous != backup) {
             *step = Step { backup: Some(backup), ..Step::new(now) };
         }
         let [Some(start), Some(last)] = step.bounds else {
             step.send_seeks(context, feed, backup, &[period.start.saturating_sub(*round_trip), period.end]);
+            if is_overdue {
+                self.report_missed_backup(context, feed, id, backup);
+            }
             return is_overdue;
         };
         let first_seq = match &self.subscriptions[&backup].progress {
@@ -253,12 +334,39 @@ impl Subscriber {
         if first_seq < end_seq && !(feed[backup].is_ended && first_seq >= feed[backup].join.seq) {
             self.end_delivery(feed, id, EndReason::Superseded);
             self.deliver_backup(context, feed, backup, start, end_seq);
-            let progress = &mut self.get_subscription(id).progress;
-            if let Progress::Superseded(delivery) = progress {
-                *progress = Progress::Delivering(std::mem::take(delivery).resume(now));
-            }
+            self.resume_delivery(now, id);
         }
         true
+    }
+
+    /// Continues epoch `id`, which has ended as superseded for the events of another.
+    fn resume_delivery(&mut self, now: Timestamp, id: TrackId) {
+        let progress = &mut self.get_subscription(id).progress;
+        if let Progress::Superseded(delivery) = progress {
+            *progress = Progress::Delivering(std::mem::take(delivery).resume(now));
+        }
+    }
+
+    /// Reports that `backup` has not replaced a stall of epoch `id`, although it may have records from that time.
+    fn report_missed_backup(&mut self, context: &mut Context, feed: &Feed, id: TrackId, backup: TrackId) {
+        match &self.subscriptions[&backup].progress {
+            Progress::Superseded(delivery) if delivery.loss.is_none() => {
+                self.end_delivery(feed, id, EndReason::Superseded);
+                self.resume_delivery(context.now, backup);
+                let subscription = self.subscriptions.get_mut(&backup).expect("the caller found it");
+                if let Progress::Delivering(delivery) = &mut subscription.progress {
+                    delivery.report_idle_start(&feed[backup], &mut self.queue);
+                    delivery.report_interruption(&feed[backup], &mut self.queue);
+                }
+                self.end_delivery(feed, backup, EndReason::Lost);
+                self.get_subscription(backup).progress.pass_over();
+                self.get_subscription(id).delivered_since = context.now;
+                self.resume_delivery(context.now, id);
+            }
+            Progress::Lost(_) | Progress::Superseded(_) | Progress::Skipped { .. } => return,
+            _ => self.report_skip(feed, backup),
+        }
+        self.selector.update_track(feed, backup, self.subscriptions.get(&backup));
     }
 
     /// Delivers the cached records of epoch `id` from `start` to before `end_seq`, with gaps for the others.
