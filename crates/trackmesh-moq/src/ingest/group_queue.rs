@@ -1,6 +1,6 @@
 //! Orders the groups of a MoQ track, which may overlap and arrive in any order, for a sequential track.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use moq_net::group;
@@ -15,10 +15,10 @@ const OVERLAP_TIMEOUT: Duration = MAX_AGE;
 /// How long a group waits for a missing predecessor. A client sends the newest group of a burst first. A viewer that
 /// changes sessions resumes after its highest group, so it would lose one that is still missing then.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(100);
-/// Holds 20 s of audio at one frame per group. Beyond it, the lowest sequence is skipped.
-const MAX_QUEUED_GROUPS: usize = 1024;
-/// A group that is later than this many others is dropped. It is 20 s of audio in groups of 2.5 ms.
-const MAX_RECEIVED_SEQUENCES: usize = 8000;
+/// Holds 20 s of audio in groups of 2.5 ms. Further groups wait in the cache of the MoQ library.
+const MAX_QUEUED_GROUPS: usize = 8000;
+/// A group that is later than this many holes is dropped. An encoder that skips numbers leaves one after each group.
+const MAX_RECEIVED_RANGES: usize = 8000;
 
 #[derive(Default)]
 pub(super) struct GroupQueue {
@@ -29,8 +29,9 @@ pub(super) struct GroupQueue {
     is_skipping: bool,
     /// Lower sequences are dropped.
     start_sequence: u64,
-    /// Those from `start_sequence` on that have been queued. A fetch and each subscription may deliver the same group.
-    received_sequences: BTreeSet<u64>,
+    /// The first and the last of each run of sequences that have been queued, from `start_sequence` on. A fetch and each
+    /// subscription may deliver the same group.
+    received_ranges: BTreeMap<u64, u64>,
 }
 
 impl GroupQueue {
@@ -40,16 +41,28 @@ impl GroupQueue {
     }
 
     pub(super) fn push_group(&mut self, group: group::Consumer) {
-        if group.sequence < self.start_sequence || !self.received_sequences.insert(group.sequence) {
-            return;
+        if group.sequence >= self.start_sequence && self.record_sequence(group.sequence) {
+            self.groups.insert(group.sequence, (Instant::now(), group));
         }
-        if self.received_sequences.len() > MAX_RECEIVED_SEQUENCES {
-            self.start_sequence = self.received_sequences.pop_first().map_or(0, |sequence| sequence + 1);
+    }
+
+    /// Returns false if `sequence` has been received before.
+    fn record_sequence(&mut self, sequence: u64) -> bool {
+        let first = match self.received_ranges.range(..=sequence).next_back() {
+            Some((_, last)) if *last >= sequence => return false,
+            Some((first, last)) if last + 1 == sequence => *first,
+            _ => sequence,
+        };
+        let last = self.received_ranges.remove(&sequence.saturating_add(1)).unwrap_or(sequence);
+        self.received_ranges.insert(first, last);
+        if self.received_ranges.len() > MAX_RECEIVED_RANGES {
+            self.start_sequence = self.received_ranges.pop_first().map_or(0, |(_, last)| last + 1);
         }
-        self.groups.insert(group.sequence, (Instant::now(), group));
-        if self.groups.len() > MAX_QUEUED_GROUPS {
-            self.groups.pop_first();
-        }
+        true
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.groups.len() >= MAX_QUEUED_GROUPS
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -58,8 +71,7 @@ impl GroupQueue {
 
     /// Returns whether a group below the highest has not arrived.
     pub(super) fn has_missing_groups(&self) -> bool {
-        let sequences = &self.received_sequences;
-        sequences.last().is_some_and(|last| last - self.start_sequence >= sequences.len() as u64)
+        self.received_ranges.keys().next_back().is_some_and(|first| *first > self.start_sequence)
     }
 
     /// Returns the queued group with the lowest sequence, unless it waits for a missing predecessor.
@@ -93,6 +105,21 @@ impl GroupQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn returns_each_group_of_a_backlog_once_although_the_newest_arrives_first() {
+        let track = moq_net::broadcast::Info::new().produce().create_track("hd", None).unwrap();
+        let groups = Vec::from_iter((0..10_000).map(|_| track.append_group().unwrap().consume()));
+        let mut queue = GroupQueue::default();
+
+        for group in groups.iter().rev() {
+            queue.push_group(group.clone());
+            assert_eq!(queue.has_missing_groups(), group.sequence > 0);
+        }
+        groups.into_iter().for_each(|group| queue.push_group(group));
+
+        assert!(std::iter::from_fn(|| Some(queue.pop_group(false)?.sequence)).eq(0..10_000));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn waits_for_a_missing_group_unless_the_encoder_skips_numbers() {

@@ -160,7 +160,7 @@ pub(super) async fn copy_track(
                 output.write_keepalive(open_group.is_some())?;
                 continue;
             }
-            result = receive_item(&mut subscription), if track_result.is_none() => match result {
+            result = receive_item(&mut subscription), if track_result.is_none() && !queue.is_full() => match result {
                 Ok(Some(Item::Datagram(datagram))) => {
                     output.write_datagram(datagram, open_group.is_some())?;
                     outcome = CopyOutcome::Aborted;
