@@ -22,6 +22,8 @@ pub(super) enum GroupAction {
 #[derive(Default)]
 pub(super) struct Overlap {
     pub log: GroupLog,
+    /// A session sends only the newest group of a catalog, and may never send another.
+    pub is_catalog: bool,
     /// The groups that earlier sessions left open.
     suspended_groups: Vec<group::Producer>,
     /// Lower groups precede what viewers had when the encoder migrated.
@@ -43,7 +45,9 @@ impl Overlap {
     /// Ends a session that left `open_group` open. Returns the first group that the next one must supply, if any was written.
     pub(super) fn end_session(&mut self, open_group: Option<group::Producer>) -> Option<u64> {
         self.suspended_groups.extend(open_group);
-        self.min_sequence = self.log.get_first_sequence().unwrap_or(0);
+        let min_sequence =
+            if self.is_catalog { self.log.get_last_sequence() } else { self.log.get_first_sequence() };
+        self.min_sequence = min_sequence.unwrap_or(0);
         (self.position, self.is_behind, self.first_skip_time) = (None, true, None);
         self.suspended_groups.iter().map(|group| group.sequence).chain(self.log.find_missing_sequence()).min()
     }
@@ -77,8 +81,11 @@ impl Overlap {
         let Some((sequence, index)) = self.position else { return false };
         self.position = Some((sequence, index + 1));
         if self.is_behind {
-            self.has_diverged |=
-                self.first_skip_time.get_or_insert_with(Instant::now).elapsed() > MAX_OVERLAP_DURATION;
+            self.first_skip_time.get_or_insert_with(Instant::now);
+            let is_other_catalog = self.is_catalog
+                && index == 0
+                && self.log.matches_first_frame(sequence, payload) != Some(true);
+            self.has_diverged |= is_other_catalog || self.has_stayed_behind();
         } else if index == 0 && self.repeated_frame_count == 0 {
             self.log.record_frame(sequence, payload);
         } else if index == 0 {
@@ -87,8 +94,13 @@ impl Overlap {
         index >= self.repeated_frame_count && !self.has_diverged
     }
 
-    /// Aborts the suspended groups that the new session has passed.
+    fn has_stayed_behind(&self) -> bool {
+        self.is_behind && self.first_skip_time.is_some_and(|time| time.elapsed() > MAX_OVERLAP_DURATION)
+    }
+
+    /// Aborts the suspended groups that the new session has passed. A sparse track may have no frame to show that it has diverged.
     pub(super) fn handle_timeout(&mut self) {
+        self.has_diverged |= self.has_stayed_behind();
         let is_passed =
             |group: &mut group::Producer| self.log.get_successor_age(group.sequence) > MAX_OVERLAP_DURATION;
         self.suspended_groups.extract_if(.., is_passed).for_each(abort_group);
@@ -150,6 +162,28 @@ mod tests {
             overlap.is_unlinked = true;
             sequences.into_iter().for_each(|sequence| drop(overlap.start_group(sequence)));
             assert_eq!(overlap.has_diverged, expected, "groups {sequences:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn does_not_continue_a_track_whose_only_group_is_an_earlier_one() {
+        for (is_catalog, sequence, payload, is_immediate) in [
+            (false, 3, "key", false),
+            (true, 3, "key", true),
+            (true, 6, "other", true),
+            (true, 6, "key", false),
+        ] {
+            let mut overlap = end_first_session();
+            overlap.is_catalog = is_catalog;
+            overlap.end_session(None);
+            overlap.start_group(sequence);
+            assert!(!overlap.accept_frame(payload.as_bytes()));
+            assert_eq!(overlap.has_diverged, is_immediate, "group {sequence}");
+
+            tokio::time::sleep(2 * MAX_OVERLAP_DURATION).await;
+            overlap.handle_timeout();
+
+            assert!(overlap.has_diverged, "group {sequence}");
         }
     }
 

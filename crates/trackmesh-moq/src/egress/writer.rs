@@ -54,6 +54,8 @@ pub(super) struct FinishedTrack {
     producer: track::Producer,
     /// Runs until the end is declared.
     finish_task: JoinHandle<()>,
+    /// Keeps the [`Fetcher`] running.
+    _newest_group: watch::Sender<GroupNumbers>,
 }
 
 impl FinishedTrack {
@@ -124,7 +126,7 @@ impl TrackWriter {
             watch::channel(GroupNumbers { sequence: 0, mesh_group: 0, epoch: first_frame.epoch });
         let (requests, producer, mut overlap) =
             (request.dynamic(), request.accept(info.clone()), Overlap::default());
-        overlap.log = served_groups;
+        (overlap.log, overlap.is_catalog) = (served_groups, is_catalog(&first_frame.track));
         tokio::spawn(Fetcher::new(first_frame.track.clone(), timescale, fetch_sender).serve_fetches(
             producer.clone(),
             requests,
@@ -133,7 +135,7 @@ impl TrackWriter {
         Self {
             newest_group,
             info,
-            needs_prefetch: !is_catalog(&first_frame.track) && overlap.log.get_first_sequence().is_none(),
+            needs_prefetch: !overlap.is_catalog && overlap.log.get_first_sequence().is_none(),
             prefetch: None,
             producer,
             timescale,
@@ -429,8 +431,12 @@ impl TrackWriter {
         self.end_mesh_group();
         self.abort_next_group();
         if self.ends_cleanly(is_finished) {
-            let producer = self.producer.clone();
-            return Some(FinishedTrack { producer, finish_task: tokio::spawn(self.finish_track()) });
+            let (producer, _newest_group) = (self.producer.clone(), self.newest_group.clone());
+            return Some(FinishedTrack {
+                producer,
+                _newest_group,
+                finish_task: tokio::spawn(self.finish_track()),
+            });
         }
         // Aborting fails only if the track is already closed.
         let _ = self.producer.abort(Error::Cancel);

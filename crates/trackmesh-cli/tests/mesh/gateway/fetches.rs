@@ -135,3 +135,32 @@ async fn finds_the_groups_of_an_earlier_session_and_not_those_of_another_encoder
         Err(Error::Stream(StreamError::NotFound))
     ));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn finds_the_groups_of_a_track_that_has_finished_under_a_viewer() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
+    let [encoder, local_viewer] = [(); 2].map(|()| ingest.connect_client());
+    // The gateway fetches nothing in advance for this version.
+    let [viewer, fetcher] =
+        [egress.connect_with_version("http", "/", "moq-transport-14"), egress.connect_client()];
+    let camera = encoder.publish_camera("cam");
+    let mut local_track = local_viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    for sequence in 0..4 {
+        if sequence == 1 {
+            // The earlier groups share mesh group 0.
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        }
+        camera.start_group(sequence, &sequence.to_string()).finish().unwrap();
+        expect_group(&mut local_track, sequence, &sequence.to_string()).await;
+    }
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    expect_group(&mut track, 3, "3").await;
+
+    camera.video.finish().unwrap();
+    while let Ok(Some(_)) = await_with_timeout("the end", track.recv_group()).await {}
+
+    for sequence in 0..4 {
+        assert_eq!(fetch_payload(&fetcher, VIDEO_TRACK, sequence).await.unwrap(), sequence.to_string());
+    }
+}
