@@ -1,6 +1,6 @@
 //! The mapping between MoQ names and mesh paths: a broadcast is a prefix, and a track is one more segment.
 
-use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use trackmesh::{Path, PathError, Prefix};
 
 /// The characters that a MoQ track name may contain and a path segment may not, and the escape character.
@@ -20,6 +20,10 @@ pub(crate) fn get_broadcast_name(prefix: &Prefix) -> &str {
 
 pub(crate) fn get_broadcast_prefix(track: &Path) -> Prefix {
     track.truncate(track.segments().count().saturating_sub(1))
+}
+
+pub(crate) fn get_track_name(track: &Path) -> String {
+    percent_decode_str(track.segments().last().unwrap_or_default()).decode_utf8_lossy().into()
 }
 
 pub(crate) fn build_track_path(broadcast: &Prefix, track_name: &str) -> Result<Path, PathError> {
@@ -46,7 +50,10 @@ mod tests {
         for (name, segment) in [("0.avc3", "0.avc3"), ("video/hd", "video%2Fhd"), ("50%\né", "50%25%0Aé")] {
             let path = build_track_path(&broadcast, name).unwrap();
             assert_eq!(path.as_str(), format!("/league/cam-4/{segment}"));
-            assert_eq!(get_broadcast_prefix(&path), broadcast);
+            assert_eq!(
+                (get_broadcast_prefix(&path), get_track_name(&path)),
+                (broadcast.clone(), name.into())
+            );
         }
         for name in ["", ".", ".."] {
             assert!(build_track_path(&broadcast, name).is_err(), "accepted {name:?}");

@@ -15,10 +15,12 @@ use trackmesh::{Epoch, Path, Prefix, Source, SourceState};
 use trackmesh_proto::SourceHistory;
 
 use super::is_catalog;
+use super::listing::BroadcastListing;
 use super::retired_hops::RetiredHops;
 use super::sources::{MAX_SOURCE, Sources};
 use crate::ids::derive_id;
-use crate::names::TrackName;
+use crate::ingest::MAX_TRACKS;
+use crate::names::{TrackName, get_track_name};
 
 /// The web player reads a hop as a JavaScript number.
 const MAX_HOP_ID: u64 = (1 << 53) - 1;
@@ -33,6 +35,8 @@ pub(super) struct Broadcast {
     pub bound_epochs: HashMap<Path, Epoch>,
     /// The number of live epochs that each track has from each source, unless it is zero.
     live_epoch_counts: BTreeMap<(Path, Source), u32>,
+    /// The number of listed epochs of each track that are not continuous, unless it is zero.
+    sparse_epoch_counts: HashMap<Path, u32>,
     /// The sources of its catalogs. Those are the only tracks that two encoders are sure to share.
     pub sources: Sources,
     pub history: SourceHistory,
@@ -49,6 +53,15 @@ pub(super) struct Broadcast {
     bound_source: Option<Source>,
     /// The source id and the first hop of the latest announcement.
     announced: Option<(u64, Hop)>,
+}
+
+/// A change of the state of one epoch of `track`.
+pub(super) struct SourceChange {
+    pub track: Path,
+    pub source: Source,
+    pub is_continuous: bool,
+    pub previous_state: SourceState,
+    pub state: SourceState,
 }
 
 /// What an announcement can do with a request for a track.
@@ -71,14 +84,14 @@ impl Broadcast {
             && self.track_sources.is_empty()
     }
 
-    /// Follows the change of one epoch of `track`.
-    pub(super) fn update_source(
-        &mut self,
-        track: &Path,
-        source: Source,
-        previous_state: SourceState,
-        state: SourceState,
-    ) {
+    pub(super) fn update_source(&mut self, change: &SourceChange) {
+        let &SourceChange { ref track, source, is_continuous, previous_state, state } = change;
+        if !is_continuous && !is_catalog(track) {
+            let count = self.sparse_epoch_counts.remove(track).unwrap_or(0)
+                + u32::from(state != SourceState::Absent)
+                - u32::from(previous_state != SourceState::Absent);
+            self.sparse_epoch_counts.extend((count > 0).then(|| (track.clone(), count)));
+        }
         let sources = if is_catalog(track) { &mut self.sources } else { &mut self.track_sources };
         sources.update_track(source, previous_state, state);
         let key = (track.clone(), source);
@@ -87,9 +100,13 @@ impl Broadcast {
         self.live_epoch_counts.extend((count > 0).then_some((key, count)));
     }
 
-    /// Returns the listed source with `id`.
-    pub(super) fn find_source(&self, id: u64) -> Option<Source> {
-        self.sources.find_source(id).max(self.track_sources.find_source(id))
+    /// Returns what the mesh has for a new encoder with `source_id`.
+    pub(super) fn build_listing(&self, source_id: u64) -> BroadcastListing {
+        let runs = [&self.sources, &self.track_sources].map(|sources| sources.find_latest_run(source_id));
+        BroadcastListing {
+            earlier_source: runs.into_iter().flatten().max().map(|(_, source)| source),
+            track_names: self.sparse_epoch_counts.keys().take(MAX_TRACKS).map(get_track_name).collect(),
+        }
     }
 
     pub(super) fn is_track_live(&self, track: &Path, source: Source) -> bool {

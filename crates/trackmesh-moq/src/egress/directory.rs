@@ -12,6 +12,7 @@ use trackmesh::{Path, Prefix, PrefixSet};
 
 use super::announcement::{Announcement, TrackRequest};
 use super::broadcast::Broadcast;
+use super::listing::BroadcastListing;
 use super::retired_hops::RetiredHops;
 use super::switches::SwitchCounters;
 use crate::names::{TrackName, get_broadcast_name, get_broadcast_prefix};
@@ -92,6 +93,13 @@ impl Directory {
 
     pub(super) fn get_broadcast(&self, track: &Path) -> Option<&Broadcast> {
         self.broadcasts.get(&get_broadcast_prefix(track)).map(|(broadcast, _)| broadcast)
+    }
+
+    pub(super) fn build_listing(&self, prefix: &Prefix, source_id: u64) -> BroadcastListing {
+        self.broadcasts
+            .get(prefix)
+            .map(|(broadcast, _)| broadcast.build_listing(source_id))
+            .unwrap_or_default()
     }
 
     /// Returns the encoders of the broadcast of `track` or, for an unlisted track, of the nearest one above it.

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use moq_net::origin;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
-use trackmesh::{Path, Prefix, Source, SubscriberHandle, WatcherHandle};
+use trackmesh::{Path, Prefix, SubscriberHandle, WatcherHandle};
 
+use super::listing::BroadcastListing;
 use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
 use crate::names::TrackName;
@@ -21,9 +22,12 @@ pub(super) struct TaskActivity {
     pub sweep_time: Instant,
 }
 
-/// The prefix and the source id of a local encoder's broadcast, the channel that requests tracks from it, and the one
-/// that tells it the listed source with that id.
-pub(super) type LocalEncoder = (Prefix, u64, mpsc::Sender<TrackName>, oneshot::Sender<Option<Source>>);
+/// What ingest asks of the task about the broadcast at a prefix, whose encoder has a source id.
+pub(super) enum EncoderRequest {
+    List(Prefix, u64, oneshot::Sender<BroadcastListing>),
+    /// Has the channel that requests tracks from the encoder.
+    Register(Prefix, u64, mpsc::Sender<TrackName>),
+}
 
 /// A subscription that names its first group. It begins when `reply` is dropped.
 pub(crate) struct StartRequest {
@@ -40,23 +44,33 @@ pub(crate) struct EgressHandle {
     pub start_sender: mpsc::UnboundedSender<StartRequest>,
     pub(super) subscriber: watch::Receiver<SubscriberHandle>,
     pub(super) watcher: WatcherHandle,
-    pub(super) encoder_sender: mpsc::UnboundedSender<LocalEncoder>,
+    pub(super) encoder_sender: mpsc::UnboundedSender<EncoderRequest>,
     pub(super) unlisted_prefix_count: watch::Receiver<usize>,
     pub(super) activity: Arc<Mutex<TaskActivity>>,
 }
 
 impl EgressHandle {
-    /// Announces the broadcast at `prefix` until the returned channel is closed. That receives the names of the tracks
-    /// that viewers request, in it or below it. Also returns the source with `source_id` that the mesh has from another session.
-    pub(crate) async fn register_encoder(
+    /// Returns what the gateway's own listing has of the broadcast at `prefix`.
+    pub(crate) async fn list_broadcast(&self, prefix: Prefix, source_id: u64) -> BroadcastListing {
+        let (reply, listing) = oneshot::channel();
+        // Sending fails only at shutdown.
+        let _ = self.encoder_sender.send(EncoderRequest::List(prefix, source_id, reply));
+        listing.await.unwrap_or_default()
+    }
+
+    /// Announces the broadcast at `prefix` until the returned channel is closed. That receives `track_names`, and then those
+    /// that viewers request, in it or below it.
+    pub(crate) fn register_encoder(
         &self,
         prefix: Prefix,
         source_id: u64,
-    ) -> (mpsc::Receiver<TrackName>, Option<Source>) {
-        let ((sender, receiver), (reply, listed_source)) = (mpsc::channel(MAX_TRACKS), oneshot::channel());
+        track_names: Vec<String>,
+    ) -> mpsc::Receiver<TrackName> {
+        let (sender, receiver) = mpsc::channel(MAX_TRACKS + track_names.len());
+        track_names.into_iter().for_each(|name| drop(sender.try_send((prefix.clone(), name))));
         // Sending fails only at shutdown.
-        let _ = self.encoder_sender.send((prefix, source_id, sender, reply));
-        (receiver, listed_source.await.ok().flatten())
+        let _ = self.encoder_sender.send(EncoderRequest::Register(prefix, source_id, sender));
+        receiver
     }
 
     /// Returns whether the mesh has been listed, and a relay is connected.

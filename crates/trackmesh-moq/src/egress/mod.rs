@@ -10,6 +10,7 @@ mod group_search;
 mod handle;
 mod interest;
 mod lifted_denials;
+mod listing;
 mod open_group;
 mod overlap;
 mod prefetch;
@@ -41,13 +42,14 @@ use trackmesh_auth::AccessPolicy;
 use trackmesh_service::log_limited;
 
 use self::announcement::TrackRequest;
-use self::broadcast::Binding;
+use self::broadcast::{Binding, SourceChange};
 use self::directory::Directory;
 use self::fetch::{FetcherRequest, MeshFetch};
 pub(crate) use self::handle::{EgressHandle, StartRequest};
-use self::handle::{LocalEncoder, TaskActivity};
+use self::handle::{EncoderRequest, TaskActivity};
 use self::interest::Interest;
 use self::lifted_denials::LiftedDenials;
+pub(crate) use self::listing::{BroadcastListing, fetch_listing};
 use self::reconnection::Reconnection;
 use self::sweep::SweepQueue;
 use self::track::EgressTrack;
@@ -55,7 +57,7 @@ use self::viewed_tracks::ViewedTracks;
 use self::writer::TrackWriter;
 use crate::config::GatewayConfig;
 use crate::ingest::is_catalog_name;
-use crate::names::get_broadcast_prefix;
+use crate::names::{TrackName, get_broadcast_prefix};
 use crate::origin::spawn_origin;
 use crate::refusal::Refusal;
 
@@ -83,7 +85,7 @@ pub(crate) struct Egress {
     fetch_replies: HashMap<u64, oneshot::Sender<Result<Vec<Frame>, FetchError>>>,
     /// The track of each fetch that a backfill has in flight, by `fetch_id`.
     backfill_paths: HashMap<u64, Path>,
-    encoder_receiver: mpsc::UnboundedReceiver<LocalEncoder>,
+    encoder_receiver: mpsc::UnboundedReceiver<EncoderRequest>,
     /// Each task returns the prefix of a local encoder's broadcast when that ends.
     encoder_ends: JoinSet<Prefix>,
     tracks: HashMap<Path, EgressTrack>,
@@ -193,7 +195,11 @@ impl Egress {
                     // Sending fails only if the track has ended.
                     FetcherRequest::ListEpochs(path, reply) => drop(reply.send(self.list_sibling_epochs(&path))),
                 },
-                Some(encoder) = self.encoder_receiver.recv() => self.add_local_encoder(encoder),
+                Some(request) = self.encoder_receiver.recv() => match request {
+                    // Sending fails only if the session has closed.
+                    EncoderRequest::List(prefix, id, reply) => drop(reply.send(self.directory.build_listing(&prefix, id))),
+                    EncoderRequest::Register(prefix, id, encoder) => self.add_local_encoder(prefix, id, encoder),
+                },
                 Some(Ok(prefix)) = self.encoder_ends.join_next() => self.remove_ended_encoders(&prefix),
                 Ok(()) = self.policy.changed() => self.apply_deny_list(),
                 Some(()) = self.directory.wait_for_close() => {}
@@ -308,15 +314,13 @@ impl Egress {
         epochs.filter(|(_, other)| other.id == source.id && other != source).map(|(epoch, _)| epoch).collect()
     }
 
-    fn add_local_encoder(&mut self, (prefix, source_id, encoder, reply): LocalEncoder) {
+    fn add_local_encoder(&mut self, prefix: Prefix, source_id: u64, encoder: mpsc::Sender<TrackName>) {
         if self.prefixes.find_overlapping(&prefix).is_none() {
             return;
         }
         self.directory.update_broadcast(&prefix, |entry| {
             entry.local_encoders.push(encoder.clone());
             entry.local_source_id = Some(source_id);
-            // Sending fails only if the session has closed.
-            let _ = reply.send(entry.find_source(source_id));
         });
         self.encoder_ends.spawn(async move {
             encoder.closed().await;
@@ -390,9 +394,8 @@ impl Egress {
                 self.ending_tracks.insert(track.clone());
                 self.update_interest(&track);
             }
-            ListingEvent::SourceChanged { track, source, previous_state, state, .. } => {
-                self.handle_source_change(&track, source, previous_state, state)
-            }
+            ListingEvent::SourceChanged { track, source, is_continuous, previous_state, state, .. } => self
+                .handle_source_change(SourceChange { track, source, is_continuous, previous_state, state }),
             ListingEvent::Synced { .. } => {
                 self.unlisted_prefix_count.send_modify(|count| *count = count.saturating_sub(1))
             }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use trackmesh::{Epoch, Path, Prefix, Source, SourceState};
 
-use super::broadcast::{Binding, Broadcast};
+use super::broadcast::{Binding, Broadcast, SourceChange};
 use super::tail::{MAX_TAIL_DURATION, PAUSE_DURATION, is_within};
 use super::track::EgressTrack;
 use super::{Egress, is_catalog};
@@ -18,17 +18,12 @@ impl Egress {
         paths.filter_map(|path| self.tracks.get_key_value(path)).filter(|(_, track)| track.has_viewers())
     }
 
-    pub(super) fn handle_source_change(
-        &mut self,
-        path: &Path,
-        source: Source,
-        previous_state: SourceState,
-        state: SourceState,
-    ) {
+    pub(super) fn handle_source_change(&mut self, change: SourceChange) {
+        let SourceChange { track: ref path, source, state, .. } = change;
         let prefix = get_broadcast_prefix(path);
         let has_outdated_first_hop = self.directory.update_broadcast(&prefix, |entry| {
             entry.is_listing_partial = *self.unlisted_prefix_count.borrow() > 0;
-            entry.update_source(path, source, previous_state, state);
+            entry.update_source(&change);
             entry.follow_migration(|| {
                 let mut paths = self.viewed_tracks.iter_paths(&prefix).take(MAX_TRACKS);
                 paths.any(|path| self.tracks.get(path).is_some_and(EgressTrack::is_writing))

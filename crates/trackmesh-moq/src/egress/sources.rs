@@ -4,6 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use trackmesh::{Source, SourceState};
 
+use crate::ingest::{get_run_id_range, is_same_broadcast};
+
 /// The sources that have listed tracks in one broadcast. No operation takes linear time, because each track may have its own.
 #[derive(Default)]
 pub(super) struct Sources {
@@ -22,6 +24,7 @@ struct TrackCounts {
     live: u32,
 }
 
+const MIN_SOURCE: Source = Source { priority: 0, start_time: 0, id: 0 };
 pub(super) const MAX_SOURCE: Source = Source { priority: u8::MAX, start_time: u64::MAX, id: u64::MAX };
 
 impl Sources {
@@ -60,6 +63,16 @@ impl Sources {
     pub(super) fn find_source(&self, id: u64) -> Option<Source> {
         let (_, _, source) = self.by_id.range(..=(id, true, MAX_SOURCE)).next_back()?;
         (source.id == id).then_some(*source)
+    }
+
+    /// Returns the latest source of the encoder's broadcast with `id`, across its restarts. A live one is preferred.
+    pub(super) fn find_latest_run(&self, id: u64) -> Option<(bool, Source)> {
+        let (first_id, last_id) = get_run_id_range(id).into_inner();
+        let sources = self.by_id.range((first_id, false, MIN_SOURCE)..=(last_id, true, MAX_SOURCE));
+        sources
+            .filter(|(other_id, ..)| is_same_broadcast(id, *other_id))
+            .map(|(_, is_live, source)| (*is_live, *source))
+            .max()
     }
 
     /// Returns the greatest live source. Without one, `current` stays for as long as it is listed.

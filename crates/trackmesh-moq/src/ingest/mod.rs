@@ -18,16 +18,18 @@ use moq_net::{Hop, Version, broadcast::Consumer, origin};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
-use trackmesh::{ClientOptions, Publisher, Source};
+use trackmesh::{ClientOptions, Prefix, Publisher, Source};
+use trackmesh_auth::parse_unverified_permissions;
 use trackmesh_service::log_limited;
 
 use self::broadcast::BroadcastCopy;
 pub(crate) use self::broadcast::MAX_TRACKS;
 pub(crate) use self::catalog::{MAX_CATALOG_BYTES, is_catalog_name};
 use self::source_ids::SourceIds;
-pub(crate) use self::source_ids::may_be_same_encoder;
+pub(crate) use self::source_ids::{get_run_id_range, is_same_broadcast, may_be_same_encoder};
 use crate::access::Access;
 use crate::context::Context;
+use crate::egress::{BroadcastListing, fetch_listing};
 use crate::names::{get_broadcast_name, parse_broadcast_prefix};
 use crate::origin::{resolve_again, spawn_origin};
 use crate::refusal::{Refusal, truncate_text};
@@ -152,20 +154,26 @@ impl Ingest {
         }
         let (abort_sender, abort_signal) = oneshot::channel();
         self.announced.insert(name.into(), RunningCopy { broadcast: broadcast.clone(), abort_sender });
-        let source_id = self.source_ids.choose_id(name, first_hop, self.source_priority);
+        let (source_id, may_continue) = self.source_ids.choose_id(name, first_hop, self.source_priority);
         let publisher = self.connect_publisher().await?;
-        let (requested_names, listed_source) =
-            self.context.egress.register_encoder(prefix.clone(), source_id).await;
-        let mut source = Source { id: source_id, ..publisher.create_source(self.source_priority) };
+        let listing = self.list_broadcast(&prefix, source_id, may_continue).await;
+        let earlier_source = listing.earlier_source.filter(|_| may_continue);
         // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
-        if let Some(listed_source) = listed_source {
-            source.start_time = listed_source.start_time.saturating_add(1);
-        }
+        let source = match earlier_source {
+            Some(source) => Source {
+                priority: self.source_priority,
+                start_time: source.start_time.saturating_add(1),
+                id: source.id,
+            },
+            None => Source { id: source_id, ..publisher.create_source(self.source_priority) },
+        };
+        let requested_names =
+            self.context.egress.register_encoder(prefix.clone(), source.id, listing.track_names);
         let copy = Arc::new(BroadcastCopy {
             origin: self.origin.consume(),
             broadcast,
             version,
-            is_migration: listed_source.is_some(),
+            is_migration: earlier_source.is_some(),
             prefix,
             publisher,
             source,
@@ -182,6 +190,26 @@ impl Ingest {
             }
         });
         Ok(())
+    }
+
+    /// Outside `--prefix` that needs a relay session, and a token that may view the broadcast.
+    async fn list_broadcast(&self, prefix: &Prefix, source_id: u64, may_continue: bool) -> BroadcastListing {
+        let Context { config, egress, .. } = &*self.context;
+        let may_list = |token: &Option<String>| {
+            let permissions = token.as_deref().and_then(parse_unverified_permissions);
+            permissions.is_none_or(|permissions| permissions.subscribe.covers(prefix))
+        };
+        if may_continue
+            && !config.prefixes.covers(prefix)
+            && let Some(token) = [self.context.get_usable_token(), self.client_options.token.clone()]
+                .into_iter()
+                .find(may_list)
+        {
+            let mut options = config.client_options.clone();
+            options.token = token;
+            return fetch_listing(&config.relays, options, prefix, source_id).await;
+        }
+        egress.list_broadcast(prefix.clone(), source_id).await
     }
 
     async fn connect_publisher(&mut self) -> Result<Publisher, Refusal> {

@@ -1,6 +1,7 @@
 //! The id of a broadcast's source. It stays the same when the encoder moves to another session or gateway.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use moq_net::Hop;
@@ -14,6 +15,19 @@ const RETRACTION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// These bits are zero in the source id of an encoder that has no hop id.
 const ANONYMOUS_ID_MASK: u64 = 0xffff;
+
+/// Only these bits change when an encoder restarts a broadcast within a session, so its next session can find the id.
+const RUN_ID_MASK: u64 = 0xff_ffff << 16;
+
+/// Returns a range that includes the ids of all runs of the broadcast with source `id`.
+pub(crate) fn get_run_id_range(id: u64) -> RangeInclusive<u64> {
+    id & !RUN_ID_MASK..=id | RUN_ID_MASK
+}
+
+/// Returns whether two source ids are of one encoder's broadcast, which may have restarted in between.
+pub(crate) fn is_same_broadcast(first_id: u64, second_id: u64) -> bool {
+    (first_id ^ second_id) & !RUN_ID_MASK == 0
+}
 
 pub(super) fn is_anonymous(source: Source) -> bool {
     source.id & ANONYMOUS_ID_MASK == 0
@@ -41,16 +55,16 @@ impl SourceIds {
         self.retraction_times.insert(get_name_bucket(name), Instant::now());
     }
 
-    /// Returns the id for broadcast `name` of the encoder `first_hop`. It is random if the encoder is anonymous, or
-    /// may have restarted the broadcast: its new group numbers must not continue the old ones.
-    pub(super) fn choose_id(&self, name: &str, first_hop: Option<Hop>, priority: u8) -> u64 {
+    /// Returns the id for broadcast `name` of the encoder `first_hop`, and whether it may continue an earlier session.
+    /// It does not if the encoder is anonymous, or may have restarted the broadcast with other group numbers.
+    pub(super) fn choose_id(&self, name: &str, first_hop: Option<Hop>, priority: u8) -> (u64, bool) {
         let retraction_time = self.retraction_times.get(&get_name_bucket(name));
         let may_be_restart = retraction_time.is_some_and(|time| time.elapsed() < RETRACTION_TIMEOUT);
         let derive_source_id = |hop: Hop| derive_id(hop.id(), &format!("{priority} {name}"));
         match first_hop {
-            None => derive_source_id(Hop::random()) & !ANONYMOUS_ID_MASK,
-            Some(_) if may_be_restart => derive_source_id(Hop::random()),
-            Some(hop) => derive_source_id(hop),
+            None => (derive_source_id(Hop::random()) & !ANONYMOUS_ID_MASK, false),
+            Some(hop) if may_be_restart => (derive_source_id(hop) ^ Hop::random().id() & RUN_ID_MASK, false),
+            Some(hop) => (derive_source_id(hop), true),
         }
     }
 }
@@ -66,7 +80,7 @@ mod tests {
 
         ids.record_retraction("cam-1");
 
-        assert_ne!(ids.choose_id("cam-1", hop, 128), cam_1);
+        assert_ne!(ids.choose_id("cam-1", hop, 128).0, cam_1.0);
         assert_eq!(ids.choose_id("cam-2", hop, 128), cam_2);
     }
 }

@@ -151,7 +151,13 @@ pub enum ListingEvent {
     Removed { track: Path },
     /// An epoch of `track` has changed its state. It is reported only on request.
     #[non_exhaustive]
-    SourceChanged { track: Path, source: Source, previous_state: SourceState, state: SourceState },
+    SourceChanged {
+        track: Path,
+        source: Source,
+        is_continuous: bool,
+        previous_state: SourceState,
+        state: SourceState,
+    },
     /// The initial listing of `prefix` is complete.
     #[non_exhaustive]
     Synced { prefix: Prefix },

@@ -38,6 +38,7 @@ impl SourceStates {
         (state != previous_state).then(|| ListingEvent::SourceChanged {
             track: track.path.clone(),
             source: track.metadata.source,
+            is_continuous: track.metadata.is_continuous,
             previous_state,
             state,
         })
