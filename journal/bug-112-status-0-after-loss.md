@@ -1,11 +1,27 @@
-# 112: status 0 after a loss that the origin cannot see (open)
+# 112: status 0 after a loss that the origin cannot see (partly open)
 
-- **Found by:** an independent model tester (clients and gateway).
-- **Symptom:** `pub` exits with 0 although a subscriber lost frames, with a notice. A 7 MB frame takes 14 s on the second link, and the hub restarts after `pub` has exited.
-  By reading, an outage of over one retention does the same if it is beyond the first hop, or if another session at the origin requests the same prefix.
-  A second tester showed it for a hub's outage of 14 s in which the origin restarts or drains. Each origin process then sees under one retention of it, and the publisher does not add them. No fix of that was tried.
-- **Cause:** The origin knows only its neighbours. Each of these losses is within the limits of P1: no path carries the frame within `max_lag`, or the break outlasts the retention.
-- **Fixed:** the outages that the origin can see, as [117](bug-117-hub-outage.md).
-- **Considered, and not built:** Acknowledgements that are aggregated over the interest tree, or failing the flush when a fetch is answered as expired. With either, one slow or
-  suspended viewer fails every publisher that it watches. Neither can tell a crashed edge whose viewers have moved from one that is cut off with them.
-- **Test:** `e2e/cases/run.sh 112`, which is expected to fail.
+- **Found by** two independent model testers (clients and gateway; core fixes).
+- **Symptom.** `pub` exited with 0 although a subscriber lost frames, with a notice. [117](bug-117-hub-outage.md) fixed the outages that one origin process sees whole.
+
+| Mode | Cause | Fix |
+|---|---|---|
+| A hub is down for 15 s, and the origin restarts or drains meanwhile | Only the origin knew of the outage, and reported it after 9.5 s. | It sends `OUTAGE` at once. The publisher keeps it, and asks each origin whether it is over. It fails if its cache drops a record of the outage first. |
+| An outage beyond the first hop | A transit relay forgot a lost neighbour's interest. | It passes `OUTAGE` toward the origin. Each relay on the way ends it if it sees the prefix requested again. |
+| An outage while others request the track, or a full link between relays | No relay told the publisher of a gap. | The subscriber's relay sends `DELIVERY(lost)`. An earlier subscriber of the relay that lost the link no longer counts as a replacement. |
+| A 7 MB frame takes 14 s on the second link, and the hub restarts after the exit | The flush ended after 10 s whatever was in flight beyond the first hop. | The subscriber's relay sends `DELIVERY(late)` for an ended track. The flush waits up to 5 s for `complete`, and otherwise fails. |
+
+A subscriber's own link, process and `max_lag` cause no report. Otherwise any one of 20,000 viewers would decide the status of every publisher that it watches. For that reason
+the subscriber's relay reports, and not the subscriber or the publisher's own answer to a `FETCH`: the publisher cannot tell a recovery from a rewind or a suspended viewer.
+
+**Cost.** Two optional messages, sent only in a fault: two for each lost prefix and hop, and one in 2.5 s for each affected source and edge. An ended track stays announced up to 5 s longer, and a flush
+lasts as much longer, plus 2.5 s after an outage. A relay that stops for good as its last viewers leave now gives status 1 at any distance ([826](bug-826-undecidable-status-1.md)). Relays before 0.5.0 drop both messages.
+
+**Open.** The status is 0 if subscribers stay cut off until the exit, and either of these holds:
+
+- Another relay still requests the track. Interest is aggregated, so the origin gets the same messages whether the subscribers of a silent edge have moved behind that relay or are cut off with their edge. Failing in
+  both cases would fail every publisher at each crash of an edge. Only an identity for each subscriber at the origin can tell them apart, which is the state that prefix interest exists to avoid.
+- The cut preceded the track by over one retention, or its origin's claim, and the origin has another link. Such a relay cannot be told from one that has been removed.
+
+A `flush` of a track that keeps running does not wait for a lag beyond the first hop. A loss that follows fails the next flush.
+
+**Tests.** `flush_reports::` and `e2e/cases/run.sh 112`. `subscriber_that_stays_cut_off_fails_the_flush_of_a_track_that_others_receive` is expected to fail.

@@ -5,8 +5,8 @@
 - **Cause.** Isolation counted only during a flush, and any link sufficed for a confirmation.
 - **Fix.** An origin remembers the prefixes of a lost neighbour until some session requests them or that relay returns. If a record below one is about to expire first, or expires in an isolation,
   its publisher gets `UNDELIVERED`. That fails the flush, unless another origin carries the tracks.
+  [112](bug-112-status-0-after-loss.md) has replaced that message with `OUTAGE`.
 - **Rejected.** Withholding `CONFIRM` for good needs no message, but fails a publisher whose fallback carried the outage and that has since returned.
 - **Cost.** The status is also 1 if a neighbour stops for good while its last viewers of a prefix leave, because the origin cannot tell that they have.
-- **Tests.** In `flush_results::`: `flush_fails_exactly_if_the_outage_of_a_hub_outlasts_retention` (18 of 48 cases failed before), `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` (1 of 2 without the rule for isolation),
+- **Tests.** In `flush_results::`: `flush_fails_exactly_if_the_outage_of_a_hub_loses_frames` (18 of 48 cases failed before), `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` (1 of 2 without the rule for isolation),
   and `lost_link_with_a_detour_fails_no_flush` against false failures.
-- **Also a cost.** `UNDELIVERED` follows 9.5 s after the last round trip, so a break that ends just within retention can give status 1 without a loss.

@@ -14,8 +14,9 @@ lost nothing in a break of 9.24 s with a recovery of 3.42 s.
   and two tests of its result then failed.
 - An ended track is released after one retention, when `finish` returns. A longer wait would not fit in the 15 s of a stop.
 - After a reset of 9.2 s or more, the subscriber ends the track as `lost` before its route has returned.
-- An isolated origin reports `UNDELIVERED` after 9.5 s, so a flush fails after an isolation of up to 14 s that loses nothing any more.
-  The isolation that `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention` expects to lose frames is now 18 s, not 14.
+
+**The flush** failed after an origin's isolation of 9.5 to 14 s that lost nothing, because the origin judged by a timer. The publisher now judges by
+what its cache has dropped ([112](bug-112-status-0-after-loss.md)). `flush_results::flush_succeeds_after_an_isolation_that_has_lost_nothing` was expected to fail, and passes.
 
 **Test.** `distant_links::break_within_retention_loses_nothing_at_long_round_trips`: 24 of the 36 cases of its first version failed before.
 The two tests after it are expected to fail.

@@ -151,7 +151,6 @@ fn encodes_session_messages() {
         (SessionMessage::Yield { source_id: 5 }, b"\x74\x08\x05\0\0\0\0\0\0\0"),
         (SessionMessage::Split(true), b"\x5b\x01\x01"),
         (SessionMessage::Leaf(true), b"\x6c\x01\x01"),
-        (SessionMessage::Undelivered, b"\x6d\x00"),
         (
             SessionMessage::Health(Health {
                 is_short_of_cpu: true,
@@ -191,6 +190,7 @@ fn encodes_queries() {
     let (path, epoch) = (parse_path("/a"), Epoch(5));
     let build_seek = |target| QueryBody::Seek { path: path.clone(), epoch, target };
     let entries = vec![Tombstone { path: path.clone(), epoch, group_count: 8, end_age: AGE, is_ended: true }];
+    let outage = Outage { prefix: path.clone(), relay_id: "r1".into(), is_isolation: true, age: Some(AGE) };
     for (body, header, fields) in [
         (build_seek(SeekTarget::Age(AGE)), b"\x42\x1f", &b"\x02/a\x05\0\0\0\0\0\0\0\0\x64"[..]),
         (build_seek(SeekTarget::Group(2)), b"\x42\x1f", b"\x02/a\x05\0\0\0\0\0\0\0\x01\x02"),
@@ -227,6 +227,13 @@ fn encodes_queries() {
             b"\x01\x04\0\0\0\0\0\0\0\0",
         ),
         (QueryBody::Padding { is_padded: false }, b"\x52\x13", b"\0"),
+        (
+            QueryBody::Delivery { path: path.clone(), epoch, relay: OriginId(3), state: DeliveryState::Late },
+            b"\x6e\x26",
+            b"\x02/a\x05\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x01",
+        ),
+        (QueryBody::Outage(Outage { age: None, ..outage.clone() }), b"\x6f\x19", b"\x02/a\x02r1\x01"),
+        (QueryBody::Outage(outage), b"\x6f\x1a", b"\x02/a\x02r1\x01\x64"),
         (QueryBody::Absence { relay_id: "r1".into(), prefix: None }, b"\x47\x15", b"\x02r1"),
         (
             QueryBody::Absence { relay_id: "r1".into(), prefix: Some(path.clone()) },

@@ -77,7 +77,7 @@ impl Publisher {
         if self.flushes.pending.is_empty() {
             return;
         }
-        let (now, timers) = (node.now(), node.timers());
+        let (now, timers) = (node.now(), &node.timers().clone());
         let (timeout, lag_margin) = (timers.retention / 2, timers.retention - timers.get_default_max_lag());
         let confirmed_id = self.find_confirmed_id(node, |_| true);
         if confirmed_id >= self.flushes.last_confirmation.0 {
@@ -87,16 +87,21 @@ impl Publisher {
             let get_end = |extension| {
                 written_at.map_or(requested_at, |time| requested_at.max(time + timers.retention + extension))
             };
-            let extension = self.outages.get_extension(now, timers, written_at.unwrap_or_default());
-            let end = get_end(extension.min(timeout));
-            let final_deadline = get_end(Duration::ZERO) + timeout;
+            let last_write = written_at.unwrap_or_default();
+            let recovery_end = self.deliveries.get_recovery_end(timers, last_write);
+            let final_deadline = (self.outages.get_recovery_end(timers).max(recovery_end))
+                .clamp(get_end(Duration::ZERO) + timeout, get_end(timers.retention) + timeout);
+            let extension = self.outages.get_extension(now, timers, last_write);
+            let end = get_end(extension).max(recovery_end).min(final_deadline);
             let (last_id, confirmed_at) = self.flushes.last_confirmation;
             let wait_start =
                 if id <= last_id { confirmed_at.max(self.outages.ended_at) } else { requested_at };
-            let confirm_deadline = end.max(wait_start + timeout);
+            // The records that a relay awaits are kept, and their expiry is a loss by itself.
+            let is_awaited = written_at.is_some_and(|time| self.deliveries.is_awaited(timers, time));
+            let confirm_deadline = if is_awaited { final_deadline } else { end.max(wait_start + timeout) };
             // After a pause of this process, a session with a dead relay still counts as working.
             let is_current = |session: &Session| session.detector.get_last_round_trip() + lag_margin >= end;
-            let is_confirmed = now >= end && id <= self.find_confirmed_id(node, is_current);
+            let is_confirmed = now >= end && !is_awaited && id <= self.find_confirmed_id(node, is_current);
             let has_timed_out = !is_confirmed && now >= final_deadline;
             self.has_lost_records |=
                 written_at.is_some() && (has_timed_out || (id > confirmed_id && now >= confirm_deadline));
@@ -122,13 +127,5 @@ impl Publisher {
             carriers.filter_map(|session| session.confirmations.get_confirmed_id()).max()
         };
         Share::iter_all().map(find_for_share).min().flatten().unwrap_or(0)
-    }
-
-    /// Handles `UNDELIVERED`. Another origin that has the same tracks may reach the subscribers.
-    pub(super) fn handle_undelivered(&mut self, node: &Node, slot: Slot) {
-        get_session(&mut self.sessions, slot).has_undelivered_records = true;
-        let mut slots = self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working());
-        self.has_lost_records |=
-            self.sessions[&slot].is_split || slots.all(|slot| self.sessions[&slot].has_undelivered_records);
     }
 }

@@ -69,7 +69,12 @@ impl Publisher {
             let (store, is_read) =
                 (self.tracks.get_store(), end.write_count <= self.acknowledged.write_count);
             let deadline = if is_read && is_listed {
-                end.time + timers.retention + self.outages.get_extension(now, &timers, end.time)
+                let mut extension = self.outages.get_extension(now, &timers, end.time);
+                if self.deliveries.is_awaited(&timers, end.time) {
+                    extension = extension.max(timers.retention / 2);
+                }
+                (end.time + timers.retention + extension)
+                    .max(self.deliveries.get_recovery_end(&timers, end.time))
             } else if self.ended_tracks.len() > MAX_TOMBSTONES
                 || store.has_epochs(&store[id].path, MAX_EPOCHS_PER_PATH / 2)
             {
@@ -87,6 +92,7 @@ impl Publisher {
             self.tombstones
                 .insert(&mut node.context, Tombstone::from_track(now, &self.tracks.get_store()[id]));
             self.has_lost_records |= !is_read;
+            self.expire_deliveries(&timers, end.time);
             self.withdraw_track(&mut node.context, id);
             node.context.budget.spend(Work::Visit, 1);
             if !node.context.budget.has_capacity() {

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod confirmations;
+mod deliveries;
 mod flushes;
 mod group_times;
 mod health;
@@ -162,7 +163,7 @@ impl PublisherCore {
     }
 
     /// Starts a flush of all records written so far, and returns its id. It completes one retention after the
-    /// last write, or up to half a retention later after an outage or without a confirmation (D9).
+    /// last write. It waits half a retention longer for a confirmation or a late relay, and as long after an outage (D9).
     pub fn request_flush(&mut self, now: Timestamp) -> u64 {
         self.0.update(now, |publisher, node| publisher.request_flush(&mut node.context))
     }

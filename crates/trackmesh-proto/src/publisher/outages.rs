@@ -35,6 +35,15 @@ impl Outages {
         }
     }
 
+    /// Returns until when a flush waits for the end of an outage of under one retention, and then for a confirmation.
+    pub fn get_recovery_end(&self, timers: &Timers) -> Timestamp {
+        match self.last_contact.filter(|_| self.is_in_progress) {
+            Some(contact) => contact.time + timers.retention,
+            None if self.duration.is_zero() => Timestamp::ZERO,
+            None => self.ended_at + timers.retention / 2,
+        }
+    }
+
     fn end_outage(&mut self, now: Timestamp, timers: &Timers, start: Timestamp) {
         let earlier = self.duration * u32::from(start < self.ended_at + timers.retention);
         let duration = now.duration_since(start);

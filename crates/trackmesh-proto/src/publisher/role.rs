@@ -2,6 +2,7 @@
 
 use super::backlog::{compute_frame_bytes, count_sent_bytes};
 use super::confirmations::{Checkpoint, Confirmations, SentOffset};
+use super::deliveries::Deliveries;
 use super::flushes::Flushes;
 use super::outages::Outages;
 use super::shares::{NO_SHARES, ShareSet};
@@ -67,6 +68,7 @@ pub(super) struct Publisher {
     pub acknowledged: Checkpoint,
     pub flushes: Flushes,
     pub outages: Outages,
+    pub deliveries: Deliveries,
     pub has_lost_records: bool,
     pub last_denied_path: Option<Path>,
     /// The `write_count` at the latest renewal of the token.
@@ -90,8 +92,6 @@ pub(super) struct PublisherSession {
     pub announced_shares: ShareSet,
     /// The value of the last `SPLIT`.
     pub is_split: bool,
-    /// Whether its relay has sent `UNDELIVERED`.
-    pub has_undelivered_records: bool,
     /// The revoked tracks that it had not announced, and now must not.
     pub refused_tracks: BTreeSet<TrackId>,
     /// While its `TOKEN` is unsent, the tracks that have been created since the renewal.
@@ -161,6 +161,7 @@ impl Publisher {
             acknowledged,
             flushes,
             outages: Outages::default(),
+            deliveries: Deliveries::default(),
             has_lost_records,
             last_denied_path: None,
             renewal_write_count: 0,
@@ -296,7 +297,6 @@ impl Role for Publisher {
                 shares: NO_SHARES,
                 announced_shares: NO_SHARES,
                 is_split: false,
-                has_undelivered_records: false,
                 refused_tracks: self.revoked_tracks.clone(),
                 tracks_after_token: None,
                 start_seqs: HashMap::default(),
@@ -365,7 +365,6 @@ impl Role for Publisher {
                 confirmations.confirmed_id = flush_id.min(confirmations.flush_id);
                 self.check_flushes(node);
             }
-            SessionMessage::Undelivered => self.handle_undelivered(node, slot),
             SessionMessage::Yield { source_id } => {
                 let paths = self.stall_detector.handle_yield(&mut node.context, source_id);
                 self.announce_states(&mut node.context, paths);
@@ -395,6 +394,10 @@ impl Role for Publisher {
                     self.send_tombstones(&mut node.context, slot, cursor);
                 } else if let QueryBody::Padding { .. } = query.body {
                     self.client.handle_padding(&mut node.context, slot, &query);
+                } else if let QueryBody::Delivery { path, epoch, relay, state } = &query.body {
+                    self.handle_delivery(node.now(), (path, *epoch), *relay, *state);
+                } else if let QueryBody::Outage(outage) = query.body {
+                    self.handle_outage(node, slot, outage);
                 }
             }
             message => self.client.handle_message(node, slot, message)?,
@@ -412,6 +415,7 @@ impl Role for Publisher {
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.client.probe_standbys(node);
         self.record_backlog_checkpoints(node);
+        self.check_outages(node);
         self.check_flushes(node);
     }
 

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::admission::Admission;
+use super::delivery_reports::DeliveryReports;
 use super::denials::{Denials, forward_denial};
 use super::forwarder::{Forwarder, ForwarderEvent};
 use super::lifecycle::{Phase, START_TIMEOUT};
@@ -25,7 +26,7 @@ use crate::session::Session;
 use crate::slot::{Slot, SlotTable};
 use crate::store::TrackStore;
 use crate::timer::Timer;
-use crate::wire::{Edit, Hello, SessionMessage, TrackMessage};
+use crate::wire::{Edit, Hello, QueryBody, SessionMessage, TrackMessage};
 use crate::{
     CloseCode, CloseReason, OriginId, PeerKind, PrefixSet, RelayConfig, SessionEvent, SessionId, Timestamp,
 };
@@ -49,6 +50,7 @@ pub(super) struct Relay {
     pub forwarder: Forwarder,
     pub origin_tracks: OriginTracks,
     pub recalls: Recalls,
+    delivery_reports: DeliveryReports,
     pub balancer: Balancer,
     pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
     /// The value that clients have been sent (L5).
@@ -76,6 +78,7 @@ impl Relay {
             unsent_messages: BTreeMap::new(),
             forwarder: Forwarder::new(&node.context, origin),
             recalls: Recalls::new(&node.context),
+            delivery_reports: DeliveryReports::new(node.now()),
             seek_allowances: BTreeMap::new(),
             balancer: Balancer::new(origin.0),
             partition: None,
@@ -193,6 +196,12 @@ impl Relay {
                 self.denials.lifts.remove_track(context, id);
             }
             ForwarderEvent::StreamPaused(id, scope) => self.report_paused_stream(context, id, scope),
+            ForwarderEvent::GapForwarded { slot, track, is_fetch } => {
+                self.delivery_reports.handle_gap(context, &self.forwarder, slot, track, is_fetch)
+            }
+            ForwarderEvent::TailAwaited(id) => {
+                self.delivery_reports.handle_incomplete_track(context, &self.forwarder, id)
+            }
             ForwarderEvent::TrackResumed => self.origin_tracks.confirmations.delay_by_round_trips(context, 2),
             ForwarderEvent::ClaimsExpanded(origin, prefix) => {
                 self.recalls.recall_claims(context, origin, prefix)
@@ -299,6 +308,11 @@ impl Role for Relay {
             (SessionMessage::Lag { scope, delay }, true) => {
                 self.forwarder.handle_lag(&mut node.context, id.into(), scope, delay)
             }
+            (SessionMessage::Query(query), _)
+                if matches!(query.body, QueryBody::Delivery { .. } | QueryBody::Outage(_)) =>
+            {
+                return self.handle_report(node, id, query);
+            }
             (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
             (SessionMessage::OriginStop { origin, age }, true) => {
                 self.recalls.handle_origin_stop(node, &self.router, Some(id), origin, age)
@@ -386,12 +400,15 @@ impl Role for Relay {
 
     fn handle_heartbeat(&mut self, node: &mut Node) {
         self.report_health(node);
+        self.delivery_reports.send_reports(&mut node.context, &self.forwarder);
         if let Some(isolated_at) = self.isolated_at.filter(|_| !self.is_standalone())
             && !self.origin_tracks.leaves.have_all_leaves_stopped()
         {
             // A leaf could request the older tracks before that, so its lost interest stands for them.
             let min_start = Some(isolated_at).filter(|_| self.origin_tracks.leaves.has_lost_only_leaves());
-            self.origin_tracks.lost_interest.insert_isolation(&mut node.context, min_start);
+            let OriginTracks { leaves, lost_interest, .. } = &mut self.origin_tracks;
+            let relay_id = leaves.find_only_lost_leaf().unwrap_or_default();
+            lost_interest.insert_isolation(&mut node.context, self.origin, relay_id, min_start);
         }
     }
 
@@ -506,7 +523,7 @@ impl Role for Relay {
             Timer::Confirm(slot) => {
                 // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = (self.is_standalone() && !matches!(self.phase, Phase::Starting))
-                    || (self.isolated_at.is_some() && self.origin_tracks.leaves.have_all_leaves_stopped());
+                    || (self.isolated_at.is_some() && self.origin_tracks.leaves.has_lost_only_leaves());
                 self.origin_tracks.confirmations.advance(node, &mut self.forwarder, slot, is_standalone);
             }
             Timer::LostInterest => self.origin_tracks.lost_interest.advance(node, &self.forwarder),

@@ -168,6 +168,13 @@ impl Supply {
         self.fan_in.iter_suppliers(id).map(|(slot, _)| slot).find(|slot| self.fan_in.is_publisher(*slot))
     }
 
+    /// Returns whether the track has ended, and some of its records have yet to arrive.
+    pub fn awaits_tail(&self, id: TrackId) -> bool {
+        let is_fetching =
+            || self.fan_in.iter_suppliers(id).any(|(slot, _)| self.fan_in[slot].is_fetching(id));
+        self.store[id].is_ended && (!self.store[id].has_end_record() || is_fetching())
+    }
+
     /// Returns whether this relay announces the track as its origin.
     pub fn is_local(&self, id: TrackId) -> bool {
         self.store[id].origins.contains(&self.local_origin)

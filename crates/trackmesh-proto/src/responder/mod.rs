@@ -189,6 +189,8 @@ pub(crate) enum ResponderEvent {
     RouteRefused { scope: Scope, path: Path },
     /// A gap replaced records of the live stream.
     RecordsSkipped(GapReason),
+    /// A gap of the [`TrackProvider`] replaced records that have expired, or were skipped upstream.
+    RecordsLost { track: TrackId, is_fetch: bool },
     /// A listing needs [`Responder::allow_synced`] again, because an origin lost its synced state first.
     ListingUnsynced { scope: Scope, prefix: Prefix },
 }

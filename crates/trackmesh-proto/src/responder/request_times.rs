@@ -4,6 +4,9 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 
+use super::Responder;
+use crate::context::Context;
+use crate::store::{Track, TrackId};
 use crate::{Path, Prefix, Scope, Timestamp};
 
 /// Bounds the memory of one session. Paths that do not fit count from the last addition that did not.
@@ -33,5 +36,36 @@ impl RequestTimes {
 
     pub fn get_request_time(&self, scope: Scope, path: &Path) -> Timestamp {
         self.by_path.get(&(scope, path.clone())).copied().unwrap_or(self.last_overflow_at)
+    }
+}
+
+/// A subscriber's request for every record of one track.
+pub(crate) struct TrackSubscription {
+    pub requested_at: Timestamp,
+    /// When its live stream last started.
+    pub routed_at: Timestamp,
+}
+
+impl Responder {
+    /// Returns since when a subscriber has covered `path`, which it must cover in `scope`.
+    pub fn get_request_time(&self, scope: Scope, path: &Path) -> Timestamp {
+        self.request_times.get_request_time(scope, path)
+    }
+
+    /// Returns `None` unless the peer is a subscriber that has a live stream of `track`, and has not asked to skip.
+    pub fn find_subscription(
+        &self,
+        context: &Context,
+        id: TrackId,
+        track: &Track,
+    ) -> Option<TrackSubscription> {
+        let cursor = self.cursors.get(id).filter(|cursor| {
+            self.policy.measures_joins
+                && self.policy.max_lag.min(cursor.routes.get_max_lag())
+                    >= context.timers.get_default_max_lag()
+        })?;
+        let request_times =
+            cursor.routes.iter_live_scopes().map(|scope| self.get_request_time(scope, &track.path));
+        Some(TrackSubscription { requested_at: request_times.min()?, routed_at: cursor.changed_at })
     }
 }

@@ -253,8 +253,13 @@ impl Responder {
         missing: MissingRecords,
     ) -> Option<GapRange> {
         let gap = provider.find_gap(&missing, &mut context.statistics);
-        if gap.is_none() {
-            self.events.push_back(ResponderEvent::RecordsMissing(missing));
+        match gap.as_ref().map(|gap| gap.reason) {
+            None => self.events.push_back(ResponderEvent::RecordsMissing(missing)),
+            Some(GapReason::Expired | GapReason::Overload) => {
+                let is_fetch = missing.seqs.end != Seq::MAX;
+                self.events.push_back(ResponderEvent::RecordsLost { track: missing.track, is_fetch });
+            }
+            Some(_) => {}
         }
         gap
     }

@@ -98,7 +98,6 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         MessageType::Yield => Message::Session(SessionMessage::Yield { source_id: reader.read_u64()? }),
         MessageType::Split => Message::Session(SessionMessage::Split(reader.read_bool("is_split")?)),
         MessageType::Leaf => Message::Session(SessionMessage::Leaf(reader.read_bool("is_leaf")?)),
-        MessageType::Undelivered => Message::Session(SessionMessage::Undelivered),
         MessageType::Overdue => {
             let (scope, mut tracks) = (reader.read_scope()?, Vec::new());
             // Further tracks remain unread, which makes the message malformed.
@@ -135,6 +134,8 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
         | MessageType::Probe
         | MessageType::UplinkProbe
         | MessageType::Padding
+        | MessageType::Delivery
+        | MessageType::Outage
         | MessageType::Absence => {
             Message::Session(SessionMessage::Query(Query::decode(message_type, reader)?.into()))
         }

@@ -155,7 +155,6 @@ impl SessionMessage<'_> {
                 body.push((*is_leaf).into());
                 MessageType::Leaf
             }
-            Self::Undelivered => MessageType::Undelivered,
             Self::Overdue(overdue) => {
                 body.write_u64(overdue.scope.0);
                 for (alias, delay) in &overdue.tracks {

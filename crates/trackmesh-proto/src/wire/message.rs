@@ -68,7 +68,8 @@ pub(super) enum MessageType {
     Overdue = 0x5f,
     PublishGrant = 0x68,
     Leaf = 0x6c,
-    Undelivered = 0x6d,
+    Delivery = 0x6e,
+    Outage = 0x6f,
     History = 0x73,
     Limits = 0x70,
     Certificate = 0x71,
@@ -179,8 +180,6 @@ pub enum SessionMessage<'a> {
     },
     /// Whether the sending relay has no other link (D9).
     Leaf(bool),
-    /// Records of the publisher expire, and the peer that requested them is still unreachable (D9).
-    Undelivered,
     /// Precedes a publisher's `GRANT`, and has the prefixes below which it may publish.
     PublishGrant(PrefixSet),
     Overdue(Overdue),

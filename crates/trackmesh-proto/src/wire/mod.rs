@@ -22,7 +22,7 @@ pub use message::{
     Pause, Resume, SessionMessage, Token, TrackMessage, UnparkRun,
 };
 pub use parameters::Parameters;
-pub use query::{PastStall, Query, QueryBody, SeekTarget, Tombstone};
+pub use query::{DeliveryState, Outage, PastStall, Query, QueryBody, SeekTarget, Tombstone};
 pub use record::{Record, RecordKind};
 
 /// The one protocol version that this implementation speaks.

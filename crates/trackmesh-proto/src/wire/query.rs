@@ -37,6 +37,10 @@ pub enum QueryBody {
     /// Tells a source's clients that `relay` has subscribers for it, and only full paths from the origin (L8).
     /// `throughput` is the lowest on its path, in bytes per second, or 0 if unknown. It is encoded in place of `query_id`.
     Overload { source_id: u64, relay: OriginId, throughput: u64 },
+    /// Tells a publisher whether the mesh has supplied the subscribers of `relay` with the source of this track (D9).
+    Delivery { path: Path, epoch: Epoch, relay: OriginId, state: DeliveryState },
+    /// Tells an origin, and then its publisher, of subscribers that are cut off. A publisher asks with it whether they still are (D9).
+    Outage(Outage),
     /// Asks the origin for `Padding`, to measure the path (R9, L8).
     Probe { is_padded: bool },
     /// Asks the relay at the end of `route` for an empty `Padding`, to measure the path from a publisher (L8). `route` is
@@ -53,6 +57,29 @@ pub enum SeekTarget {
     /// The newest group that is at least this old.
     Age(Duration),
     Group(u64),
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::FromRepr)]
+#[repr(u8)]
+pub enum DeliveryState {
+    /// No track is late any more.
+    Complete = 0,
+    /// The track is the earliest that has ended and whose records are still awaited.
+    Late = 1,
+    /// A subscriber has been sent a gap for the track.
+    Lost = 2,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Outage {
+    /// What the relay requested. On a publisher's session, it is the path of one of its tracks.
+    pub prefix: Prefix,
+    /// The relay whose link was lost. It is empty for an isolation from several.
+    pub relay_id: String,
+    /// Whether the origin has no link, so that it cannot know what is requested.
+    pub is_isolation: bool,
+    /// The time since its start, or `None` if it is over.
+    pub age: Option<Duration>,
 }
 
 /// A time in which a source wrote nothing, and a backup may have replaced it.
@@ -150,6 +177,19 @@ impl Query {
                 body.write_u64(relay.0);
                 MessageType::Overload
             }
+            QueryBody::Delivery { path, epoch, relay, state } => {
+                write_track(body, path, *epoch);
+                body.write_u64(relay.0);
+                body.push(*state as u8);
+                MessageType::Delivery
+            }
+            QueryBody::Outage(Outage { prefix, relay_id, is_isolation, age }) => {
+                body.write_text(prefix.as_str());
+                body.write_text(relay_id);
+                body.push((*is_isolation).into());
+                age.iter().for_each(|age| body.write_duration(*age));
+                MessageType::Outage
+            }
             QueryBody::Probe { is_padded } => {
                 body.push((*is_padded).into());
                 MessageType::Probe
@@ -222,6 +262,21 @@ impl Query {
                 relay: OriginId(reader.read_u64()?),
                 throughput: std::mem::take(&mut query_id),
             },
+            MessageType::Delivery => QueryBody::Delivery {
+                path: reader.read_path()?,
+                epoch: Epoch(reader.read_u64()?),
+                relay: OriginId(reader.read_u64()?),
+                state: DeliveryState::from_repr(
+                    reader.read_bounded("state", DeliveryState::Lost as u64)? as u8
+                )
+                .expect("`state` is bounded"),
+            },
+            MessageType::Outage => QueryBody::Outage(Outage {
+                prefix: reader.read_path()?,
+                relay_id: reader.read_text("relay id length", MAX_RELAY_ID_BYTES)?.into(),
+                is_isolation: reader.read_bool("is_isolation")?,
+                age: (!reader.is_empty()).then(|| reader.read_duration("age")).transpose()?,
+            }),
             MessageType::Probe => QueryBody::Probe { is_padded: reader.read_bool("is_padded")? },
             MessageType::UplinkProbe => QueryBody::UplinkProbe {
                 route: read_sessions(reader, "route length", MAX_PROBE_ROUTE_LENGTH)?,

@@ -28,7 +28,7 @@ impl Stop {
 }
 
 /// Ends `track` and flushes. Requires both the flush's success and a whole delivery to equal `is_lossless`.
-fn check_flush_result(
+pub fn check_flush_result(
     simulation: &mut Simulation,
     [publisher, subscriber]: [NodeId; 2],
     track: TrackId,
@@ -81,8 +81,8 @@ fn relay_whose_only_hub_has_stopped_confirms_nothing() {
 }
 
 #[test]
-fn flush_fails_exactly_if_the_outage_of_a_hub_outlasts_retention() {
-    let cases = iproduct!([4, 7, 12, 30], [1, 6, 35], [false, true], [false, true]);
+fn flush_fails_exactly_if_the_outage_of_a_hub_loses_frames() {
+    let cases = iproduct!([4, 7, 12, 18, 30], [1, 6, 35], [false, true], [false, true]);
     run_cases(cases, |simulation, &(outage_seconds, end_second, has_idle_neighbour, is_silent)| {
         let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
         simulation.oracle.conditions.allows_loss = true;
@@ -105,8 +105,8 @@ fn flush_fails_exactly_if_the_outage_of_a_hub_outlasts_retention() {
         }
         let is_flushed = check_flushed(simulation).is_ok();
         let is_complete = Reception::new(simulation, chain.subscriber, track)?.check_complete().is_ok();
-        ensure!(is_flushed == (outage_seconds < 10), "`is_flushed` is {is_flushed}");
-        ensure!(is_complete || !is_flushed, "the flush has succeeded after a loss");
+        ensure!(is_flushed == is_complete, "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}");
+        ensure!(is_flushed || outage_seconds > 10, "the flush has failed within one retention");
         Ok(())
     });
 }
@@ -193,9 +193,7 @@ fn flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention() {
     run_cases([(6, true), (18, false)], check_isolation);
 }
 
-// Bug 611 is open: the origin reports a loss after 9.5 s.
 #[test]
-#[should_panic(expected = "`is_flushed` is false, `is_complete` is true")]
 fn flush_succeeds_after_an_isolation_that_has_lost_nothing() {
     run_cases([(12, true), (14, true)], check_isolation);
 }
@@ -304,4 +302,71 @@ fn viewer_that_narrows_as_it_moves_fails_no_flush() -> Result<()> {
     simulation.set_interest(subscriber, &[CAMERA]);
     simulation.run_for(seconds(3))?;
     check_flush_result(simulation, [publisher, subscriber], track, true)
+}
+
+#[test]
+fn survivor_of_two_relays_confirms_if_the_other_falls_silent() {
+    let cases = iproduct!([0, 1], [0, 1], [1, 20].map(seconds));
+    run_cases(cases, |simulation, &(silent_index, subscriber_index, end_delay)| {
+        let relays: [NodeId; 2] = add_chain(&mut simulation.world, LinkConfig::default());
+        let publisher = simulation.world.add_publisher("publisher", &relays);
+        let subscriber_relays = [relays[subscriber_index], relays[1 - subscriber_index]];
+        let subscriber = simulation.world.add_subscriber("subscriber", &subscriber_relays);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(5))?;
+        simulation.begin_faults();
+        simulation.world.power_off_node(relays[silent_index]);
+        simulation.run_for(end_delay)?;
+        check_flush_result(simulation, [publisher, subscriber], track, true)
+    });
+}
+
+/// Starts a track after two relays have lost their link. The subscriber is at the second if the publisher reaches that.
+fn check_silent_pair(simulation: &mut Simulation, &reaches_both: &bool) -> Result<()> {
+    let relays: [NodeId; 2] = add_chain(&mut simulation.world, LinkConfig::default());
+    let publisher = simulation.world.add_publisher("publisher", &relays[..=usize::from(reaches_both)]);
+    let subscriber = add_viewer(simulation, relays[usize::from(reaches_both)], "/league");
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+    Break::Silent.inject(&mut simulation.world, relays);
+    simulation.run_for(seconds(5))?;
+    let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.run_for(seconds(20))?;
+    check_flush_result(simulation, [publisher, subscriber], track, true)
+}
+
+#[test]
+fn publisher_that_reaches_both_of_two_separated_relays_succeeds() {
+    run_cases([true], check_silent_pair);
+}
+
+// Bug 826 is open: the silent relay may have subscribers of a track that it has never heard of.
+#[test]
+#[should_panic(expected = "`is_flushed` is false, `is_complete` is true")]
+fn track_that_begins_while_the_other_of_two_relays_is_silent_is_confirmed() {
+    run_cases([false], check_silent_pair);
+}
+
+#[test]
+fn outage_of_the_only_origin_late_in_a_flush_fails_it_only_after_one_retention() {
+    let cases = iproduct!([6_000, 8_000, 9_000], [4, 7, 12], [false, true]);
+    run_cases(cases, |simulation, &(crash_ms, outage_seconds, is_silent)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(15))?;
+        simulation.end_track(track);
+        simulation.world.flush_publisher(chain.publisher, 3 * RETENTION);
+        simulation.run_for(millis(crash_ms))?;
+        let inject_fault = if is_silent { World::power_off_node } else { World::crash_node };
+        inject_fault(&mut simulation.world, chain.relays[0]);
+        simulation.run_for(seconds(outage_seconds))?;
+        simulation.world.restart_node(chain.relays[0]);
+        wait_for_exit(simulation, chain.publisher, RETENTION)?;
+        Reception::new(simulation, chain.subscriber, track)?.check_complete()?;
+        let is_flushed = check_flushed(simulation).is_ok();
+        ensure!(is_flushed == (outage_seconds < 10), "`is_flushed` is {is_flushed}");
+        Ok(())
+    });
 }

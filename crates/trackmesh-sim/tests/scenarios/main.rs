@@ -34,6 +34,7 @@ mod failover;
 mod faulty_publishers;
 mod fixtures;
 mod flapping;
+mod flush_reports;
 mod flush_results;
 mod flushing;
 mod grid;

@@ -328,7 +328,9 @@ fn gap_of_a_crashed_publisher_names_no_delivered_single_frame_group() {
 /// The origin stays cut off, and the publisher's fallback is paused until the clip has expired.
 #[test]
 fn clip_that_expires_on_an_isolated_origin_is_named_before_the_prefix_gap() {
-    let delays = run_cases([seconds(13)], |simulation, &pause_after_clip| {
+    // The publisher keeps the clip for 15 s while its origin is isolated.
+    let cases = [(seconds(13), &["started at 0", "finished"][..]), (seconds(18), &["skipped"])];
+    let delays = run_cases(cases, |simulation, &(pause_after_clip, transitions)| {
         let [origin, edge] = add_chain(&mut simulation.world, LinkConfig::default());
         let publisher = simulation.world.add_publisher("publisher", &[origin, edge]);
         let viewer = add_viewer(simulation, edge, "/league");
@@ -348,7 +350,7 @@ fn clip_that_expires_on_an_isolated_origin_is_named_before_the_prefix_gap() {
         simulation.world.resume_node(edge);
         let resume_time = simulation.world.now();
         simulation.run_for(RECOVERY_TIME)?;
-        Reception::new(simulation, viewer, clip)?.check_transitions(&["skipped"])?;
+        Reception::new(simulation, viewer, clip)?.check_transitions(transitions)?;
         simulation.run_for(seconds(400))?;
 
         let mut events = iter_timed_events(simulation, viewer);

@@ -1,6 +1,6 @@
 //! The input, output and events of a relay's responders.
 
-use super::Forwarder;
+use super::{Forwarder, ForwarderEvent};
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::relay::demand::Change;
@@ -93,6 +93,9 @@ impl Forwarder {
                     super::refusals::send_refusal(context, slot, scope, path)
                 }
                 ResponderEvent::RecordsSkipped(_) => {}
+                ResponderEvent::RecordsLost { track, is_fetch } => {
+                    self.events.push_back(ForwarderEvent::GapForwarded { slot, track, is_fetch })
+                }
                 ResponderEvent::ListingUnsynced { scope, prefix } => {
                     self.examine_listing(context, ListingKey { prefix, slot, scope })
                 }

@@ -82,6 +82,10 @@ pub(super) enum ForwarderEvent {
     TrackFreed(TrackId),
     /// A publisher has announced a track whose first records its peers may have to fetch.
     TrackResumed,
+    /// The session has been sent an upstream's gap, for a fetch or else for its live stream.
+    GapForwarded { slot: Slot, track: TrackId, is_fetch: bool },
+    /// At its sweep, the track has ended and lacks records.
+    TailAwaited(TrackId),
     /// The track's live stream in the scope is still paused for its lag.
     StreamPaused(TrackId, Scope),
     /// Clients' prefixes within this one newly overlap the origin's claims.

@@ -99,6 +99,9 @@ impl Forwarder {
     fn sweep_track(&mut self, context: &mut Context, id: TrackId) {
         self.report_pending_track(context, id);
         self.report_lagging_suppliers(context, id);
+        if self.supply.awaits_tail(id) {
+            self.events.push_back(ForwarderEvent::TailAwaited(id));
+        }
         self.fan_out.expire_cursors(context, id, &self.supply.store[id]);
         self.supply.store.expire_records(context, &self.fan_out, id);
         self.supply.fan_in.update_suppliers(id, |requester, entry| {

@@ -41,6 +41,12 @@ impl Leaves {
         !self.losses.is_empty() && self.losses.values().all(|loss| loss.was_leaf)
     }
 
+    /// Returns the id of the lost neighbour, if that was a leaf and the only one.
+    pub fn find_only_lost_leaf(&self) -> Option<&str> {
+        let (id, loss) = self.losses.first_key_value().filter(|_| self.losses.len() == 1)?;
+        loss.was_leaf.then_some(id)
+    }
+
     /// As [`Self::has_lost_only_leaves`], and each has drained or crashed.
     pub fn have_all_leaves_stopped(&self) -> bool {
         let has_stopped =

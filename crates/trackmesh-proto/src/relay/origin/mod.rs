@@ -15,6 +15,7 @@ use self::holds::Holds;
 use self::leaves::Leaves;
 use self::local_watch::LocalWatch;
 use self::lost_interest::LostInterest;
+pub(super) use self::lost_interest::answer_outage;
 use self::switches::Switches;
 use self::tombstones::Tombstones;
 use crate::CloseCode;

@@ -1,0 +1,194 @@
+//! Tells publishers that the mesh has lost records of this relay's subscribers, or has yet to supply them (D9).
+//!
+//! A subscriber's own link, process and `max_lag` cause no report, so that no subscriber decides the result of a flush.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::forwarder::Forwarder;
+use super::origin::answer_outage;
+use super::role::Relay;
+use super::supply::Supply;
+use crate::budget::Work;
+use crate::context::Context;
+use crate::limits::MAX_QUERY_HOPS;
+use crate::node::Node;
+use crate::slot::Slot;
+use crate::store::TrackId;
+use crate::wire::{DeliveryState, Query, QueryBody, SessionMessage};
+use crate::{CloseReason, Epoch, PeerKind, Scope, SessionId, Timestamp};
+
+#[derive(Debug)]
+pub(super) struct DeliveryReports {
+    started_at: Timestamp,
+    by_source: BTreeMap<u64, SourceReport>,
+}
+
+/// The epoch tells a track from a later one with its id.
+type TrackKey = (TrackId, Epoch);
+
+#[derive(Debug)]
+struct SourceReport {
+    /// The ended tracks whose records are awaited, by the time of their end.
+    late_tracks: BTreeSet<(Timestamp, TrackKey)>,
+    state: DeliveryState,
+    /// The track that `DELIVERY` names.
+    track: TrackKey,
+    changed_at: Timestamp,
+    next_report_at: Timestamp,
+}
+
+impl SourceReport {
+    fn set_state(&mut self, now: Timestamp, state: DeliveryState, track: TrackKey) {
+        if (self.state, self.track) != (state, track) {
+            (self.state, self.track, self.changed_at, self.next_report_at) = (state, track, now, now);
+        }
+    }
+}
+
+impl DeliveryReports {
+    pub fn new(now: Timestamp) -> Self {
+        Self { started_at: now, by_source: BTreeMap::new() }
+    }
+
+    fn get_report(&mut self, now: Timestamp, supply: &Supply, id: TrackId) -> &mut SourceReport {
+        self.by_source.entry(supply.store[id].metadata.source.id).or_insert(SourceReport {
+            late_tracks: BTreeSet::new(),
+            state: DeliveryState::Complete,
+            track: (id, supply.store[id].epoch),
+            changed_at: now,
+            next_report_at: now,
+        })
+    }
+
+    /// Follows an upstream's gap that the session in `slot` has been sent, for a fetch if `is_fetch`.
+    pub fn handle_gap(
+        &mut self,
+        context: &Context,
+        forwarder: &Forwarder,
+        slot: Slot,
+        id: TrackId,
+        is_fetch: bool,
+    ) {
+        let (now, retention, supply) = (context.now, context.timers.retention, forwarder.get_supply());
+        let Some(track) = supply.store.get(id) else { return };
+        let Some(request) = forwarder.get_fan_out()[slot].find_subscription(context, id, track) else {
+            return;
+        };
+        // A fetch may be a rewind, unless it follows the return of a route or the restart of this relay.
+        let is_due = match is_fetch {
+            false => request.requested_at + retention / 2 <= now,
+            true if now < self.started_at + retention => {
+                request.requested_at < self.started_at + retention / 2
+            }
+            true => {
+                request.requested_at + retention / 2 <= request.routed_at
+                    && now < request.routed_at + retention
+            }
+        };
+        if is_due {
+            let report = self.get_report(now, supply, id);
+            if report.state != DeliveryState::Lost {
+                report.set_state(now, DeliveryState::Lost, (id, track.epoch));
+            }
+        }
+    }
+
+    /// Follows the sweep of an ended track that this relay lacks records of.
+    pub fn handle_incomplete_track(&mut self, context: &mut Context, forwarder: &Forwarder, id: TrackId) {
+        let (now, supply, fan_out) = (context.now, forwarder.get_supply(), forwarder.get_fan_out());
+        let Some(track) = supply.store.get(id) else { return };
+        let ended_at = track.get_join_time(now);
+        // The report must arrive before the flush of that end completes.
+        if now < ended_at + context.timers.retention / 4 * 3 {
+            return;
+        }
+        let is_awaited = fan_out.iter_readers(id).any(|(slot, cursor)| {
+            let request = fan_out[slot].find_subscription(context, id, track);
+            (cursor.has_fetches || cursor.next_seq < track.known_end)
+                && request.is_some_and(|request| request.requested_at <= ended_at)
+        });
+        if is_awaited {
+            self.get_report(now, supply, id).late_tracks.insert((ended_at, (id, track.epoch)));
+        }
+    }
+
+    /// Sends each `DELIVERY` that is new, or due for a repetition.
+    pub fn send_reports(&mut self, context: &mut Context, forwarder: &Forwarder) {
+        let (now, retention, supply) = (context.now, context.timers.retention, forwarder.get_supply());
+        let find_track = |(id, epoch): TrackKey| supply.store.get(id).filter(|track| track.epoch == epoch);
+        self.by_source.retain(|_, report| {
+            while let Some(&(_, key)) = report.late_tracks.first()
+                && find_track(key).is_none_or(|track| {
+                    !supply.awaits_tail(key.0) || forwarder.iter_subscribers(&track.path).next().is_none()
+                })
+            {
+                context.budget.spend(Work::Visit, 1);
+                report.late_tracks.pop_first();
+            }
+            if report.state != DeliveryState::Lost {
+                match report.late_tracks.first() {
+                    Some(&(_, key)) => report.set_state(now, DeliveryState::Late, key),
+                    None => report.set_state(now, DeliveryState::Complete, report.track),
+                }
+            }
+            if let Some(track) = find_track(report.track).filter(|_| now >= report.next_report_at) {
+                report.next_report_at = now + retention / 4;
+                for origin in track.origins.iter() {
+                    let (path, epoch, relay) = (track.path.clone(), track.epoch, supply.local_origin);
+                    let body = QueryBody::Delivery { path, epoch, relay, state: report.state };
+                    let query = Query::new(0, Scope::from(*origin), body);
+                    if let Some(slot) = route_report(supply, &query) {
+                        context.try_send_message(slot, query.into());
+                    }
+                }
+            }
+            report.state == DeliveryState::Late || now < report.changed_at + retention
+        });
+    }
+}
+
+impl Relay {
+    /// Handles `DELIVERY` and `OUTAGE`.
+    pub(super) fn handle_report(
+        &mut self,
+        node: &mut Node,
+        session: SessionId,
+        mut query: Box<Query>,
+    ) -> Result<(), CloseReason> {
+        match (&query.body, node.sessions[Slot::from(session)].get_peer().kind) {
+            (QueryBody::Outage(outage), PeerKind::Publisher) => {
+                answer_outage(node, &self.forwarder, self.config.id.as_str(), session.into(), outage.clone())
+            }
+            (QueryBody::Outage(outage), PeerKind::Relay) => {
+                if let Some(origin) = query.scope.get_origin() {
+                    self.origin_tracks.lost_interest.handle_report(
+                        &mut node.context,
+                        session,
+                        origin,
+                        outage.clone(),
+                    );
+                }
+            }
+            (_, PeerKind::Relay) => {
+                if let Some(slot) = route_report(self.forwarder.get_supply(), &query)
+                    && query.return_path.len() < MAX_QUERY_HOPS
+                {
+                    query.return_path.push(session);
+                    node.context.try_send_message(slot, SessionMessage::Query(query));
+                }
+            }
+            _ => return Err(CloseReason::unexpected_message("a query")),
+        }
+        Ok(())
+    }
+}
+
+/// Returns the next session on the path of a `DELIVERY` to the publisher of its track.
+fn route_report(supply: &Supply, query: &Query) -> Option<Slot> {
+    match &query.body {
+        QueryBody::Delivery { path, epoch, .. } if query.scope == supply.local_origin.into() => {
+            supply.find_publisher(supply.store.find(path, *epoch)?)
+        }
+        _ => supply.find_upstream_slot(query.scope),
+    }
+}

@@ -1,0 +1,211 @@
+//! A flush fails for a loss anywhere between the publisher and a subscriber's relay, and for no other (D9).
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::flush_results::check_flush_result;
+use crate::grid::*;
+use crate::publisher_exit::{FLUSH_TIMEOUT, check_flushed, flush_and_exit};
+use crate::reception::*;
+
+/// Returns a chain of `N` relays, its publisher and subscriber, and a track that has run for 3 s.
+fn start_chain<const N: usize>(simulation: &mut Simulation) -> Result<([NodeId; N], [NodeId; 2], TrackId)> {
+    let relays = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
+    let publisher = simulation.world.add_publisher("publisher", &relays[..1]);
+    let subscriber = add_viewer(simulation, relays[N - 1], "/league");
+    simulation.run_for(seconds(3))?;
+    let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+    simulation.run_for(seconds(3))?;
+    simulation.begin_faults();
+    simulation.oracle.conditions.allows_loss = true;
+    Ok((relays, [publisher, subscriber], track))
+}
+
+/// How a relay beyond the origin's neighbour stops supplying its subscribers.
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Link(Break),
+    Crash,
+    PowerLoss,
+}
+
+const FAULTS: [Fault; 4] =
+    [Fault::Link(Break::Silent), Fault::Link(Break::Reset), Fault::Crash, Fault::PowerLoss];
+
+impl Fault {
+    fn inject(self, world: &mut World, ends: [NodeId; 2]) {
+        match self {
+            Self::Link(kind) => kind.inject(world, ends),
+            Self::Crash => world.crash_node(ends[1]),
+            Self::PowerLoss => world.power_off_node(ends[1]),
+        }
+    }
+
+    fn repair(self, world: &mut World, ends: [NodeId; 2]) {
+        match self {
+            Self::Link(kind) => kind.repair(world, ends),
+            Self::Crash | Self::PowerLoss => world.restart_node(ends[1]),
+        }
+    }
+}
+
+/// Requires a flush that starts at `end_second` of an outage to succeed exactly if the outage `is_short`.
+fn check_outage(
+    simulation: &mut Simulation,
+    &(fault, relay_index, is_short, end_second, has_other_viewer): &(Fault, usize, bool, u64, bool),
+) -> Result<()> {
+    let (relays, [publisher, subscriber], track) = start_chain::<4>(simulation)?;
+    if has_other_viewer {
+        let edge = simulation.world.add_relay("other");
+        simulation.world.add_link(edge, relays[0], LinkConfig::default());
+        add_viewer(simulation, edge, "/league");
+        simulation.run_for(seconds(3))?;
+    }
+    let ends = [relays[relay_index - 1], relays[relay_index]];
+    fault.inject(&mut simulation.world, ends);
+    for second in 0..45 {
+        if second == if is_short { 7 } else { 20 } {
+            fault.repair(&mut simulation.world, ends);
+        } else if second == end_second {
+            simulation.end_track(track);
+            simulation.world.flush_publisher(publisher, FLUSH_TIMEOUT);
+        }
+        simulation.run_for(seconds(1))?;
+    }
+    let is_flushed = check_flushed(simulation).is_ok();
+    let is_complete = Reception::new(simulation, subscriber, track)?.check_complete().is_ok();
+    ensure!(
+        (is_flushed, is_complete) == (is_short, is_short),
+        "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
+    );
+    Ok(())
+}
+
+#[test]
+fn outage_beyond_the_first_hop_fails_a_flush_exactly_if_it_loses_frames() {
+    run_cases(iproduct!(FAULTS, [2, 3], [false, true], [1, 6, 25], [false]), check_outage);
+}
+
+#[test]
+fn subscriber_that_returns_to_a_gap_fails_the_flush_of_a_track_that_others_receive() {
+    run_cases(iproduct!(FAULTS, [1, 2, 3], [false, true], [25], [true]), check_outage);
+}
+
+// Bug 112 is open: the subscriber may have moved to the relay that still requests the track.
+#[test]
+#[should_panic(expected = "`is_flushed` is true, `is_complete` is false")]
+fn subscriber_that_stays_cut_off_fails_the_flush_of_a_track_that_others_receive() {
+    run_cases([(Fault::PowerLoss, 2, false, 1, true)], check_outage);
+}
+
+#[test]
+fn outage_of_a_hub_counts_across_a_change_of_origin() {
+    let cases = iproduct!([false, true], [Some(7), Some(18), None]);
+    run_cases(cases, |simulation, &(is_drain, outage_seconds)| {
+        let world = &mut simulation.world;
+        let [origin, hub, edge] = add_chain(world, LinkConfig::default());
+        let [fallback, idle] = ["fallback", "idle"].map(|id| world.add_relay(id));
+        for [first, second] in [[fallback, hub], [fallback, idle], [origin, idle]] {
+            world.add_link(first, second, LinkConfig::default());
+        }
+        let publisher = world.add_publisher("publisher", &[origin, fallback][..=usize::from(is_drain)]);
+        let subscriber = add_viewer(simulation, edge, "/league");
+        simulation.run_for(seconds(3))?;
+        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.world.crash_node(hub);
+        simulation.run_for(seconds(4))?;
+        match is_drain {
+            true => simulation.world.drain_relay(origin, seconds(2)),
+            false => simulation.world.restart_node(origin),
+        }
+        if let Some(outage_seconds) = outage_seconds {
+            simulation.run_for(seconds(outage_seconds - 4))?;
+            simulation.world.restart_node(hub);
+        }
+        simulation.run_for(seconds(4))?;
+        check_flush_result(simulation, [publisher, subscriber], track, outage_seconds == Some(7))
+    });
+}
+
+#[test]
+fn flush_lasts_until_a_distant_relay_has_a_large_frame() {
+    // The transfer takes 9, 13 or 20 s.
+    run_cases([4_500_000, 6_500_000, 10_000_000], |simulation, &byte_count| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let [hub, edge] = chain.get_ends(Hop::Transit);
+        simulation.world.update_link(hub, edge, |link| link.bytes_per_second = Some(500_000));
+        let pattern = TrackPattern { max_frame_count: 1, keyframe_bytes: byte_count, ..TrackPattern::VIDEO };
+        let track = simulation.publish_track(chain.publisher, CAMERA, pattern);
+        simulation.end_track(track);
+        let is_flushed = flush_and_exit(simulation, chain.publisher).is_ok();
+        simulation.world.crash_node(hub);
+        simulation.run_for(RETENTION)?;
+        let is_complete = Reception::new(simulation, chain.subscriber, track)?.check_complete().is_ok();
+        let is_expected = byte_count < 10_000_000;
+        ensure!(
+            (is_flushed, is_complete) == (is_expected, is_expected),
+            "`is_flushed` is {is_flushed}, `is_complete` is {is_complete}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn groups_that_a_full_link_has_skipped_fail_a_flush_unless_it_is_that_of_the_subscriber() {
+    run_cases([Hop::Origin, Hop::Transit, Hop::Subscriber], |simulation, &hop| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::with_frame_bytes(4_000));
+        let [first, second] = chain.get_ends(hop);
+        for (rate, duration) in [(Some(30_000), 25), (None, 5)] {
+            simulation.world.update_link(first, second, |link| link.bytes_per_second = rate);
+            simulation.run_for(seconds(duration))?;
+        }
+        simulation.end_track(track);
+        let is_flushed = flush_and_exit(simulation, chain.publisher).is_ok();
+        ensure!(!list_gaps(simulation, chain.subscriber).is_empty(), "the subscriber has no gap");
+        ensure!(is_flushed == (hop == Hop::Subscriber), "`is_flushed` is {is_flushed}");
+        Ok(())
+    });
+}
+
+#[test]
+fn break_of_a_subscriber_fails_no_flush() {
+    run_cases(BREAKS, |simulation, kind| {
+        let (relays, [publisher, subscriber], track) = start_chain::<3>(simulation)?;
+        simulation.run_for(RETENTION)?;
+        kind.inject(&mut simulation.world, [relays[2], subscriber]);
+        simulation.run_for(seconds(20))?;
+        kind.repair(&mut simulation.world, [relays[2], subscriber]);
+        simulation.run_for(seconds(5))?;
+        simulation.end_track(track);
+        flush_and_exit(simulation, publisher)?;
+        ensure!(!list_gaps(simulation, subscriber).is_empty(), "the subscriber has no gap");
+        Ok(())
+    });
+}
+
+#[test]
+fn viewer_that_leaves_after_a_distant_failover_fails_no_flush() {
+    run_cases(iproduct!(FAULTS, [0, 1, 2]), |simulation, &(fault, fallback_index)| {
+        let relays: [NodeId; 4] = add_chain(&mut simulation.world, LinkConfig::with_delay(millis(10)));
+        let publisher = simulation.world.add_publisher("publisher", &relays[..1]);
+        let fallback = simulation.world.add_relay("fallback");
+        simulation.world.add_link(fallback, relays[fallback_index], LinkConfig::default());
+        let subscriber = simulation.world.add_subscriber("subscriber", &[relays[3], fallback]);
+        simulation.set_interest(subscriber, &["/league"]);
+        simulation.run_for(seconds(3))?;
+        let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        fault.inject(&mut simulation.world, [relays[2], relays[3]]);
+        simulation.run_for(seconds(3))?;
+        simulation.set_interest(subscriber, &[]);
+        simulation.run_for(seconds(20))?;
+        simulation.end_track(track);
+        flush_and_exit(simulation, publisher).map(drop)
+    });
+}
