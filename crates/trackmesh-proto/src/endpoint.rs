@@ -127,6 +127,8 @@ pub enum SessionEvent {
         kind: PeerKind,
         token_identity: Option<Box<crate::TokenIdentity>>,
     },
+    /// The relay has refused a renewed token, and the session continues with its earlier one. Only a client emits it.
+    TokenRefused { session: SessionId, peer: String, reason: CloseReason },
     /// The session is released; exactly one is emitted for each session. The driver writes its
     /// unsent bytes, then `final_output`, for a bounded time, and closes the transport.
     Closed {

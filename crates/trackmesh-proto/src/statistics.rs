@@ -51,6 +51,7 @@ pub(crate) enum Counter {
     LoadProbes,
     LoadReturns,
     FlushesConfirmed,
+    RenewalsRefused,
     SeeksReceived,
     RefusalsSent,
     StandbySessionsActivated,

@@ -104,6 +104,10 @@ fn encodes_session_messages() {
         (SessionMessage::Ack { bytes_read: 300 }, b"\x03\x02\xac\x02"),
         (SessionMessage::Ping, b"\x04\0"),
         (SessionMessage::Token(Token("t".into())), b"\x05\x02\x01t"),
+        (
+            SessionMessage::TokenRefused(CloseReason::new(CloseCode::Unauthenticated, "x")),
+            b"\x69\x03\x0b\x01x",
+        ),
         (SessionMessage::Grant(PrefixSet::all()), b"\x06\x03\x01\x01/"),
         (SessionMessage::LinkCost(None), b"\x07\x01\0"),
         (SessionMessage::Routing(&[7; 200]), &[&b"\x08\xc8\x01"[..], &[7; 200]].concat()),

@@ -93,7 +93,7 @@ struct Link {
     /// That of its relay's `HELLO`.
     max_share_prefixes: Option<u64>,
     renewal: Renewal,
-    /// That of the last token that it has presented.
+    /// That of the last token that it has presented, unless that was refused.
     token_version: u64,
 }
 
@@ -159,7 +159,12 @@ impl Client {
 
     pub fn build_hello(&self, relay_index: usize) -> Hello {
         let (ClientConfig { name, max_lag, .. }, (_, token)) = (&self.config, self.select_token(relay_index));
-        Hello { max_lag: *max_lag, token: Token(token.into()), ..Hello::new(self.kind, name) }
+        Hello {
+            max_lag: *max_lag,
+            token: Token(token.into()),
+            accepts_token_refusal: true,
+            ..Hello::new(self.kind, name)
+        }
     }
 
     pub fn handle_opened(&mut self, node: &mut Node, slot: Slot) {
@@ -326,6 +331,7 @@ impl Client {
         let link = self.get_link(slot);
         match message {
             SessionMessage::GoAway { .. } => link.is_draining = true,
+            SessionMessage::TokenRefused(reason) => self.handle_refusal(node, slot, reason)?,
             SessionMessage::Partition(partition) => {
                 link.partition_lost_at = partition.is_none().then(|| node.now());
                 node.sessions[slot].peer.as_mut().expect("the session is established").partition = partition

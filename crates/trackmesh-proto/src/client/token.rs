@@ -10,7 +10,7 @@ use crate::node::Node;
 use crate::slot::Slot;
 use crate::wire::SessionMessage;
 use crate::wire::Token;
-use crate::{CloseCode, CloseReason, PeerKind};
+use crate::{CloseCode, CloseReason, PeerKind, SessionEvent};
 
 /// A token that no relay would accept. The client keeps its previous one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
@@ -46,6 +46,8 @@ pub(super) enum Renewal {
     /// `GRANT` is awaited. The session has no interest set to cut unless it `was_active` at its `TOKEN`.
     Sent {
         was_active: bool,
+        /// That of the token which the session keeps if this one is refused.
+        old_version: u64,
     },
 }
 
@@ -123,14 +125,16 @@ impl Client {
             let (version, token) = self.select_token(relay_index);
             batch.write_session_message(SessionMessage::Token(Token(token.into())));
             let link = self.get_link(slot);
-            (link.renewal, link.token_version) = (Renewal::Sent { was_active }, version);
+            (link.renewal, link.token_version) =
+                (Renewal::Sent { was_active, old_version: link.token_version }, version);
         }
     }
 
     /// Accepts only the `GRANT` that answers `TOKEN`. Returns whether it is the marker of a cut.
     pub fn handle_grant(&mut self, context: &mut Context, slot: Slot) -> Result<bool, CloseReason> {
-        let Link { renewal: Renewal::Sent { was_active }, token_version, relay_index, activated_at, .. } =
-            *self.get_link(slot)
+        let Link {
+            renewal: Renewal::Sent { was_active, .. }, token_version, relay_index, activated_at, ..
+        } = *self.get_link(slot)
         else {
             return Err(CloseReason::unexpected_message("GRANT"));
         };
@@ -143,6 +147,30 @@ impl Client {
         self.get_link(slot).renewal = if is_due { Renewal::Due } else { Renewal::Done };
         context.urgent.push(slot);
         Ok(was_active)
+    }
+
+    /// Handles `TOKEN_REFUSED`.
+    pub(super) fn handle_refusal(
+        &mut self,
+        node: &mut Node,
+        slot: Slot,
+        reason: CloseReason,
+    ) -> Result<(), CloseReason> {
+        let Link { renewal: Renewal::Sent { old_version, .. }, token_version, relay_index, .. } =
+            *self.get_link(slot)
+        else {
+            return Err(CloseReason::unexpected_message("TOKEN_REFUSED"));
+        };
+        if token_version == self.tokens.version {
+            self.tokens.refusing_relays.insert(relay_index);
+        }
+        let is_due = ![old_version, token_version].contains(&self.select_token(relay_index).0);
+        let (link, session) = (self.get_link(slot), &node.sessions[slot]);
+        (link.renewal, link.token_version) = (if is_due { Renewal::Due } else { Renewal::Done }, old_version);
+        node.context.urgent.push(slot);
+        let peer = session.get_peer().name.clone();
+        node.events.push_back(SessionEvent::TokenRefused { session: session.id, peer, reason });
+        Ok(())
     }
 
     /// Returns `reason`, or else one that is no refusal if the relay in `slot` may accept another token.

@@ -10,6 +10,7 @@ use crate::requester::RequesterPolicy;
 use crate::responder::ResponderPolicy;
 use crate::session::Session;
 use crate::slot::Slot;
+use crate::statistics::Counter;
 use crate::wire::{Hello, SessionMessage};
 use crate::{CloseCode, CloseReason, Limits, PeerKind, SessionId, check_source_priority};
 
@@ -160,7 +161,13 @@ impl Relay {
         self.forwarder.get_responder_mut(slot).check_edit_rate(node.now())?;
         let old_rights =
             self.admission.get_grant(id).map(|grant| (grant.publish.clone(), grant.max_source_priority));
-        self.admission.authorize_client(&mut node.context, &mut node.sessions[slot], token)?;
+        // A signature check, or a visit of every track, takes as long as a whole slice of other input.
+        if let Err(reason) =
+            self.admission.authorize_client(&mut node.context, &mut node.sessions[slot], token)
+        {
+            node.context.budget.exhaust();
+            return refuse_token(node, id, reason);
+        }
         self.origin_tracks.expired_publishers.remove_session(slot);
         self.apply_policy(node, id);
         let grant = self.admission.get_grant(id).expect("the client has been authorized");
@@ -188,8 +195,17 @@ impl Relay {
         self.forwarder.restrict_interest(&mut node.context, slot, &grant.subscribe)?;
         self.unsent_messages.insert(id, SessionMessage::Grant(grant.subscribe.clone()));
         self.record_grant(&node.context, id);
-        // A signature check, or a visit of every track, takes as long as a whole slice of other input.
         node.context.budget.exhaust();
         Ok(())
     }
+}
+
+/// Answers a `TOKEN` that is not accepted. An error closes the session of a client that would keep waiting for `GRANT`.
+fn refuse_token(node: &mut Node, session: SessionId, reason: CloseReason) -> Result<(), CloseReason> {
+    if !node.sessions[Slot::from(session)].get_peer().accepts_token_refusal {
+        return Err(reason);
+    }
+    node.context.statistics.increment(Counter::RenewalsRefused);
+    node.context.send_message(session.into(), SessionMessage::TokenRefused(reason));
+    Ok(())
 }

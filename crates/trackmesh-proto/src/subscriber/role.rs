@@ -250,17 +250,21 @@ impl<C: Consumer> Receiver<C> {
                 self.finish_cut(context);
             }
             self.interest.follow_grant(context.now, grant);
-            // The cuts differ if a session has missed a token, or if its relay ignores tokens.
-            for slot in self.client.iter_active_slots() {
-                if self.client.iter_renewing_slots().all(|other| other != slot)
-                    && !self.feed.has_interest(slot, &self.interest.build_sent_set(slot))
-                {
-                    self.client.redial_for_renewal(node, slot);
-                }
-            }
+            self.redial_diverged_sessions(node);
         }
         self.client.mark_changed();
         Ok(())
+    }
+
+    /// The cuts differ if a session has missed a token, or if its relay ignores or refuses it.
+    fn redial_diverged_sessions(&self, node: &mut Node) {
+        for slot in self.client.iter_active_slots() {
+            if self.client.iter_renewing_slots().all(|other| other != slot)
+                && !self.feed.has_interest(slot, &self.interest.build_sent_set(slot))
+            {
+                self.client.redial_for_renewal(node, slot);
+            }
+        }
     }
 
     fn start_cut(&mut self, context: &mut Context, request: Request) {
@@ -410,6 +414,10 @@ impl<C: Consumer> Role for Receiver<C> {
         }
         match message {
             SessionMessage::Grant(grant) => self.handle_grant(node, session.into(), &grant)?,
+            SessionMessage::TokenRefused(_) => {
+                self.client.handle_message(node, session.into(), message)?;
+                self.redial_diverged_sessions(node);
+            }
             SessionMessage::Query(answer) if matches!(answer.body, QueryBody::Padding { .. }) => {
                 self.client.handle_padding(&mut node.context, session.into(), &answer)
             }

@@ -65,10 +65,8 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
     };
     let message = match message_type {
         MessageType::Hello => Message::Session(SessionMessage::Hello(Hello::decode(reader)?.into())),
-        MessageType::Close => Message::Session(SessionMessage::Close(CloseReason::new(
-            CloseCode::from_repr(reader.read_u8()?).unwrap_or(CloseCode::Unknown),
-            reader.read_text("detail length", MAX_DETAIL_BYTES)?,
-        ))),
+        MessageType::Close => Message::Session(SessionMessage::Close(read_reason(reader)?)),
+        MessageType::TokenRefused => Message::Session(SessionMessage::TokenRefused(read_reason(reader)?)),
         MessageType::GoAway => {
             Message::Session(SessionMessage::GoAway { deadline: reader.read_duration("deadline")? })
         }
@@ -281,6 +279,11 @@ fn read_positive(reader: &mut Reader<'_>, field: &'static str, max_value: u64) -
         0 => Err(WireError::InvalidValue { field, value: 0 }),
         value => Ok(value),
     }
+}
+
+fn read_reason(reader: &mut Reader<'_>) -> Result<CloseReason, WireError> {
+    let code = CloseCode::from_repr(reader.read_u8()?).unwrap_or(CloseCode::Unknown);
+    Ok(CloseReason::new(code, reader.read_text("detail length", MAX_DETAIL_BYTES)?))
 }
 
 pub(super) fn read_token(reader: &mut Reader<'_>) -> Result<Token, WireError> {

@@ -48,10 +48,10 @@ impl SessionMessage<'_> {
                 hello.encode(body);
                 MessageType::Hello
             }
-            Self::Close(reason) => {
+            Self::Close(reason) | Self::TokenRefused(reason) => {
                 body.push(reason.code as u8);
                 write_truncated(body, &reason.detail, MAX_DETAIL_BYTES);
-                MessageType::Close
+                if matches!(self, Self::Close(_)) { MessageType::Close } else { MessageType::TokenRefused }
             }
             Self::Ack { bytes_read } => {
                 body.write_varint(*bytes_read);

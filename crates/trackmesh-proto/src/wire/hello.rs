@@ -20,6 +20,7 @@ const MAX_ENTRIES: u8 = 7;
 const PARTITION: u8 = 8;
 const MAX_SHARE_PREFIXES: u8 = 9;
 const REPORTS_DRAINS: u8 = 10;
+const ACCEPTS_TOKEN_REFUSAL: u8 = 11;
 
 /// The first message in each direction.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -47,6 +48,8 @@ pub struct Hello {
     pub max_share_prefixes: Option<u64>,
     /// Whether a relay sends `ORIGIN_DRAIN`, as each does from 0.5.0 (D12).
     pub reports_drains: bool,
+    /// Whether a client handles `TOKEN_REFUSED`, as each does from 0.5.0.
+    pub accepts_token_refusal: bool,
     pub parameters: Parameters,
 }
 
@@ -70,6 +73,7 @@ impl Hello {
             partition,
             max_share_prefixes: None,
             reports_drains: false,
+            accepts_token_refusal: false,
             parameters,
         }
     }
@@ -99,6 +103,7 @@ impl Hello {
         write_parameter(body, PARTITION, self.partition.map(|origin| origin.0), Vec::write_u64);
         write_parameter(body, MAX_SHARE_PREFIXES, self.max_share_prefixes, Vec::write_u64);
         write_parameter(body, REPORTS_DRAINS, self.reports_drains.then_some(()), |_, ()| {});
+        write_parameter(body, ACCEPTS_TOKEN_REFUSAL, self.accepts_token_refusal.then_some(()), |_, ()| {});
         self.parameters.encode(body);
     }
 
@@ -127,6 +132,7 @@ impl Hello {
                 PARTITION => hello.partition = value.read_origin()?,
                 MAX_SHARE_PREFIXES => hello.max_share_prefixes = Some(value.read_u64()?),
                 REPORTS_DRAINS => hello.reports_drains = true,
+                ACCEPTS_TOKEN_REFUSAL => hello.accepts_token_refusal = true,
                 _ => return Ok(false),
             }
             Ok(true)

@@ -67,6 +67,7 @@ pub(super) enum MessageType {
     Split = 0x5b,
     Overdue = 0x5f,
     PublishGrant = 0x68,
+    TokenRefused = 0x69,
     Leaf = 0x6c,
     Delivery = 0x6e,
     Outage = 0x6f,
@@ -114,6 +115,8 @@ pub enum SessionMessage<'a> {
     Token(Token),
     /// Answers `Token`, and is a marker that cuts the client's interest sets to these prefixes.
     Grant(PrefixSet),
+    /// Answers `Token` in place of `Grant`. The session keeps its earlier token.
+    TokenRefused(CloseReason),
     LinkCost(Option<u32>),
     /// The proof that the sender has a new certificate, which the driver checks. Only between relays.
     Certificate(Vec<u8>),

@@ -269,6 +269,7 @@ impl Scheduler {
                     self.update_session(session, |session| _ = session.proof_sender.send(proof))
                 }
                 SessionEvent::RelayIdConflict { id } => _ = self.id_conflicts.try_send(id),
+                SessionEvent::TokenRefused { .. } => unreachable!("only a client emits this event"),
             }
         }
     }

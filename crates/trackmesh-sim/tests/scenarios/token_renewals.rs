@@ -5,6 +5,7 @@ use std::sync::Arc;
 use trackmesh_proto::*;
 
 use crate::common::*;
+use crate::grid::iproduct;
 
 /// Accepts `PREFIX` and `PREFIX SECONDS`, except for the one token that it holds.
 struct TextAuthorizer(&'static str);
@@ -142,6 +143,28 @@ fn refused_renewal_leaves_the_previous_token_in_use_until_that_is_refused() {
             if reason.code.is_refusal())
     };
     assert!(observations.iter().any(is_final_refusal));
+}
+
+#[test]
+fn refused_renewal_closes_no_session() {
+    let cases = iproduct!([["/a", "/a"], ["/a", ""], ["", "/a"]], [false, true], [1, 2]);
+    for (refused_tokens, is_partitioned, renewal_count) in cases {
+        let mut mesh = Mesh::start("/a 60", refused_tokens);
+        if is_partitioned {
+            mesh.world.cut_link(mesh.relays[0], mesh.relays[1]);
+        }
+        mesh.assert_delivery("/a/first");
+        for _ in 0..renewal_count {
+            mesh.renew_tokens("/a");
+            mesh.world.run_for(millis(1));
+        }
+        mesh.assert_delivery("/a/second");
+        mesh.renew_tokens("/");
+        mesh.assert_delivery("/b");
+        for client in [mesh.publisher, mesh.subscriber] {
+            assert_eq!(mesh.world.get_metrics(client).closes.values().sum::<u64>(), 0);
+        }
+    }
 }
 
 #[test]

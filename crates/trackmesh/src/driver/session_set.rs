@@ -129,6 +129,10 @@ impl SessionSet {
                 self.shutdowns.spawn(session.shut_down(final_output));
                 StepEvent::Closed { target, reason, was_established: !peer.is_empty(), is_standby }
             }
+            SessionEvent::TokenRefused { peer, reason, .. } => {
+                tracing::warn!(relay = peer, %reason, "the renewed token was refused; keeping the previous token");
+                return self.take_event(state);
+            }
             SessionEvent::RelayIdConflict { .. } | SessionEvent::CertificateReceived { .. } => {
                 unreachable!("only a relay emits this event")
             }
