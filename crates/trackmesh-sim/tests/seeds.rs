@@ -84,13 +84,6 @@ fn scenario_silent_stall_4005727_passes() {
     run_failing_scenario("silent-stall-4005727");
 }
 
-// Bug 620 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_needless_gap_722815_passes() {
-    run_failing_scenario("needless-gap-722815");
-}
-
 // Bug 631 is open.
 #[test]
 #[should_panic(expected = "the scenario of an open bug fails")]

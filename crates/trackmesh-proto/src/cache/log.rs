@@ -133,8 +133,8 @@ impl Log {
     }
 
     /// Frees the unused capacity of the segments, and returns its size.
-    pub fn trim_capacity(&mut self) -> usize {
-        self.segments.iter_mut().map(Segment::trim_capacity).sum()
+    pub fn trim_capacity(&mut self, includes_newest: bool) -> usize {
+        self.segments.iter_mut().rev().skip(usize::from(!includes_newest)).map(Segment::trim_capacity).sum()
     }
 
     /// Returns the bytes of the newest segments, and the time in which they have arrived.

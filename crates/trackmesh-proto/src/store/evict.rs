@@ -1,9 +1,10 @@
 //! Which cached records to drop, at retention and when the cache is over budget (D1).
 //!
 //! The order is that of [`STEPS`], and within a step the oldest segments of a sample of tracks go first, whatever
-//! the size of their tracks. After the first step, which takes nothing that a reader or a join needs:
+//! the size of their tracks. The first step takes nothing that a reader or a join needs.
 //!
-//! - A publisher has the only copy. It frees unused capacity before any record, and then evicts only the excess.
+//! - A publisher has the only copy, which a recovery may need. It frees unused capacity before any record, and after the
+//!   first step evicts only the excess.
 //! - Any other endpoint can fetch again. It evicts whole backlogs in rotation, which frees space for those fetches.
 
 use crate::store::Eviction;
@@ -151,6 +152,9 @@ impl TrackStore {
     #[cold]
     fn evict_until(&mut self, context: &mut Context, readers: &impl Readers, target_bytes: usize) -> bool {
         self.evictor.has_unread_hole = false;
+        if !readers.can_refetch_records() && self.trim_open_groups(target_bytes) {
+            return true;
+        }
         for (tier, protection) in STEPS {
             if protection == Protection::ContiguousRecords && !self.evictor.has_unread_hole {
                 continue;
@@ -178,6 +182,20 @@ impl TrackStore {
         false
     }
 
+    /// Frees the unused capacity of the tracks that have only an open group. Returns whether that is enough for one call.
+    fn trim_open_groups(&mut self, target_bytes: usize) -> bool {
+        let (protection, budget) = (Protection::EndRecord, WorkBudget::default());
+        let step = &mut Step { protection, target_bytes, budget, protected_count: 0 };
+        for start in (0..).step_by(SAMPLE_LENGTH) {
+            let ids =
+                self.evictor.candidates.draw_sample(Tier::OpenGroup, start..start + SAMPLE_LENGTH).to_vec();
+            if !self.trim_sample(step, &ids) || self.has_reached_target(step) {
+                break;
+            }
+        }
+        self.has_reached_target(step)
+    }
+
     /// Returns whether enough has been evicted for one call.
     fn has_reached_target(&self, step: &Step) -> bool {
         self.cache_bytes
@@ -186,9 +204,11 @@ impl TrackStore {
 
     /// Frees the unused capacity of the tracks `ids`. Returns whether so many had some that other tracks will too.
     fn trim_sample(&mut self, step: &mut Step, ids: &[TrackId]) -> bool {
+        // The first step is routine for a full cache, so it spares the segments that are still being filled.
+        let includes_newest = step.protection != Protection::UnreadRecords;
         let mut trimmed_count = 0;
         for id in ids {
-            let freed_bytes = self.tracks[id.index()].log.trim_capacity();
+            let freed_bytes = self.tracks[id.index()].log.trim_capacity(includes_newest);
             self.cache_bytes -= freed_bytes;
             trimmed_count += usize::from(freed_bytes > 0);
         }
@@ -209,13 +229,13 @@ impl TrackStore {
         step.budget.spend(Work::Visit, ids.len() / 4);
         let is_first_step = step.protection == Protection::UnreadRecords;
         let loses_records = !is_first_step && !readers.can_refetch_records();
-        if loses_records && self.trim_sample(step, ids) {
+        if !readers.can_refetch_records() && self.trim_sample(step, ids) {
             return self.has_reached_target(step);
         }
         let find_oldest_write = |id: TrackId| {
             let track = &self.tracks[id.index()];
-            let mut filter = loses_records
-                .then(|| SegmentFilter::new(&context.limits, readers, id, track, step.protection));
+            let mut filter =
+                loses_records.then(|| SegmentFilter::new(context, readers, id, track, step.protection));
             let mut segments = track.log.iter_segments();
             segments
                 .find(|segment| filter.as_mut().is_none_or(|filter| !filter.check_protected(segment)))
@@ -291,7 +311,7 @@ impl TrackStore {
         if track.log.get_first_arrival().is_none_or(|arrival| context.now < arrival + age_limit) {
             return 0;
         }
-        let mut filter = SegmentFilter::new(&context.limits, readers, id, track, protection);
+        let mut filter = SegmentFilter::new(context, readers, id, track, protection);
         let freed_bytes = track.log.retain(|segment| {
             let is_kept = filter.check_protected(segment)
                 || quota_bytes == 0

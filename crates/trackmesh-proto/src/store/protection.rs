@@ -5,7 +5,8 @@ use std::iter::Peekable;
 use super::evict::get_max_bytes;
 use super::{Readers, Track, TrackId};
 use crate::cache::Segment;
-use crate::{Limits, Seq};
+use crate::context::Context;
+use crate::{Seq, Timestamp};
 
 /// The records that eviction spares whatever their age, from most to fewest.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -30,6 +31,8 @@ pub(super) struct SegmentFilter {
     join_seq: Seq,
     keeps_open_group: bool,
     is_ended: bool,
+    /// A publisher's records from this time have not waited for longer than a working link takes.
+    kept_since: Option<Timestamp>,
     /// The readers' positions after the last checked segment, in ascending order.
     cursors: Peekable<std::vec::IntoIter<Seq>>,
     is_after_cursor: bool,
@@ -43,13 +46,15 @@ pub(super) struct SegmentFilter {
 
 impl SegmentFilter {
     pub fn new(
-        limits: &Limits,
+        context: &Context,
         readers: &impl Readers,
         id: TrackId,
         track: &Track,
         protection: Protection,
     ) -> Self {
-        let mut cursors = Vec::new();
+        let (limits, mut cursors) = (&context.limits, Vec::new());
+        let keeps_new_records = !readers.can_refetch_records()
+            && matches!(protection, Protection::ContiguousRecords | Protection::OpenAndCurrentGroups);
         readers.list_read_seqs(id, track, &mut cursors);
         cursors.sort_unstable();
         Self {
@@ -63,6 +68,8 @@ impl SegmentFilter {
                         | Protection::OpenAndCurrentGroups
                 ),
             is_ended: track.is_ended,
+            kept_since: keeps_new_records
+                .then(|| context.now.saturating_sub(context.timers.unusable_timeout)),
             cursors: cursors.into_iter().peekable(),
             is_after_cursor: false,
             contiguous_end: None,
@@ -102,6 +109,7 @@ impl SegmentFilter {
         };
         self.has_unread_hole |= self.is_after_cursor && self.contiguous_end.is_none();
         is_needed
+            || self.kept_since.is_some_and(|time| segment.written_at > time)
             || (self.keeps_open_group && seqs.end > self.join_seq)
             || (self.is_ended && seqs.contains(&self.join_seq))
     }
