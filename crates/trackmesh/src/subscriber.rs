@@ -117,6 +117,19 @@ impl SubscriberHandle {
         self.shared.update_source(|core, now| core.request_groups(now, track, epoch, groups))
     }
 
+    /// For the gateway: a group that had closed `max_age` ago counts as expired.
+    #[doc(hidden)]
+    pub fn request_recent_groups(
+        &self,
+        track: Path,
+        epoch: Epoch,
+        groups: std::ops::Range<u64>,
+        max_age: Option<std::time::Duration>,
+    ) -> u64 {
+        self.shared
+            .update_source(|core, now| core.request_recent_groups(now, (track, epoch), groups, max_age))
+    }
+
     /// Returns the epochs of a covered `track` that [`request_groups`](Self::request_groups) can name, with their sources.
     pub fn list_epochs(&self, track: &Path) -> Vec<(Epoch, crate::Source)> {
         self.shared.lock().role.source.list_epochs(track)

@@ -249,7 +249,18 @@ impl RelaySnapshot {
         let routes = self.epochs.iter().flat_map(|track| &track.upstreams);
         let origins = routes.map(|route| &*route.origin).chain(claimants.map(|origin| &*origin.origin));
         let mut listed_origins = HashSet::new();
-        origins.filter(|origin| listed_origins.insert(*origin)).collect()
+        origins.filter(|origin| !self.has_restarted(origin) && listed_origins.insert(*origin)).collect()
+    }
+
+    /// Returns whether `origin` is unreachable, although a relay with its id is reachable.
+    fn has_restarted(&self, origin: &str) -> bool {
+        self.origins.iter().any(|old| {
+            let mut links =
+                self.sessions.iter().filter(|session| session.kind == "relay" && session.is_usable);
+            (old.origin == origin && old.cost.is_none())
+                && (self.origins.iter().any(|new| new.relay_id == old.relay_id && new.cost.is_some())
+                    || links.any(|link| link.peer == old.relay_id))
+        })
     }
 
     fn find_session(&self, id: u64) -> Option<&SessionStatus> {

@@ -34,7 +34,12 @@ impl Tracer<'_> {
         if has_cause(&branch.diagnosis) {
             return branch;
         }
-        for origin in start.origins.iter().take(MAX_FOLLOWED_ORIGINS) {
+        for origin in start
+            .origins
+            .iter()
+            .filter(|origin| !start.has_restarted(&origin.origin))
+            .take(MAX_FOLLOWED_ORIGINS)
+        {
             let branch = self.follow_origin(start.clone(), &origin.origin).await;
             if has_cause(&branch.diagnosis) {
                 return branch;

@@ -291,7 +291,7 @@ impl Egress {
         let Some(writer) = self.tracks.get_mut(path).and_then(|track| track.writer.as_mut()) else { return };
         update(writer);
         writer.advance_backfill(|epoch, groups| {
-            let fetch_id = self.subscriber.request_groups(path.clone(), epoch, groups);
+            let fetch_id = self.lifted_denials.request_groups(&self.subscriber, path.clone(), epoch, groups);
             self.backfill_paths.insert(fetch_id, path.clone());
             fetch_id
         });
@@ -304,7 +304,8 @@ impl Egress {
 
     fn start_fetch(&mut self, MeshFetch { path, epoch, groups, reply }: MeshFetch) {
         self.get_track(&path).writer.iter_mut().for_each(|writer| writer.record_fetch());
-        self.fetch_replies.insert(self.subscriber.request_groups(path, epoch, groups), reply);
+        self.fetch_replies
+            .insert(self.lifted_denials.request_groups(&self.subscriber, path, epoch, groups), reply);
     }
 
     /// Returns the epochs of `path` that other sessions of the delivered encoder have published.
@@ -337,7 +338,6 @@ impl Egress {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Frame(frame) => {
-                self.lifted_denials.record_live_frame(&frame);
                 let path = frame.track.clone();
                 let track = self.get_track(&path);
                 track.handle_frame(frame);
@@ -361,7 +361,6 @@ impl Egress {
                 }
             }
             Event::Fetched { fetch_id, result, .. } => {
-                let result = result.and_then(|frames| self.lifted_denials.check_frames(frames));
                 match self.backfill_paths.remove(&fetch_id) {
                     Some(path) => {
                         self.update_writer(&path, |writer| writer.handle_backfill_result(fetch_id, result))

@@ -10,14 +10,24 @@ use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, SeekTarget};
 use crate::{Epoch, Path, Prefix, PrefixSet, Scope, Timestamp};
 
+/// That of a join time, which is rounded up.
+const TIME_RESOLUTION: Duration = Duration::from_millis(1);
+
 #[derive(Default)]
 pub(super) struct Lifts {
     /// The prefixes that were denied until each recent change. Some cache may still have their records from then.
     former_prefixes: Vec<(Timestamp, PrefixSet)>,
     /// When each prefix was last allowed again. An origin's `cache_duration` is unknown, so none is forgotten.
     times: BTreeMap<Prefix, Timestamp>,
-    /// The time of the lift of each track whose publisher is being asked. Each has a [`Timer::Lift`].
-    questions: BTreeMap<TrackId, Timestamp>,
+    /// The latest lift of each track. One that is unanswered has a [`Timer::Lift`].
+    questions: BTreeMap<TrackId, (Timestamp, QuestionState)>,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum QuestionState {
+    AwaitingRoute,
+    Sent,
+    Answered,
 }
 
 /// Returns for how long a record may be cached. A segment expires as a whole, so a record can outlive its retention.
@@ -37,13 +47,7 @@ impl Lifts {
             self.times.insert(prefix.clone(), context.now);
             let index = forwarder.get_supply().store.get_index();
             for id in Vec::from_iter(index.iter_range(Scope::ANY, prefix.to_range())) {
-                let join = forwarder.get_supply().store[id].join;
-                forwarder.withhold_groups(id, join);
-                if !forwarder.get_supply().store[id].is_ended {
-                    // Later groups of the denied period may be on their way.
-                    forwarder.set_lift_pending(context, id, true);
-                    self.start_question(context, id, context.now);
-                }
+                self.start_question(context, forwarder, id, context.now);
             }
         }
         if !prefixes.is_empty() {
@@ -51,12 +55,48 @@ impl Lifts {
         }
     }
 
-    fn start_question(&mut self, context: &mut Context, id: TrackId, lifted_at: Timestamp) {
-        self.questions.insert(id, lifted_at);
+    /// Withholds track `id` until its first allowed group is known. Later groups of the denied period may be on their way.
+    fn start_question(
+        &mut self,
+        context: &mut Context,
+        forwarder: &mut Forwarder,
+        id: TrackId,
+        lifted_at: Timestamp,
+    ) {
+        let track = &forwarder.get_supply().store[id];
+        let (join, is_ended) = (track.join, track.is_ended);
+        if track.get_join_time(context.now) <= lifted_at + TIME_RESOLUTION {
+            forwarder.withhold_groups(id, join);
+            if is_ended {
+                return self.finish_question(context, forwarder, id, lifted_at);
+            }
+        }
+        self.questions.insert(id, (lifted_at, QuestionState::Sent));
+        forwarder.set_lift_pending(context, id, true);
         context.start_timer(Timer::Lift(id), Duration::ZERO);
     }
 
-    /// Keeps a `SEEK` for an age from reaching into a lifted denial. That of a relay is limited only at the origin.
+    fn finish_question(
+        &mut self,
+        context: &mut Context,
+        forwarder: &mut Forwarder,
+        id: TrackId,
+        lifted_at: Timestamp,
+    ) {
+        self.questions.insert(id, (lifted_at, QuestionState::Answered));
+        context.timer_table.stop(Timer::Lift(id));
+        forwarder.set_lift_pending(context, id, false);
+    }
+
+    /// Follows a change of the routes of track `id`.
+    #[inline]
+    pub fn handle_track_changed(&mut self, context: &mut Context, id: TrackId) {
+        if self.questions.get(&id).is_some_and(|(_, state)| *state == QuestionState::AwaitingRoute) {
+            context.start_timer(Timer::Lift(id), Duration::ZERO);
+        }
+    }
+
+    /// Keeps a client's `SEEK` for an age from reaching into a lifted denial.
     pub fn limit_seek(&self, now: Timestamp, query: &mut QueryBody) {
         if let QueryBody::Seek { path, target: SeekTarget::Age(age), .. } = query
             && !self.times.is_empty()
@@ -83,59 +123,48 @@ impl Lifts {
         lifted_at: Timestamp,
     ) {
         let store = &forwarder.get_supply().store;
-        let Some(id) =
-            store.find(path, epoch).filter(|id| lifted_at + store[*id].get_age(context.now) > context.now)
-        else {
-            return;
-        };
-        if store[id].get_join_time(context.now) <= lifted_at {
-            forwarder.withhold_groups(id, store[id].join);
-        } else {
-            // Its readers may be failing over, and need the groups after the lift.
-            self.start_question(context, id, lifted_at);
+        if let Some(id) = store.find(path, epoch)
+            && lifted_at + store[id].get_age(context.now) > context.now
+            && self.questions.get(&id).is_none_or(|(time, _)| *time < lifted_at)
+        {
+            self.start_question(context, forwarder, id, lifted_at);
         }
     }
 
     /// Handles [`Timer::Lift`]. Only a publisher has the times of publication.
     pub fn send_question(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        let Some(&lifted_at) = self.questions.get(&id) else { return };
-        let (supply, age) = (forwarder.get_supply(), context.now.duration_since(lifted_at));
-        let routes = (supply.upstreams.iter_classes())
-            .flat_map(|class| supply.iter_selected_routes(id, class))
-            .filter(|route| route.scope.has_records());
-        let route = routes.max_by_key(|route| route.state);
+        let Some((lifted_at, state)) = self.questions.get_mut(&id) else { return };
+        let (supply, lifted_at) = (forwarder.get_supply(), *lifted_at);
+        let age = context.now.duration_since(lifted_at);
         if age >= get_max_age(context) {
-            self.remove_track(context, id);
-        } else {
-            context.start_timer(Timer::Lift(id), context.timers.unusable_timeout);
+            return self.finish_question(context, forwarder, id, lifted_at);
         }
-        match route.filter(|_| age < get_max_age(context)) {
-            Some(route) => {
-                let track = &supply.store[id];
-                let body = QueryBody::Seek {
-                    path: track.path.clone(),
-                    epoch: track.epoch,
-                    target: SeekTarget::Age(age),
-                };
-                context
-                    .try_send_query(route.slot, Query::new(to_query_id(lifted_at), route.scope, body).into());
-            }
-            // No record is on its way.
-            None => forwarder.set_lift_pending(context, id, false),
-        }
+        let routes = (supply.upstreams.iter_classes().filter(|class| class.has_records()))
+            .flat_map(|class| supply.iter_selected_routes(id, class));
+        let Some(route) = routes.max_by_key(|route| route.state) else {
+            *state = QuestionState::AwaitingRoute;
+            return context.start_timer(Timer::Lift(id), get_max_age(context) - age);
+        };
+        *state = QuestionState::Sent;
+        let track = &supply.store[id];
+        let body =
+            QueryBody::Seek { path: track.path.clone(), epoch: track.epoch, target: SeekTarget::Age(age) };
+        context.try_send_query(route.slot, Query::new(to_query_id(lifted_at), route.scope, body).into());
+        context.start_timer(Timer::Lift(id), context.timers.unusable_timeout);
     }
 
     /// Handles a `POSITION` that answers a question of this relay.
     pub fn handle_answer(&mut self, context: &mut Context, forwarder: &mut Forwarder, answer: &Query) {
         if let QueryBody::Position { path, epoch, start, is_retained, .. } = &answer.body
             && let Some(id) = forwarder.get_supply().store.find(path, *epoch)
-            && self.questions.get(&id).is_some_and(|lifted_at| to_query_id(*lifted_at) == answer.query_id)
+            && let Some(&(lifted_at, state)) = self.questions.get(&id)
+            && state != QuestionState::Answered
+            && to_query_id(lifted_at) == answer.query_id
         {
-            self.remove_track(context, id);
             if *is_retained {
                 forwarder.withhold_groups(id, *start);
             }
-            forwarder.set_lift_pending(context, id, false);
+            self.finish_question(context, forwarder, id, lifted_at);
         }
     }
 

@@ -117,7 +117,7 @@ impl Relay {
             }
             query.return_path.push(session);
         }
-        if kind != PeerKind::Relay || query.scope.get_origin() == Some(self.origin) {
+        if kind != PeerKind::Relay {
             self.denials.lifts.limit_seek(context.now, &mut query.body);
         }
         let next_hop = match (&query.body, kind) {
@@ -334,6 +334,9 @@ impl Relay {
             };
         };
         let Some(slot) = node.find_slot(session) else { return };
+        if let QueryBody::Position { path, epoch, start, is_retained: true, .. } = &answer.body {
+            self.forwarder.observe_position(path, *epoch, start.seq);
+        }
         // A publisher can write any return path.
         let is_expected = match &answer.body {
             QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. } => self

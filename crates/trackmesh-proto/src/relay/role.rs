@@ -184,6 +184,7 @@ impl Relay {
                 node.pending_closes.extend(node.sessions.get(slot).map(|session| (session.id, reason)));
             }
             ForwarderEvent::TrackChanged(id) => {
+                self.denials.lifts.handle_track_changed(context, id);
                 if self.origin_tracks.update_track(context, &mut self.forwarder, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }

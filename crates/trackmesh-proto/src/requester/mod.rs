@@ -199,7 +199,7 @@ impl Requester {
         let next_seq = if inbound.routes.has_live_stream() {
             inbound.next_seq
         } else {
-            inbound.next_seq.max(store[id].known_end)
+            inbound.next_seq.max(store.get_fetchable_end(id))
         };
         let end = seqs.end.min(next_seq).min(store[id].log.find_next_cached(seqs.start).unwrap_or(Seq::MAX));
         let is_under_pressure = store.has_evicted_unread_records();

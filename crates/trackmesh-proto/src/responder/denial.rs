@@ -35,7 +35,7 @@ impl Responder {
     pub fn is_withheld(&self, store: &TrackStore, id: TrackId, scope: Scope) -> bool {
         let track = &store[id];
         self.is_denied(scope, &track.path)
-            || store.is_lift_pending(id, self.policy.names_origins)
+            || (scope.has_records() && store.is_lift_pending(id, self.policy.names_origins))
             || (track.is_ended && self.get_first_allowed(store, id).seq >= track.join.seq.max(Seq(1)))
     }
 

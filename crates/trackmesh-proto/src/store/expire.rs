@@ -118,6 +118,7 @@ impl TrackStore {
         self.group_indexes.remove(&id);
         self.first_allowed_to_clients.remove(&id);
         self.pending_lifts.remove(&id);
+        self.sought_ends.remove(&id);
         self.index.remove_key(Scope::ANY, &(track.path, id));
         if self.tracks.is_empty() {
             (self.tracks, self.index, self.epochs, self.sweep_index) = Default::default();

@@ -70,6 +70,8 @@ pub(crate) struct TrackStore {
     first_allowed_to_clients: BTreeMap<TrackId, JoinPoint>,
     /// The tracks whose first allowed group is still unknown, each with whether this relay is its origin.
     pending_lifts: BTreeMap<TrackId, bool>,
+    /// The highest `start` of a `POSITION` that was beyond `known_end`, which a held route does not advance.
+    sought_ends: BTreeMap<TrackId, Seq>,
     evictor: Evictor,
     /// The next track that the sweep visits.
     sweep_index: usize,
@@ -93,6 +95,7 @@ impl TrackStore {
             group_indexes: ShardedMap::default(),
             first_allowed_to_clients: BTreeMap::new(),
             pending_lifts: BTreeMap::new(),
+            sought_ends: BTreeMap::new(),
             evictor,
             sweep_index,
         }
@@ -254,6 +257,18 @@ impl TrackStore {
         let start = self[id].metadata.first_allowed;
         let client_start = self.first_allowed_to_clients.get(&id);
         client_start.filter(|other| !is_relay && other.seq > start.seq).copied().unwrap_or(start)
+    }
+
+    /// Records that a `POSITION` has named `seq`, so that the records below it can be fetched.
+    pub fn observe_position(&mut self, path: &crate::Path, epoch: crate::Epoch, seq: Seq) {
+        if let Some(id) = self.find(path, epoch).filter(|id| seq > self.get_fetchable_end(*id)) {
+            self.sought_ends.insert(id, seq);
+        }
+    }
+
+    /// Returns the end of the records of track `id` that a route without a live stream can supply.
+    pub fn get_fetchable_end(&self, id: TrackId) -> Seq {
+        self[id].known_end.max(self.sought_ends.get(&id).copied().unwrap_or_default())
     }
 
     /// Records the announced group starts of track `id`. `runs` has the newest first.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::event::{Event, Frame};
 use super::feed::Feed;
 use crate::context::Context;
+use crate::interest::Availability;
 use crate::store::TrackId;
 use crate::timer::Timer;
 use crate::wire::{Query, QueryBody, RecordKind, SeekTarget};
@@ -16,6 +17,9 @@ use crate::{Epoch, GapReason, Path, Prefix, PrefixSet, Scope, Seq, Timestamp};
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The ids of other queries are times, which stay below this.
 const FIRST_QUERY_ID: u64 = 1 << 61;
+/// A fetch has one `SEEK` for each end of its groups, and then one for its `max_age`.
+const AGE_INDEX: usize = 2;
+const QUERY_COUNT: u64 = 3;
 
 /// Why groups could not be fetched.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, strum::IntoStaticStr, thiserror::Error)]
@@ -51,6 +55,8 @@ struct GroupFetch {
     groups: [u64; 2],
     /// The `seq` of each of `groups`, once it is known. The first advances as records are read.
     seqs: [Option<Seq>; 2],
+    /// The greatest age of the first group and the time of the request, until the publisher has confirmed it.
+    max_age: Option<(Duration, Timestamp)>,
     /// The group and the index of the next frame.
     position: (u64, u64),
     fragments: Vec<u8>,
@@ -68,7 +74,7 @@ impl GroupFetches {
         context: &mut Context,
         feed: &mut Feed,
         (path, epoch): (Path, Epoch),
-        groups: Range<u64>,
+        (groups, max_age): (Range<u64>, Option<Duration>),
         is_covered: bool,
         events: &mut VecDeque<Event>,
     ) -> u64 {
@@ -81,6 +87,7 @@ impl GroupFetches {
             epoch,
             groups,
             seqs,
+            max_age: max_age.map(|age| (age, context.now)),
             position,
             fragments,
             frames,
@@ -143,14 +150,28 @@ impl GroupFetches {
         else {
             return;
         };
-        self.update_fetches(number / 2..number / 2 + 1, events, |_, fetch| {
-            let seq = &mut fetch.seqs[number as usize % 2];
+        let (fetch_id, index) = (number / QUERY_COUNT, (number % QUERY_COUNT) as usize);
+        self.update_fetches(fetch_id..fetch_id + 1, events, |_, fetch| {
+            if index == AGE_INDEX {
+                if (path, *epoch) == (&fetch.path, fetch.epoch)
+                    && fetch.max_age.take().is_some()
+                    && *is_retained
+                    && start.group > fetch.groups[0]
+                {
+                    return Err(FetchError::Expired { oldest_group: start.group });
+                }
+                return fetch.read_records(context, feed);
+            }
+            let seq = &mut fetch.seqs[index];
             if seq.is_none() && (path, *epoch) == (&fetch.path, fetch.epoch) {
-                *seq = Some(
-                    is_retained
-                        .then_some(start.seq)
-                        .ok_or(FetchError::Expired { oldest_group: start.group })?,
-                );
+                if *is_retained {
+                    *seq = Some(start.seq);
+                    feed.observe_position(path, *epoch, start.seq);
+                } else if start.group < fetch.groups[index] && fetch.is_held(feed) {
+                    return Err(FetchError::Incomplete);
+                } else {
+                    return Err(FetchError::Expired { oldest_group: start.group });
+                }
             }
             fetch.read_records(context, feed)
         });
@@ -161,7 +182,10 @@ impl GroupFetches {
         let last_record_at = self.last_record_at;
         self.update_fetches(0..u64::MAX, events, |fetch_id, fetch| {
             // Its records may be queued behind those of other fetches.
-            if fetch.seqs.iter().all(Option::is_some) && fetch.find_track(feed)?.is_some() {
+            if fetch.seqs.iter().all(Option::is_some)
+                && fetch.max_age.is_none()
+                && fetch.find_track(feed)?.is_some()
+            {
                 fetch.last_progress_at = fetch.last_progress_at.max(last_record_at);
             }
             // A failover takes less than this (L4).
@@ -203,6 +227,11 @@ impl GroupFetch {
         }
     }
 
+    fn is_held(&self, feed: &Feed) -> bool {
+        let id = feed.get_store().find(&self.path, self.epoch);
+        id.is_some_and(|id| feed.get_availability(id) == Availability::Held)
+    }
+
     fn send_seeks(&mut self, context: &mut Context, feed: &Feed, fetch_id: u64) -> Result<bool, FetchError> {
         context.timer_table.set_if_earlier(Timer::GroupFetches, context.now + RETRY_INTERVAL);
         let Some(id) = self.find_track(feed)? else { return Ok(false) };
@@ -210,28 +239,29 @@ impl GroupFetch {
         if first_group >= end_group {
             return Ok(true);
         } else if first_group >= join.group {
-            return Err(FetchError::Incomplete);
+            // A held route does not advance `join`.
+            if !self.is_held(feed) {
+                return Err(FetchError::Incomplete);
+            }
         } else if end_group >= join.group {
             self.seqs[1].get_or_insert(join.seq);
         }
-        for index in (0..2).filter(|index| self.seqs[*index].is_none()) {
+        let groups = (0..2).filter(|index| self.seqs[*index].is_none());
+        let age = self
+            .max_age
+            .map(|(age, time)| (AGE_INDEX, SeekTarget::Age(age + context.now.duration_since(time))));
+        for (index, target) in groups.map(|index| (index, SeekTarget::Group(self.groups[index]))).chain(age) {
             let Some(slot) = feed.find_supplier(id) else { break };
-            let body = QueryBody::Seek {
-                path: self.path.clone(),
-                epoch: self.epoch,
-                target: SeekTarget::Group(self.groups[index]),
-            };
-            context.try_send_message(
-                slot,
-                Query::new(FIRST_QUERY_ID + 2 * fetch_id + index as u64, Scope::ANY, body).into(),
-            );
+            let body = QueryBody::Seek { path: self.path.clone(), epoch: self.epoch, target };
+            let query_id = FIRST_QUERY_ID + QUERY_COUNT * fetch_id + index as u64;
+            context.try_send_message(slot, Query::new(query_id, Scope::ANY, body).into());
         }
         Ok(false)
     }
 
     fn read_records(&mut self, context: &mut Context, feed: &mut Feed) -> Result<bool, FetchError> {
         let Some(id) = self.find_track(feed)? else { return Ok(false) };
-        let [Some(cursor), Some(end)] = &mut self.seqs else { return Ok(false) };
+        let ([Some(cursor), Some(end)], None) = (&mut self.seqs, self.max_age) else { return Ok(false) };
         while cursor < end {
             let Some(record) = feed[id].log.get(*cursor).map(|record| record.decode()) else {
                 return match feed.resolve_missing(context, id, *cursor..*end, false) {

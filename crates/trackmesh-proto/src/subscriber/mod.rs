@@ -68,6 +68,17 @@ impl SubscriberCore {
         epoch: Epoch,
         groups: std::ops::Range<u64>,
     ) -> u64 {
+        self.request_recent_groups(now, (track, epoch), groups, None)
+    }
+
+    /// Like [`Self::request_groups`], but a group that had closed `max_age` ago counts as expired.
+    pub fn request_recent_groups(
+        &mut self,
+        now: Timestamp,
+        (track, epoch): (Path, Epoch),
+        groups: std::ops::Range<u64>,
+        max_age: Option<std::time::Duration>,
+    ) -> u64 {
         self.0.update(now, |client, node| {
             let is_covered = client.get_requested_interest().covers(&track);
             let (Subscriber { fetches, queue, .. }, feed) = client.get_consumer_and_feed();
@@ -75,7 +86,7 @@ impl SubscriberCore {
                 &mut node.context,
                 feed,
                 (track, epoch),
-                groups,
+                (groups, max_age),
                 is_covered,
                 &mut queue.events,
             )

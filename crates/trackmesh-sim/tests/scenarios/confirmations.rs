@@ -248,6 +248,24 @@ fn fallback_that_has_expired_records_of_a_track_still_backfills_it() -> Result<(
 }
 
 #[test]
+fn flush_fetches_nothing_that_has_expired_after_the_group_of_a_slow_reader() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+    simulation.oracle.conditions.allows_loss = true;
+    simulation.begin_faults();
+    limit_rate(&mut simulation.world, chain.get_ends(Hop::Origin), 30_000);
+    let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::with_frame_bytes(20_000));
+    simulation.run_for(seconds(15))?;
+    simulation.end_track(track);
+
+    simulation.world.update_publisher(chain.publisher, PublisherCore::request_flush);
+    simulation.run_for(seconds(1))?;
+
+    assert_eq!(simulation.world.get_metrics(chain.publisher).counters["fetches_received"], 0);
+    Ok(())
+}
+
+#[test]
 fn repairs_continue_after_the_crash_of_an_origin() {
     run_cases([Duration::ZERO, seconds(15)], |simulation, &origin_age| {
         let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;

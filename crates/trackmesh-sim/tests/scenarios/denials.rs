@@ -331,3 +331,39 @@ fn origin_that_restarts_after_a_lift_serves_nothing_of_the_denied_period() {
 
     assert_eq!(list_groups(world), Vec::from_iter(19..70));
 }
+
+#[test]
+fn subscriber_whose_break_spans_a_denial_gets_nothing_of_that_period() {
+    for edge_index in [0, 1] {
+        let world = &mut World::new(1);
+        let origin = world.add_relay("origin");
+        let edges = ["e", "f"].map(|name| world.add_relay(name));
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = world.add_subscriber("subscriber", &edges);
+        for edge in edges {
+            world.add_link(edge, origin, LinkConfig::default());
+        }
+        request_interest(world, subscriber, &["/"]);
+        world.run_for(seconds(3));
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        write_groups(world, publisher, track, 20);
+        edges.iter().for_each(|edge| world.cut_link(*edge, subscriber));
+        for (count, prefixes) in [(10, &["/league"][..]), (30, &[])] {
+            write_groups(world, publisher, track, count);
+            edges.iter().for_each(|edge| deny_prefixes(world, *edge, prefixes));
+        }
+        write_groups(world, publisher, track, 10);
+
+        world.heal_link(edges[edge_index], subscriber);
+        write_groups(world, publisher, track, 50);
+
+        let observations = collect_observations(world, seconds(1));
+        let groups = Vec::from_iter(observations.iter().filter_map(|(_, observation)| match observation {
+            Observation::Subscriber(Event::Frame(frame)) => Some(frame.group),
+            _ => None,
+        }));
+        let count_frames =
+            |range: std::ops::Range<u64>| groups.iter().filter(|group| range.contains(group)).count();
+        assert_eq!([count_frames(30..59), count_frames(61..120)], [0, 59], "edge {edge_index}");
+    }
+}

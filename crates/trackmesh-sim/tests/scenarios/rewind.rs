@@ -5,6 +5,7 @@ use std::time::Duration;
 use trackmesh_proto::{ClientConfig, Epoch, Event, FetchError, RelayConfig, Timers, TrackHandle};
 
 use crate::common::*;
+use crate::fixtures::Encoder;
 
 const FRAME_BYTES: usize = 5_000;
 
@@ -174,4 +175,85 @@ fn synced_follows_the_start_of_a_rewound_track() {
     let start_index = events.iter().position(|entry| matches!(entry.2, Event::TrackStarted { .. }));
     let synced_index = events.iter().position(|entry| matches!(entry.2, Event::Synced { .. }));
     assert!(start_index.is_some() && start_index < synced_index, "{start_index:?}, {synced_index:?}");
+}
+
+#[test]
+fn fetch_returns_a_complete_group_of_a_held_backup() {
+    let world = &mut World::new(1);
+    let [origin, _, edge] = add_chain(world, LinkConfig::default());
+    let subscriber = world.add_subscriber("subscriber", &[edge]);
+    request_interest(world, subscriber, &["/league"]);
+    let mut sources = Vec::new();
+    for priority in [100, 200] {
+        let publisher = Encoder { priority, ..Encoder::DEFAULT }.add_publisher(world, "encoder", origin);
+        sources.push((publisher, create_idle_tracks(world, publisher, "/league", 1)[0]));
+        for _ in 0..60 {
+            for &(publisher, track) in &sources {
+                world
+                    .update_publisher(publisher, |core, now| core.write_frame(now, track, true, b"frame"))
+                    .unwrap();
+            }
+            world.run_for(millis(100));
+        }
+    }
+
+    for (groups, expected) in [(100..102, Ok(vec![100, 101])), (119..120, Err(FetchError::Incomplete))] {
+        let (path, epoch) = (parse_path(&format_track_path("/league", 0)), sources[0].1.epoch());
+        world.update_subscriber(subscriber, |core, now| core.request_groups(now, path, epoch, groups));
+        let result =
+            collect_observations(world, millis(150)).into_iter().find_map(|(_, event)| match event {
+                Observation::Subscriber(Event::Fetched { result, .. }) => Some(result),
+                _ => None,
+            });
+        let groups = result
+            .expect("the fetch has an answer")
+            .map(|frames| Vec::from_iter(frames.iter().map(|frame| frame.group)));
+        assert_eq!(groups, expected);
+    }
+}
+
+#[test]
+fn subscriber_keeps_no_delivered_part_of_a_group_above_max_group_bytes() {
+    let world = &mut World::new(1);
+    let relay = world.add_relay("relay");
+    let mut config = ClientConfig { name: "subscriber".into(), ..ClientConfig::default() };
+    config.limits.max_group_bytes = 1 << 20;
+    let (publisher, subscriber) =
+        (world.add_publisher("publisher", &[relay]), world.add_node(NodeConfig::Subscriber(config)));
+    world.add_link(subscriber, relay, LinkConfig::default());
+    request_interest(world, subscriber, &["/league"]);
+    world.run_for(seconds(2));
+    let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+
+    for index in 0..100 {
+        world
+            .update_publisher(publisher, |core, now| core.write_frame(now, track, index == 0, &[0; 100_000]))
+            .unwrap();
+        world.run_for(millis(100));
+    }
+
+    let observations = collect_observations(world, seconds(1));
+    assert_eq!(count_events(&observations, subscriber, |event| matches!(event, Event::Frame(_))), 100);
+    assert_at_most("cached bytes", world.get_metrics(subscriber).gauges["cache_bytes"] as usize, 1 << 20);
+}
+
+#[test]
+fn fetch_with_a_max_age_refuses_only_older_groups() {
+    let mut chain = Chain::start(seconds(60));
+    let (viewer, epoch) = (chain.add_viewer(0, Duration::ZERO), chain.tracks[0].epoch());
+    chain.write_frames(5);
+    for (groups, is_allowed) in [(60..61, false), (68..69, true)] {
+        let track = (parse_path(&format_track_path("/match", 0)), epoch);
+        chain.world.update_subscriber(viewer, |core, now| {
+            core.request_recent_groups(now, track, groups, Some(seconds(5)))
+        });
+        let result = chain.write_frames(10).into_iter().find_map(|(_, _, event)| match event {
+            Event::Fetched { result, .. } => Some(result.map(|frames| frames.len())),
+            _ => None,
+        });
+        assert_eq!(
+            result,
+            Some(if is_allowed { Ok(10) } else { Err(FetchError::Expired { oldest_group: 66 }) })
+        );
+    }
 }

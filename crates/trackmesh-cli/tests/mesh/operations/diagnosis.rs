@@ -207,6 +207,21 @@ fn trace_distinguishes_a_stopped_publisher_from_a_misspelled_path() {
 }
 
 #[test]
+fn trace_ignores_the_previous_process_of_a_restarted_origin() {
+    let [mut origin, _hub, edge] = start_chain();
+    let mut publisher = spawn_synthetic_publisher(&[&origin], &[TRACK]);
+    wait_for_diagnosis(&edge, TRACK, "not_requested");
+    origin.process.kill();
+    wait_for_diagnosis(&edge, TRACK, "origin_unreachable");
+    origin.restart();
+    wait_for_diagnosis(&edge, TRACK, "not_requested");
+
+    publisher.kill();
+
+    wait_for_diagnosis(&edge, TRACK, "not_published");
+}
+
+#[test]
 fn verify_names_the_parts_of_a_split_mesh() {
     let [first, _second, mut middle, last] = start_chain();
     middle.process.kill();

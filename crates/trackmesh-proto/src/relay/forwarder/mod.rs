@@ -148,6 +148,10 @@ impl Forwarder {
         self.supply.store.observe_denial(path, epoch, is_denied);
     }
 
+    pub fn observe_position(&mut self, path: &crate::Path, epoch: crate::Epoch, seq: crate::Seq) {
+        self.supply.store.observe_position(path, epoch, seq);
+    }
+
     /// Follows the end of a denial of track `id`.
     pub fn withhold_groups(&mut self, id: TrackId, first_allowed: crate::wire::JoinPoint) {
         self.supply.store.withhold_groups(id, first_allowed, self.supply.is_local(id));

@@ -188,9 +188,10 @@ impl Forwarder {
             && !stall_detector.is_split(slot)
             && matches!(store[id].eviction, None | Some(Eviction::Retention))
         {
-            // The first hole has the records that have expired here, and fetching them would duplicate them.
-            let is_expired =
-                |hole: &std::ops::Range<crate::Seq>| hole.start.0 == 0 && store[id].eviction.is_some();
+            // Fetching the records that have expired here would duplicate them. A slow reader's group divides them.
+            let is_expired = |hole: &std::ops::Range<crate::Seq>| {
+                store[id].eviction.is_some() && (hole.start.0 == 0 || !store[id].has_skipped_records)
+            };
             for seqs in Vec::from_iter(store[id].log.iter_holes().filter(|hole| !is_expired(hole))) {
                 fan_in[slot].request_records(context, store, id, Scope::ANY, seqs);
             }

@@ -295,9 +295,13 @@ impl Feed {
         None
     }
 
-    /// Drops the delivered records of a track before the group start `seq`.
+    /// Drops the delivered records of a track before `seq`.
     pub fn evict_before(&mut self, id: TrackId, seq: Seq) {
         self.store.evict_before(id, seq);
+    }
+
+    pub fn observe_position(&mut self, path: &crate::Path, epoch: crate::Epoch, seq: Seq) {
+        self.store.observe_position(path, epoch, seq);
     }
 
     pub fn enforce_cache_limit(&mut self, context: &mut Context) {
