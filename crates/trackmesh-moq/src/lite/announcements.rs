@@ -10,7 +10,7 @@ use moq_net::{Hop, PathOwned, Pattern, announce, origin};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::Viewer;
+use super::{CONTROL_PRIORITY, Viewer};
 
 /// No client has a broadcast below it, so the answer is short.
 const ROUND_TRIP_PREFIX: &str = "trackmesh-probe";
@@ -120,6 +120,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> AnnouncementStream<S>
 /// MoQ acknowledges no retraction, so this makes a request and withdraws it. Any answer shows that the client has read it.
 async fn wait_for_round_trip<S: Session>(viewer: &Viewer<S>) -> Option<()> {
     let (mut writer, mut reader) = viewer.transport.open_bi().await.ok()?;
+    writer.set_priority(CONTROL_PRIORITY);
     writer.write_all(&viewer.draft.encode_announcement_request(ROUND_TRIP_PREFIX)).await.ok()?;
     writer.finish().ok()?;
     reader.read_chunk(1).await.ok().map(drop)

@@ -27,6 +27,8 @@ use crate::names::{build_track_path, parse_broadcast_prefix};
 
 /// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// That of the MoQ library's control streams, which precede all groups.
+const CONTROL_PRIORITY: u8 = u8::MAX;
 
 struct Viewer<S: Session> {
     transport: S,
@@ -73,6 +75,7 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
     }
 
     async fn handle_request(self: Arc<Self>, mut writer: S::SendStream, mut reader: S::RecvStream) {
+        writer.set_priority(CONTROL_PRIORITY);
         let mut head = Vec::new();
         let error = match self.read_request(&mut reader, &mut head).await {
             None => StreamError::Cancel,
