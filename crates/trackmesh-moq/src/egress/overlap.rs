@@ -54,9 +54,11 @@ impl Overlap {
 
     pub(super) fn start_group(&mut self, sequence: u64) -> GroupAction {
         self.is_behind &= sequence < self.min_sequence;
-        // An encoder that has restarted with higher group numbers repeats no group that could differ.
+        // An encoder that has restarted with higher group numbers repeats no group that could differ. The next group
+        // of a catalog is complete in itself.
         if !self.is_behind && std::mem::take(&mut self.is_unlinked) {
-            self.has_diverged |= self.log.get_last_sequence().is_some_and(|last| sequence > last + 1);
+            self.has_diverged |=
+                self.log.get_last_sequence().is_some_and(|last| sequence > last + u64::from(self.is_catalog));
         }
         let suspended_group = self.suspended_groups.extract_if(.., |group| group.sequence == sequence).next();
         let (repeated_frame_count, action) = match suspended_group {
@@ -157,7 +159,9 @@ mod tests {
 
     #[test]
     fn does_not_continue_a_stopped_session_after_missing_groups() {
-        for (sequences, expected) in [([6, 20], false), ([8, 20], false), ([9, 10], true), ([3, 20], true)] {
+        for (sequences, expected) in
+            [([6, 20], false), ([7, 20], false), ([8, 20], true), ([9, 10], true), ([3, 20], true)]
+        {
             let mut overlap = end_first_session();
             overlap.is_unlinked = true;
             sequences.into_iter().for_each(|sequence| drop(overlap.start_group(sequence)));
