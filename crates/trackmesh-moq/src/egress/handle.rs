@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use trackmesh::{Path, Prefix, SubscriberHandle, WatcherHandle};
 
-use super::listing::BroadcastListing;
+use super::listing::ListingRequest;
 use super::switches::SwitchCounters;
 use crate::ingest::MAX_TRACKS;
 use crate::names::TrackName;
@@ -24,7 +24,7 @@ pub(super) struct TaskActivity {
 
 /// What ingest asks of the task about the broadcast at a prefix, whose encoder has a source id.
 pub(super) enum EncoderRequest {
-    List(Prefix, u64, oneshot::Sender<BroadcastListing>),
+    List(ListingRequest),
     /// Has the channel that requests tracks from the encoder.
     Register(Prefix, u64, mpsc::Sender<TrackName>),
 }
@@ -50,12 +50,10 @@ pub(crate) struct EgressHandle {
 }
 
 impl EgressHandle {
-    /// Returns what the gateway's own listing has of the broadcast at `prefix`.
-    pub(crate) async fn list_broadcast(&self, prefix: Prefix, source_id: u64) -> BroadcastListing {
-        let (reply, listing) = oneshot::channel();
+    /// Answers `request` from the gateway's own listing.
+    pub(crate) fn request_listing(&self, request: ListingRequest) {
         // Sending fails only at shutdown.
-        let _ = self.encoder_sender.send(EncoderRequest::List(prefix, source_id, reply));
-        listing.await.unwrap_or_default()
+        let _ = self.encoder_sender.send(EncoderRequest::List(request));
     }
 
     /// Announces the broadcast at `prefix` until the returned channel is closed. That receives `track_names`, and then those

@@ -49,7 +49,7 @@ pub(crate) use self::handle::{EgressHandle, StartRequest};
 use self::handle::{EncoderRequest, TaskActivity};
 use self::interest::Interest;
 use self::lifted_denials::LiftedDenials;
-pub(crate) use self::listing::{BroadcastListing, fetch_listing};
+pub(crate) use self::listing::{BroadcastListing, ListingRequest, serve_listings};
 use self::reconnection::Reconnection;
 use self::sweep::SweepQueue;
 use self::track::EgressTrack;
@@ -197,7 +197,9 @@ impl Egress {
                 },
                 Some(request) = self.encoder_receiver.recv() => match request {
                     // Sending fails only if the session has closed.
-                    EncoderRequest::List(prefix, id, reply) => drop(reply.send(self.directory.build_listing(&prefix, id))),
+                    EncoderRequest::List(ListingRequest { prefix, source_id, reply }) => {
+                        drop(reply.send(self.directory.build_listing(&prefix, source_id)))
+                    }
                     EncoderRequest::Register(prefix, id, encoder) => self.add_local_encoder(prefix, id, encoder),
                 },
                 Some(Ok(prefix)) = self.encoder_ends.join_next() => self.remove_ended_encoders(&prefix),

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::{Hop, Version, broadcast::Consumer, origin};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use trackmesh::{ClientOptions, Prefix, Publisher, Source};
@@ -29,7 +29,7 @@ use self::source_ids::SourceIds;
 pub(crate) use self::source_ids::{get_run_id_range, is_same_broadcast, may_be_same_encoder};
 use crate::access::Access;
 use crate::context::Context;
-use crate::egress::{BroadcastListing, fetch_listing};
+use crate::egress::{BroadcastListing, ListingRequest, serve_listings};
 use crate::names::{get_broadcast_name, parse_broadcast_prefix};
 use crate::origin::{resolve_again, spawn_origin};
 use crate::refusal::{Refusal, truncate_text};
@@ -57,6 +57,8 @@ pub(crate) struct Ingest {
     source_ids: SourceIds,
     /// Connected at the first announcement, so a viewer costs the relay no session.
     publisher: Option<Publisher>,
+    /// By whether the listings need the client's token.
+    listing_senders: HashMap<bool, mpsc::UnboundedSender<ListingRequest>>,
     /// The broadcast that each announced name last resolved to. An update with another first hop replaces it.
     announced: BTreeMap<String, RunningCopy>,
     /// The copies that are delivering the last groups of a retracted name.
@@ -90,6 +92,7 @@ impl Ingest {
             source_priority,
             source_ids,
             publisher,
+            listing_senders: HashMap::new(),
             announced,
             retracted,
             names,
@@ -155,61 +158,75 @@ impl Ingest {
         let (abort_sender, abort_signal) = oneshot::channel();
         self.announced.insert(name.into(), RunningCopy { broadcast: broadcast.clone(), abort_sender });
         let (source_id, may_continue) = self.source_ids.choose_id(name, first_hop, self.source_priority);
+        let listing = self.request_listing(prefix.clone(), source_id, may_continue);
         let publisher = self.connect_publisher().await?;
-        let listing = self.list_broadcast(&prefix, source_id, may_continue).await;
-        let earlier_source = listing.earlier_source.filter(|_| may_continue);
-        // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
-        let source = match earlier_source {
-            Some(source) => Source {
-                priority: self.source_priority,
-                start_time: source.start_time.saturating_add(1),
-                id: source.id,
-            },
-            None => Source { id: source_id, ..publisher.create_source(self.source_priority) },
-        };
-        let requested_names =
-            self.context.egress.register_encoder(prefix.clone(), source.id, listing.track_names);
-        let copy = Arc::new(BroadcastCopy {
+        let mut copy = BroadcastCopy {
             origin: self.origin.consume(),
             broadcast,
             version,
-            is_migration: earlier_source.is_some(),
+            is_migration: false,
             prefix,
+            source: Source { id: source_id, ..publisher.create_source(self.source_priority) },
             publisher,
-            source,
             policy: self.context.policy.subscribe(),
             extra_track_names: self.context.config.extra_track_names.clone(),
             named_tracks: watch::Sender::default(),
             reconnection_deadline: self.reconnection_deadline.subscribe(),
-        });
+        };
+        let context = self.context.clone();
+        let copy_tracks = async move {
+            let BroadcastListing { earlier_source, track_names } = listing.await.unwrap_or_default();
+            // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
+            if let Some(Source { id, start_time, .. }) = earlier_source.filter(|_| may_continue) {
+                (copy.source.id, copy.source.start_time) = (id, start_time.saturating_add(1));
+                copy.is_migration = true;
+            }
+            let requested_names =
+                context.egress.register_encoder(copy.prefix.clone(), copy.source.id, track_names);
+            Arc::new(copy).copy_tracks(requested_names).await
+        };
         self.broadcasts.spawn(async move {
             tokio::select! {
                 biased;
                 Ok(()) = abort_signal => Ok(()),
-                result = copy.copy_tracks(requested_names) => result,
+                result = copy_tracks => result,
             }
         });
         Ok(())
     }
 
     /// Outside `--prefix` that needs a relay session, and a token that may view the broadcast.
-    async fn list_broadcast(&self, prefix: &Prefix, source_id: u64, may_continue: bool) -> BroadcastListing {
-        let Context { config, egress, .. } = &*self.context;
-        let may_list = |token: &Option<String>| {
+    fn request_listing(
+        &mut self,
+        prefix: Prefix,
+        source_id: u64,
+        may_continue: bool,
+    ) -> oneshot::Receiver<BroadcastListing> {
+        let may_list = |token: Option<String>| {
             let permissions = token.as_deref().and_then(parse_unverified_permissions);
-            permissions.is_none_or(|permissions| permissions.subscribe.covers(prefix))
+            permissions.is_none_or(|permissions| permissions.subscribe.covers(&prefix))
         };
-        if may_continue
-            && !config.prefixes.covers(prefix)
-            && let Some(token) = [self.context.get_usable_token(), self.client_options.token.clone()]
-                .into_iter()
-                .find(may_list)
-        {
-            let mut options = config.client_options.clone();
-            options.token = token;
-            return fetch_listing(&config.relays, options, prefix, source_id).await;
+        let uses_client_token = !may_list(self.context.get_usable_token());
+        let needs_session = may_continue
+            && !self.context.config.prefixes.covers(&prefix)
+            && (!uses_client_token || self.is_authenticated && may_list(self.client_options.token.clone()));
+        let (reply, listing) = oneshot::channel();
+        let request = ListingRequest { prefix, source_id, reply };
+        if !needs_session {
+            self.context.egress.request_listing(request);
+            return listing;
         }
-        egress.list_broadcast(prefix.clone(), source_id).await
+        let sender = self.listing_senders.entry(uses_client_token).or_insert_with(|| {
+            let (context, (sender, requests)) = (self.context.clone(), mpsc::unbounded_channel());
+            let client_token = self.client_options.token.clone().filter(|_| uses_client_token);
+            let (relays, options) = (context.config.relays.clone(), context.config.client_options.clone());
+            let get_token = move || client_token.clone().or_else(|| context.get_usable_token());
+            tokio::spawn(serve_listings(relays, options, get_token, requests));
+            sender
+        });
+        // The task runs for as long as its sender.
+        let _ = sender.send(request);
+        listing
     }
 
     async fn connect_publisher(&mut self) -> Result<Publisher, Refusal> {

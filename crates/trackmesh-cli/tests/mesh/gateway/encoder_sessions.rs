@@ -127,3 +127,18 @@ async fn encoder_keeps_its_rank_if_no_token_may_view_the_broadcast() {
 
     check_rank_after_a_move(&relay, &ingest, &[&ca, &token]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn lists_the_broadcasts_of_one_encoder_outside_its_prefix_together() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--prefix=/other"]);
+    let (encoder, route) = (gateway.connect_client(), build_route());
+
+    let cameras = Vec::from_iter(
+        (0..40).map(|index| encoder.publish_camera_with(&format!("cam-{index}"), route.clone())),
+    );
+
+    wait_until("every catalog and video", || relay.list_tracks().len() == 2 * cameras.len());
+    let session_count = relay.count_closes("shutdown");
+    assert!(session_count < 30, "{session_count} relay sessions for listings");
+}
