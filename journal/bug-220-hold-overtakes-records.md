@@ -6,4 +6,11 @@
 - **Fix:** It waits for as long as the last record was delayed, and a change from live to held makes those records known.
 - **Cost:** Any switch whose hold has overtaken records waits for their fetch, for up to one retention.
 - **Test:** The saved scenario `hold-overtakes-records-310.ron` and seed 310 of `small-slices`; both failed without the fix. With `small-slices`, the saved scenario has a needless `overload` gap on another track, which is undiagnosed.
-- **Leads** of an independent model reviewer, by reading: a track whose interval exceeds its lag, or whose first late record is still queued, waits only 500 ms for the hold. A reconnect between the hold and the fetch resets `known_end`. Either would be the same silent loss.
+
+## A sparse track whose late record is still queued
+
+- **Found by:** an independent model reviewer, by reading. The simulator confirmed it: a frame that had been queued for up to 2.5 s was dropped as `superseded`.
+- **Cause:** Only a delivered record showed the lag, so a track without a recent one waited 500 ms, and its hold comes after 1 s. A reconnect also forgot the records that the hold had shown.
+- **Fix:** A live epoch that has been silent for 250 ms is probed before it yields. It waits for an answer that shows no further record, or for its hold. Every held announcement now makes its records known.
+- **Cost:** One `SEEK` for each idle track at a takeover, and one round trip before it switches back to a returning source.
+- **Test:** `late_epochs::switch_waits_for_the_queued_frames_of_a_sparse_track`: 14 of 24 cases failed before.

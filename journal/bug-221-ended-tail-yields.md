@@ -1,7 +1,11 @@
-# 221: An ended tail yields in some runs (open)
+# 221: An ended tail yielded in some runs
 
 - **Found by:** a rerun of bug 202's script.
-- **Symptom:** `ended_tail_yields.py` lost 13 to 17 of 211 frames as `superseded`, with no gap and status 0, in 1 of 8 runs at 6cb97ad and 1 of 8 at 957d702.
-- **Cause:** Not diagnosed.
-- **Fix:** None tried.
-- **Test:** `e2e/cases/run.sh 221`, which is expected to fail in some runs.
+- **Symptom:** `ended_tail_yields.py` lost 12 to 17 of 211 frames as `superseded`, with no gap and status 0, in 1 of 8 runs, and in 1 of 16 at d939784.
+- **Cause:** In those runs the socket took the publisher's whole last burst, so the announcement of the end was behind it when the link was cut. The subscriber saw an ordinary stall, and dated the frames by
+  their arrival, 0.9 s late. The backup started from there. When the publisher returned with the end, a superseded epoch was of no further interest.
+- **Fix:** If an epoch turns out to have ended by the time from which its successor continued, its remaining frames were not replaced. The subscriber fetches them, switches to them and back in one step (`late_epochs.rs`), and ends that epoch as `finished`.
+- **Rejected:** Waiting at the switch. Until the publisher returns, the subscriber cannot tell this from any other failed link, so every failover would wait.
+- **Cost:** That tail follows later frames of the backup. A subscriber with `max_lag` does not get it.
+- **Not covered,** by reading: the tail's route is lost a second time before it is fetched, or no epoch that ran beside it is still being delivered.
+- **Test:** `late_epochs::tail_that_precedes_the_switch_arrives_when_its_publisher_returns`: 9 of 9 cases failed before.

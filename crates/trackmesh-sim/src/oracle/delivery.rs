@@ -266,7 +266,12 @@ impl Track<'_> {
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
-    pub fn check_end(&self, delivery: &mut Delivery, reason: EndReason) -> CheckResult {
+    pub fn check_end(
+        &self,
+        delivery: &mut Delivery,
+        reason: EndReason,
+        has_missed_epoch: bool,
+    ) -> CheckResult {
         let now = self.context.now;
         (delivery.end_reason, delivery.ended_at) = (Some(reason), Some(now));
         match reason {
@@ -278,6 +283,7 @@ impl Track<'_> {
                     "{self} {delivery:?}"
                 );
             }
+            EndReason::Superseded if has_missed_epoch => {}
             EndReason::Superseded => self.check_superseded(delivery)?,
             EndReason::Lost => {
                 ensure!(delivery.interrupted_at.is_some(), "lost without an interruption", "{self}");

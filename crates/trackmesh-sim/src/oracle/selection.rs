@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::Timestamp;
+use trackmesh_proto::{Epoch, Timestamp};
 
 use super::delivery::{Delivery, Track};
 use super::loss::Loss;
@@ -132,6 +132,22 @@ impl Track<'_> {
         Ok(())
     }
 
+    /// Returns whether a retained epoch has finished beside this one, and is still due: a greater one that has not
+    /// started, or one whose next frame was written before its successor started. This one may yield for its delivery.
+    pub fn has_missed_epoch(&self, started_epochs: &StartedEpochs, is_final: impl Fn(Epoch) -> bool) -> bool {
+        let Context { now, conditions, .. } = *self.context;
+        self.iter_alternatives().any(|Track { publication: other, .. }| {
+            let is_due = match started_epochs.iter().find(|entry| entry.0.epoch == other.epoch) {
+                Some((_, delivery)) => other
+                    .find_frame(delivery.cursor)
+                    .is_some_and(|frame| Some(frame.written_at) < delivery.ended_at),
+                None => other.outranks(self.publication),
+            };
+            let is_retained = other.stopped_at.is_some_and(|time| now < time + 2 * conditions.retention);
+            other.is_finished && is_due && is_retained && !is_final(other.epoch)
+        })
+    }
+
     /// A live epoch yields only to a higher rank or because it stalls. A stopped one first delivers its tail.
     pub fn check_superseded(&self, delivery: &Delivery) -> CheckResult {
         let (context, publication) = (self.context, self.publication);
@@ -205,12 +221,13 @@ impl Track<'_> {
             || !self.get_paths().is_undisturbed(subtract_duration(time, RECOVERY_TIMEOUT)..now)
     }
 
-    /// A live epoch beats an ended one, so one that ends before it can replace a lower rank is never selected.
+    /// A live epoch beats one whose publisher has left, or that a fault has hidden, before it could replace a lower rank.
     fn may_end_before_selection(&self) -> bool {
         let Publication { created_at, stopped_at: Some(stopped_at), .. } = *self.publication else {
             return false;
         };
-        stopped_at < created_at + OVERLAP_TIME + self.context.conditions.path_delay
+        !self.publication.is_finished
+            && stopped_at < created_at + OVERLAP_TIME + self.context.conditions.path_delay
             || self.may_appear_stalled(created_at)
     }
 

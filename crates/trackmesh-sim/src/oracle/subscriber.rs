@@ -120,6 +120,10 @@ impl SubscriberModel {
             return Ok(());
         }
         ensure!(self.active_epochs.get(path) == Some(&epoch), "event without a start", "{path} {epoch}");
+        let has_missed_epoch = matches!(event, Event::TrackEnded { .. })
+            && track.has_missed_epoch(&self.list_started_epochs(&track), |epoch| {
+                self.skipped_epochs.contains_key(&epoch) || self.finished_epochs.contains(&epoch)
+            });
         let delivery = self.deliveries.get_mut(&epoch).expect("an active epoch has a delivery");
         track.check_stall_is_reported(delivery)?;
         match event {
@@ -127,7 +131,7 @@ impl SubscriberModel {
             Event::Gap(gap) => track.check_gap(delivery, gap),
             Event::TrackEnded { reason, .. } => {
                 self.active_epochs.remove(path);
-                track.check_end(delivery, *reason)?;
+                track.check_end(delivery, *reason, has_missed_epoch)?;
                 self.finished_epochs.extend((*reason == EndReason::Finished).then_some(epoch));
                 if is_uncovered_end {
                     self.deliveries.remove(&epoch);

@@ -48,6 +48,7 @@ mod large_edit_storms;
 mod large_moves;
 mod large_unpark;
 mod late_edits;
+mod late_epochs;
 mod late_starts;
 mod lifecycle;
 mod load_clients;

@@ -228,7 +228,8 @@ fn brief_greater_epoch_does_not_follow_the_one_that_outlasted_it() {
         finish_tracks(simulation)?;
 
         Reception::new(simulation, chain.subscriber, first)?.check_complete()?;
-        Reception::new(simulation, chain.subscriber, second)?.check_transitions(&["skipped"])
+        Reception::new(simulation, chain.subscriber, second)?.check_complete()?;
+        check_starts(simulation, chain.subscriber, &[first, second], &[0, 1, 0])
     });
 }
 

@@ -5,6 +5,7 @@ mod overdue;
 mod shares;
 
 use crate::CloseReason;
+use crate::GapReason;
 use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
@@ -277,6 +278,18 @@ impl Feed {
             return Some(gap);
         }
         self.request_records(context, id, seqs)
+    }
+
+    /// Returns whether each of `seqs` is cached or in a final gap. Otherwise the first that is missing is requested.
+    pub fn fetch_range(&mut self, context: &mut Context, id: TrackId, seqs: Range<Seq>) -> bool {
+        let (mut missing_seq, mut is_final) = (self[id].log.find_next_missing(seqs.start), true);
+        while missing_seq < seqs.end
+            && let Some(gap) = self.resolve_missing(context, id, missing_seq..seqs.end, false)
+        {
+            is_final &= gap.reason != GapReason::PublisherLost;
+            missing_seq = self[id].log.find_next_missing(gap.seqs.end);
+        }
+        is_final && missing_seq >= seqs.end
     }
 
     /// Fetches the missing records at the start of `seqs`. Returns the cache miss if every route has reported one.

@@ -320,14 +320,9 @@ impl Subscriber {
         };
         let next_group = feed[backup].log.iter_boundaries(last.seq + 1).next();
         let end_seq = next_group.map_or(feed[backup].known_end, |(next, _)| next.seq);
-        let mut missing_seq = feed[backup].log.find_next_missing(first_seq);
-        while missing_seq < end_seq
-            && let Some(gap) = feed.resolve_missing(context, backup, missing_seq..end_seq, false)
-        {
-            missing_seq = feed[backup].log.find_next_missing(gap.seqs.end);
-        }
+        let is_cached = feed.fetch_range(context, backup, first_seq..end_seq);
         let is_at_limit = matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.is_at_limit());
-        if !is_at_limit || (missing_seq < end_seq && !is_overdue) {
+        if !is_at_limit || !(is_cached || is_overdue) {
             return false;
         }
         // A backup that ended before the stall has only its end record left.
@@ -340,7 +335,7 @@ impl Subscriber {
     }
 
     /// Continues epoch `id`, which has ended as superseded for the events of another.
-    fn resume_delivery(&mut self, now: Timestamp, id: TrackId) {
+    pub(super) fn resume_delivery(&mut self, now: Timestamp, id: TrackId) {
         let progress = &mut self.get_subscription(id).progress;
         if let Progress::Superseded(delivery) = progress {
             *progress = Progress::Delivering(std::mem::take(delivery).resume(now));
@@ -370,7 +365,7 @@ impl Subscriber {
     }
 
     /// Delivers the cached records of epoch `id` from `start` to before `end_seq`, with gaps for the others.
-    fn deliver_backup(
+    pub(super) fn deliver_backup(
         &mut self,
         context: &mut Context,
         feed: &mut Feed,

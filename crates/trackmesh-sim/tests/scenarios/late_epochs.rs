@@ -1,0 +1,138 @@
+//! A switch that cannot see all frames of an epoch, or their publication times, loses none that it should deliver (D8).
+
+use std::time::Duration;
+
+use trackmesh_proto::{ClientConfig, Timestamp};
+
+use crate::common::*;
+use crate::fixtures::*;
+use crate::grid::*;
+use crate::reception::*;
+use crate::source_switches::{MAIN, TwoSources, publish_camera};
+
+const IDLE: TrackPattern = TrackPattern { max_frame_count: 1, ..TrackPattern::VIDEO };
+
+#[test]
+fn clips_of_the_greater_source_interrupt_a_lesser_one() {
+    let breaks = [None, Some(Break::Silent), Some(Break::Reset)];
+    let cases = iproduct!([TrackPattern::VIDEO, IDLE], [0, 300, 1_500].map(millis), breaks, [1, 2]);
+    run_cases(cases, |simulation, &(pattern, duration, kind, clip_count)| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let mut tracks = vec![simulation.publish_track(backup, CAMERA, pattern)];
+        simulation.run_for(seconds(3))?;
+        kind.inspect(|kind| kind.inject(&mut simulation.world, [edge, viewer]));
+        for _ in 0..clip_count {
+            simulation.run_for(millis(700))?;
+            tracks.push(publish_camera(simulation, main));
+            simulation.run_for(duration + millis(1))?;
+            simulation.end_track(tracks[tracks.len() - 1]);
+        }
+        simulation.run_for(seconds(2))?;
+        kind.inspect(|kind| kind.repair(&mut simulation.world, [edge, viewer]));
+        simulation.run_for(seconds(8))?;
+        for clip in &tracks[1..] {
+            Reception::new(simulation, viewer, *clip)?.check_complete()?;
+        }
+        finish_tracks(simulation)?;
+        ensure!(list_starts(simulation, viewer, &tracks)?.iter().filter(|index| **index > 0).is_sorted());
+        Reception::new(simulation, viewer, tracks[0])?.check_losses_reported()
+    });
+}
+
+/// The send buffer takes the whole burst, so the announcement of the end is behind it.
+#[test]
+fn tail_that_precedes_the_switch_arrives_when_its_publisher_returns() {
+    run_cases(iproduct!(BREAKS, [1_500, 4_000, 7_000].map(millis)), |simulation, &(kind, duration)| {
+        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+        let track = publish_camera(simulation, main);
+        simulation.run_for(seconds(1))?;
+        let backup_track = publish_camera(simulation, backup);
+        simulation.run_for(seconds(3))?;
+        simulation.world.update_link(main, main_origin, |link| {
+            (link.bytes_per_second, link.send_buffer_bytes) = (Some(125_000), 1 << 20);
+        });
+        (0..60).for_each(|index| simulation.write_frame(track, index % 10 == 0, 2_500));
+        simulation.run_for(millis(30))?;
+        simulation.end_track(track);
+        simulation.run_for(millis(900))?;
+        kind.inject(&mut simulation.world, [main, main_origin]);
+        simulation.run_for(duration)?;
+        kind.repair(&mut simulation.world, [main, main_origin]);
+        finish_tracks(simulation)?;
+        Reception::new(simulation, viewer, track)?.check_complete()?;
+        Reception::new(simulation, viewer, backup_track)?.skip_frames_before_start().check_complete()
+    });
+}
+
+#[test]
+fn backup_continues_from_the_last_frame_that_a_failover_has_delayed() {
+    let cases = iproduct!([false, true], [false, true], [50, 170, 400].map(millis));
+    run_cases(cases, |simulation, &(is_origin_paused, ends, delay)| {
+        let world = &mut simulation.world;
+        let [origin, transit, edge] = add_chain(world, LinkConfig::default());
+        let config = ClientConfig { source_priority: MAIN.priority, ..ClientConfig::default() };
+        let main = world.add_node(NodeConfig::Publisher(config));
+        [origin, transit].into_iter().for_each(|relay| world.add_link(main, relay, LinkConfig::default()));
+        let backup = Encoder::DEFAULT.add_publisher(world, "backup", edge);
+        let viewer = add_viewer(simulation, edge, "/league");
+        simulation.run_for(seconds(3))?;
+        simulation.begin_faults();
+        let pattern = TrackPattern { group_frames: 4, ..TrackPattern::VIDEO };
+        let track = simulation.publish_track(main, CAMERA, pattern);
+        simulation.run_for(seconds(1))?;
+        let backup_track = simulation.publish_track(backup, CAMERA, pattern);
+        simulation.run_for(seconds(3))?;
+        match is_origin_paused {
+            true => simulation.world.pause_node(origin),
+            false => simulation.world.cut_link(origin, transit),
+        }
+        simulation.run_for(delay)?;
+        let stop_time = simulation.world.now();
+        if ends {
+            simulation.end_track(track)
+        } else {
+            simulation.set_frozen(main, true)
+        }
+        simulation.run_for(seconds(4))?;
+        let period = stop_time + millis(100)..stop_time + seconds(3);
+        Reception::new(simulation, viewer, backup_track)?.check_delivered(period)
+    });
+}
+
+/// Starts a greater source `delay` after a sparse track's frame of `frame_bytes` has joined the queue of a full link.
+/// Returns the sparse track and the start time.
+fn preempt_queued_frame(
+    simulation: &mut Simulation,
+    sources: &TwoSources,
+    (frame_bytes, delay): (usize, Duration),
+) -> Result<(TrackId, Timestamp)> {
+    let &TwoSources { main, backup, edge, viewer, .. } = sources;
+    let track = simulation.publish_track(backup, CAMERA, TrackPattern { priority: 0, ..IDLE });
+    simulation.world.update_link(edge, viewer, |link| {
+        (link.bytes_per_second, link.send_buffer_bytes) = (Some(40_000), 4_000);
+    });
+    let pattern = TrackPattern { priority: 255, ..TrackPattern::with_frame_bytes(1_800) };
+    let load = simulation.publish_track(backup, "/league/load", pattern);
+    simulation.run_for(seconds(5))?;
+    (0..2).for_each(|_| simulation.write_frame(track, true, frame_bytes));
+    simulation.run_for(delay)?;
+    let start_time = simulation.world.now();
+    simulation.publish_track(main, CAMERA, IDLE);
+    simulation.run_for(millis(1_300))?;
+    simulation.end_track(load);
+    Ok((track, start_time))
+}
+
+#[test]
+fn switch_waits_for_the_queued_frames_of_a_sparse_track() {
+    let cases = iproduct!([20, 3_000, 16_000, 40_000], [100, 1_200, 2_500].map(millis), [false, true]);
+    run_cases(cases, |simulation, &(frame_bytes, delay, reconnects)| {
+        let sources @ TwoSources { edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let (track, start_time) = preempt_queued_frame(simulation, &sources, (frame_bytes, delay))?;
+        if reconnects {
+            simulation.world.reset_connections(viewer, edge);
+        }
+        simulation.run_for(seconds(8))?;
+        Reception::new(simulation, viewer, track)?.check_delivered(..=start_time)
+    });
+}
