@@ -151,7 +151,7 @@ impl Supply {
         } else if self.is_held[id] {
             // The origin of the greater source learns from this that the backup has lost a track. A subscriber learns
             // that a silent publisher may have further records.
-            if self.stall_detector.is_track_overdue(slot, id, track) || !self.fan_in.is_usable(slot) {
+            if self.stall_detector.is_track_late(slot, id, track) || !self.fan_in.is_usable(slot) {
                 RouteState::Stalled
             } else {
                 RouteState::Held

@@ -1,6 +1,6 @@
 //! The deadlines of the tracks that a source has declared continuous, such as its video and its audio (S2).
 
-use super::intervals::{IntervalHistory, MIN_INTERVAL};
+use super::intervals::{IntervalHistory, MIN_INTERVAL, STALL_INTERVAL_COUNT};
 use crate::Timestamp;
 use crate::collections::HashMap;
 use crate::store::TrackId;
@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// The timeout of a track whose history is too short. It exceeds an encoder's usual lookahead and fragment duration.
 const INITIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest one-way delay between two origins at which a common loss of a track causes no switch.
+const MAX_LATE_MARGIN: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct ContinuousTracks(HashMap<TrackId, TrackActivity>);
@@ -17,17 +19,20 @@ pub(super) struct TrackActivity {
     pub last_arrival: Timestamp,
     /// The track is overdue from this time until its next record.
     deadline: Timestamp,
+    /// A held track is announced as stalled from this earlier time, so that the origin of a greater source knows of a
+    /// common loss before it yields.
+    late_at: Timestamp,
     intervals: IntervalHistory,
     /// Whether it was overdue just before `last_arrival`.
     was_overdue: bool,
-    /// As of the last `update_overdue_tracks`.
-    is_overdue: bool,
+    /// As of the last `update_late_tracks`.
+    is_late: bool,
 }
 
 impl TrackActivity {
     pub fn new(now: Timestamp) -> Self {
         let (deadline, intervals) = (now + INITIAL_TIMEOUT, IntervalHistory::default());
-        Self { last_arrival: now, deadline, intervals, was_overdue: false, is_overdue: false }
+        Self { last_arrival: now, deadline, late_at: deadline, intervals, was_overdue: false, is_late: false }
     }
 
     /// Returns whether records at `now` were overdue, or `None` if they belong to the last arrival.
@@ -37,11 +42,19 @@ impl TrackActivity {
         }
         let is_overdue = now >= self.deadline;
         // One outage must not lengthen the timeout for the next. Two in a row mean a lower frame rate.
-        if !is_overdue || self.was_overdue {
+        if !is_overdue || self.was_overdue || self.intervals.get_timeout().is_none() {
             self.intervals.push_interval(now.duration_since(self.last_arrival));
         }
         (self.last_arrival, self.was_overdue) = (now, is_overdue);
-        self.deadline = now + self.intervals.get_timeout().unwrap_or(INITIAL_TIMEOUT);
+        let initial_timeout = match self.intervals.get_max_interval() {
+            interval if interval >= INITIAL_TIMEOUT => interval * STALL_INTERVAL_COUNT,
+            _ => INITIAL_TIMEOUT,
+        };
+        let timeout = self.intervals.get_timeout();
+        self.deadline = now + timeout.unwrap_or(initial_timeout);
+        self.late_at = self
+            .deadline
+            .saturating_sub(timeout.map_or(Duration::ZERO, |timeout| (timeout / 2).min(MAX_LATE_MARGIN)));
         Some(is_overdue)
     }
 }
@@ -58,27 +71,33 @@ impl ContinuousTracks {
     /// Follows live records of track `id`. For a new arrival, returns by when its source must be checked again.
     pub fn handle_records(&mut self, now: Timestamp, id: TrackId) -> Option<Timestamp> {
         let track = self.0.get_mut(&id)?;
-        Some(if track.handle_arrival(now)? { now + MIN_INTERVAL } else { track.deadline })
+        let was_late = now >= track.late_at;
+        track.handle_arrival(now)?;
+        Some(if was_late { now + MIN_INTERVAL } else { track.late_at })
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = TrackId> {
         self.0.keys().copied()
     }
 
-    pub fn is_overdue(&self, id: TrackId) -> bool {
-        self.0.get(&id).is_some_and(|track| track.is_overdue)
+    pub fn is_late(&self, id: TrackId) -> bool {
+        self.0.get(&id).is_some_and(|track| track.is_late)
     }
 
-    /// Returns, sorted, the tracks for which [`Self::is_overdue`] changes.
-    pub fn update_overdue_tracks(&mut self, now: Timestamp) -> Vec<TrackId> {
+    /// Returns, sorted, the tracks for which [`Self::is_late`] changes.
+    pub fn update_late_tracks(&mut self, now: Timestamp) -> Vec<TrackId> {
         let mut ids = Vec::new();
-        for (id, track) in self.0.iter_mut().filter(|(_, track)| track.is_overdue != (now >= track.deadline))
-        {
-            track.is_overdue = !track.is_overdue;
+        for (id, track) in self.0.iter_mut().filter(|(_, track)| track.is_late != (now >= track.late_at)) {
+            track.is_late = !track.is_late;
             ids.push(*id);
         }
         ids.sort_unstable();
         ids
+    }
+
+    /// Returns when the next track becomes late.
+    pub fn find_next_late_time(&self, now: Timestamp) -> Option<Timestamp> {
+        self.0.values().map(|track| track.late_at).filter(|time| now < *time).min()
     }
 
     pub fn find_earliest_deadline(&self) -> Option<Timestamp> {

@@ -25,10 +25,14 @@ impl IntervalHistory {
         self.0.push_back(interval);
     }
 
+    pub fn get_max_interval(&self) -> Duration {
+        self.0.iter().copied().max().unwrap_or_default()
+    }
+
     /// Returns `None` with fewer than [`MIN_HISTORY_LENGTH`] intervals.
     pub fn get_timeout(&self) -> Option<Duration> {
-        let interval = self.0.iter().max().filter(|_| self.0.len() >= MIN_HISTORY_LENGTH)?;
-        Some((*interval * STALL_INTERVAL_COUNT).max(MIN_STALL_TIMEOUT))
+        (self.0.len() >= MIN_HISTORY_LENGTH)
+            .then(|| (self.get_max_interval() * STALL_INTERVAL_COUNT).max(MIN_STALL_TIMEOUT))
     }
 
     /// Returns whether the last `interval_count` intervals fill the history, or are alike and as long in total.

@@ -122,6 +122,13 @@ impl Activity {
         Some(self.last_arrival + self.intervals.get_timeout()?)
     }
 
+    /// Returns whether it is sending, and neither its own deadline nor that of a continuous track is to come.
+    fn lacks_history(&self) -> bool {
+        self.state.is_sending()
+            && self.get_deadline().is_none()
+            && (self.track_failure.is_some() || self.continuous_tracks.iter_ids().next().is_none())
+    }
+
     /// Returns the paths of the source's tracks if their routes change.
     fn set_state(&mut self, state: State) -> Option<Range<Path>> {
         (std::mem::replace(&mut self.state, state).is_sending() != state.is_sending())
@@ -146,19 +153,19 @@ impl StallDetector {
         self.sources.get(&(slot, track.metadata.source.id)).is_some_and(|source| !source.state.is_sending())
     }
 
-    /// Returns whether the last [`Self::update_overdue_tracks`] found the continuous track `id` overdue.
-    pub fn is_track_overdue(&self, slot: Slot, id: TrackId, track: &Track) -> bool {
+    /// Returns whether the last [`Self::update_late_tracks`] found the continuous track `id` overdue, or nearly so.
+    pub fn is_track_late(&self, slot: Slot, id: TrackId, track: &Track) -> bool {
         track.metadata.is_continuous
             && self
                 .sources
                 .get(&(slot, track.metadata.source.id))
-                .is_some_and(|source| source.continuous_tracks.is_overdue(id))
+                .is_some_and(|source| source.continuous_tracks.is_late(id))
     }
 
-    /// Returns the continuous tracks of the source that have become overdue or have recovered since the last call.
-    pub fn update_overdue_tracks(&mut self, now: Timestamp, slot: Slot, source_id: u64) -> Vec<TrackId> {
+    /// Returns the continuous tracks of the source that have become late or have recovered since the last call.
+    pub fn update_late_tracks(&mut self, now: Timestamp, slot: Slot, source_id: u64) -> Vec<TrackId> {
         let source = self.sources.get_mut(&(slot, source_id));
-        source.map(|source| source.continuous_tracks.update_overdue_tracks(now)).unwrap_or_default()
+        source.map(|source| source.continuous_tracks.update_late_tracks(now)).unwrap_or_default()
     }
 
     /// Returns at most [`SLICE_LENGTH`] continuous tracks of the source.
@@ -296,8 +303,9 @@ impl StallDetector {
         if !matches!(source.state, State::Starting | State::Stalled { has_slowed: false }) {
             source.intervals.push_interval(interval);
         }
-        if source.track_failure.is_none() {
-            source.probe = None;
+        match &mut source.probe {
+            Some(probe) if source.track_failure.is_some() => probe.positions.clear(),
+            probe => *probe = None,
         }
         let deadline = source.get_deadline().unwrap_or(now + PROBE_INTERVAL);
         context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), deadline);
@@ -340,9 +348,11 @@ impl StallDetector {
         slot: Slot,
         source_id: u64,
     ) -> Vec<TrackId> {
-        let Some(source) = self.sources.get_mut(&(slot, source_id)).filter(|source| {
-            source.track_failure.is_some() || source.state.is_sending() && source.get_deadline().is_none()
-        }) else {
+        let Some(source) = self
+            .sources
+            .get_mut(&(slot, source_id))
+            .filter(|source| source.track_failure.is_some() || source.lacks_history())
+        else {
             return Vec::new();
         };
         context.timer_table.set_if_earlier(Timer::Stall(slot, source_id), context.now + PROBE_INTERVAL);
@@ -359,6 +369,11 @@ impl StallDetector {
         probe.next_path = (next_path < paths.end).then_some(next_path);
         ids.truncate(MAX_PROBED_PATHS);
         ids
+    }
+
+    /// Returns whether only its backups can show that the source has stalled.
+    pub fn lacks_history(&self, slot: Slot, source_id: u64) -> bool {
+        self.sources.get(&(slot, source_id)).is_some_and(|source| source.lacks_history())
     }
 
     /// Returns whether the last [`Self::handle_timeout`] found a continuous track of the source overdue.
@@ -422,7 +437,8 @@ impl StallDetector {
     ) -> Option<Range<Path>> {
         let source = self.sources.get_mut(&(slot, source_id))?;
         let deadlines = [source.get_deadline(), source.continuous_tracks.find_earliest_deadline()];
-        if let Some(deadline) = deadlines.into_iter().flatten().filter(|time| context.now < *time).min() {
+        let times = deadlines.into_iter().chain([source.continuous_tracks.find_next_late_time(context.now)]);
+        if let Some(deadline) = times.flatten().filter(|time| context.now < *time).min() {
             context.timer_table.set(Timer::Stall(slot, source_id), deadline);
         }
         let [is_silent, has_overdue_track] =

@@ -109,9 +109,7 @@ fn encoder_with_a_lost_track_is_preferred_to_a_frozen_one() {
             let encoders = Encoders::start(simulation, layout)?;
             encoders.tracks.iter().for_each(|tracks| simulation.set_track_frozen(tracks[AUDIO], true));
             simulation.run_for(seconds(8))?;
-            // From a distant origin, the backup's loss is announced only after the main source has yielded.
-            let has_switched = layout.backup_relay_index > 0 && layout.link_delay > millis(1);
-            let mut expected = if has_switched { vec![MAIN, BACKUP] } else { vec![MAIN] };
+            let mut expected = vec![MAIN];
             encoders.check_starts(simulation, &expected)?;
             expected.push(running_index);
             expected.dedup();
@@ -181,9 +179,7 @@ fn main_source_does_not_yield_to_a_backup_that_has_lost_a_track() {
     });
 }
 
-// Bug 701 is open for a backup at a distant origin, whose loss is announced after the main source has yielded.
 #[test]
-#[should_panic(expected = "in the order [0, 1], expected [0]")]
 fn main_source_does_not_yield_to_a_distant_backup_that_loses_the_same_track() {
     let layouts = iter_main_first_layouts();
     let layouts = layouts.filter(|layout| layout.backup_relay_index > 0 && layout.link_delay > millis(1));
@@ -193,4 +189,42 @@ fn main_source_does_not_yield_to_a_distant_backup_that_loses_the_same_track() {
         simulation.run_for(seconds(8))?;
         encoders.check_starts(simulation, &[MAIN])
     });
+}
+
+#[test]
+fn backup_with_a_lost_track_replaces_an_encoder_that_freezes_before_it_has_a_history() {
+    run_cases(iter_main_first_layouts(), |simulation, &layout| {
+        let broadcast = Broadcast::new(simulation, layout)?;
+        let backup = run_encoder(simulation, broadcast.backup)?;
+        simulation.set_track_frozen(backup[AUDIO], true);
+        for (path, pattern) in TRACKS {
+            publish_track(simulation, broadcast.main, path, pattern);
+        }
+        simulation.run_for(millis(100))?;
+        simulation.set_frozen(broadcast.main, true);
+        simulation.run_for(seconds(10))?;
+        let time = simulation.world.now();
+        simulation.run_for(seconds(1))?;
+        broadcast.viewers.into_iter().try_for_each(|viewer| {
+            Reception::new(simulation, viewer, backup[VIDEO])?.find_arrival_after(time).map(drop)
+        })
+    });
+}
+
+#[test]
+fn encoder_with_long_fragments_is_selected_from_its_fourth_one() {
+    run_cases(
+        iproduct!(iter_main_first_layouts(), [4, 6].map(seconds)),
+        |simulation, &(layout, frame_interval)| {
+            let broadcast = Broadcast::new(simulation, layout)?;
+            run_encoder(simulation, broadcast.backup)?;
+            let pattern = TrackPattern { frame_interval, group_frames: 1, ..TrackPattern::VIDEO };
+            let (path, start) = (TRACKS[VIDEO].0, simulation.world.now());
+            let track = publish_track(simulation, broadcast.main, path, pattern);
+            simulation.run_for(10 * frame_interval + seconds(1))?;
+            broadcast.viewers.into_iter().try_for_each(|viewer| {
+                Reception::new(simulation, viewer, track)?.check_delivered(start + 3 * frame_interval..)
+            })
+        },
+    );
 }

@@ -63,7 +63,7 @@ impl Forwarder {
     pub fn check_source(&mut self, context: &mut Context, slot: Slot, source_id: u64) {
         let paths = self.supply.stall_detector.handle_timeout(context, slot, source_id);
         self.refresh_local_paths(context, paths);
-        for id in self.supply.stall_detector.update_overdue_tracks(context.now, slot, source_id) {
+        for id in self.supply.stall_detector.update_late_tracks(context.now, slot, source_id) {
             if self.supply.is_held[id] {
                 self.refresh_track(context, id);
             }
@@ -71,14 +71,16 @@ impl Forwarder {
         let failed_sources = self.list_failed_sources(context, slot, source_id);
         let Supply { store, stall_detector, .. } = &mut self.supply;
         for id in stall_detector.select_probed_tracks(context, store, slot, source_id) {
-            if !self.supply.stall_detector.has_overdue_track(slot, source_id) {
-                self.probe_backups(context, id);
-            } else if self.has_backup(context, id, &failed_sources) {
+            if self.supply.stall_detector.has_overdue_track(slot, source_id)
+                && self.has_backup(context, id, &failed_sources)
+            {
                 if self.supply.stall_detector.is_split(slot) {
                     context.try_send_message(slot, SessionMessage::Yield { source_id });
                 }
                 let paths = self.supply.stall_detector.yield_to_backup(context, slot, &self.supply.store[id]);
                 return self.refresh_local_paths(context, paths);
+            } else if self.supply.stall_detector.lacks_history(slot, source_id) {
+                self.probe_backups(context, id);
             }
         }
     }
