@@ -45,9 +45,6 @@ struct Arguments {
     /// Cases to run at once [default: the available cores, from 4 to 12]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
-    /// Run only the cases that are flagged for continuous integration
-    #[arg(long)]
-    ci: bool,
     /// Print the names of the selected cases and exit
     #[arg(long)]
     list: bool,
@@ -58,7 +55,7 @@ struct Arguments {
 
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
-    let cases = cases::select_cases(&arguments.names, arguments.ci)?;
+    let cases = cases::select_cases(&arguments.names)?;
     if arguments.list {
         cases.iter().for_each(|case| println!("{}", case.name));
         return Ok(ExitCode::SUCCESS);
