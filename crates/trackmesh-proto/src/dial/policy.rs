@@ -29,6 +29,8 @@ pub struct DialPolicy {
     /// When the next target gets its first attempt.
     next_start_at: Timestamp,
     may_redial: bool,
+    /// The reason to stop if no other first attempt succeeds.
+    first_refusal: Option<CloseReason>,
     is_stopped: bool,
     actions: VecDeque<DialAction>,
 }
@@ -142,7 +144,13 @@ impl DialPolicy {
                 reason.code.is_refusal() && !is_standby && (is_established || !is_accepted_elsewhere())
             }
         };
-        if is_refused {
+        let has_pending_attempt = self.targets.iter().enumerate().any(|(index, other)| {
+            index != target
+                && matches!(other.state, TargetState::Connecting { .. } | TargetState::InSession { .. })
+        });
+        if is_refused && !self.may_redial && has_pending_attempt {
+            self.first_refusal.get_or_insert_with(|| reason.clone());
+        } else if is_refused {
             return self.stop_dialling(StopReason::Refused(reason.clone()));
         }
         let precondition = (reason.code == CloseCode::DuplicateSession).then_some(Precondition::PeerUnlinked);
@@ -211,6 +219,7 @@ impl DialPolicy {
             retention: Duration::ZERO,
             next_start_at,
             may_redial: role == Role::Relay,
+            first_refusal: None,
             is_stopped,
             actions,
         };
@@ -262,7 +271,8 @@ impl DialPolicy {
         if !self.may_redial
             && self.targets.iter().all(|target| matches!(target.state, TargetState::BackingOff { .. }))
         {
-            self.stop_dialling(StopReason::Unreachable);
+            let reason = self.first_refusal.take().map_or(StopReason::Unreachable, StopReason::Refused);
+            self.stop_dialling(reason);
         }
     }
 

@@ -211,3 +211,15 @@ fn refusal_by_a_fallback_stops_a_client_only_if_its_own_relay_refuses_or_stays_a
         assert!(expected_range.contains(time_ms), "{time_ms} ms");
     }
 }
+
+#[test]
+fn refusal_by_a_fallback_awaits_the_first_attempt_on_an_earlier_relay() {
+    let code = CloseCode::Unauthenticated;
+    let mut driver = Driver::for_client(&[Silent, Closing(code)]);
+    driver.has_standbys = false;
+
+    driver.run_for(6_000);
+
+    let expected = (5_000, DialAction::Stop(StopReason::Refused(CloseReason::new(code, ""))));
+    assert_eq!(driver.actions.last(), Some(&expected));
+}
