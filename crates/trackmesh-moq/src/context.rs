@@ -9,6 +9,7 @@ use trackmesh_service::{ReloadTarget, set_reload_failed};
 
 use crate::certificate::Certificate;
 use crate::config::GatewayConfig;
+use crate::descriptors::DescriptorBudget;
 use crate::egress::EgressHandle;
 use crate::load::Load;
 use crate::session_table::SessionTable;
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub egress: EgressHandle,
     pub sessions: SessionTable,
     pub load: Load,
+    pub descriptors: DescriptorBudget,
 }
 
 impl Context {

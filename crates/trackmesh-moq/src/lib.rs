@@ -9,6 +9,7 @@ mod admin;
 mod certificate;
 mod config;
 mod context;
+mod descriptors;
 mod egress;
 mod ids;
 mod ingest;

@@ -6,18 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use tracing::field::{Empty, display};
 use trackmesh_auth::AccessPolicy;
-use trackmesh_service::{Signal, Signals, count_session_descriptors, log_limited};
+use trackmesh_service::{Signal, Signals, log_limited};
 use web_transport_moq::noq;
 
 use crate::certificate::Certificate;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::context::{Context, Phase};
+use crate::descriptors::DescriptorBudget;
 use crate::egress::Egress;
 use crate::listeners::{bind_listeners, bind_tcp_listener, bind_udp_socket};
 use crate::refusal::Refusal;
@@ -62,6 +63,7 @@ impl Gateway {
         let (egress, egress_handle) = Egress::connect(&config, policy.subscribe(), token.subscribe()).await?;
         let (phase, sessions, load) = Default::default();
         let context = Arc::new(Context {
+            descriptors: DescriptorBudget::new(config.descriptor_limit),
             config,
             token,
             certificate,
@@ -128,10 +130,6 @@ impl Gateway {
 
     async fn accept_connections(&mut self) -> Result<Infallible, trackmesh::Error> {
         let web_server = Arc::new(WebServer::new(self.context.clone()));
-        // Relay sessions and reloads need descriptors too.
-        let descriptor_limit = self.context.config.descriptor_limit;
-        let tcp_permits =
-            Arc::new(Semaphore::new(count_session_descriptors(descriptor_limit).min(Semaphore::MAX_PERMITS)));
         loop {
             tokio::select! {
                 Some(result) = self.egress.join_next() => return result.expect("egress does not panic"),
@@ -141,9 +139,9 @@ impl Gateway {
                     self.spawn_connection(peer, None, quic::accept_connection(self.context.clone(), incoming));
                 }
                 result = self.tcp_listener.accept() => match result {
-                    Ok((stream, peer)) => match tcp_permits.clone().try_acquire_owned() {
+                    Ok((stream, peer)) => match self.context.descriptors.acquire_client_connection() {
                         Ok(permit) => self.spawn_connection(peer, Some(permit), web_server.clone().accept_connection(stream)),
-                        Err(_) => self.context.sessions.record_refusal(&Refusal::TooManyConnections { descriptor_limit }),
+                        Err(refusal) => self.context.sessions.record_refusal(&refusal),
                     },
                     Err(error) => {
                         log_limited!(warn, 1, %error, "cannot accept a TCP connection");

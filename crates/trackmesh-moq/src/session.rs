@@ -153,18 +153,23 @@ impl ClientSession {
         tracing::Span::current().record("token_id", token_id).record("subject", subject);
         log_limited!(info, 100, version = %session.version(), "session established");
         let broadcasts = ingest.watch_broadcasts();
+        let mut has_sent_goaway = false;
         let result = tokio::select! {
             error = session.closed() => Ok(error),
             Err(refusal) = ingest.copy_broadcasts(session.version()) => Err(refusal),
             Err(refusal) = client.follow_policy() => Err(refusal),
             Ok(()) = overload_signal => Err(Refusal::Overloaded),
-            () = client.follow_drain() => Err(Refusal::Draining),
+            () = client.follow_drain(&mut has_sent_goaway) => Err(Refusal::Draining),
             never = client.follow_activity(broadcasts) => match never {},
             () = client.wait_for_expiry() => {
                 Err(Refusal::from_close_code(CloseCode::TokenExpired, "the client's token has expired"))
             }
         };
-        let is_connection_lost = matches!(result, Ok(moq_net::Error::Transport(_)));
+        let may_reconnect = match result {
+            Ok(moq_net::Error::Transport(_)) => true,
+            Ok(_) | Err(Refusal::Draining) => has_sent_goaway,
+            Err(_) => false,
+        };
         match result {
             Ok(error) => log_limited!(info, 100, reason = error.to_string(), "session closed"),
             Err(refusal) => {
@@ -176,7 +181,7 @@ impl ClientSession {
         context.sessions.remove_session(client.id);
         // The connection would keep the UDP port bound.
         drop(client);
-        ingest.finish_broadcasts(is_connection_lost).await;
+        ingest.finish_broadcasts(may_reconnect).await;
     }
 }
 
@@ -202,13 +207,13 @@ impl Client {
     }
 
     /// Sends `GOAWAY` when the gateway drains, and returns when it stops.
-    async fn follow_drain(&self) {
+    async fn follow_drain(&self, has_sent_goaway: &mut bool) {
         let mut phase = self.context.phase.subscribe();
         if let Ok(&Phase::Draining(timeout)) =
             phase.wait_for(|phase| *phase != Phase::Serving).await.as_deref()
         {
             // Sending fails only on a version without `GOAWAY`.
-            let _ = self.session.drain().send(Goaway::new().with_timeout(timeout));
+            *has_sent_goaway = self.session.drain().send(Goaway::new().with_timeout(timeout)).is_ok();
         }
         drop(phase.wait_for(|phase| *phase == Phase::Stopping).await);
     }

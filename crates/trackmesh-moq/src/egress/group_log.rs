@@ -76,6 +76,10 @@ impl GroupLog {
         self.0.values().filter(|entry| entry.start_time.elapsed() < MAX_ENTRY_AGE).count()
     }
 
+    pub(super) fn retain_last_group(&mut self) {
+        self.0 = self.0.pop_last().into_iter().collect();
+    }
+
     /// Adds the groups of `other` that precede `end_sequence`.
     pub(super) fn merge_groups(&mut self, other: &Self, end_sequence: u64) {
         self.0.extend(other.0.range(..end_sequence));

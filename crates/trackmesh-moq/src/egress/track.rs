@@ -47,6 +47,7 @@ pub(super) struct EgressTrack {
 /// What viewers had of an encoder when they lost it.
 struct LostSource {
     source: Source,
+    epoch: Option<Epoch>,
     served_groups: GroupLog,
     lost_at: Instant,
 }
@@ -174,6 +175,7 @@ impl EgressTrack {
         if let Some(served_groups) = self.writer.as_ref().and_then(TrackWriter::get_served_groups).cloned() {
             self.lost_sources.push(LostSource {
                 source: self.source,
+                epoch: self.served_epoch,
                 served_groups,
                 lost_at: Instant::now(),
             });
@@ -185,6 +187,12 @@ impl EgressTrack {
     pub(super) fn handle_start(&mut self, source: Source, epoch: Epoch, group: u64, index: u64) {
         let previous_source = std::mem::replace(&mut self.source, source);
         self.open_group.start_epoch(epoch, group, index);
+        // A session's next epoch starts at the track's newest group. An earlier one is of a restarted track, even if it is identical.
+        for lost in
+            self.lost_sources.iter_mut().filter(|lost| lost.source == source && lost.epoch != Some(epoch))
+        {
+            lost.served_groups.retain_last_group();
+        }
         if self.uncovered_deadline.take().is_some() && self.served_epoch != Some(epoch) {
             self.is_superseded = true;
         }
@@ -299,6 +307,53 @@ impl EgressTrack {
         };
         if let Some((request, _)) = self.request.take_if(has_expired) {
             request.reject(Error::NotFound);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Starts `epoch` with MoQ group `sequence`, whose frame is the same in every epoch.
+    fn start_epoch(track: &mut EgressTrack, source: Source, epoch: Epoch, sequence: u64) {
+        track.handle_start(source, epoch, sequence, 0);
+        let messages = [
+            Message::TrackInfo(track::Info::default()),
+            Message::GroupStart { sequence },
+            Message::Frame { timestamp: 0, payload: "key".into() },
+        ];
+        for (index, message) in (0..).zip(messages) {
+            let path = "/cam/hd".parse().unwrap();
+            track.handle_frame(Frame::new(path, epoch, sequence, index, message.encode().into()));
+        }
+    }
+
+    #[test]
+    fn serves_a_track_that_its_session_has_restarted_with_the_same_frames() {
+        let [session, next_session] = [0, 1].map(|start_time| Source { start_time, id: 1, priority: 0 });
+        for (source, epoch, sequence, is_served) in [
+            (session, Epoch(2), 0, true),
+            (session, Epoch(2), 2, false),
+            (session, Epoch(1), 0, false),
+            (next_session, Epoch(2), 0, false),
+        ] {
+            let (mut track, mut served_groups) = (EgressTrack::default(), GroupLog::default());
+            for sequence in 0..=2 {
+                served_groups.record_group(sequence);
+                served_groups.record_frame(sequence, b"key");
+            }
+            let lost_at = Instant::now();
+            track.lost_sources.push(LostSource {
+                source: session,
+                epoch: Some(Epoch(1)),
+                served_groups,
+                lost_at,
+            });
+
+            start_epoch(&mut track, source, epoch, sequence);
+
+            assert_eq!(track.find_start().is_some(), is_served, "{source:?}, {epoch:?}, group {sequence}");
         }
     }
 }

@@ -168,7 +168,7 @@ impl BroadcastCopy {
         Ok(path)
     }
 
-    /// Delays the abort of a group or track, if a lost connection has caused its `error` and the encoder can return.
+    /// Delays the end of a group or track, if the session's close has caused its `error` and the encoder can return.
     pub(super) async fn wait_for_reconnection(&self, error: &Error) {
         if matches!(error, Error::Stream(_) | Error::Timeout | Error::Old) || is_anonymous(self.source) {
             return;

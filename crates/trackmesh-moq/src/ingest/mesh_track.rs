@@ -23,6 +23,8 @@ struct EpochState {
     /// The encoded [`Message::TrackInfo`], once the client has served the track.
     info: Option<Vec<u8>>,
     first_group_end: Option<Instant>,
+    /// Whether the open mesh group begins with a MoQ group below `last_sequence`.
+    has_outdated_start: bool,
     /// The highest MoQ group.
     last_sequence: Option<u64>,
     /// The timestamps and payloads of group `last_sequence`.
@@ -98,6 +100,7 @@ impl MeshTrack {
         if self.is_late(sequence) {
             return self.write_message(&message);
         }
+        self.epoch.has_outdated_start = self.epoch.last_sequence.is_some();
         (self.epoch.last_sequence, self.epoch.is_last_group_complete) = (Some(sequence), false);
         self.epoch.last_group_frames.clear();
         self.write_join_point(&message)
@@ -146,6 +149,18 @@ impl MeshTrack {
         self.write_message(&message)
     }
 
+    /// Returns when [`Self::write_last_group`] is due: the first mesh group has several MoQ groups, and none has followed.
+    pub(super) fn get_repetition_time(&self) -> Option<Instant> {
+        self.epoch
+            .first_group_end
+            .filter(|_| self.epoch.has_outdated_start && self.epoch.is_last_group_complete)
+    }
+
+    /// Repeats the last MoQ group in a new mesh group, so that later subscribers do not start before it.
+    pub(super) fn write_last_group(&mut self) -> Result<(), Error> {
+        self.epoch.last_sequence.map_or(Ok(()), |sequence| self.repeat_last_group(sequence))
+    }
+
     fn repeat_last_group(&mut self, sequence: u64) -> Result<(), Error> {
         self.write_join_point(&Message::GroupStart { sequence })?;
         for (timestamp, payload) in self.epoch.last_group_frames.iter().cloned() {
@@ -177,6 +192,7 @@ impl MeshTrack {
 
     fn write_info_frame(&mut self, is_group_start: bool) -> Result<(), Error> {
         self.epoch.is_aborted = false;
+        self.epoch.has_outdated_start &= !is_group_start;
         self.write_frame(
             is_group_start,
             self.epoch.info.as_ref().expect("`write_info` precedes the first group"),

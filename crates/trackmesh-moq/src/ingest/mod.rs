@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::{Hop, Version, broadcast::Consumer, origin};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use trackmesh::{ClientOptions, Prefix, Publisher, Source};
@@ -42,7 +42,7 @@ const CACHE_BYTES: usize = 256 << 20;
 const CACHE_DURATION: Duration = Duration::from_secs(30);
 /// After the MoQ session has closed, bounds the copying of its last groups, and then their delivery.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long tracks outlast a lost connection. A stock client dials again within 1 s.
+/// How long tracks outlast a lost connection, or a session that has had `GOAWAY`. A stock client dials again within 1 s.
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Ingest {
@@ -59,6 +59,8 @@ pub(crate) struct Ingest {
     publisher: Option<Publisher>,
     /// By whether the listings need the client's token.
     listing_senders: HashMap<bool, mpsc::UnboundedSender<ListingRequest>>,
+    /// For the relay sessions of `publisher` and of the listings.
+    descriptor_permits: Vec<OwnedSemaphorePermit>,
     /// The broadcast that each announced name last resolved to. An update with another first hop replaces it.
     announced: BTreeMap<String, RunningCopy>,
     /// The copies that are delivering the last groups of a retracted name.
@@ -93,6 +95,7 @@ impl Ingest {
             source_ids,
             publisher,
             listing_senders: HashMap::new(),
+            descriptor_permits: Vec::new(),
             announced,
             retracted,
             names,
@@ -158,7 +161,7 @@ impl Ingest {
         let (abort_sender, abort_signal) = oneshot::channel();
         self.announced.insert(name.into(), RunningCopy { broadcast: broadcast.clone(), abort_sender });
         let (source_id, may_continue) = self.source_ids.choose_id(name, first_hop, self.source_priority);
-        let listing = self.request_listing(prefix.clone(), source_id, may_continue);
+        let listing = self.request_listing(prefix.clone(), source_id, may_continue)?;
         let publisher = self.connect_publisher().await?;
         let mut copy = BroadcastCopy {
             origin: self.origin.consume(),
@@ -201,7 +204,7 @@ impl Ingest {
         prefix: Prefix,
         source_id: u64,
         may_continue: bool,
-    ) -> oneshot::Receiver<BroadcastListing> {
+    ) -> Result<oneshot::Receiver<BroadcastListing>, Refusal> {
         let may_list = |token: Option<String>| {
             let permissions = token.as_deref().and_then(parse_unverified_permissions);
             permissions.is_none_or(|permissions| permissions.subscribe.covers(&prefix))
@@ -214,7 +217,9 @@ impl Ingest {
         let request = ListingRequest { prefix, source_id, reply };
         if !needs_session {
             self.context.egress.request_listing(request);
-            return listing;
+            return Ok(listing);
+        } else if !self.listing_senders.contains_key(&uses_client_token) {
+            self.acquire_descriptors()?;
         }
         let sender = self.listing_senders.entry(uses_client_token).or_insert_with(|| {
             let (context, (sender, requests)) = (self.context.clone(), mpsc::unbounded_channel());
@@ -226,13 +231,20 @@ impl Ingest {
         });
         // The task runs for as long as its sender.
         let _ = sender.send(request);
-        listing
+        Ok(listing)
+    }
+
+    fn acquire_descriptors(&mut self) -> Result<(), Refusal> {
+        let Context { descriptors, config, .. } = &*self.context;
+        self.descriptor_permits.push(descriptors.acquire_relay_sessions(config.relays.len())?);
+        Ok(())
     }
 
     async fn connect_publisher(&mut self) -> Result<Publisher, Refusal> {
         if let Some(publisher) = &self.publisher {
             return Ok(publisher.clone());
         }
+        self.acquire_descriptors()?;
         let mut gateway_token = (!self.is_authenticated).then(|| self.context.token.subscribe());
         if let Some(token) = &mut gateway_token {
             self.client_options.token = self.context.get_usable_token();
@@ -249,8 +261,8 @@ impl Ingest {
     }
 
     /// Delivers what the closed MoQ session had sent, and ends its tracks.
-    pub(crate) async fn finish_broadcasts(self, is_connection_lost: bool) {
-        let delay = if is_connection_lost { RECONNECTION_TIMEOUT } else { Duration::ZERO };
+    pub(crate) async fn finish_broadcasts(self, may_reconnect: bool) {
+        let delay = if may_reconnect { RECONNECTION_TIMEOUT } else { Duration::ZERO };
         self.reconnection_deadline.send_replace(Some(Instant::now() + delay));
         let Some(publisher) = self.publisher else { return };
         // A timeout aborts the remaining tracks. A refusal no longer has a session to close.

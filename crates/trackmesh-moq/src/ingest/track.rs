@@ -136,7 +136,10 @@ pub(super) async fn copy_track(
                     }
                 }
                 // An IETF encoder closes its session with NO_ERROR before the ends of its tracks are sent.
-                (None, Some(Ok(_) | Err(Error::Session(SessionError::Cancel)))) => {
+                (None, Some(result @ (Ok(_) | Err(Error::Session(SessionError::Cancel))))) => {
+                    if let Err(error) = result {
+                        broadcast.wait_for_reconnection(error).await;
+                    }
                     output.write_message(&Message::TrackEnd)?;
                     return Ok(CopyOutcome::Finished);
                 }
@@ -150,7 +153,11 @@ pub(super) async fn copy_track(
         }
         broadcast.publisher.wait_for_capacity().await?;
         let reorder_deadline = queue.get_reorder_deadline().filter(|_| open_group.is_none());
+        let repetition_time = output.get_repetition_time().filter(|_| !is_continuous && open_group.is_none());
         tokio::select! {
+            () = async { sleep_until(repetition_time.unwrap_or_else(Instant::now)).await }, if repetition_time.is_some() => {
+                output.write_last_group()?
+            }
             () = async { sleep_until(reorder_deadline.unwrap_or_else(Instant::now)).await }, if reorder_deadline.is_some() => {}
             () = wait_for_removal(), if is_continuous => {
                 if silence_start.get_or_insert_with(Instant::now).elapsed() >= DRAIN_TIMEOUT {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use moq_net::{Version, group, track};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::RECONNECTION_TIMEOUT;
+
 /// A track that is older than this at its subscription was live before this session.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
 /// The same in frames, for MoQ versions that carry no timestamps. It is 2 s of video.
@@ -17,9 +19,13 @@ const PROBE_OFFSETS: [u64; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
 /// Bounds the search on a track that begins a group in every round trip.
 const MAX_PROBE_ROUNDS: usize = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// The media before the newest group that a migrated encoder sends again, and the same in frames of audio.
-const OVERLAP_DURATION: Duration = Duration::from_secs(2);
-const MAX_OVERLAP_FRAMES: u64 = 128;
+/// The media before the newest group that a migrated encoder sends again: the longest outage that its tracks outlast.
+const OVERLAP_DURATION: Duration = RECONNECTION_TIMEOUT;
+/// That of the shortest audio frames. Frames that are much closer have their arrival time as their timestamp.
+const MIN_FRAME_INTERVAL: Duration = Duration::from_micros(2500);
+/// Without timestamps, [`OVERLAP_DURATION`] is this many frames of video, or this many bytes of audio.
+const UNTIMED_OVERLAP_FRAMES: u32 = 150;
+const UNTIMED_OVERLAP_BYTES: usize = 64 << 10;
 /// Bounds the fetches of that media. The old session supplies viewers meanwhile.
 pub(super) const OVERLAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -77,7 +83,7 @@ pub(super) async fn find_track_start(
 
 /// Appends to `groups`, newest first, those that hold the [`OVERLAP_DURATION`] before group `end_sequence`.
 async fn fetch_overlap(input: &track::Consumer, mut end_sequence: u64, groups: &mut Vec<group::Consumer>) {
-    let (mut frame_count, mut end_time) = (0, Duration::ZERO);
+    let (mut frame_count, mut byte_count, mut end_time) = (0, 0, Duration::ZERO);
     loop {
         // Each round requests as many groups as the earlier ones have received, so that large groups take few fetches.
         let group_count = groups.len();
@@ -90,9 +96,10 @@ async fn fetch_overlap(input: &track::Consumer, mut end_sequence: u64, groups: &
                 let time = Duration::from(frame.timestamp);
                 (start_time, end_time, frame_count) =
                     (start_time.min(time), end_time.max(time), frame_count + 1);
+                byte_count += frame.payload.len();
             }
             groups.push(group);
-            if frame_count >= MAX_OVERLAP_FRAMES || end_time.saturating_sub(start_time) >= OVERLAP_DURATION {
+            if is_overlap_complete(end_time.saturating_sub(start_time), frame_count, byte_count) {
                 return;
             }
         }
@@ -100,6 +107,15 @@ async fn fetch_overlap(input: &track::Consumer, mut end_sequence: u64, groups: &
             return;
         }
     }
+}
+
+/// `duration` is that between the timestamps of the first and the last of `frame_count` frames.
+fn is_overlap_complete(duration: Duration, frame_count: u32, byte_count: usize) -> bool {
+    let min_duration = MIN_FRAME_INTERVAL * frame_count;
+    duration.max(min_duration) >= OVERLAP_DURATION
+        || duration < min_duration / 2
+            && frame_count >= UNTIMED_OVERLAP_FRAMES
+            && byte_count >= UNTIMED_OVERLAP_BYTES
 }
 
 /// Asks for later groups than have arrived, because a slow link or client may deliver the newest group last.

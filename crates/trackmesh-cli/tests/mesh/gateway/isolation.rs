@@ -4,7 +4,7 @@ use moq_tokio::moq_net::origin;
 use trackmesh::{ClientOptions, Publisher, TrackOptions};
 
 use super::clients::{Gateway, await_with_timeout, expect_group, read_frame};
-use crate::harness::{ConfigDirectory, JsonPublisher, JsonSubscriber, Relay};
+use crate::harness::{ConfigDirectory, JsonPublisher, JsonSubscriber, Relay, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn serves_other_broadcasts_after_a_retraction_below_an_idle_encoder() {
@@ -145,4 +145,31 @@ async fn viewers_leave_descriptors_for_an_encoder_and_a_reload() {
     gateway.process.wait_for_stderr("configuration reloaded");
     let _camera = encoder.publish_camera("cam");
     JsonSubscriber::spawn(&[&relay], &["/cam"]).wait_for_event("track_started");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn encoders_leave_descriptors_for_a_reload() {
+    let relay = Relay::start("r0", &[]);
+    let directory = ConfigDirectory::create("");
+    let deny_list = directory.get_path("deny.toml");
+    std::fs::write(&deny_list, "").unwrap();
+    let gateway = Gateway::start_with_descriptor_limit(&relay, 64, &["--deny-list", &deny_list]);
+
+    // A QUIC client takes a descriptor only while it requests the certificate's fingerprint.
+    let encoders = Vec::from_iter((1..=64).map(|session_count| {
+        let encoder = gateway.connect_client();
+        gateway.wait_for_metric("gateway_sessions", session_count);
+        encoder
+    }));
+    let indexed_encoders = encoders.iter().enumerate();
+    let _cameras = Vec::from_iter(
+        indexed_encoders.map(|(index, encoder)| encoder.publish_camera(&format!("cam-{index}"))),
+    );
+
+    // Each has two tracks. The first 24 take the descriptors of clients, and the next 8 reserved ones.
+    wait_until("the tracks", || relay.list_tracks().len() > 2 * 24);
+    gateway.process.wait_for_stderr("descriptor limit of 64");
+    gateway.process.send_signal(nix::sys::signal::Signal::SIGHUP);
+    gateway.process.wait_for_stderr("configuration reloaded");
 }

@@ -6,6 +6,7 @@ mod breaks;
 mod catalogs;
 mod clients;
 mod cold_tracks;
+mod continuity;
 mod encoder_sessions;
 mod fetches;
 mod ingest;

@@ -1,0 +1,105 @@
+//! Which groups viewers get when an encoder's session is replaced, or when they join a quiet track.
+
+use std::time::Duration;
+
+use moq_tokio::moq_net::{Hop, Timestamp, group, origin, track};
+use nix::sys::signal::Signal;
+
+use super::clients::{Camera, Gateway, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
+use crate::harness::Relay;
+
+fn build_route() -> origin::Route {
+    origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap())
+}
+
+/// Writes a complete group of one frame, which lasts 10 ms.
+fn write_short_group(camera: &Camera, sequence: u64) {
+    let mut group = camera.video.create_group(group::Info { sequence }).unwrap();
+    group.write_frame(Timestamp::from_millis(10 * sequence).unwrap(), "key").unwrap();
+    group.finish().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_session_continues_the_open_group_after_a_drain_has_closed_the_old_one() {
+    let relay = Relay::start("r0", &[]);
+    let [old_gateway, gateway] =
+        [&["--drain-timeout=100ms"][..], &[]].map(|flags| Gateway::start(&relay, flags));
+    let (old_session, route) = (old_gateway.connect_client(), build_route());
+    let [new_session, viewer] = [(); 2].map(|()| gateway.connect_client());
+    let [old_camera, new_camera] =
+        [old_session.publish_camera_with("cam", route.clone()), new_session.create_camera("cam")];
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    let [_open_group, mut group] = [&old_camera, &new_camera].map(|camera| camera.start_group(100, "key"));
+    let mut received = expect_group(&mut track, 100, "key").await;
+    group.write_frame(Timestamp::from_millis(30).unwrap(), "delta").unwrap();
+    group.finish().unwrap();
+
+    old_gateway.process.send_signal(Signal::SIGTERM);
+    drop(await_with_timeout("the close", old_session.connection.closed()).await);
+    new_camera.broadcast.announce(route).unwrap();
+
+    assert_eq!(read_frame(&mut received).await.unwrap().unwrap().payload, "delta");
+    assert!(read_frame(&mut received).await.unwrap().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_session_supplies_an_outage_of_two_seconds_in_short_groups() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let ([old_session, new_session, viewer], route) =
+        ([(); 3].map(|()| gateway.connect_client()), build_route());
+    let [old_camera, new_camera] =
+        [old_session.publish_camera_with("cam", route.clone()), new_session.create_camera("cam")];
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    write_short_group(&old_camera, 100);
+    expect_group(&mut track, 100, "key").await;
+
+    (100..=310).for_each(|sequence| write_short_group(&new_camera, sequence));
+    new_camera.broadcast.announce(route).unwrap();
+
+    let mut sequences = Vec::new();
+    for _ in 101..=310 {
+        sequences.push(await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap().sequence);
+    }
+    sequences.sort();
+    assert_eq!(sequences, Vec::from_iter(101..=310));
+}
+
+/// Publishes the track `score`, and returns it once its groups have passed through the gateway. The last stays open.
+async fn publish_scores(gateway: &Gateway, camera: &Camera) -> (track::Producer, group::Producer) {
+    let (producer, viewer) =
+        (camera.broadcast.create_track("score", None).unwrap(), gateway.connect_client());
+    let mut track = viewer.subscribe_track("cam", "score").await.unwrap();
+    let [first_group, last_group] = ["0-0", "1-0"].map(|payload| {
+        let mut group = producer.append_group().unwrap();
+        group.write_frame(Timestamp::now(), payload).map(|()| group).unwrap()
+    });
+    first_group.finish().unwrap();
+    while await_with_timeout("a group", track.recv_group()).await.unwrap().unwrap().sequence == 0 {}
+    (producer, last_group)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn late_viewer_starts_at_the_newest_of_the_first_groups_of_a_track() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--track=score"]);
+    let encoder = gateway.connect_client();
+    let camera = encoder.publish_camera("cam");
+    let (_track, last_group) = publish_scores(&gateway, &camera).await;
+
+    last_group.finish().unwrap();
+
+    // Only a track's first viewer on a gateway starts with a whole mesh group.
+    await_with_timeout("the newest group", async {
+        loop {
+            let egress = Gateway::start(&relay, &[]);
+            let viewer = egress.connect_client();
+            let mut track = viewer.subscribe_track("cam", "score").await.unwrap();
+            if track.recv_group().await.unwrap().unwrap().sequence == 1 {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    })
+    .await;
+}

@@ -1,0 +1,40 @@
+//! Bounds the descriptors that clients cause, so that reloads, the admin API and the gateway's own sessions have some.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use trackmesh_service::count_session_descriptors;
+
+use crate::refusal::Refusal;
+
+pub(crate) struct DescriptorBudget {
+    descriptor_limit: u64,
+    shared_permits: Arc<Semaphore>,
+    /// Half of the quarter that TCP connections leave, so that viewers cannot keep an encoder from its relays.
+    reserved_permits: Arc<Semaphore>,
+}
+
+impl DescriptorBudget {
+    pub(crate) fn new(descriptor_limit: u64) -> Self {
+        let reserved_count = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
+        let [shared_permits, reserved_permits] =
+            [count_session_descriptors(descriptor_limit), reserved_count]
+                .map(|count| Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS))));
+        Self { descriptor_limit, shared_permits, reserved_permits }
+    }
+
+    pub(crate) fn acquire_client_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.try_acquire(&self.shared_permits, 1)
+    }
+
+    /// For a mesh client that an encoder needs, which has a session with each of `relay_count` relays.
+    pub(crate) fn acquire_relay_sessions(&self, relay_count: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.try_acquire(&self.shared_permits, relay_count)
+            .or_else(|_| self.try_acquire(&self.reserved_permits, relay_count))
+    }
+
+    fn try_acquire(&self, permits: &Arc<Semaphore>, count: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+        let result = permits.clone().try_acquire_many_owned(count.try_into().unwrap_or(u32::MAX));
+        result.or(Err(Refusal::TooManyConnections { descriptor_limit: self.descriptor_limit }))
+    }
+}

@@ -1,0 +1,47 @@
+"""G4, M9: a viewer starts at the open group. An encoder updates the track `score` three times in its first second.
+
+Ten seconds later, stock `moq fetch score`, which prints the newest group, must print the last update.
+`control` writes the updates 3 s apart. `stock` uses `moq --listen` as the server.
+"""
+import subprocess
+import time
+from types import SimpleNamespace
+
+from gateway_helpers import (
+    MOQ_BINARY,
+    Camera,
+    MoqClient,
+    allocate_address,
+    format_moq_command,
+    has_argument,
+    run_main,
+    start_process,
+    start_two_sites,
+)
+
+
+def start_stock_server():
+    endpoint = SimpleNamespace(address=allocate_address())
+    flags = f"--listen {endpoint.address} --listen-tls-generate localhost --auth-public ** --broadcast other"
+    start_process("server", [MOQ_BINARY, *flags.split(), "export", "ts", "--", "import", "srt", "--listen", allocate_address()])
+    time.sleep(1)
+    return endpoint, endpoint
+
+
+def run_case():
+    ingest, egress = start_stock_server() if has_argument("stock") else start_two_sites()
+    camera = Camera(MoqClient(ingest, "publisher"), catalog_extension={"data": {"tracks": {"score": {}}}})
+    camera.send_command("track", track="score")
+    for group, score in enumerate(["0-0", "1-0", "2-0"]):
+        camera.write_group("score", group, score)
+        time.sleep(3 if has_argument("control") else 0.5)
+    time.sleep(10)
+    answers = []
+    for _ in range(3):
+        result = subprocess.run(format_moq_command(egress, "fetch score"), capture_output=True, text=True, timeout=20)
+        answers.append(result.stdout.strip())
+        time.sleep(3)
+    return answers == ["2-0"] * 3, f"the newest group is 2-0, and `moq fetch` printed {answers}"
+
+
+run_main(run_case)
