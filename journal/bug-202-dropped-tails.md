@@ -26,6 +26,8 @@ The first wait from the start of the break (b3e3706) was removed for two failure
 
 **Open.** A detached epoch does not wait. A subscriber cannot tell a publisher whose link is cut from one that has crashed, so the wait would
 keep every restarted encoder off air for up to 10 s. Its tail is reported as `lost`, and is not delivered if it has ended by its return.
+Until the repair, its origin receives the same bytes from a publisher that has lost power, or behind a reject rule from one that has crashed. So the two tests of this history exclude each other:
+`epoch_whose_publisher_is_cut_off_loses_nothing_silently_to_a_later_source` requires the successor within 2 s, and the tail arrives 3 s after its start. Delivering the tail afterwards would break the order of epochs.
 `tail_of_a_publisher_that_is_cut_off_precedes_a_later_source` is expected to fail. A gateway's next session for the same encoder still follows as `superseded`,
 because that is what continues the MoQ track.
 

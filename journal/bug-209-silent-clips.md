@@ -16,4 +16,6 @@
   that reported its relay's crash by itself named prefixes which a neighbour knew to be unclaimed.
 - **Tests:** `gap_covers_a_clip_from_a_short_cut_before_the_crash_of_its_origin` failed in all 12 cases before the fix, and its twin for a standalone relay in all 6 with a clip. `e2e/cases/run.sh 209` runs real processes.
 - **What remains:** A draining origin is cut off by resets, takes a clip, dies with its publisher, and restarts within 5 s of the cut. Its neighbours receive the same bytes as
-  when a supervisor kills it, so a notice would also follow such a rolling restart. `gap_covers_a_clip_from_a_reset_before_the_crash_of_a_draining_origin` is expected to fail.
+  when a supervisor kills it, so a notice would also follow such a rolling restart. No message can separate the two, because they differ only after the reset.
+  Announcing that the last publisher has left, and refusing new ones, would not either: the refused clip dies in its publisher just as silently, as in [210](bug-210-silent-clips.md).
+  The only choice is a `prefix_gap` for every drain that is cut short, which `rolling_restart_causes_no_gap` refuses. `gap_covers_a_clip_from_a_reset_before_the_crash_of_a_draining_origin` is expected to fail.
