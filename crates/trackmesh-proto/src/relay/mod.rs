@@ -19,6 +19,7 @@ mod listing_waits;
 mod local_tracks;
 mod origin;
 mod output;
+mod partial_seeks;
 mod peers;
 mod queries;
 mod quotas;

@@ -14,7 +14,9 @@ use crate::context::Context;
 use crate::limits::{MAX_QUERY_HOPS, MIN_CLIENT_QUERY_RATE};
 use crate::node::Node;
 use crate::relay::local_tracks::LocalState;
+use crate::relay::partial_seeks::list_partial_origins;
 use crate::relay::role::Relay;
+use crate::relay::supply::SelectedRoute;
 use crate::slot::Slot;
 use crate::statistics::Counter;
 use crate::store::{Track, TrackId};
@@ -131,14 +133,12 @@ impl Relay {
                 };
                 if kind != PeerKind::Relay {
                     // The upstream route has the class of the client's route, whatever `scope` the client names.
-                    let routes = responder
-                        .find_cursor(id)
-                        .into_iter()
-                        .flat_map(|entry| responder[entry].routes.iter_active());
-                    query.scope = routes
-                        .map(|(scope, _)| scope)
-                        .find(|scope| scope.has_records())
-                        .unwrap_or(query.scope);
+                    query.scope = self.find_record_scope(slot, id).unwrap_or(query.scope);
+                    let origins = list_partial_origins(supply, id, query.scope);
+                    if !origins.is_empty() && *target != SeekTarget::Age(Duration::ZERO) {
+                        self.seek_each_origin(node, session, id, &query, origins.into_values());
+                        return Ok(());
+                    }
                 }
                 // Only a publisher's cache has the times of publication, so a relay answers only for one that has
                 // gone, or as an origin that has kept more.
@@ -283,6 +283,44 @@ impl Relay {
         }
     }
 
+    /// Returns the scope in which the session in `slot` gets the records of track `id`.
+    fn find_record_scope(&self, slot: Slot, id: TrackId) -> Option<Scope> {
+        let responder = &self.forwarder.get_fan_out()[slot];
+        let routes = responder[responder.find_cursor(id)?].routes.iter_active();
+        routes.map(|(scope, _)| scope).find(|scope| scope.has_records())
+    }
+
+    /// Sends the `SEEK` in `query` on each of `routes`, or answers it from the cache for `None`.
+    fn seek_each_origin(
+        &mut self,
+        node: &mut Node,
+        session: SessionId,
+        id: TrackId,
+        query: &Query,
+        routes: impl Iterator<Item = Option<SelectedRoute>>,
+    ) {
+        let QueryBody::Seek { target, .. } = query.body else { return };
+        if !self.try_spend_allowance(node.now(), session)
+            || !self.partial_seeks.try_insert(&node.context, (session, id, query.query_id))
+        {
+            return;
+        }
+        for route in routes {
+            let track = &self.forwarder.get_supply().store[id];
+            let route = route.filter(|route| {
+                node.sessions[route.slot].has_relay_peer()
+                    || !is_in_extended_cache(&node.context, track, target)
+            });
+            if let Some(SelectedRoute { slot, scope, .. }) = route {
+                node.context.try_send_query(slot, Query { scope, ..query.clone() }.into());
+            } else {
+                let body = answer_cached_seek(&mut node.context, track, target);
+                self.send_history(node, query, id, target);
+                self.return_answer(node, Query { body, scope: Scope::ANY, ..query.clone() }.into());
+            }
+        }
+    }
+
     /// Returns whether the client on `session` may send one more query.
     fn try_spend_allowance(&mut self, now: Timestamp, session: SessionId) -> bool {
         let track_count = self.forwarder.get_fan_out()[session.into()].count_cursors();
@@ -339,12 +377,18 @@ impl Relay {
         }
         // A publisher can write any return path.
         let is_expected = match &answer.body {
-            QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. } => self
-                .forwarder
-                .get_supply()
-                .store
-                .find(path, *epoch)
-                .is_some_and(|id| self.forwarder.get_fan_out()[slot].find_cursor(id).is_some()),
+            QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. } => {
+                let supply = self.forwarder.get_supply();
+                let responder = &self.forwarder.get_fan_out()[slot];
+                let Some(id) =
+                    supply.store.find(path, *epoch).filter(|id| responder.find_cursor(*id).is_some())
+                else {
+                    return;
+                };
+                let scope = self.find_record_scope(slot, id).unwrap_or(Scope::ANY);
+                node.sessions[slot].has_relay_peer()
+                    || self.partial_seeks.try_complete(supply, (session, scope), id, &mut answer)
+            }
             // The window for a client's answers (D11) would add a round trip to the transfer time.
             QueryBody::Padding { .. }
                 if node.sessions[slot].peer.as_ref().is_some_and(|peer| peer.kind != PeerKind::Relay) =>

@@ -53,6 +53,7 @@ pub(super) struct Relay {
     delivery_reports: DeliveryReports,
     pub balancer: Balancer,
     pub seek_allowances: BTreeMap<SessionId, SeekAllowance>,
+    pub partial_seeks: super::partial_seeks::PartialSeeks,
     /// The value that clients have been sent (L5).
     partition: Option<OriginId>,
     /// Since when the relay has had no usable link.
@@ -80,6 +81,7 @@ impl Relay {
             recalls: Recalls::new(&node.context),
             delivery_reports: DeliveryReports::new(node.now()),
             seek_allowances: BTreeMap::new(),
+            partial_seeks: Default::default(),
             balancer: Balancer::new(origin.0),
             partition: None,
             isolated_at: Some(node.now()),

@@ -191,7 +191,13 @@ impl Supply {
 
     /// Returns the route on which to fetch the `missing` records (D5).
     pub fn select_repair(&self, missing: &MissingRecords) -> Option<Repair<'_>> {
-        let routes = self.iter_accepted_routes(missing.track, &missing.scopes);
+        let iter_routes = || self.iter_accepted_routes(missing.track, &missing.scopes);
+        // A detached origin's stream ends where its publisher left, and a later origin has the rest.
+        let is_detached = iter_routes().map(|route| route.state).max() == Some(RouteState::Detached);
+        let scopes = missing.scopes.iter().filter(|_| is_detached);
+        let other_routes =
+            scopes.flat_map(|scope| self.iter_selected_routes(missing.track, scope.get_class()));
+        let routes = other_routes.filter(|route| route.state == RouteState::Detached).chain(iter_routes());
         let routes = routes.map(|route| (&self.fan_in[route.slot], route.scope, route.state));
         select_repair(missing.track, missing.seqs.start, routes)
     }

@@ -145,11 +145,12 @@ impl GroupFetches {
         answer: &Query,
         events: &mut VecDeque<Event>,
     ) {
-        let (QueryBody::Position { path, epoch, start, is_retained, .. }, Some(number)) =
+        let (QueryBody::Position { path, epoch, start, is_retained, end_seq }, Some(number)) =
             (&answer.body, answer.query_id.checked_sub(FIRST_QUERY_ID))
         else {
             return;
         };
+        let is_behind = feed.get_store().find(path, *epoch).is_some_and(|id| *end_seq < feed[id].known_end);
         let (fetch_id, index) = (number / QUERY_COUNT, (number % QUERY_COUNT) as usize);
         self.update_fetches(fetch_id..fetch_id + 1, events, |_, fetch| {
             if index == AGE_INDEX {
@@ -169,7 +170,8 @@ impl GroupFetches {
                     feed.observe_position(path, *epoch, start.seq);
                 } else if start.group < fetch.groups[index] && fetch.is_held(feed) {
                     return Err(FetchError::Incomplete);
-                } else {
+                } else if start.group > fetch.groups[index] || !is_behind {
+                    // An origin that the publisher has left lacks the later groups, which have not expired.
                     return Err(FetchError::Expired { oldest_group: start.group });
                 }
             }
