@@ -7,16 +7,20 @@
 **Fix.** Every recovery ends at the publisher's cache, so only that keeps 40% more, and only while it has a session. The tester's script
 lost nothing in a break of 9.24 s with a recovery of 3.42 s.
 
-**Cost.** Up to 40% more memory at a publisher, within `cache_bytes`.
+A publisher without a session dropped its records after one retention, and a subscriber ended a track as `lost` then, although a returned path needs further round trips.
+Both now allow 12 round trips more, and at most those 40%. The publisher uses the round trip of its session, and the subscriber that of the track's path.
+
+**Tried.** A fixed 40% at a publisher without a session. Three tests of a flush's result after an outage of 12 s then failed.
+
+**Cost.** Up to 40% more memory at a publisher, within `cache_bytes`. `lost` is up to 4 s later behind long round trips.
 
 **Open.**
-- A publisher without a session still expires records after one retention. Keeping them was tried: a flush infers a loss from evictions,
-  and two tests of its result then failed.
+- A publisher measures its round trip at the handshake and on a full link. If it has risen otherwise, a break of 9.2 s on its link loses frames.
 - An ended track is released after one retention, when `finish` returns. A longer wait would not fit in the 15 s of a stop.
-- After a reset of 9.2 s or more, the subscriber ends the track as `lost` before its route has returned.
 
 **The flush** failed after an origin's isolation of 9.5 to 14 s that lost nothing, because the origin judged by a timer. The publisher now judges by
 what its cache has dropped ([112](bug-112-status-0-after-loss.md)). `flush_results::flush_succeeds_after_an_isolation_that_has_lost_nothing` was expected to fail, and passes.
 
 **Test.** `distant_links::break_within_retention_loses_nothing_at_long_round_trips`: 24 of the 36 cases of its first version failed before.
-The two tests after it are expected to fail.
+`reset_within_retention_ends_no_track_at_long_round_trips` was expected to fail, and passes. `publisher_keeps_its_records_for_the_round_trips_of_a_new_session` has the
+cases that lose frames with a stale round trip, as in `break_of_a_distant_publisher_within_retention_loses_nothing`, which is expected to fail.

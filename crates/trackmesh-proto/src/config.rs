@@ -34,6 +34,9 @@ pub struct Timers {
     pub tombstone_duration: Duration,
 }
 
+/// Those of a dial that is in progress when a path returns, the next dial, TLS, `HELLO`, routes and edits.
+const RECOVERY_ROUND_TRIPS: u32 = 12;
+
 impl Default for Timers {
     fn default() -> Self {
         Self {
@@ -169,6 +172,16 @@ pub struct ConfigError {
 }
 
 impl Timers {
+    /// Returns how long a recovery may take beyond its break: a redial, routes, edits and a fetch.
+    pub(crate) fn get_max_recovery_time(&self) -> Duration {
+        self.retention / 5 * 2
+    }
+
+    /// Returns the part of that time which is due to a path's `round_trip`.
+    pub(crate) fn estimate_recovery_time(&self, round_trip: Duration) -> Duration {
+        round_trip.saturating_mul(RECOVERY_ROUND_TRIPS).min(self.get_max_recovery_time())
+    }
+
     /// Returns how long a route stays pending after a change of upstream (E7).
     pub(crate) fn get_pending_timeout(&self) -> Duration {
         self.unusable_timeout.saturating_mul(2)

@@ -22,14 +22,16 @@ pub(super) struct Outages {
 struct OriginContact {
     origin: Option<OriginId>,
     time: Timestamp,
+    /// The longest outage that a break of one retention causes, because a new session takes round trips.
+    max_outage: Duration,
 }
 
 impl Outages {
     /// Returns how much longer than one retention a record from `written_at` is kept, which is at most another.
-    /// An outage that outlasts the retention has lost records in any case, and adds nothing.
+    /// An outage that outlasts `max_outage` has lost records in any case, and adds nothing.
     pub fn get_extension(&self, now: Timestamp, timers: &Timers, written_at: Timestamp) -> Duration {
         match self.last_contact.filter(|_| self.is_in_progress) {
-            Some(contact) if now < contact.time + timers.retention => timers.retention,
+            Some(contact) if now < contact.time + contact.max_outage => timers.retention,
             None if written_at <= self.started_at => self.duration.min(timers.retention),
             _ => Duration::ZERO,
         }
@@ -44,10 +46,15 @@ impl Outages {
         }
     }
 
-    fn end_outage(&mut self, now: Timestamp, timers: &Timers, start: Timestamp) {
+    fn end_outage(
+        &mut self,
+        now: Timestamp,
+        timers: &Timers,
+        OriginContact { time: start, max_outage, .. }: OriginContact,
+    ) {
         let earlier = self.duration * u32::from(start < self.ended_at + timers.retention);
         let duration = now.duration_since(start);
-        self.duration = if duration < timers.retention { earlier + duration } else { Duration::ZERO };
+        self.duration = if duration < max_outage { earlier + duration } else { Duration::ZERO };
         (self.started_at, self.ended_at) = (start, now);
     }
 }
@@ -72,10 +79,12 @@ impl Publisher {
         let contact = OriginContact {
             origin: session.get_peer().origin,
             time: now.min(session.detector.get_last_round_trip() + timers.unusable_timeout),
+            max_outage: timers.retention
+                + timers.estimate_recovery_time(session.send_window.get_round_trip()),
         };
         let Some(previous) = self.outages.last_contact.replace(contact) else { return };
         if was_in_outage {
-            self.outages.end_outage(now, timers, previous.time);
+            self.outages.end_outage(now, timers, previous);
         }
         let needed_since = previous.time.saturating_sub(timers.get_default_max_lag());
         // A cache that is smaller than one retention evicts records at every change.

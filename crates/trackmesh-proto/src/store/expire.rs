@@ -68,8 +68,11 @@ impl TrackStore {
         self.update_tier(id);
         self.measure_rate(context.now, id);
         // The request of a reader that returns within retention needs a redial, routes and edits to arrive.
-        let recovery_time =
-            if readers.may_serve_recovery() { context.timers.retention / 5 * 2 } else { Duration::ZERO };
+        let recovery_time = if readers.may_serve_recovery() {
+            context.timers.get_max_recovery_time()
+        } else {
+            Duration::ZERO
+        };
         let max_age = (context.timers.retention + recovery_time).max(context.timers.cache_duration);
         if self.evict_segments(context, readers, id, max_age, Protection::OpenAndCurrentGroups, usize::MAX)
             > 0

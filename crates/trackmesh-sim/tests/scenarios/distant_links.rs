@@ -51,15 +51,24 @@ fn distant_subscriber_of_many_tracks_has_no_gap() {
 }
 
 /// Checks that a break of `break_ms` causes no gap, in a chain whose links have round trips of 250 ms.
-fn check_distant_break(
+fn check_distant_break(simulation: &mut Simulation, case: &(Hop, Break, u64)) -> Result<()> {
+    check_break(simulation, *case, false)
+}
+
+/// The round trips rise after the sessions have begun, so the publisher knows its own only if it `reconnects`.
+fn check_break(
     simulation: &mut Simulation,
-    &(hop, kind, break_ms): &(Hop, Break, u64),
+    (hop, kind, break_ms): (Hop, Break, u64),
+    reconnects: bool,
 ) -> Result<()> {
     let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
     for [upstream, downstream] in HOPS.map(|hop| chain.get_ends(hop)) {
         simulation
             .world
             .update_link(upstream, downstream, |link| (link.delay, link.has_tls) = (millis(125), true));
+    }
+    if reconnects {
+        simulation.world.reset_connections(chain.publisher, chain.relays[0]);
     }
     simulation.run_for(seconds(3))?;
     for group_frames in [1, 25, 100] {
@@ -84,16 +93,24 @@ fn break_within_retention_loses_nothing_at_long_round_trips() {
     run_cases(silent_cases.chain(iproduct!(HOPS, [Break::Reset], [8_400])), check_distant_break);
 }
 
-// Bug 611 is open for the publisher's own link: its records expire before it has a new session.
+#[test]
+fn publisher_keeps_its_records_for_the_round_trips_of_a_new_session() {
+    run_cases(iproduct!([Hop::Publisher], BREAKS, [9_200, 9_900]), |simulation, case| {
+        check_break(simulation, *case, true)
+    });
+}
+
+// Bug 611 is open for a publisher whose round trip has risen since its handshake.
 #[test]
 #[should_panic(expected = "needless gap")]
 fn break_of_a_distant_publisher_within_retention_loses_nothing() {
     run_cases([(Hop::Publisher, Break::OneWay, 9_900)], check_distant_break);
 }
 
-// Bug 611 is open for a reset: the subscriber ends the track as `lost` before the route has returned.
 #[test]
-#[should_panic(expected = "needless loss")]
 fn reset_within_retention_ends_no_track_at_long_round_trips() {
-    run_cases([(Hop::Origin, Break::Reset, 9_900)], check_distant_break);
+    run_cases(
+        iproduct!([Hop::Origin, Hop::Transit, Hop::Subscriber], [Break::Reset], [9_200, 9_900]),
+        check_distant_break,
+    );
 }

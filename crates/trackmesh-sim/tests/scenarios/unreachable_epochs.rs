@@ -149,3 +149,63 @@ fn tail_arrives_if_its_publisher_returns_to_a_restarted_origin_just_within_reten
             .try_for_each(|track| Reception::new(simulation, viewer, track)?.check_complete())
     });
 }
+
+/// Writes a whole epoch of `frame_count` frames of 10 kB.
+fn write_clip(simulation: &mut Simulation, publisher: NodeId, frame_count: usize) -> TrackId {
+    let track = simulation.publish_track(publisher, CAMERA, IDLE);
+    (0..frame_count).for_each(|index| simulation.write_frame(track, index % 10 == 0, 10_000));
+    simulation.end_track(track);
+    track
+}
+
+fn check_clips(simulation: &mut Simulation, viewer: NodeId, clips: &[TrackId]) -> Result<()> {
+    simulation.run_for(RETENTION)?;
+    finish_tracks(simulation)?;
+    check_starts(simulation, viewer, clips, &Vec::from_iter(0..clips.len()))?;
+    clips.iter().try_for_each(|clip| Reception::new(simulation, viewer, *clip)?.check_complete())
+}
+
+#[test]
+fn clip_survives_a_break_after_the_next_clip_of_its_source_has_arrived() {
+    let times_ms = [[500, 6_000], [4_800, 1_600]];
+    run_cases(
+        iproduct!(BREAKS, [false, true], times_ms),
+        |simulation, &(kind, is_viewer_cut, [lead_ms, break_ms])| {
+            let Mesh { main, main_origin, edge, viewer, .. } = Mesh::start(simulation, None)?;
+            let ends = if is_viewer_cut { [edge, viewer] } else { [main_origin, edge] };
+            simulation.world.update_link(ends[0], ends[1], |link| link.bytes_per_second = Some(1_000_000));
+            let clips =
+                [lead_ms as usize / 10 + 50, 1].map(|frame_count| write_clip(simulation, main, frame_count));
+            simulation.run_for(millis(lead_ms))?;
+            kind.inject(&mut simulation.world, ends);
+            simulation.run_for(millis(break_ms))?;
+            kind.repair(&mut simulation.world, ends);
+            check_clips(simulation, viewer, &clips)
+        },
+    );
+}
+
+/// The first clip finishes while the second has no route.
+#[test]
+fn queued_clip_survives_a_break_of_its_origin() {
+    run_cases(iproduct!(BREAKS, [false, true]), |simulation, &(kind, is_last_running)| {
+        let Mesh { main, backup, main_origin, backup_origin, edge, viewer } = Mesh::start(simulation, None)?;
+        for (origin, rate) in [(main_origin, 1_000_000), (backup_origin, 250_000)] {
+            simulation.world.update_link(origin, edge, |link| link.bytes_per_second = Some(rate));
+        }
+        let mut clips = Vec::new();
+        for (publisher, frame_count) in [(main, 400), (backup, 50)] {
+            clips.push(write_clip(simulation, publisher, frame_count));
+            simulation.run_for(millis(600))?;
+        }
+        clips.push(match is_last_running {
+            true => simulation.publish_track(main, CAMERA, VIDEO),
+            false => write_clip(simulation, main, 1),
+        });
+        simulation.run_for(millis(600))?;
+        kind.inject(&mut simulation.world, [backup_origin, edge]);
+        simulation.run_for(seconds(4))?;
+        kind.repair(&mut simulation.world, [backup_origin, edge]);
+        check_clips(simulation, viewer, &clips)
+    });
+}

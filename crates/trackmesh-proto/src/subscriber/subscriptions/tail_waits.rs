@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::review::check_deadline;
 use super::{REVIEW_INTERVAL, Subscriber};
 use crate::context::Context;
 use crate::source::OVERLAP_TIMEOUT;
@@ -11,7 +12,7 @@ use crate::subscriber::feed::Feed;
 use crate::timer::Timer;
 use crate::{Source, Timestamp};
 
-/// For each source that has recently stalled or lost a route: the latest break start of its delivered epochs.
+/// For each source that has recently lost a route: the latest break start of its delivered epochs.
 #[derive(Debug, Default)]
 pub(super) struct BreakStarts {
     times: BTreeMap<Source, Timestamp>,
@@ -38,6 +39,17 @@ pub(super) struct TailWait {
 }
 
 impl Subscriber {
+    /// Returns false while an earlier epoch that has not started may get a route again before its records expire.
+    /// The start of epoch `id` would skip it.
+    pub(super) fn check_predecessor(&self, context: &mut Context, feed: &Feed, id: TrackId) -> bool {
+        let Some(other) = self.get_epochs(feed, id).find_unreachable_predecessor(id) else { return true };
+        let mut deadline = self.subscriptions[&other].get_tail_expiry(context, &feed[other]);
+        if let Some(max_lag) = feed.get_max_lag() {
+            deadline = deadline.min(self.subscriptions[&id].announced_at + max_lag);
+        }
+        self.precedes_started_epoch(feed, other) || check_deadline(context, id, deadline)
+    }
+
     /// An idle track shows only roughly when its break began. The wait therefore counts from the break of the source,
     /// so that all its tracks switch together. Only a track's own records show that it has lost nothing.
     pub(super) fn plan_tail_wait(
@@ -52,8 +64,9 @@ impl Subscriber {
         let track_break_start = subscription.get_break_start();
         let source_break_start =
             self.break_starts.times.get(&track.metadata.source).copied().unwrap_or_default();
+        // An epoch that has a route waits only for the answer to its probe, which may show that it has lost nothing.
         let break_start =
-            source_break_start.min(subscription.unreachable_at.unwrap_or(context.now)).max(track_break_start);
+            source_break_start.min(subscription.unreachable_at.unwrap_or_default()).max(track_break_start);
         let awaits_route = subscription.may_lose_records(context, break_start, track, next);
         let mut timeout = subscription.get_tail_timeout(context, track, next);
         if awaits_route {
@@ -66,7 +79,7 @@ impl Subscriber {
         // The successor's first frames are as late as the wait is long.
         if let Some(max_lag) = feed.get_max_lag()
             && next.0.is_running(next.1)
-            && (awaits_route || subscription.unreachable_at.is_some() || subscription.has_cache_miss())
+            && (subscription.unreachable_at.is_some() || subscription.has_cache_miss())
         {
             timeout = timeout.min(max_lag.max(OVERLAP_TIMEOUT));
         }
