@@ -18,9 +18,12 @@ or it had over 4,096 prefixes.
 
 `RATE` arrives last for the largest tracks, so the known demand was half of the real one. In the case that never settled, a probe of the unused relay ended the split.
 
+A publisher does the same, and starts each track at the cursor of the session that carried its share. With three relays of 45 or 50% each, it had lost up to
+8,100 of 14,000 frames after 25 s, and now loses none (`publisher_moves::publisher_whose_tracks_need_three_relays_settles_without_loss`).
+
 **Cost.** A subscriber that two of its relays could serve uses all of them until the split ends. Each session then has the interest set once for each of its shares.
 
-**Open.** No fix was tried for a publisher that needs three, for tracks of one share, or for many prefixes; the last two need a new kind of interest class.
+**Open.** No fix was tried for tracks of one share, or for many prefixes; they need a new kind of interest class.
 
 **Test.** `client_splits::subscriber_that_needs_many_relays_loses_nothing_before_its_split`, and the two tests of three and four relays before it.
 The row of `e2e/cases/run.sh 613` with one share is expected to fail.

@@ -60,6 +60,8 @@ pub(crate) struct Prober {
     is_unverified: bool,
     /// When a probe last showed a recovery, unless the session has lagged since.
     recovered_at: Option<Timestamp>,
+    /// The throughput that this probe showed at least, in bytes per second.
+    recovered_rate: f64,
     /// Whether the latest probe since `overloaded_at` has had no answer, or was too large to be sent.
     is_unanswered: bool,
     overloaded_at: Timestamp,
@@ -193,6 +195,9 @@ impl Prober {
         }
         self.is_unverified &= !has_recovered && probe.padded_count >= INITIAL_WINDOW_COUNT;
         self.recovered_at = has_recovered.then_some(context.now).or(self.recovered_at);
+        if has_recovered {
+            self.recovered_rate = PADDING_BYTES as f64 / probe.padding_time.as_secs_f64();
+        }
         has_recovered
     }
 
@@ -211,6 +216,11 @@ impl Prober {
     /// Records that records begin to use the path. Only then can they disprove a recovery.
     pub fn record_use(&mut self, now: Timestamp) {
         self.recovered_at = self.recovered_at.and(Some(now));
+    }
+
+    /// Precedes [`Self::record_overload`] if the full path carries `throughput`. A recovery to that rate was not false.
+    pub fn record_capacity(&mut self, throughput: f64) {
+        self.recovered_at.take_if(|_| throughput >= self.recovered_rate);
     }
 
     /// Records that the session is overloaded or late.

@@ -15,6 +15,8 @@ use crate::{OriginId, Timestamp};
 
 /// An overload that lasts is reported again within this time, even if the sender skips whole groups.
 pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(4);
+/// A client whose own link lags tries a full path again after this time, in case its tracks no longer cross that.
+const PATH_TRIAL_DELAY: Duration = Duration::from_secs(30);
 /// Bounds the memory for one relay.
 const MAX_OVERLOAD_COUNT: usize = 4096;
 
@@ -67,6 +69,9 @@ impl Overloads {
         let decay = now.duration_since(entry.last_report_at).div_duration_f64(RETURN_DELAY / 2);
         (entry.last_report_at, entry.throughput) =
             (now, throughput.max(entry.throughput * (1.0 - decay)).max(1.0));
+        if overload == Overload::Session {
+            entry.prober.record_capacity(throughput);
+        }
         entry.prober.record_overload(now);
         let path = path.or_else(|| entry.reports.remove(&overload)?.path);
         entry.reports.insert(overload, Report { time: now, path });
@@ -103,6 +108,7 @@ impl Overloads {
         context: &mut Context,
         slot: Slot,
         [relay, active_relay]: [usize; 2],
+        active_origin: Option<OriginId>,
         link_path: ProbePath,
         capacity: f64,
     ) {
@@ -111,8 +117,14 @@ impl Overloads {
             return;
         }
         // A report that `active_relay` lacks may be that of a path which no longer has a subscriber or a publisher.
+        // A lag of the session itself is no sign of that, and a return to a slower path would add to its backlog.
+        let is_return_risky = active.reports.contains_key(&Overload::Session)
+            && entry.throughput * MIN_RECOVERY_RATIO < active.throughput
+            && now < entry.last_report_at + PATH_TRIAL_DELAY;
         let paths = Vec::from_iter(entry.reports.iter().filter_map(|(overload, report)| {
-            let active_report = active.reports.get(overload)?;
+            // If the path ends at `active_relay`, that is the bottleneck of both, and its subscribers leave it.
+            let is_current = is_return_risky && Some(*overload) != active_origin.map(Overload::Relay);
+            let active_report = active.reports.get(overload).or(is_current.then_some(report))?;
             // A source may have moved to another origin.
             let report = if matches!(overload, Overload::Source(_)) { active_report } else { report };
             report.path.as_ref()

@@ -33,10 +33,18 @@ impl Client {
                     PeerKind::Publisher => ProbePath::Uplink(Vec::new()),
                     _ => ProbePath::FromOrigin(origin),
                 };
+                let active_origin = node.sessions[active.slot].peer.as_ref().and_then(|peer| peer.origin);
                 let relays = [link.relay_index, active.relay_index];
                 let capacity =
                     self.get_split_capacity().unwrap_or(self.overloads.get_throughput(active.relay_index));
-                self.overloads.start_probe(&mut node.context, link.slot, relays, link_path, capacity);
+                self.overloads.start_probe(
+                    &mut node.context,
+                    link.slot,
+                    relays,
+                    active_origin,
+                    link_path,
+                    capacity,
+                );
             }
         }
     }

@@ -193,13 +193,13 @@ impl Client {
         })
     }
 
-    /// Lists the standby sessions that share the tracks of `active` in a split, fastest first. A publisher uses only one.
+    /// Lists the standby sessions that share the tracks of `active` in a split, fastest first.
     fn list_split_standbys<'a>(&'a self, node: &'a Node, active: &Link) -> Vec<&'a Link> {
         let get_capacity = |link: &Link| self.overloads.get_throughput(link.relay_index);
         let mut standbys =
             Vec::from_iter(self.iter_standbys(node).filter(|link| self.may_split(node, [active, link])));
         standbys.sort_by(|left, right| get_capacity(right).total_cmp(&get_capacity(left)));
-        standbys.truncate(if self.kind == PeerKind::Subscriber { Share::COUNT - 1 } else { 1 });
+        standbys.truncate(Share::COUNT - 1);
         standbys
     }
 
@@ -298,9 +298,9 @@ impl Client {
         let (old_assignment, total_capacity) = (split.assignment, split.capacities.iter().sum::<f64>());
         if !is_overloaded.contains(&false) && total_capacity < demand * RATE_MARGIN {
             // One session alone would spare the subscribers that are not behind its full path.
-            let is_remote =
-                [0, 1].map(|index| self.overloads.has_only_remote_reports(links[index].relay_index));
-            if is_remote[0] != is_remote[1] {
+            let remote_links =
+                links.iter().filter(|link| self.overloads.has_only_remote_reports(link.relay_index));
+            if (1..links.len()).contains(&remote_links.count()) {
                 self.splitter.retry_at = now + RETURN_DELAY;
                 return None;
             }

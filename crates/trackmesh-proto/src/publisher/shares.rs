@@ -51,21 +51,25 @@ impl Publisher {
     fn add_shares(&mut self, node: &mut Node, slot: Slot, shares: ShareSet, is_transfer: bool) {
         let store = self.tracks.get_store();
         // `acknowledged` is that of the track with the longest backlog, and a replay of all from there would add to it.
-        let previous_slot = self.client.iter_active_slots().find(|other| {
+        let previous_slots = self.client.iter_active_slots().filter(|other| {
             *other != slot
                 && (is_transfer || self.client.is_slow(*other))
                 && node.sessions[*other].is_working()
         });
-        let mut start_seqs = HashMap::default();
-        if let Some(responder) = previous_slot.map(|slot| &self.sessions[&slot].responder) {
-            start_seqs
-                .extend(iter_tracks(store, shares).filter_map(|id| {
-                    Some((store[id].epoch, responder[responder.find_cursor(id)?].next_seq))
-                }));
-        }
+        let previous_sessions = Vec::from_iter(previous_slots.map(|slot| &self.sessions[&slot]));
+        let find_next_seq = |id: TrackId| {
+            let carriers =
+                previous_sessions.iter().filter(|session| session.announced_shares[store[id].share.index()]);
+            carriers
+                .filter_map(|session| Some(session.responder[session.responder.find_cursor(id)?].next_seq))
+                .max()
+        };
+        let start_seqs = HashMap::from_iter(
+            iter_tracks(store, shares).filter_map(|id| Some((store[id].epoch, find_next_seq(id)?))),
+        );
         // Its live streams pass over the records that have been evicted.
         self.has_lost_records |= start_seqs.is_empty()
-            && !(is_transfer && previous_slot.is_some())
+            && (!is_transfer || previous_sessions.is_empty())
             && self.acknowledged.write_count < self.written.write_count
             && store.has_evicted_since(self.acknowledged.time);
         let session = get_session(&mut self.sessions, slot);

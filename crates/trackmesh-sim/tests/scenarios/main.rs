@@ -77,6 +77,7 @@ mod prefix_gaps;
 mod previous_origins;
 mod publisher_backlog;
 mod publisher_exit;
+mod publisher_moves;
 mod publisher_splits;
 mod rare_cases;
 mod raw_publisher;
