@@ -175,12 +175,22 @@ impl Client {
 
     /// Returns `reason`, or else one that is no refusal if the relay in `slot` may accept another token.
     pub fn review_close(&mut self, node: &Node, slot: Slot, reason: CloseReason) -> CloseReason {
-        if !matches!(reason.code, CloseCode::Unauthenticated | CloseCode::TokenExpired) {
+        if !matches!(
+            reason.code,
+            CloseCode::Unauthenticated | CloseCode::TokenExpired | CloseCode::Unauthorized
+        ) {
             return reason;
         }
         let Link { renewal, token_version, relay_index, .. } = *self.get_link(slot);
         let (is_established, tokens) = (node.sessions[slot].peer.is_some(), &mut self.tokens);
-        let has_other_token = if token_version != tokens.version {
+        let has_other_token = if reason.code == CloseCode::Unauthorized {
+            // The request may be within the newest token, which this relay or another may accept.
+            if tokens.is_accepted {
+                tokens.refusing_relays.remove(&relay_index);
+            }
+            (token_version != tokens.version || matches!(renewal, Renewal::Sent { .. }))
+                && tokens.refusing_relays.len() < node.sessions[slot].options.relay_count
+        } else if token_version != tokens.version {
             // Only the refusal of both tokens in succession is final.
             !tokens.refusing_relays.remove(&relay_index) || is_established
         } else if is_established {

@@ -168,6 +168,30 @@ fn refused_renewal_closes_no_session() {
 }
 
 #[test]
+fn request_within_a_refused_renewal_is_final_only_if_every_relay_has_refused_that() {
+    for (is_accepted, delay) in iproduct!([false, true], [0, 3].map(seconds)) {
+        let mut mesh = Mesh::start("/a", ["/", if is_accepted { "" } else { "/" }]);
+        mesh.renew_tokens("/");
+        if !delay.is_zero() {
+            mesh.world.run_for(delay);
+        }
+        request_interest(&mut mesh.world, mesh.subscriber, &["/b"]);
+        create_idle_tracks(&mut mesh.world, mesh.publisher, "/b/first", 1);
+        let observations = collect_observations(&mut mesh.world, seconds(5));
+        for client in [mesh.publisher, mesh.subscriber] {
+            let is_final_refusal = |(node, observation): &(NodeId, Observation)| {
+                matches!(observation, Observation::Session(SessionEvent::Closed { reason, is_standby: false, .. })
+                    if *node == client && reason.code.is_refusal())
+            };
+            assert_eq!(observations.iter().any(is_final_refusal), !is_accepted, "{client:?} after {delay:?}");
+        }
+        if is_accepted {
+            mesh.assert_delivery("/b/second");
+        }
+    }
+}
+
+#[test]
 fn relay_with_a_stale_key_does_not_undo_a_renewal() {
     for refused_tokens in [["/league", ""], ["", "/league"]] {
         let mut mesh = Mesh::start("/league 5", refused_tokens);
