@@ -33,13 +33,14 @@ fn fixed_seeds_pass_and_reach_every_fault_and_rare_branch() {
         }
     }
     // An id conflict is a violation here. A claim request is retried in about one seed of 1,000. Only a
-    // client has standby sessions. Other tests have later versions and full links.
+    // client has standby sessions. Other tests have later versions, full links and tokens.
     let unreached_names = [
         "relay_id_clashes",
         "claim_request_retries",
         "standby_sessions_activated",
         "messages_ignored",
         "refusals_sent",
+        "renewals_refused",
     ];
     counters.retain(|(_, name), count| *count == 0 && !unreached_names.contains(name));
     assert!(counters.is_empty(), "no seed reached {:?}", counters.keys());
