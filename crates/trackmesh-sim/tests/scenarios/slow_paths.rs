@@ -43,9 +43,7 @@ fn healthy_path_is_found_among_many_slow_ones() {
     print_maximum("recovery time", run_cases(cases, check_failover));
 }
 
-// Bug 610 is open for slow links further upstream, if the healthy path is not loop-free at first.
 #[test]
-#[should_panic(expected = "needless gap")]
 fn costly_healthy_path_is_found_behind_many_slow_origin_links() {
     run_cases([(12, 50, true, 10), (30, 50, true, 10)], check_failover);
 }

@@ -3,6 +3,7 @@
 use super::health::is_short_of_cpu;
 use super::load::Load;
 use super::sample::MIN_SAMPLED_LAG;
+use super::survey::FIRST_QUERY_ID;
 use crate::context::Context;
 use crate::node::Node;
 use crate::prober::ProbePath;
@@ -77,8 +78,12 @@ impl Relay {
             }
             body => unreachable!("{body:?} is not a probe"),
         };
+        // Several slow links look like a full uplink, and only a survey finds the healthy one among them.
+        let is_survey = query.query_id >= FIRST_QUERY_ID;
+        let is_uplink_full = now < self.balancer.uplink_full_until && !is_survey;
         if is_short_of_cpu(&node.context)
-            || is_padded && (is_lagging || now < self.balancer.uplink_full_until)
+            || is_padded && (is_lagging || is_uplink_full)
+            || is_survey && is_from_client
         {
             return None;
         }

@@ -18,8 +18,8 @@ const SURVEY_DURATION: Duration = Duration::from_millis(250);
 /// How long the results count. Each survey that finds only slow paths doubles the time until the next.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_DOUBLING_COUNT: u32 = 3;
-/// Separates these probes from those of migrations and of paused paths.
-const FIRST_QUERY_ID: u64 = 1 << 41;
+/// Separates these probes from those of migrations and of paused paths, also for the relays that forward them.
+pub(super) const FIRST_QUERY_ID: u64 = 1 << 41;
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
