@@ -271,7 +271,8 @@ impl Client {
         self.record_overload(&node.context, slot, Overload::Source(source_id), evidence);
     }
 
-    /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`.
+    /// Handles a publisher's `OVERLOAD`: its tracks lag on their way from `origin` to `relay`. If those are equal, it says that
+    /// the tracks also have readers that are not behind a full path.
     pub fn handle_remote_overload(
         &mut self,
         node: &Node,
@@ -284,7 +285,10 @@ impl Client {
             let link = self.links.iter().find(|link| link.is_active() && link.has_origin(node, origin))?;
             Some((link.slot, link.relay_index))
         });
-        let Some((slot, _)) = origin_link else { return };
+        let Some((slot, origin_index)) = origin_link else { return };
+        if origin == Some(relay) {
+            return self.overloads.record_timely_readers(node.now(), origin_index);
+        }
         self.mark_path_end(node, Some(relay));
         let path =
             return_path.rchunks(MAX_PROBE_ROUTE_LENGTH).next().map(|route| ProbePath::Uplink(route.into()));

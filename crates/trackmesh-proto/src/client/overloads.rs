@@ -41,6 +41,8 @@ pub(super) struct Overloads(BTreeMap<usize, RelayOverloads>);
 struct RelayOverloads {
     reports: BTreeMap<Overload, Report>,
     last_report_at: Timestamp,
+    /// When a publisher last learned that some readers get its tracks in time through this relay.
+    had_timely_readers_at: Option<Timestamp>,
     /// What the client gets of the overloaded path, in bytes per second.
     /// It is a decaying maximum, so that one low sample causes no move.
     throughput: f64,
@@ -78,6 +80,18 @@ impl Overloads {
         if entry.reports.len() > MAX_OVERLOAD_COUNT {
             entry.reports.pop_last();
         }
+    }
+
+    pub fn record_timely_readers(&mut self, now: Timestamp, relay: usize) {
+        self.0.entry(relay).or_default().had_timely_readers_at = Some(now);
+    }
+
+    /// Returns whether a publisher's tracks lag through `relay` for only some of their readers.
+    pub fn has_timely_readers(&self, relay: usize) -> bool {
+        self.has_only_remote_reports(relay)
+            && self.0[&relay]
+                .had_timely_readers_at
+                .is_some_and(|time| self.0[&relay].last_report_at < time + REPORT_LIFETIME)
     }
 
     /// Restarts the lifetime of each report of `relay`.
@@ -186,7 +200,10 @@ impl Overloads {
             || entry.throughput
                 > other.throughput * MIN_RECOVERY_RATIO.powi(relay as i32 - other_relay as i32);
         if self.contains(relay, Overload::Session) || self.contains(other_relay, Overload::Session) {
-            return Some(is_faster);
+            // A publisher's own link delays every reader.
+            return Some(
+                self.has_timely_readers(relay) || is_faster && !self.has_timely_readers(other_relay),
+            );
         }
         let is_subset = entry.reports.keys().all(|overload| other.reports.contains_key(overload));
         // A report that has stopped may be that of a subscriber or a track that has left.

@@ -5,7 +5,7 @@ use super::{Client, Link};
 use crate::PeerKind;
 use crate::context::Context;
 use crate::node::Node;
-use crate::prober::ProbePath;
+use crate::prober::{MIN_RECOVERY_RATIO, ProbePath};
 use crate::slot::Slot;
 use crate::wire::Query;
 
@@ -35,8 +35,13 @@ impl Client {
                 };
                 let active_origin = node.sessions[active.slot].peer.as_ref().and_then(|peer| peer.origin);
                 let relays = [link.relay_index, active.relay_index];
-                let capacity =
-                    self.get_split_capacity().unwrap_or(self.overloads.get_throughput(active.relay_index));
+                // Readers that get everything now would lag on a path that is merely faster than the full one.
+                let min_capacity = match self.overloads.has_timely_readers(active.relay_index) {
+                    true => active.throughput / MIN_RECOVERY_RATIO,
+                    false => 0.0,
+                };
+                let capacity = self.overloads.get_throughput(active.relay_index).max(min_capacity);
+                let capacity = self.get_split_capacity().unwrap_or(capacity);
                 self.overloads.start_probe(
                     &mut node.context,
                     link.slot,

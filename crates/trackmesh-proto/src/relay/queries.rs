@@ -228,21 +228,9 @@ impl Relay {
             {
                 None
             }
-            // No other origin avoids the only link of the reporter.
-            (QueryBody::Overload { .. }, PeerKind::Relay)
-                if self.origin_tracks.leaves.is_leaf(session) && !self.is_upstream_lagging(query.scope) =>
-            {
-                None
+            (QueryBody::Overload { .. }, PeerKind::Relay) => {
+                self.route_overload(context, session, &mut query)
             }
-            (QueryBody::Overload { source_id, .. }, PeerKind::Relay)
-                if query.scope.get_origin() == Some(self.origin) =>
-            {
-                supply
-                    .fan_in
-                    .iter_publishers()
-                    .find(|slot| supply.stall_detector.has_source(*slot, *source_id))
-            }
-            (QueryBody::Overload { .. }, PeerKind::Relay) => self.route_overload(context.now, &mut query),
             (
                 QueryBody::Position { path, epoch, .. } | QueryBody::History { path, epoch, .. },
                 PeerKind::Publisher,

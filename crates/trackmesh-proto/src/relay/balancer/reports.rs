@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::load::{IDLE_TIMEOUT, Load};
+use super::sample::MIN_SAMPLED_LAG;
 use crate::budget::{SLICE_LENGTH, Work};
 use crate::client::{ANY_SOURCE_ID, MIN_OVERLOAD_LAG};
 use crate::context::Context;
@@ -18,6 +19,9 @@ use crate::{OriginId, Prefix, Scope, SessionId, Timestamp};
 
 /// Bounds the `OVERLOAD` messages that one sample sends upstream, and those that it sends to local publishers.
 const MAX_PUBLISHER_REPORTS: usize = 256;
+
+/// Bounds the tracks, and their readers, that are visited for one `OVERLOAD`.
+const MAX_READER_VISITS: usize = 256;
 
 /// The paths to this many origins stand for all of a relay's paths.
 const SAMPLED_ORIGIN_COUNT: usize = 8;
@@ -128,21 +132,61 @@ impl Relay {
         slot.is_some_and(|slot| self.forwarder.get_samples().is_lagging(slot))
     }
 
-    /// Returns the next hop of an `OVERLOAD` toward its origin. If that lags too, this relay becomes the reporter. The
-    /// publisher thus gets the first relay behind the bottleneck, which stays the same when subscribers move.
-    pub fn route_overload(&self, now: Timestamp, query: &mut Query) -> Option<Slot> {
-        let slot = self.forwarder.get_supply().find_upstream_slot(query.scope)?;
-        if let QueryBody::Overload { source_id, relay, throughput } = &mut query.body {
-            if self.balancer.kept_sources.contains(now, slot, *source_id) {
-                return None;
-            }
-            if self.is_upstream_lagging(query.scope) {
-                *relay = self.origin;
-            }
-            *throughput =
-                self.find_upstream_throughput(now, query.scope).unwrap_or(u64::MAX).min(*throughput);
+    /// Returns the next hop of an `OVERLOAD` from `session` toward its publisher. If that lags too, this relay becomes the
+    /// reporter. The publisher thus gets the first relay behind the bottleneck, which stays the same when subscribers move.
+    pub fn route_overload(
+        &self,
+        context: &mut Context,
+        session: SessionId,
+        query: &mut Query,
+    ) -> Option<Slot> {
+        let (now, scope, supply) = (context.now, query.scope, self.forwarder.get_supply());
+        let (QueryBody::Overload { source_id, relay, throughput }, Some(origin)) =
+            (&mut query.body, scope.get_origin())
+        else {
+            return None;
+        };
+        let source_id = *source_id;
+        let slot = match origin == self.origin {
+            true => supply
+                .fan_in
+                .iter_publishers()
+                .find(|slot| supply.stall_detector.has_source(*slot, source_id)),
+            false => supply.find_upstream_slot(scope),
+        };
+        let slot = slot.filter(|slot| !self.balancer.kept_sources.contains(now, *slot, source_id))?;
+        *throughput = self.find_upstream_throughput(now, scope).unwrap_or(u64::MAX).min(*throughput);
+        if self.is_upstream_lagging(scope) {
+            *relay = self.origin;
+            return Some(slot);
         }
-        Some(slot)
+        if *relay != origin && self.has_timely_reader(context, [slot, session.into()], source_id) {
+            let body = QueryBody::Overload { source_id, relay: origin, throughput: *throughput };
+            context.try_send_message(slot, Query::new(0, scope, body).into());
+        }
+        // No other origin avoids the only link of the reporter.
+        (!self.origin_tracks.leaves.is_leaf(session)).then_some(slot)
+    }
+
+    /// Returns whether another session than `reporter` reads a source from `upstream` without lag.
+    fn has_timely_reader(
+        &self,
+        context: &mut Context,
+        [upstream, reporter]: [Slot; 2],
+        source_id: u64,
+    ) -> bool {
+        let (now, supply, fan_out) = (context.now, self.forwarder.get_supply(), self.forwarder.get_fan_out());
+        let ids = supply.fan_in[upstream].iter_sampled_tracks().map(|(inbound, _)| inbound.id);
+        let readers = (ids.take(MAX_READER_VISITS))
+            .inspect(|_| context.budget.spend(Work::Read, 1))
+            .filter(|id| supply.store[*id].metadata.source.id == source_id)
+            .flat_map(|id| fan_out.iter_readers(id))
+            .take(MAX_READER_VISITS)
+            .filter(|(slot, cursor)| *slot != reporter && cursor.routes.has_live_stream());
+        let mut visited = BTreeSet::new();
+        (readers.filter(|(slot, _)| visited.insert(*slot))).any(|(slot, _)| {
+            Chunk::encode_delay(fan_out[slot].estimate_lag(now, &supply.store)) < MIN_SAMPLED_LAG
+        })
     }
 
     /// Returns the measured throughput of the upstream of `scope`, in bytes per second.
