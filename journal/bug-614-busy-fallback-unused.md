@@ -1,4 +1,4 @@
-# 614: a client on a busy host never left a full link
+# 614: a client on a busy host never left a full link (open for relays)
 
 **Found by** an independent model tester (admitted defects). Beside 24 busy loops, a subscriber lost 30% although its fallback was idle.
 
@@ -13,3 +13,4 @@ of delay.
 waits for a core for 10% of the time therefore still takes no client.
 
 **Test.** `client_moves::lightly_loaded_node_beside_busy_loops_takes_part_in_a_move` failed its 2 client cases before.
+`lightly_loaded_fallback_beside_many_busy_loops_takes_a_client` is expected to fail.

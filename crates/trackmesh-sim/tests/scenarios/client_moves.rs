@@ -1,5 +1,7 @@
 //! Which evidence moves a client to a fallback relay, and what `OVERLOAD` tells a publisher (L8).
 
+use std::time::Duration;
+
 use trackmesh_proto::wire::{Message, Query, QueryBody, SessionMessage, TrackMessage};
 use trackmesh_proto::{EditId, Endpoint, Event, PeerKind, Scope, SessionId};
 use trackmesh_sim::world::take_message;
@@ -130,26 +132,38 @@ fn subscriber_leaves_a_slow_link_only_once_neither_it_nor_its_fallback_is_short_
     });
 }
 
+fn check_move_beside_busy_loops(
+    simulation: &mut Simulation,
+    &(is_fallback, busy_loop_count): &(bool, usize),
+) -> Result<Duration> {
+    let world = &mut simulation.world;
+    let [origin, edge, fallback] = ["origin", "edge", "fallback"].map(|id| world.add_relay(id));
+    [edge, fallback].into_iter().for_each(|relay| world.add_link(relay, origin, LinkConfig::default()));
+    let publisher = world.add_publisher("encoder", &[origin]);
+    let viewer = world.add_subscriber("viewer", &[edge, fallback]);
+    let config = HostConfig { core_count: 1, cost_factor: 1.0 };
+    let host = world.add_host(config, &[if is_fallback { fallback } else { viewer }]);
+    world.set_busy_loop_count(host, busy_loop_count);
+    simulation.set_interest(viewer, &["/league"]);
+    simulation.run_for(seconds(3))?;
+    simulation.publish_track(publisher, "/league/camera", Encoding::Constant.build_pattern(1_600));
+    simulation.run_for(seconds(5))?;
+    limit_link(simulation, [viewer, edge], Some(640));
+    let start = simulation.world.now();
+    simulation.run_for(seconds(20))?;
+    check_recovery(simulation, start, SETTLING_TIME)
+}
+
 #[test]
 fn lightly_loaded_node_beside_busy_loops_takes_part_in_a_move() {
-    run_cases(iproduct!([false, true], [2, 4]), |simulation, &(is_fallback, busy_loop_count)| {
-        let world = &mut simulation.world;
-        let [origin, edge, fallback] = ["origin", "edge", "fallback"].map(|id| world.add_relay(id));
-        [edge, fallback].into_iter().for_each(|relay| world.add_link(relay, origin, LinkConfig::default()));
-        let publisher = world.add_publisher("encoder", &[origin]);
-        let viewer = world.add_subscriber("viewer", &[edge, fallback]);
-        let config = HostConfig { core_count: 1, cost_factor: 1.0 };
-        let host = world.add_host(config, &[if is_fallback { fallback } else { viewer }]);
-        world.set_busy_loop_count(host, busy_loop_count);
-        simulation.set_interest(viewer, &["/league"]);
-        simulation.run_for(seconds(3))?;
-        simulation.publish_track(publisher, "/league/camera", Encoding::Constant.build_pattern(1_600));
-        simulation.run_for(seconds(5))?;
-        limit_link(simulation, [viewer, edge], Some(640));
-        let start = simulation.world.now();
-        simulation.run_for(seconds(20))?;
-        check_recovery(simulation, start, SETTLING_TIME)
-    });
+    run_cases(iproduct!([false, true], [2, 4]), check_move_beside_busy_loops);
+}
+
+// Bug 614 is open for relays.
+#[test]
+#[should_panic(expected = "needless gap")]
+fn lightly_loaded_fallback_beside_many_busy_loops_takes_a_client() {
+    run_cases(iproduct!([true], [8, 24]), check_move_beside_busy_loops);
 }
 
 #[test]

@@ -479,3 +479,26 @@ fn publisher_stays_if_the_only_links_of_the_edges_are_full() {
         check_at_most("`duplicate_bytes_received`", get_counter(star.hub, "duplicate_bytes_received"), 0)
     });
 }
+
+// Bug 618 is open for edges with several links.
+#[test]
+#[should_panic(expected = "`load_moves` is")]
+fn publisher_stays_if_all_links_of_the_edge_are_full() {
+    run_cases(ENCODINGS, |simulation, &encoding| {
+        let link = build_link(10, BUFFER_SIZES[0]);
+        let star = Star::start(simulation, link, encoding.build_pattern(CAMERA_RATE), None)?;
+        let other_hub = simulation.world.add_relay("other-hub");
+        star.origins
+            .iter()
+            .chain(&star.edges)
+            .for_each(|relay| simulation.world.add_link(*relay, other_hub, link));
+        simulation.oracle.conditions.allows_loss = true;
+        simulation.begin_faults();
+        simulation.run_for(seconds(5))?;
+        for (edge, hub) in iproduct!(star.edges, [star.hub, other_hub]) {
+            limit_link(simulation, [edge, hub], Some(CAMERA_RATE * 7 / 10));
+        }
+        simulation.run_for(seconds(60))?;
+        check_at_most("`load_moves`", simulation.world.get_metrics(star.publisher).counters["load_moves"], 0)
+    });
+}
