@@ -198,6 +198,9 @@ impl Requester {
         // A held route has no live stream, and may have stopped before the last known record.
         let next_seq = if inbound.routes.has_live_stream() {
             inbound.next_seq
+        } else if seqs.end < Seq::MAX {
+            // The reader may have learned of these records from their publisher.
+            seqs.end
         } else {
             inbound.next_seq.max(store.get_fetchable_end(id))
         };

@@ -22,6 +22,10 @@ impl EpochStart {
                 || self.estimate_local_micros() < other.estimate_local_micros())
     }
 
+    pub fn precedes_in_source(self, other: Self) -> bool {
+        self.source_id == other.source_id && self.precedes(other)
+    }
+
     /// Compares the two publishers' start times, corrected for their skew.
     pub fn compare_clocks(self, other: Self) -> Ordering {
         (i128::from(self.publisher_micros) - self.compute_skew(other)).cmp(&other.publisher_micros.into())

@@ -308,6 +308,11 @@ impl Feed {
         None
     }
 
+    /// Records that track `id`, which has a route, has every record below `end_seq`.
+    pub fn observe_known_end(&mut self, id: TrackId, end_seq: Seq) {
+        self.store.observe_inbound_route(id, end_seq);
+    }
+
     /// Drops the delivered records of a track before `seq`.
     pub fn evict_before(&mut self, id: TrackId, seq: Seq) {
         self.store.evict_before(id, seq);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::breaks::SEEK_RETRY_INTERVAL;
 use super::review::check_deadline;
 use super::{REVIEW_INTERVAL, Subscriber};
 use crate::context::Context;
@@ -36,6 +37,8 @@ pub(super) struct TailWait {
     pub timeout: Duration,
     /// Whether the successor may not replace the epoch's undelivered records.
     pub is_lost: bool,
+    /// Whether only the answer to a probe is missing, from a publisher that is probably alive.
+    pub awaits_extent: bool,
 }
 
 impl Subscriber {
@@ -83,6 +86,17 @@ impl Subscriber {
         {
             timeout = timeout.min(max_lag.max(OVERLAP_TIMEOUT));
         }
-        TailWait { timeout, is_lost: subscription.may_lose_records(context, track_break_start, track, next) }
+        let awaits_extent = subscription.may_have_backlog(track, next);
+        if awaits_extent {
+            // A relay drops a probe while its upstream changes, so even the shortest `max_lag` allows a retry.
+            let max_wait =
+                feed.get_max_lag().map_or(Duration::MAX, |max_lag| max_lag.max(2 * SEEK_RETRY_INTERVAL));
+            timeout = timeout.max(max_wait.min(context.timers.retention / 2));
+        }
+        TailWait {
+            timeout,
+            awaits_extent,
+            is_lost: awaits_extent || subscription.may_lose_records(context, track_break_start, track, next),
+        }
     }
 }
