@@ -16,12 +16,13 @@ the subscriber's relay reports, and not the subscriber or the publisher's own an
 **Cost.** Two optional messages, sent only in a fault: two for each lost prefix and hop, and one in 2.5 s for each affected source and edge. An ended track stays announced up to 5 s longer, and a flush
 lasts as much longer, plus 2.5 s after an outage. A relay that stops for good as its last viewers leave now gives status 1 at any distance ([826](bug-826-undecidable-status-1.md)). Relays before 0.5.0 drop both messages.
 
-**Open.** The status is 0 if subscribers stay cut off until the exit, and either of these holds:
+**Open.** The status is 0 if subscribers stay cut off until the exit or until an ended track has expired, so that they fetch nothing, and either of these holds:
 
 - Another relay still requests the track. Interest is aggregated, so the origin gets the same messages whether the subscribers of a silent edge have moved behind that relay or are cut off with their edge. Failing in
   both cases would fail every publisher at each crash of an edge. Only an identity for each subscriber at the origin can tell them apart, which is the state that prefix interest exists to avoid.
 - The cut preceded the track by over one retention, or its origin's claim, and the origin has another link. Such a relay cannot be told from one that has been removed.
 
+Subscribers that return after a track's expiry get its tombstone. A report of that was not built: an origin no longer knows the publisher of such a track.
 A `flush` of a track that keeps running does not wait for a lag beyond the first hop. A loss that follows fails the next flush.
 
 **Tests.** `flush_reports::` and `e2e/cases/run.sh 112`. `subscriber_that_stays_cut_off_fails_the_flush_of_a_track_that_others_receive` is expected to fail.

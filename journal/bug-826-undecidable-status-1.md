@@ -4,7 +4,6 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| The other of two relays falls silent | The survivor confirmed only if the other had closed its connection. | It confirms, and reports the other's interest as an `OUTAGE` ([112](bug-112-status-0-after-loss.md)), as it would beside a third relay. |
 | Two relays are separated, and the publisher reaches both | Each reported its isolation. | An isolation from one leaf names it, and that relay ends the outage. |
 | The only origin is down for 4 to 7 s, from 8 s after the last write | The flush ended 15 s after that write, whenever the outage had begun. | It waits for the end of an outage of under one retention, and then up to 5 s. |
 
@@ -12,10 +11,13 @@
 
 **Open.** In each of these, the publisher and its origin get the same messages as in a run that loses frames:
 
-- A track begins while the only other relay is silent. That relay may run, with subscribers of a prefix that it could not request, because the claim never reached it.
+- The only other relay is silent. It may run, and gain subscribers whose requests cannot arrive. Judging by its last known interest was tried, and gave a false status 0 ([125](bug-125-silent-leaf-gains-viewers.md)).
 - A relay stops for good, and its last viewers of a track leave instead of moving. They may be waiting for it.
 - The only origin is down for over one retention, although every subscriber had the frames. One may have been cut off until the crash.
 - An edge crashes after its `DELIVERY(late)`. Its subscribers may or may not have fetched the rest elsewhere.
 
-**Tests.** In `flush_results::`: `survivor_of_two_relays_confirms_if_the_other_falls_silent`, `publisher_that_reaches_both_of_two_separated_relays_succeeds` and
-`outage_of_the_only_origin_late_in_a_flush_fails_it_only_after_one_retention`. `track_that_begins_while_the_other_of_two_relays_is_silent_is_confirmed` is expected to fail.
+A neighbour's unanswered `FETCH` also withholds `CONFIRM` if it is for a rewind, because the message does not say so. Not waiting for it would lose a recovery behind a relay before 0.5.0, which reports no lateness.
+
+**Tests.** In `flush_results::`: `flush_of_two_separated_relays_succeeds_only_if_its_publisher_reaches_both` and
+`outage_of_the_only_origin_late_in_a_flush_fails_it_only_after_one_retention`. `survivor_of_two_relays_confirms_if_the_other_falls_silent` and
+`flush_reports::rewind_over_a_slow_link_of_the_origin_fails_no_flush` are expected to fail.

@@ -1,6 +1,6 @@
 //! A client's token, and its renewal.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use crate::batch::Batch;
 use crate::client::{Client, Link};
@@ -10,7 +10,7 @@ use crate::node::Node;
 use crate::slot::Slot;
 use crate::wire::SessionMessage;
 use crate::wire::Token;
-use crate::{CloseCode, CloseReason, PeerKind, SessionEvent};
+use crate::{CloseCode, CloseReason, PeerKind, SessionEvent, Timestamp};
 
 /// A token that no relay would accept. The client keeps its previous one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
@@ -34,8 +34,8 @@ pub(super) struct Tokens {
     is_cut_due: bool,
     /// The last accepted token before the newest, with its version.
     previous: Option<(u64, String)>,
-    /// The indexes of the relays that have refused the newest token, and get `previous`.
-    refusing_relays: BTreeSet<usize>,
+    /// The indexes of the relays that have refused the newest token, and get `previous`, with the time of that.
+    refusing_relays: BTreeMap<usize, Timestamp>,
 }
 
 /// The progress of a token renewal on one session. No edit is in flight while the relay cuts the interest set.
@@ -55,7 +55,9 @@ impl Client {
     /// Returns the version and the text of the token for the relay at `relay_index`.
     pub(super) fn select_token(&self, relay_index: usize) -> (u64, &str) {
         match &self.tokens.previous {
-            Some((version, token)) if self.tokens.refusing_relays.contains(&relay_index) => (*version, token),
+            Some((version, token)) if self.tokens.refusing_relays.contains_key(&relay_index) => {
+                (*version, token)
+            }
             _ => (self.tokens.version, &self.config.token),
         }
     }
@@ -94,7 +96,8 @@ impl Client {
     /// Precedes the activation of the link at `index`. A relay does not answer the token of `HELLO` with `GRANT`.
     pub(super) fn request_due_grant(&mut self, index: usize) {
         let link = &mut self.links[index];
-        if self.tokens.is_cut_due && !link.is_active() && link.renewal == Renewal::Done {
+        let is_refused = self.tokens.refusing_relays.contains_key(&link.relay_index);
+        if self.tokens.is_cut_due && !is_refused && !link.is_active() && link.renewal == Renewal::Done {
             link.renewal = Renewal::Due;
         }
     }
@@ -162,7 +165,7 @@ impl Client {
             return Err(CloseReason::unexpected_message("TOKEN_REFUSED"));
         };
         if token_version == self.tokens.version {
-            self.tokens.refusing_relays.insert(relay_index);
+            self.tokens.refusing_relays.insert(relay_index, node.now());
         }
         let is_due = ![old_version, token_version].contains(&self.select_token(relay_index).0);
         let (link, session) = (self.get_link(slot), &node.sessions[slot]);
@@ -185,19 +188,19 @@ impl Client {
         let (is_established, tokens) = (node.sessions[slot].peer.is_some(), &mut self.tokens);
         let has_other_token = if reason.code == CloseCode::Unauthorized {
             // The request may be within the newest token, which this relay or another may accept.
-            if tokens.is_accepted {
-                tokens.refusing_relays.remove(&relay_index);
-            }
+            // A relay may have received its key since an earlier refusal.
+            tokens.refusing_relays.retain(|_, time| node.now() < *time + node.timers().retention / 2);
             (token_version != tokens.version || matches!(renewal, Renewal::Sent { .. }))
-                && tokens.refusing_relays.len() < node.sessions[slot].options.relay_count
+                && (tokens.is_accepted
+                    || tokens.refusing_relays.len() < node.sessions[slot].options.relay_count)
         } else if token_version != tokens.version {
             // Only the refusal of both tokens in succession is final.
-            !tokens.refusing_relays.remove(&relay_index) || is_established
+            tokens.refusing_relays.remove(&relay_index).is_none() || is_established
         } else if is_established {
             // The reason may concern either token. The next `HELLO` has only the newest.
             renewal != Renewal::Done
         } else {
-            tokens.previous.is_some() && tokens.refusing_relays.insert(relay_index)
+            tokens.previous.is_some() && tokens.refusing_relays.insert(relay_index, node.now()).is_none()
         };
         match has_other_token {
             true => CloseReason::new(CloseCode::ConnectionLost, format!("a token was refused: {reason}")),

@@ -13,13 +13,14 @@ use crate::context::Context;
 use crate::limits::MAX_QUERY_HOPS;
 use crate::node::Node;
 use crate::slot::Slot;
-use crate::store::TrackId;
+use crate::store::{Track, TrackId};
 use crate::wire::{DeliveryState, Query, QueryBody, SessionMessage};
 use crate::{CloseReason, Epoch, PeerKind, Scope, SessionId, Timestamp};
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct DeliveryReports {
-    started_at: Timestamp,
+    /// Those that have had [`DeliveryState::LostAtJoin`] since the last heartbeat.
+    join_loss_sources: BTreeSet<u64>,
     by_source: BTreeMap<u64, SourceReport>,
 }
 
@@ -46,10 +47,6 @@ impl SourceReport {
 }
 
 impl DeliveryReports {
-    pub fn new(now: Timestamp) -> Self {
-        Self { started_at: now, by_source: BTreeMap::new() }
-    }
-
     fn get_report(&mut self, now: Timestamp, supply: &Supply, id: TrackId) -> &mut SourceReport {
         self.by_source.entry(supply.store[id].metadata.source.id).or_insert(SourceReport {
             late_tracks: BTreeSet::new(),
@@ -63,7 +60,7 @@ impl DeliveryReports {
     /// Follows an upstream's gap that the session in `slot` has been sent, for a fetch if `is_fetch`.
     pub fn handle_gap(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         forwarder: &Forwarder,
         slot: Slot,
         id: TrackId,
@@ -74,12 +71,9 @@ impl DeliveryReports {
         let Some(request) = forwarder.get_fan_out()[slot].find_subscription(context, id, track) else {
             return;
         };
-        // A fetch may be a rewind, unless it follows the return of a route or the restart of this relay.
+        // A fetch may be a rewind or follow the subscriber's own break, unless it follows the return of a route.
         let is_due = match is_fetch {
             false => request.requested_at + retention / 2 <= now,
-            true if now < self.started_at + retention => {
-                request.requested_at < self.started_at + retention / 2
-            }
             true => {
                 request.requested_at + retention / 2 <= request.routed_at
                     && now < request.routed_at + retention
@@ -90,6 +84,8 @@ impl DeliveryReports {
             if report.state != DeliveryState::Lost {
                 report.set_state(now, DeliveryState::Lost, (id, track.epoch));
             }
+        } else if is_fetch && self.join_loss_sources.insert(track.metadata.source.id) {
+            send_report(context, supply, track, DeliveryState::LostAtJoin);
         }
     }
 
@@ -103,9 +99,15 @@ impl DeliveryReports {
             return;
         }
         let is_awaited = fan_out.iter_readers(id).any(|(slot, cursor)| {
-            let request = fan_out[slot].find_subscription(context, id, track);
-            (cursor.has_fetches || cursor.next_seq < track.known_end)
-                && request.is_some_and(|request| request.requested_at <= ended_at)
+            let Some(request) = fan_out[slot].find_subscription(context, id, track) else { return false };
+            let is_live_blocked = cursor.next_seq < track.known_end
+                && (!track.has_end_record() || track.log.get(cursor.next_seq).is_none());
+            // Any other fetch is for records from before the request.
+            let retention = context.timers.retention;
+            let is_fetch_due = now < request.routed_at + 2 * retention
+                && (request.requested_at + track.get_age(now) <= now
+                    || request.requested_at + retention / 2 <= request.routed_at);
+            request.requested_at <= ended_at && (is_live_blocked || (cursor.has_fetches && is_fetch_due))
         });
         if is_awaited {
             self.get_report(now, supply, id).late_tracks.insert((ended_at, (id, track.epoch)));
@@ -116,6 +118,7 @@ impl DeliveryReports {
     pub fn send_reports(&mut self, context: &mut Context, forwarder: &Forwarder) {
         let (now, retention, supply) = (context.now, context.timers.retention, forwarder.get_supply());
         let find_track = |(id, epoch): TrackKey| supply.store.get(id).filter(|track| track.epoch == epoch);
+        self.join_loss_sources.clear();
         self.by_source.retain(|_, report| {
             while let Some(&(_, key)) = report.late_tracks.first()
                 && find_track(key).is_none_or(|track| {
@@ -133,14 +136,7 @@ impl DeliveryReports {
             }
             if let Some(track) = find_track(report.track).filter(|_| now >= report.next_report_at) {
                 report.next_report_at = now + retention / 4;
-                for origin in track.origins.iter() {
-                    let (path, epoch, relay) = (track.path.clone(), track.epoch, supply.local_origin);
-                    let body = QueryBody::Delivery { path, epoch, relay, state: report.state };
-                    let query = Query::new(0, Scope::from(*origin), body);
-                    if let Some(slot) = route_report(supply, &query) {
-                        context.try_send_message(slot, query.into());
-                    }
-                }
+                send_report(context, supply, track, report.state);
             }
             report.state == DeliveryState::Late || now < report.changed_at + retention
         });
@@ -170,6 +166,17 @@ impl Relay {
                 }
             }
             (_, PeerKind::Relay) => {
+                if let QueryBody::Delivery { state: state @ DeliveryState::LostAtJoin, .. } = &mut query.body
+                {
+                    if !self
+                        .origin_tracks
+                        .lost_interest
+                        .follows_long_outage(&node.context, &node.sessions[Slot::from(session)])
+                    {
+                        return Ok(());
+                    }
+                    *state = DeliveryState::Lost;
+                }
                 if let Some(slot) = route_report(self.forwarder.get_supply(), &query)
                     && query.return_path.len() < MAX_QUERY_HOPS
                 {
@@ -180,6 +187,21 @@ impl Relay {
             _ => return Err(CloseReason::unexpected_message("a query")),
         }
         Ok(())
+    }
+}
+
+fn send_report(context: &mut Context, supply: &Supply, track: &Track, state: DeliveryState) {
+    // No other relay has seen an outage between an origin and its own subscribers.
+    for origin in track
+        .origins
+        .iter()
+        .filter(|origin| state != DeliveryState::LostAtJoin || **origin != supply.local_origin)
+    {
+        let (path, epoch, relay) = (track.path.clone(), track.epoch, supply.local_origin);
+        let query = Query::new(0, Scope::from(*origin), QueryBody::Delivery { path, epoch, relay, state });
+        if let Some(slot) = route_report(supply, &query) {
+            context.try_send_message(slot, query.into());
+        }
     }
 }
 

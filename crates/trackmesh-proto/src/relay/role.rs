@@ -79,7 +79,7 @@ impl Relay {
             unsent_messages: BTreeMap::new(),
             forwarder: Forwarder::new(&node.context, origin),
             recalls: Recalls::new(&node.context),
-            delivery_reports: DeliveryReports::new(node.now()),
+            delivery_reports: DeliveryReports::default(),
             seek_allowances: BTreeMap::new(),
             partial_seeks: Default::default(),
             balancer: Balancer::new(origin.0),
@@ -526,8 +526,11 @@ impl Role for Relay {
             Timer::Confirm(slot) => {
                 // Neighbours that dial a starting relay may not have arrived yet.
                 let is_standalone = (self.is_standalone() && !matches!(self.phase, Phase::Starting))
-                    || (self.isolated_at.is_some() && self.origin_tracks.leaves.has_lost_only_leaves());
-                self.origin_tracks.confirmations.advance(node, &mut self.forwarder, slot, is_standalone);
+                    || (self.isolated_at.is_some() && self.origin_tracks.leaves.have_all_leaves_stopped());
+                let OriginTracks { leaves, confirmations, .. } = &mut self.origin_tracks;
+                let silent_leaf =
+                    leaves.find_only_lost_leaf().filter(|_| self.isolated_at.is_some() && !is_standalone);
+                confirmations.advance(node, &mut self.forwarder, slot, is_standalone, silent_leaf);
             }
             Timer::LostInterest => self.origin_tracks.lost_interest.advance(node, &self.forwarder),
             // No subscriber could recall them, and their claims are the only sign of them (D12).

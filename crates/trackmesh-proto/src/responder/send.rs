@@ -7,7 +7,7 @@ use crate::cache::{CachedRecord, RecordRun};
 use crate::context::Context;
 use crate::interest::DirectionState;
 use crate::statistics::{Counter, Statistics};
-use crate::store::{EntryId, Track};
+use crate::store::{EntryId, Eviction, Track};
 use crate::wire::Chunk;
 use crate::wire::{GapRange, RecordKind, SessionMessage, TrackMessage};
 use crate::{FetchId, GapReason, Seq, Timestamp};
@@ -253,10 +253,15 @@ impl Responder {
         missing: MissingRecords,
     ) -> Option<GapRange> {
         let gap = provider.find_gap(&missing, &mut context.statistics);
+        let (track, is_fetch) = (&provider.get_store()[missing.track], missing.seqs.end != Seq::MAX);
         match gap.as_ref().map(|gap| gap.reason) {
             None => self.events.push_back(ResponderEvent::RecordsMissing(missing)),
+            // This cache may have had the records, and dropped them while the reader lagged.
+            Some(GapReason::Expired)
+                if !is_fetch
+                    && track.eviction == Some(Eviction::Budget)
+                    && missing.seqs.start < track.head_seq => {}
             Some(GapReason::Expired | GapReason::Overload) => {
-                let is_fetch = missing.seqs.end != Seq::MAX;
                 self.events.push_back(ResponderEvent::RecordsLost { track: missing.track, is_fetch });
             }
             Some(_) => {}

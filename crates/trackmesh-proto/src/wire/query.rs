@@ -68,6 +68,8 @@ pub enum DeliveryState {
     Late = 1,
     /// A subscriber has been sent a gap for the track.
     Lost = 2,
+    /// A subscriber with a new request has. Only the next relay can tell whether an outage of the sender was the cause.
+    LostAtJoin = 3,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -267,7 +269,7 @@ impl Query {
                 epoch: Epoch(reader.read_u64()?),
                 relay: OriginId(reader.read_u64()?),
                 state: DeliveryState::from_repr(
-                    reader.read_bounded("state", DeliveryState::Lost as u64)? as u8
+                    reader.read_bounded("state", DeliveryState::LostAtJoin as u64)? as u8,
                 )
                 .expect("`state` is bounded"),
             },

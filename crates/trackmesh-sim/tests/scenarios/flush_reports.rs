@@ -1,5 +1,9 @@
 //! A flush fails for a loss anywhere between the publisher and a subscriber's relay, and for no other (D9).
 
+use std::time::Duration;
+
+use trackmesh_proto::{ClientConfig, Limits, RelayConfig, Timers};
+
 use crate::common::*;
 use crate::fixtures::*;
 use crate::flush_results::check_flush_result;
@@ -26,15 +30,17 @@ enum Fault {
     Link(Break),
     Crash,
     PowerLoss,
+    Pause,
 }
 
-const FAULTS: [Fault; 4] =
-    [Fault::Link(Break::Silent), Fault::Link(Break::Reset), Fault::Crash, Fault::PowerLoss];
+const FAULTS: [Fault; 5] =
+    [Fault::Link(Break::Silent), Fault::Link(Break::Reset), Fault::Crash, Fault::PowerLoss, Fault::Pause];
 
 impl Fault {
     fn inject(self, world: &mut World, ends: [NodeId; 2]) {
         match self {
             Self::Link(kind) => kind.inject(world, ends),
+            Self::Pause => world.pause_node(ends[1]),
             Self::Crash => world.crash_node(ends[1]),
             Self::PowerLoss => world.power_off_node(ends[1]),
         }
@@ -43,6 +49,7 @@ impl Fault {
     fn repair(self, world: &mut World, ends: [NodeId; 2]) {
         match self {
             Self::Link(kind) => kind.repair(world, ends),
+            Self::Pause => world.resume_node(ends[1]),
             Self::Crash | Self::PowerLoss => world.restart_node(ends[1]),
         }
     }
@@ -174,11 +181,14 @@ fn groups_that_a_full_link_has_skipped_fail_a_flush_unless_it_is_that_of_the_sub
 
 #[test]
 fn break_of_a_subscriber_fails_no_flush() {
-    run_cases(BREAKS, |simulation, kind| {
+    run_cases(iproduct!(BREAKS, [false, true]), |simulation, &(kind, restarts_edge)| {
         let (relays, [publisher, subscriber], track) = start_chain::<3>(simulation)?;
         simulation.run_for(RETENTION)?;
         kind.inject(&mut simulation.world, [relays[2], subscriber]);
         simulation.run_for(seconds(20))?;
+        if restarts_edge {
+            simulation.world.restart_node(relays[2]);
+        }
         kind.repair(&mut simulation.world, [relays[2], subscriber]);
         simulation.run_for(seconds(5))?;
         simulation.end_track(track);
@@ -208,4 +218,77 @@ fn viewer_that_leaves_after_a_distant_failover_fails_no_flush() {
         simulation.end_track(track);
         flush_and_exit(simulation, publisher).map(drop)
     });
+}
+
+/// Returns a publisher, an origin with `cache_duration`, and an edge with `cache_bytes`.
+fn add_cached_pair(world: &mut World, cache_duration: Duration, cache_bytes: usize) -> [NodeId; 3] {
+    let build_config = |id: &str| RelayConfig::new(id.parse().unwrap());
+    let timers = Timers::default().with_cache_duration(cache_duration);
+    let origin = world.add_node(NodeConfig::Relay(RelayConfig { timers, ..build_config("origin") }));
+    let limits = Limits::default().with_cache_bytes(cache_bytes);
+    let edge = world.add_node(NodeConfig::Relay(RelayConfig { limits, ..build_config("edge") }));
+    world.add_link(edge, origin, LinkConfig::default());
+    [world.add_publisher("publisher", &[origin]), origin, edge]
+}
+
+/// Requires success although a subscriber rewinds by 30 s over a slow link, which is the origin's if `is_first_hop`.
+fn assert_flush_beside_rewind(is_first_hop: bool) {
+    let world = &mut World::new(1);
+    let [publisher, origin, hub] = add_cached_pair(world, seconds(60), 1 << 30);
+    let edge = world.add_relay("far");
+    world.add_link(edge, hub, LinkConfig::default());
+    world.update_link(hub, if is_first_hop { origin } else { edge }, |link| {
+        link.bytes_per_second = Some(150_000)
+    });
+    let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+    for step in 0..400 {
+        if step == 390 {
+            let config = ClientConfig { rewind: seconds(30), ..ClientConfig::default() };
+            let subscriber = world.add_node(NodeConfig::Subscriber(config));
+            world.add_link(subscriber, edge, LinkConfig::default());
+            request_interest(world, subscriber, &["/league"]);
+        }
+        world
+            .update_publisher(publisher, |core, now| core.write_frame(now, track, true, &[0; 10_000]))
+            .unwrap();
+        world.run_for(millis(100));
+    }
+    world.update_publisher(publisher, |core, now| {
+        core.end_all_tracks(now);
+        core.request_flush(now)
+    });
+    world.run_for(RETENTION + seconds(1));
+    let core = world.get_publisher(publisher);
+    assert!(core.is_flushed() && !core.has_lost_records(), "the flush has not succeeded");
+}
+
+#[test]
+fn rewind_over_a_slow_link_fails_no_flush() {
+    assert_flush_beside_rewind(false);
+}
+
+// Bug 826 is open: an origin cannot tell a neighbour's rewind from its recovery.
+#[test]
+#[should_panic(expected = "the flush has not succeeded")]
+fn rewind_over_a_slow_link_of_the_origin_fails_no_flush() {
+    assert_flush_beside_rewind(true);
+}
+
+#[test]
+fn slow_subscriber_of_an_edge_with_a_small_cache_fails_no_flush() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let [publisher, _, edge] = add_cached_pair(&mut simulation.world, Duration::ZERO, 1 << 20);
+    let subscriber = add_viewer(simulation, edge, "/league");
+    let pattern = TrackPattern { group_frames: 250, ..TrackPattern::with_frame_bytes(8_000) };
+    let track = simulation.publish_track(publisher, CAMERA, pattern);
+    simulation.run_for(seconds(6))?;
+    simulation.begin_faults();
+    simulation.oracle.conditions.allows_loss = true;
+    for (rate, duration) in [(Some(40_000), 35), (None, 5)] {
+        simulation.world.update_link(edge, subscriber, |link| link.bytes_per_second = rate);
+        simulation.run_for(seconds(duration))?;
+    }
+    simulation.end_track(track);
+    ensure!(!list_gaps(simulation, subscriber).is_empty(), "the subscriber has no gap");
+    flush_and_exit(simulation, publisher).map(drop)
 }

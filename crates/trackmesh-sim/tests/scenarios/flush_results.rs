@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
-use crate::publisher_exit::{FLUSH_TIMEOUT, check_flushed, wait_for_exit};
+use crate::publisher_exit::{FLUSH_TIMEOUT, check_flushed, flush_and_exit, wait_for_exit};
 use crate::reception::*;
 
 #[derive(Clone, Copy, Debug)]
@@ -304,7 +304,9 @@ fn viewer_that_narrows_as_it_moves_fails_no_flush() -> Result<()> {
     check_flush_result(simulation, [publisher, subscriber], track, true)
 }
 
+// Bug 826 is open: the silent relay may have subscribers.
 #[test]
+#[should_panic(expected = "`is_flushed` is false, `is_complete` is true")]
 fn survivor_of_two_relays_confirms_if_the_other_falls_silent() {
     let cases = iproduct!([0, 1], [0, 1], [1, 20].map(seconds));
     run_cases(cases, |simulation, &(silent_index, subscriber_index, end_delay)| {
@@ -323,30 +325,40 @@ fn survivor_of_two_relays_confirms_if_the_other_falls_silent() {
     });
 }
 
-/// Starts a track after two relays have lost their link. The subscriber is at the second if the publisher reaches that.
-fn check_silent_pair(simulation: &mut Simulation, &reaches_both: &bool) -> Result<()> {
-    let relays: [NodeId; 2] = add_chain(&mut simulation.world, LinkConfig::default());
-    let publisher = simulation.world.add_publisher("publisher", &relays[..=usize::from(reaches_both)]);
-    let subscriber = add_viewer(simulation, relays[usize::from(reaches_both)], "/league");
-    simulation.run_for(seconds(3))?;
-    simulation.begin_faults();
-    Break::Silent.inject(&mut simulation.world, relays);
-    simulation.run_for(seconds(5))?;
-    let track = simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO);
-    simulation.run_for(seconds(20))?;
-    check_flush_result(simulation, [publisher, subscriber], track, true)
-}
-
 #[test]
-fn publisher_that_reaches_both_of_two_separated_relays_succeeds() {
-    run_cases([true], check_silent_pair);
-}
-
-// Bug 826 is open: the silent relay may have subscribers of a track that it has never heard of.
-#[test]
-#[should_panic(expected = "`is_flushed` is false, `is_complete` is true")]
-fn track_that_begins_while_the_other_of_two_relays_is_silent_is_confirmed() {
-    run_cases([false], check_silent_pair);
+fn flush_of_two_separated_relays_succeeds_only_if_its_publisher_reaches_both() {
+    run_cases(
+        iproduct!([false, true], [false, true], [1, 20]),
+        |simulation, &(reaches_both, starts_in_outage, end_second)| {
+            let relays: [NodeId; 2] = add_chain(&mut simulation.world, LinkConfig::default());
+            let publisher =
+                simulation.world.add_publisher("publisher", &relays[..=usize::from(reaches_both)]);
+            simulation.run_for(seconds(3))?;
+            simulation.begin_faults();
+            simulation.oracle.conditions.allows_loss = true;
+            let earlier_track =
+                (!starts_in_outage).then(|| simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO));
+            simulation.run_for(seconds(5))?;
+            Break::Silent.inject(&mut simulation.world, relays);
+            simulation.run_for(seconds(3))?;
+            let subscriber = add_viewer(simulation, relays[1], "/league");
+            simulation.run_for(seconds(2))?;
+            let track = earlier_track
+                .unwrap_or_else(|| simulation.publish_track(publisher, CAMERA, TrackPattern::VIDEO));
+            simulation.run_for(seconds(end_second))?;
+            simulation.end_track(track);
+            let is_flushed = flush_and_exit(simulation, publisher).is_ok();
+            let has_frames = simulation.observations.iter().any(|entry| {
+                entry.1 == subscriber
+                    && matches!(entry.2, Observation::Subscriber(trackmesh_proto::Event::Frame(_)))
+            });
+            ensure!(
+                [is_flushed, has_frames] == [reaches_both; 2],
+                "`is_flushed` is {is_flushed}, `has_frames` is {has_frames}"
+            );
+            Ok(())
+        },
+    );
 }
 
 #[test]

@@ -169,7 +169,7 @@ fn refused_renewal_closes_no_session() {
 
 #[test]
 fn request_within_a_refused_renewal_is_final_only_if_every_relay_has_refused_that() {
-    for (is_accepted, delay) in iproduct!([false, true], [0, 3].map(seconds)) {
+    for (is_accepted, delay) in iproduct!([false, true], [0, 3, 20].map(seconds)) {
         let mut mesh = Mesh::start("/a", ["/", if is_accepted { "" } else { "/" }]);
         mesh.renew_tokens("/");
         if !delay.is_zero() {
@@ -189,6 +189,21 @@ fn request_within_a_refused_renewal_is_final_only_if_every_relay_has_refused_tha
             mesh.assert_delivery("/b/second");
         }
     }
+}
+
+#[test]
+fn refused_token_is_presented_again_for_a_request_that_needs_it() {
+    let mut mesh = Mesh::start("/a", ["/"; 2]);
+    mesh.renew_tokens("/");
+    mesh.world.run_for(seconds(10));
+    for relay in mesh.relays {
+        mesh.world.update_relay(relay, |core, _| core.set_authorizer(Arc::new(TextAuthorizer(""))));
+    }
+    request_interest(&mut mesh.world, mesh.subscriber, &["/b"]);
+    create_idle_tracks(&mut mesh.world, mesh.publisher, "/b/first", 1);
+    let is_refusal = |(_, observation): &(NodeId, Observation)| matches!(observation, Observation::Session(SessionEvent::Closed { reason, is_remote: true, .. }) if reason.code.is_refusal());
+    assert!(!collect_observations(&mut mesh.world, seconds(5)).iter().any(is_refusal));
+    mesh.assert_delivery("/b/second");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Answering a publisher's `FLUSH` once its records are here, and the mesh knows of them (D9).
 
+use super::lost_interest::report_isolation;
 use crate::Epoch;
 use crate::Scope;
 use crate::Seq;
@@ -80,17 +81,27 @@ impl Confirmations {
         self.queues.remove(&slot);
     }
 
-    /// Handles [`Timer::Confirm`]. A relay that `is_standalone` has no neighbour to wait for.
-    pub fn advance(&mut self, node: &mut Node, forwarder: &mut Forwarder, slot: Slot, is_standalone: bool) {
+    /// Handles [`Timer::Confirm`]. A relay that `is_standalone` has no neighbour to wait for. Nor has one whose only
+    /// neighbour is a `silent_leaf`, but its publishers must reach that themselves.
+    pub fn advance(
+        &mut self,
+        node: &mut Node,
+        forwarder: &mut Forwarder,
+        slot: Slot,
+        is_standalone: bool,
+        silent_leaf: Option<&str>,
+    ) {
         let Some(queue) = self.queues.get_mut(&slot) else { return };
         let mut are_confirmed = true;
         queue.flushes.retain_mut(|flush| {
             are_confirmed &= flush.backfill_tracks(&mut node.context, forwarder, slot)
-                && (is_standalone || flush.has_reached_neighbour(node))
+                && (is_standalone || silent_leaf.is_some() || flush.has_reached_neighbour(node))
                 && flush.check_cursors(node, forwarder, slot)
                 && flush.check_offsets(node, forwarder)
                 && node.context.has_outbox_capacity(slot);
             if are_confirmed {
+                silent_leaf
+                    .inspect(|relay_id| report_isolation(&mut node.context, forwarder, relay_id, slot));
                 let message = SessionMessage::Confirm { flush_id: flush.flush_id, is_complete: true };
                 node.context.send_message(slot, message);
                 node.context.statistics.increment(Counter::FlushesConfirmed);

@@ -25,6 +25,8 @@ const MAX_QUEUED_QUERY_BYTES: usize = 16 * 1024;
 #[derive(Debug, Default)]
 pub(in crate::relay) struct LostInterest {
     entries: BTreeMap<EntryKey, Entry>,
+    /// For each relay id, when its link was last lost, if it then requested records.
+    loss_times: BTreeMap<Arc<str>, Timestamp>,
     pass: Option<Pass>,
     next_isolation_at: Timestamp,
 }
@@ -73,8 +75,10 @@ impl LostInterest {
     pub fn insert_link(&mut self, context: &mut Context, forwarder: &Forwarder, link: &Session) {
         let relay_id = Arc::<str>::from(&*link.get_peer().name);
         let interest = forwarder.get_fan_out()[link.id.into()].get_state().get_interest();
+        self.loss_times.remove(&relay_id);
         for (scope, prefixes) in interest.iter().filter(|(scope, _)| scope.has_records()) {
             let Some(origin) = scope.get_origin() else { continue };
+            self.loss_times.insert(relay_id.clone(), link.detector.get_last_round_trip());
             for prefix in prefixes.iter().cloned() {
                 let key = EntryKey { origin, relay_id: relay_id.clone(), prefix, isolated_at: None };
                 self.entries.entry(key).or_insert(Entry::new(link.detector.get_last_round_trip()));
@@ -99,6 +103,14 @@ impl LostInterest {
             self.entries.insert(key, Entry { min_start, ..Entry::new(context.now) });
             self.schedule_pass(context);
         }
+    }
+
+    /// Returns whether `link` has recently ended an outage of over one retention, before which its peer requested records.
+    pub fn follows_long_outage(&self, context: &Context, link: &Session) -> bool {
+        let (lost_at, retention) =
+            (self.loss_times.get(link.get_peer().name.as_str()), context.timers.retention);
+        lost_at.is_some_and(|time| *time + retention <= link.opened_at)
+            && context.now < link.opened_at + retention
     }
 
     /// Handles a neighbour's `OUTAGE`.
@@ -264,6 +276,17 @@ impl Entry {
             }
         }
         self.next_path.is_none()
+    }
+}
+
+/// Precedes a `CONFIRM` of an origin that is cut off from `relay_id`. That may have gained subscribers of any track, so the
+/// publisher in `slot` succeeds only if it reaches that relay, or the link returns.
+pub(super) fn report_isolation(context: &mut Context, forwarder: &Forwarder, relay_id: &str, slot: Slot) {
+    let supply = forwarder.get_supply();
+    if let Some(inbound) = supply.fan_in[slot].iter_tracks().next() {
+        let (prefix, relay_id) = (supply.store[inbound.id].path.clone(), relay_id.into());
+        let outage = Outage { prefix, relay_id, is_isolation: true, age: Some(Duration::ZERO) };
+        context.send_message(slot, Query::new(0, Scope::ANY, QueryBody::Outage(outage)).into());
     }
 }
 
