@@ -130,4 +130,5 @@ Each ran once on real processes, unless it says otherwise.
 | A WebSocket viewer gets frames again after a reset | Its subscription ends with the connection. A new one with a max age gets earlier groups, also on moq-relay. |
 | Datagrams are lost or replayed | Read, apart from bug 531. Those that a new session sends below the old one's highest number are dropped, and a first viewer gets the last one whatever its age. |
 | Idle viewers are admitted, and closed when play starts | Not run. It is the documented rule, and the performance page now limits its claim to that benchmark. |
+| A moq-lite 03 viewer gets frames twice at switches | None of 2,104 frames came twice in 8 switches, on moq-lite 03, 04 and 06. |
 | An immediate SRT reconnect delivers nothing | Not run. Bug 528 has that symptom on RTMP. |

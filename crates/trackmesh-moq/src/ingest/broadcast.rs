@@ -123,13 +123,14 @@ impl BroadcastCopy {
         };
         let (mut output, mut was_served) =
             (MeshTrack::new(self.publisher.clone(), self.source, path.clone()), false);
+        let mut was_absent = false;
         while let Some(broadcast) = &broadcast
             && let Ok(track) = broadcast.track(&name)
         {
             let result = tokio::select! {
                 biased;
                 _ = policy.wait_for(is_denied) => None,
-                result = copy_track(&self, track, &mut output) => Some(result),
+                result = copy_track(&self, track, &mut output, was_absent) => Some(result),
             };
             let outcome = match result {
                 Some(Err(Refusal::MalformedCatalog(_))) if self.serves_any_name().await => break,
@@ -140,6 +141,7 @@ impl BroadcastCopy {
                 Some(CopyOutcome::Unserved) => {}
                 Some(_) => (was_served, retry_delay) = (true, MIN_RETRY_DELAY),
             }
+            was_absent = matches!(outcome, Some(CopyOutcome::Unserved | CopyOutcome::Aborted));
             let is_finished = outcome == Some(CopyOutcome::Finished);
             let is_expected = |tracks: &NamedTracks| {
                 prefix == self.prefix

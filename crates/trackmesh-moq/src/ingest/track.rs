@@ -43,25 +43,30 @@ pub(super) enum CopyOutcome {
 }
 
 /// Copies `input` until it ends. If it is a catalog, it updates the named tracks of `broadcast`.
+/// `was_absent` says whether the client has aborted or refused the previous request.
 pub(super) async fn copy_track(
     broadcast: &BroadcastCopy,
     input: track::Consumer,
     output: &mut MeshTrack,
+    was_absent: bool,
 ) -> Result<CopyOutcome, Refusal> {
     let is_catalog = is_catalog_name(input.name());
     let mut catalog = (is_catalog && input.name() != COMPRESSED_CATALOG_NAME).then(Catalog::default);
     // Only the newest group of a catalog is valid.
     let max_age = if is_catalog { Duration::ZERO } else { MAX_AGE };
-    let BroadcastCopy { version, is_migration, .. } = *broadcast;
+    let (version, is_migration) = (broadcast.version, broadcast.is_migration && !was_absent);
+    let find_start = |sequence| find_track_start(&input, sequence, version, is_migration, was_absent);
     let creation_delay = if is_migration { OVERLAP_FETCH_TIMEOUT } else { MAX_CREATION_DELAY };
     let is_continuous = broadcast.is_continuous(input.name()).await;
     let wait_for_removal = || async {
         broadcast.wait_for_catalogs(|tracks| is_continuous && !tracks.is_continuous(input.name())).await;
         sleep(KEEPALIVE_INTERVAL).await;
     };
+    // Without a start, moq-lite 03 to 05 begin at the newest group.
+    let start = (was_absent && !is_catalog && version.is_lite()).then_some(track::Position::group(0));
     let mut request = pin!(async {
         tokio::select! {
-            result = input.subscribe(track::Subscription::default().with_max_age(max_age)) => result.ok(),
+            result = input.subscribe(track::Subscription::default().with_max_age(max_age).with_start(start)) => result.ok(),
             () = wait_for_removal() => None,
         }
     });
@@ -82,11 +87,17 @@ pub(super) async fn copy_track(
         } else {
             0
         });
-        queue.set_start(TrackStart { sequence, fetched_groups: Vec::new() });
+        queue.set_start(match is_catalog || output.get_last_sequence().is_some() {
+            true => TrackStart { sequence, fetched_groups: Vec::new() },
+            false => find_start(group.sequence).await,
+        });
         queue.push_group(remove_age_limit(&input, group).await);
     }
-    let first_group_duration =
-        if needs_first_groups && !is_migration { FIRST_GROUP_DURATION } else { Duration::ZERO };
+    let first_group_duration = if !is_catalog && output.get_last_sequence().is_none() && !is_migration {
+        FIRST_GROUP_DURATION
+    } else {
+        Duration::ZERO
+    };
     let (info, creation_deadline) = (subscription.info().clone(), Instant::now() + creation_delay);
     let (mut outcome, start_signal) = (CopyOutcome::Unserved, Notify::new());
     // An epoch replaces that of the encoder's previous session even if it has no frame yet.
@@ -100,7 +111,7 @@ pub(super) async fn copy_track(
                 && needs_first_groups
                 && let Ok(Ok(Some(group))) = timeout_at(creation_deadline, subscription.recv_group()).await
             {
-                queue.set_start(find_track_start(&input, group.sequence, version, is_migration).await);
+                queue.set_start(find_start(group.sequence).await);
                 queue.push_group(remove_age_limit(&input, group).await);
                 needs_first_groups = false;
             }
@@ -174,7 +185,7 @@ pub(super) async fn copy_track(
                 }
                 Ok(Some(Item::Group(group))) => {
                     if std::mem::take(&mut needs_first_groups) {
-                        queue.set_start(find_track_start(&input, group.sequence, version, is_migration).await);
+                        queue.set_start(find_start(group.sequence).await);
                     }
                     queue.push_group(remove_age_limit(&input, group).await);
                 }

@@ -12,6 +12,8 @@ use super::RECONNECTION_TIMEOUT;
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
 /// The same in frames, for MoQ versions that carry no timestamps. It is 2 s of video.
 const MAX_BACKLOG_FRAMES: u64 = 60;
+/// Multiplies both for a track that did not exist at the previous request, up to 2 s ago.
+const NEW_TRACK_BACKLOG_FACTOR: u32 = 4;
 /// The groups that a moq-lite client has at the subscription usually begin to arrive within this time, in any order.
 pub(super) const REORDER_DURATION: Duration = Duration::from_millis(100);
 /// They span the backlog of a subscription, which is about 250 groups of audio.
@@ -42,7 +44,9 @@ pub(super) async fn find_track_start(
     first_sequence: u64,
     version: Version,
     is_migration: bool,
+    was_absent: bool,
 ) -> TrackStart {
+    let backlog_factor = if was_absent { NEW_TRACK_BACKLOG_FACTOR } else { 1 };
     let mut fetched_groups = Vec::new();
     let newest_sequence = match version.is_lite() {
         // An earlier start only adds overlap, but a probe that exceeds its timeout can lose a live group.
@@ -60,7 +64,8 @@ pub(super) async fn find_track_start(
         );
         fetched_groups.iter().map(|group| group.sequence).fold(newest_sequence, u64::min)
     } else if newest_sequence == 0
-        || timeout_at(deadline, is_backlog_short(input, first_sequence, newest_sequence)).await
+        || timeout_at(deadline, is_backlog_short(input, first_sequence, newest_sequence, backlog_factor))
+            .await
             == Ok(Some(true))
     {
         let mut start_sequence = 0;
@@ -148,18 +153,17 @@ async fn is_backlog_short(
     input: &track::Consumer,
     first_sequence: u64,
     newest_sequence: u64,
+    factor: u32,
 ) -> Option<bool> {
-    if first_sequence >= MAX_BACKLOG_FRAMES {
+    let (max_duration, max_frames) = (MAX_BACKLOG_DURATION * factor, MAX_BACKLOG_FRAMES * u64::from(factor));
+    if first_sequence >= max_frames {
         return Some(false);
     }
     let mut oldest = input.fetch_group(0, None).await.ok()?;
     let mut newest = input.fetch_group(newest_sequence, None).await.ok()?;
     let duration = read_start_time(&mut newest).await?.saturating_sub(read_start_time(&mut oldest).await?);
-    while first_sequence > 0
-        && duration < MAX_BACKLOG_DURATION
-        && matches!(oldest.read_frame().await, Ok(Some(_)))
-    {}
-    Some(duration < MAX_BACKLOG_DURATION && oldest.index() * first_sequence < MAX_BACKLOG_FRAMES)
+    while first_sequence > 0 && duration < max_duration && matches!(oldest.read_frame().await, Ok(Some(_))) {}
+    Some(duration < max_duration && oldest.index() * first_sequence < max_frames)
 }
 
 async fn read_start_time(group: &mut group::Consumer) -> Option<Duration> {

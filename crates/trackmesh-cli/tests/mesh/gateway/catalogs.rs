@@ -98,15 +98,21 @@ async fn copies_a_track_that_is_aborted_and_created_again() {
         camera.video = camera.broadcast.create_track(VIDEO_TRACK, track.info().clone()).unwrap();
         camera.start_group(next_sequence, "new").finish().unwrap();
 
-        let mut track = await_with_timeout("the new track", async {
+        // The MoQ libraries may confirm a subscription from the aborted track, and only then end it.
+        let receive_group = async || {
+            let mut track = viewer.subscribe_track(name, VIDEO_TRACK).await?;
+            Ok::<_, Error>((track.recv_group().await?.unwrap(), track))
+        };
+        let (mut group, _track) = await_with_timeout("the new track", async {
             loop {
-                if let Ok(track) = viewer.subscribe_track(name, VIDEO_TRACK).await {
-                    return track;
+                if let Ok(result) = receive_group().await {
+                    return result;
                 }
             }
         })
         .await;
-        expect_group(&mut track, next_sequence, "new").await;
+        assert_eq!(group.sequence, next_sequence);
+        assert_eq!(read_frame(&mut group).await.unwrap().unwrap().payload, "new");
     }
 }
 
@@ -227,4 +233,28 @@ async fn keeps_a_removed_rendition_live_while_it_awaits_a_missing_group() {
     subscriber.receive_until("two keepalives", |event, _| {
         event["payload"].is_string() && last_payload.replace(event["payload"].clone()) == event["payload"]
     });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn serves_the_first_groups_of_a_track_that_is_aborted_and_created_again() {
+    let relay = Relay::start("r0", &[]);
+    let [ingest, egress] = [(); 2].map(|()| Gateway::start(&relay, &[]));
+    let (encoder, viewer) = (ingest.connect_client(), ingest.connect_client());
+    let mut camera = encoder.publish_camera("cam");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    camera.start_group(100, "old").finish().unwrap();
+    expect_group(&mut track, 100, "old").await;
+    let mut subscriber = JsonSubscriber::spawn(&[&relay], &["/cam/video%2Fhd"]);
+    subscriber.wait_for_event("track_started");
+    camera.video.abort(Error::Timeout).unwrap();
+    assert!(await_with_timeout("the abort", track.recv_group()).await.is_err());
+
+    camera.video = camera.broadcast.create_track(VIDEO_TRACK, track.info().clone()).unwrap();
+    (0..5).for_each(|sequence| camera.start_group(sequence, "new").finish().unwrap());
+    subscriber.wait_for_event("track_started");
+
+    // This version starts at the gateway's first group, and so gets no group that a prefetch adds.
+    let viewer = egress.connect_with_version("http", "/", "moq-transport-14");
+    let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
+    while await_with_timeout("group 0", track.recv_group()).await.unwrap().unwrap().sequence > 0 {}
 }
