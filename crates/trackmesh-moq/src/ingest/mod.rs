@@ -173,6 +173,7 @@ impl Ingest {
             publisher,
             policy: self.context.policy.subscribe(),
             extra_track_names: self.context.config.extra_track_names.clone(),
+            listed_track_names: Vec::new(),
             named_tracks: watch::Sender::default(),
             reconnection_deadline: self.reconnection_deadline.subscribe(),
         };
@@ -184,6 +185,7 @@ impl Ingest {
                 (copy.source.id, copy.source.start_time) = (id, start_time.saturating_add(1));
                 copy.is_migration = true;
             }
+            copy.listed_track_names.clone_from(&track_names);
             let requested_names =
                 context.egress.register_encoder(copy.prefix.clone(), copy.source.id, track_names);
             Arc::new(copy).copy_tracks(requested_names).await

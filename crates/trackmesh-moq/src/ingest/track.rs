@@ -76,6 +76,18 @@ pub(super) async fn copy_track(
         Err(_) => request.await,
     };
     let Some(mut subscription) = subscription else { return Ok(CopyOutcome::Unserved) };
+    // An encoder may accept every name. Its empty track must not displace that of another publisher.
+    if broadcast.listed_track_names.iter().any(|name| name == input.name()) {
+        let receive_first_item =
+            async { receive_item(&mut input.subscribe(subscription.subscription()).await?).await };
+        tokio::select! {
+            biased;
+            () = broadcast.wait_for_catalogs(|tracks| tracks.contains_track(input.name())) => {}
+            result = receive_first_item => if !matches!(result, Ok(Some(_))) {
+                return Ok(CopyOutcome::Unserved);
+            },
+        }
+    }
     let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
     let mut needs_first_groups = !is_catalog && output.get_last_sequence().is_none();
     // An encoder that has no input yet must not displace a live one.

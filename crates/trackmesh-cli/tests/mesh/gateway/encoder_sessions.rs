@@ -6,7 +6,7 @@ use moq_tokio::moq_net::{Hop, Timestamp, broadcast, origin, track};
 use trackmesh_auth::Permissions;
 
 use super::clients::{Gateway, MoqClient, VIDEO_TRACK, await_with_timeout, expect_group, read_frame};
-use crate::harness::{ConfigDirectory, Issuer, Relay, wait_until};
+use crate::harness::{ConfigDirectory, Issuer, JsonPublisher, Relay, wait_until};
 
 fn build_route() -> origin::Route {
     origin::Route::default().with_hops(vec![Hop::random()].try_into().unwrap())
@@ -141,4 +141,21 @@ async fn lists_the_broadcasts_of_one_encoder_outside_its_prefix_together() {
     wait_until("every catalog and video", || relay.list_tracks().len() == 2 * cameras.len());
     let session_count = relay.count_closes("shutdown");
     assert!(session_count < 30, "{session_count} relay sessions for listings");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn empty_track_of_an_encoder_does_not_displace_a_native_one() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let ([encoder, viewer], mut publisher) =
+        ([(); 2].map(|()| gateway.connect_client()), JsonPublisher::spawn(&[&relay], &[]));
+    publisher.write_frame("/cam/score", true, b"native");
+    let mut track = viewer.subscribe_track("cam", "score").await.unwrap();
+    expect_group(&mut track, 0, "native").await;
+
+    let (empty_track, _broadcast) = publish_track(&encoder, &build_route(), "score", &[]);
+    await_with_timeout("the gateway's request", empty_track.used()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    assert_eq!(relay.list_tracks().len(), 1);
 }
