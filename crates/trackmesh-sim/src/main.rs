@@ -19,8 +19,11 @@ struct Arguments {
     /// Draw many faults of a few kinds for each seed.
     #[arg(long)]
     dense: bool,
+    /// Add edits that never stop during the faults.
+    #[arg(long, conflicts_with = "dense")]
+    storm: bool,
     /// Run the scenario in this file instead of a seed.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["seed", "dense", "count", "counters", "digests"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seed", "dense", "storm", "count", "counters", "digests"])]
     load: Option<PathBuf>,
     /// Write the scenario to this file, after any shrinking.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["count", "counters", "digests"])]
@@ -44,7 +47,11 @@ struct Arguments {
 
 impl Arguments {
     fn select_generator(&self) -> fn(u64) -> Scenario {
-        if self.dense { Scenario::generate_dense } else { Scenario::generate }
+        match (self.dense, self.storm) {
+            (true, _) => Scenario::generate_dense,
+            (_, true) => Scenario::generate_storm,
+            _ => Scenario::generate,
+        }
     }
 }
 

@@ -92,6 +92,16 @@ impl Scenario {
         scenario
     }
 
+    /// Returns the scenario of [`Self::generate`], with edits that never stop during its faults.
+    pub fn generate_storm(seed: u64) -> Self {
+        let mut scenario = Self::generate(seed);
+        let storms =
+            workload::generate_edit_storms(&mut Rng::with_seed(!seed), &scenario.topology, &scenario.actions);
+        scenario.actions.extend(storms);
+        scenario.actions.sort_by_key(|action| action.start);
+        scenario
+    }
+
     fn draw_scenario(seed: u64, is_dense: bool) -> Self {
         use Profile::*;
         let rng = &mut Rng::with_seed(seed).fork();

@@ -197,6 +197,29 @@ pub(super) fn generate_edits(
     actions
 }
 
+/// Draws edits that last until 3 s after all `actions`. Each covers what the client's latest edit in `actions` covers.
+pub(super) fn generate_edit_storms(rng: &mut Rng, topology: &Topology, actions: &[Action]) -> Vec<Action> {
+    let ends = actions.iter().map(|action| action.start + action.duration.unwrap_or_default());
+    let (end, mut storms) = (ends.max().unwrap_or_default() + millis(3_000), Vec::new());
+    for client in topology.list_nodes(&[Role::Subscriber, Role::Watcher]) {
+        let (mut start, max_interval) = (Duration::ZERO, millis(choose_item(rng, &[40, 200])));
+        while start < end {
+            let steady_prefixes = actions.iter().rev().find_map(|action| match &action.kind {
+                ActionKind::Edit { client: other, prefixes } if *other == client && action.start <= start => {
+                    Some(&prefixes[..])
+                }
+                _ => None,
+            });
+            let steady_prefixes = steady_prefixes.unwrap_or_default();
+            let prefixes = remove_nested(&[steady_prefixes, &edit_prefixes(rng, steady_prefixes)].concat());
+            let kind = ActionKind::Edit { client, prefixes: prefixes.into_iter().collect() };
+            storms.push(Action { start, duration: None, kind });
+            start += draw_duration(rng, max_interval);
+        }
+    }
+    storms
+}
+
 /// Returns `prefixes` after one addition, removal, swap, widening or merge, narrowing or split.
 fn edit_prefixes(rng: &mut Rng, prefixes: &[String]) -> Vec<String> {
     let mut prefixes = prefixes.to_vec();
