@@ -20,13 +20,22 @@ pub(super) struct Lifts {
     /// When each prefix was last allowed again. An origin's `cache_duration` is unknown, so none is forgotten.
     times: BTreeMap<Prefix, Timestamp>,
     /// The latest lift of each track. One that is unanswered has a [`Timer::Lift`].
-    questions: BTreeMap<TrackId, (Timestamp, QuestionState)>,
+    questions: BTreeMap<TrackId, Question>,
+}
+
+struct Question {
+    path: Path,
+    lifted_at: Timestamp,
+    state: QuestionState,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum QuestionState {
     AwaitingRoute,
+    Due,
     Sent,
+    /// Listings no longer wait for the answer.
+    Repeated,
     Answered,
 }
 
@@ -64,35 +73,42 @@ impl Lifts {
         lifted_at: Timestamp,
     ) {
         let track = &forwarder.get_supply().store[id];
-        let (join, is_ended) = (track.join, track.is_ended);
-        if track.get_join_time(context.now) <= lifted_at + TIME_RESOLUTION {
+        let (path, join, is_ended) = (track.path.clone(), track.join, track.is_ended);
+        let has_denied_join = track.get_join_time(context.now) <= lifted_at + TIME_RESOLUTION;
+        if has_denied_join {
             forwarder.withhold_groups(id, join);
-            if is_ended {
-                return self.finish_question(context, forwarder, id, lifted_at);
-            }
         }
-        self.questions.insert(id, (lifted_at, QuestionState::Sent));
-        forwarder.set_lift_pending(context, id, true);
-        context.start_timer(Timer::Lift(id), Duration::ZERO);
+        let state = if has_denied_join && is_ended { QuestionState::Answered } else { QuestionState::Due };
+        self.questions.insert(id, Question { path, lifted_at, state });
+        self.set_state(context, forwarder, id, state);
     }
 
-    fn finish_question(
+    fn set_state(
         &mut self,
         context: &mut Context,
         forwarder: &mut Forwarder,
         id: TrackId,
-        lifted_at: Timestamp,
+        state: QuestionState,
     ) {
-        self.questions.insert(id, (lifted_at, QuestionState::Answered));
-        context.timer_table.stop(Timer::Lift(id));
-        forwarder.set_lift_pending(context, id, false);
+        let question = self.questions.get_mut(&id).expect("the caller has found the question");
+        question.state = state;
+        let deadline = match state {
+            QuestionState::AwaitingRoute => question.lifted_at + get_max_age(context),
+            QuestionState::Due => context.now,
+            QuestionState::Sent | QuestionState::Repeated => context.now + context.timers.unusable_timeout,
+            QuestionState::Answered => Timestamp::MAX,
+        };
+        context.timer_table.set(Timer::Lift(id), deadline);
+        forwarder.set_lift_pending(context, id, state != QuestionState::Answered);
+        let is_awaited = matches!(state, QuestionState::Due | QuestionState::Sent);
+        forwarder.set_lift_awaited(context, (question.path.clone(), id), is_awaited);
     }
 
     /// Follows a change of the routes of track `id`.
     #[inline]
-    pub fn handle_track_changed(&mut self, context: &mut Context, id: TrackId) {
-        if self.questions.get(&id).is_some_and(|(_, state)| *state == QuestionState::AwaitingRoute) {
-            context.start_timer(Timer::Lift(id), Duration::ZERO);
+    pub fn handle_track_changed(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
+        if self.questions.get(&id).is_some_and(|question| question.state == QuestionState::AwaitingRoute) {
+            self.set_state(context, forwarder, id, QuestionState::Due);
         }
     }
 
@@ -125,7 +141,7 @@ impl Lifts {
         let store = &forwarder.get_supply().store;
         if let Some(id) = store.find(path, epoch)
             && lifted_at + store[id].get_age(context.now) > context.now
-            && self.questions.get(&id).is_none_or(|(time, _)| *time < lifted_at)
+            && self.questions.get(&id).is_none_or(|question| question.lifted_at < lifted_at)
         {
             self.start_question(context, forwarder, id, lifted_at);
         }
@@ -133,44 +149,43 @@ impl Lifts {
 
     /// Handles [`Timer::Lift`]. Only a publisher has the times of publication.
     pub fn send_question(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
-        let Some((lifted_at, state)) = self.questions.get_mut(&id) else { return };
-        let (supply, lifted_at) = (forwarder.get_supply(), *lifted_at);
-        let age = context.now.duration_since(lifted_at);
-        if age >= get_max_age(context) {
-            return self.finish_question(context, forwarder, id, lifted_at);
-        }
+        let Some(&Question { lifted_at, state, .. }) = self.questions.get(&id) else { return };
+        let (supply, age) = (forwarder.get_supply(), context.now.duration_since(lifted_at));
         let routes = (supply.upstreams.iter_classes().filter(|class| class.has_records()))
             .flat_map(|class| supply.iter_selected_routes(id, class));
-        let Some(route) = routes.max_by_key(|route| route.state) else {
-            *state = QuestionState::AwaitingRoute;
-            return context.start_timer(Timer::Lift(id), get_max_age(context) - age);
+        let state = match routes.max_by_key(|route| route.state) {
+            _ if age >= get_max_age(context) => QuestionState::Answered,
+            None => QuestionState::AwaitingRoute,
+            Some(route) => {
+                let (path, epoch) = (supply.store[id].path.clone(), supply.store[id].epoch);
+                let body = QueryBody::Seek { path, epoch, target: SeekTarget::Age(age) };
+                context
+                    .try_send_query(route.slot, Query::new(to_query_id(lifted_at), route.scope, body).into());
+                if state == QuestionState::Due { QuestionState::Sent } else { QuestionState::Repeated }
+            }
         };
-        *state = QuestionState::Sent;
-        let track = &supply.store[id];
-        let body =
-            QueryBody::Seek { path: track.path.clone(), epoch: track.epoch, target: SeekTarget::Age(age) };
-        context.try_send_query(route.slot, Query::new(to_query_id(lifted_at), route.scope, body).into());
-        context.start_timer(Timer::Lift(id), context.timers.unusable_timeout);
+        self.set_state(context, forwarder, id, state);
     }
 
     /// Handles a `POSITION` that answers a question of this relay.
     pub fn handle_answer(&mut self, context: &mut Context, forwarder: &mut Forwarder, answer: &Query) {
         if let QueryBody::Position { path, epoch, start, is_retained, .. } = &answer.body
             && let Some(id) = forwarder.get_supply().store.find(path, *epoch)
-            && let Some(&(lifted_at, state)) = self.questions.get(&id)
-            && state != QuestionState::Answered
-            && to_query_id(lifted_at) == answer.query_id
+            && let Some(question) = self.questions.get(&id)
+            && question.state != QuestionState::Answered
+            && to_query_id(question.lifted_at) == answer.query_id
         {
             if *is_retained {
                 forwarder.withhold_groups(id, *start);
             }
-            self.finish_question(context, forwarder, id, lifted_at);
+            self.set_state(context, forwarder, id, QuestionState::Answered);
         }
     }
 
-    pub fn remove_track(&mut self, context: &mut Context, id: TrackId) {
-        if self.questions.remove(&id).is_some() {
+    pub fn remove_track(&mut self, context: &mut Context, forwarder: &mut Forwarder, id: TrackId) {
+        if let Some(question) = self.questions.remove(&id) {
             context.timer_table.stop(Timer::Lift(id));
+            forwarder.set_lift_awaited(context, (question.path, id), false);
         }
     }
 }

@@ -186,7 +186,7 @@ impl Relay {
                 node.pending_closes.extend(node.sessions.get(slot).map(|session| (session.id, reason)));
             }
             ForwarderEvent::TrackChanged(id) => {
-                self.denials.lifts.handle_track_changed(context, id);
+                self.denials.lifts.handle_track_changed(context, &mut self.forwarder, id);
                 if self.origin_tracks.update_track(context, &mut self.forwarder, &mut self.router, id) {
                     self.apply_routing_events(node);
                 }
@@ -196,7 +196,7 @@ impl Relay {
             ForwarderEvent::TrackFreed(id) => {
                 self.origin_tracks.holds.remove_track(context, id);
                 self.origin_tracks.switches.remove_track(id);
-                self.denials.lifts.remove_track(context, id);
+                self.denials.lifts.remove_track(context, &mut self.forwarder, id);
             }
             ForwarderEvent::StreamPaused(id, scope) => self.report_paused_stream(context, id, scope),
             ForwarderEvent::GapForwarded { slot, track, is_fetch } => {

@@ -367,3 +367,33 @@ fn subscriber_whose_break_spans_a_denial_gets_nothing_of_that_period() {
         assert_eq!([count_frames(30..59), count_frames(61..120)], [0, 59], "edge {edge_index}");
     }
 }
+
+#[test]
+fn join_soon_after_a_lift_starts_at_the_open_group_before_synced() {
+    for has_parked_route in [false, true] {
+        let world = &mut World::new(1);
+        let [origin, _, edge] = add_chain(world, LinkConfig::default());
+        let publisher = world.add_publisher("publisher", &[origin]);
+        let subscriber = world.add_subscriber("subscriber", &[edge]);
+        request_interest(world, subscriber, if has_parked_route { &["/"] } else { &[] });
+        deny_prefixes(world, edge, &["/league"]);
+        world.run_for(seconds(3));
+        let track = create_idle_tracks(world, publisher, "/league", 1)[0];
+        write_groups(world, publisher, track, 10);
+        request_interest(world, subscriber, &[]);
+        write_groups(world, publisher, track, 5);
+        deny_prefixes(world, edge, &[]);
+        write_groups(world, publisher, track, 15);
+        collect_observations(world, millis(1));
+
+        request_interest(world, subscriber, &["/"]);
+
+        let observations = collect_observations(world, seconds(1));
+        let first_group = observations.iter().find_map(|(_, observation)| match observation {
+            Observation::Subscriber(Event::TrackStarted { group, .. }) => Some(Some(*group)),
+            Observation::Subscriber(Event::Synced { .. }) => Some(None),
+            _ => None,
+        });
+        assert_eq!(first_group, Some(Some(29)), "`has_parked_route` is {has_parked_route}");
+    }
+}

@@ -10,8 +10,9 @@ use crate::relay::listing_waits::ListingKey;
 use crate::responder::TrackProvider;
 use crate::routing::Router;
 use crate::slot::Slot;
+use crate::store::TrackId;
 use crate::timer::Timer;
-use crate::{Prefix, Scope};
+use crate::{Path, Prefix, Scope};
 
 /// How often an expansion that waits for an upstream, or for free entries, is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -104,6 +105,15 @@ impl Forwarder {
         self.release_listings(context, self.supply.local_origin.into(), &Prefix::root());
     }
 
+    /// Sets whether listings wait for track `id`, whose `path` may already have left the store.
+    pub fn set_lift_awaited(&mut self, context: &mut Context, (path, id): (Path, TrackId), is_awaited: bool) {
+        if is_awaited {
+            self.awaited_lifts.insert((path, id));
+        } else if self.awaited_lifts.remove(&(path, id)) && self.awaited_lifts.is_empty() {
+            self.release_listings(context, self.supply.local_origin.into(), &Prefix::root());
+        }
+    }
+
     /// Examines the listings within `prefix` that wait for `origin`.
     pub(super) fn release_listings(&mut self, context: &mut Context, scope: Scope, prefix: &Prefix) {
         if scope.iter_enclosing().filter(|scope| self.listing_waits.release(*scope, prefix)).count() > 0 {
@@ -144,6 +154,10 @@ impl Forwarder {
                 Some(self.supply.local_origin.into())
             }
             demand => demand.find_unexpanded_scope(context, &key.prefix),
+        });
+        let awaited_scope = awaited_scope.or_else(|| {
+            let (path, _) = self.awaited_lifts.range((key.prefix.clone(), TrackId::default())..).next()?;
+            (key.scope.has_records() && key.prefix.contains(path)).then(|| self.supply.local_origin.into())
         });
         match awaited_scope {
             Some(scope) => self.listing_waits.insert(key, scope),

@@ -53,6 +53,8 @@ pub(super) struct Forwarder {
     /// The unknown parameters of the edit that added each prefix of a peer.
     edit_parameters: BTreeMap<super::listing_waits::ListingKey, Parameters>,
     listing_waits: ListingWaits,
+    /// The withheld tracks whose announcement is about to follow, and which `SYNCED` must not precede (D14).
+    awaited_lifts: BTreeSet<(crate::Path, TrackId)>,
     quotas: Quotas,
     chunk_buffer: Vec<u8>,
     shared_claims: SharedClaims,
@@ -129,6 +131,7 @@ impl Forwarder {
             client_demands,
             edit_parameters,
             listing_waits,
+            awaited_lifts: BTreeSet::new(),
             quotas,
             closing_sessions,
             events,
