@@ -76,20 +76,23 @@ pub(super) async fn copy_track(
         Err(_) => request.await,
     };
     let Some(mut subscription) = subscription else { return Ok(CopyOutcome::Unserved) };
+    let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
+    let mut needs_first_groups = !is_catalog && output.get_last_sequence().is_none();
+    let mut first_item = None;
     // An encoder may accept every name. Its empty track must not displace that of another publisher.
-    if broadcast.listed_track_names.iter().any(|name| name == input.name()) {
-        let receive_first_item =
-            async { receive_item(&mut input.subscribe(subscription.subscription()).await?).await };
+    if needs_first_groups
+        && !is_continuous
+        && broadcast.listed_track_names.iter().any(|name| name == input.name())
+    {
         tokio::select! {
             biased;
             () = broadcast.wait_for_catalogs(|tracks| tracks.contains_track(input.name())) => {}
-            result = receive_first_item => if !matches!(result, Ok(Some(_))) {
-                return Ok(CopyOutcome::Unserved);
+            result = receive_item(&mut subscription) => match result {
+                Ok(Some(item)) => first_item = Some(item),
+                _ => return Ok(CopyOutcome::Unserved),
             },
         }
     }
-    let (mut queue, mut open_group, mut track_result) = (GroupQueue::default(), None, None);
-    let mut needs_first_groups = !is_catalog && output.get_last_sequence().is_none();
     // An encoder that has no input yet must not displace a live one.
     if !needs_first_groups {
         let result = tokio::select! { result = subscription.recv_group() => result, () = wait_for_removal() => Ok(None) };
@@ -177,6 +180,12 @@ pub(super) async fn copy_track(
         broadcast.publisher.wait_for_capacity().await?;
         let reorder_deadline = queue.get_reorder_deadline().filter(|_| open_group.is_none());
         let repetition_time = output.get_repetition_time().filter(|_| !is_continuous && open_group.is_none());
+        let receive_next_item = async {
+            match first_item.take() {
+                Some(item) => Ok(Some(item)),
+                None => receive_item(&mut subscription).await,
+            }
+        };
         tokio::select! {
             () = async { sleep_until(repetition_time.unwrap_or_else(Instant::now)).await }, if repetition_time.is_some() => {
                 output.write_last_group()?
@@ -190,7 +199,7 @@ pub(super) async fn copy_track(
                 output.write_keepalive(open_group.is_some())?;
                 continue;
             }
-            result = receive_item(&mut subscription), if track_result.is_none() && !queue.is_full() => match result {
+            result = receive_next_item, if track_result.is_none() && !queue.is_full() => match result {
                 Ok(Some(Item::Datagram(datagram))) => {
                     output.write_datagram(datagram, open_group.is_some())?;
                     outcome = CopyOutcome::Aborted;
