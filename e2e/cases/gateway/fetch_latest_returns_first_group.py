@@ -1,7 +1,7 @@
 """G4, M9: a viewer starts at the open group. An encoder updates the track `score` three times in its first second.
 
 Ten seconds later, stock `moq fetch score`, which prints the newest group, must print the last update.
-`control` writes the updates 3 s apart. `stock` uses `moq --listen` as the server.
+`control` writes the updates 3 s apart. `finished` ends the track after them. `stock` uses `moq --listen` as the server.
 """
 import subprocess
 import time
@@ -35,6 +35,8 @@ def run_case():
     for group, score in enumerate(["0-0", "1-0", "2-0"]):
         camera.write_group("score", group, score)
         time.sleep(3 if has_argument("control") else 0.5)
+    if has_argument("finished"):
+        camera.send_command("end_track", track="score")
     time.sleep(10)
     answers = []
     for _ in range(3):

@@ -29,6 +29,9 @@ pub(super) enum EncoderRequest {
     Register(Prefix, u64, mpsc::Sender<TrackName>),
 }
 
+/// The first group of a subscription that accepts no group but the newest.
+pub(crate) const NEWEST_GROUP: u64 = u64::MAX;
+
 /// A subscription that names its first group. It begins when `reply` is dropped.
 pub(crate) struct StartRequest {
     pub path: Path,

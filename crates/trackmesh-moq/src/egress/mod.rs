@@ -45,7 +45,7 @@ use self::announcement::TrackRequest;
 use self::broadcast::{Binding, SourceChange};
 use self::directory::Directory;
 use self::fetch::{FetcherRequest, MeshFetch};
-pub(crate) use self::handle::{EgressHandle, StartRequest};
+pub(crate) use self::handle::{EgressHandle, NEWEST_GROUP, StartRequest};
 use self::handle::{EncoderRequest, TaskActivity};
 use self::interest::Interest;
 use self::lifted_denials::LiftedDenials;

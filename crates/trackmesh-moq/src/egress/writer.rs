@@ -14,6 +14,7 @@ use trackmesh::{Epoch, FetchError, Frame};
 use super::backfill::{Backfill, MAX_BACKFILL_DURATION};
 use super::fetch::{Fetcher, FetcherRequest, GroupNumbers};
 use super::group_log::GroupLog;
+use super::handle::NEWEST_GROUP;
 use super::is_catalog;
 use super::overlap::{GroupAction, Overlap};
 use super::prefetch::Prefetch;
@@ -174,6 +175,14 @@ impl TrackWriter {
         subscription: oneshot::Sender<()>,
     ) {
         match (&mut self.prefetch, &mut self.backfill) {
+            // Mesh group 0 holds several MoQ groups, and the MoQ library can skip only those that it has.
+            (None, backfill) if sequence == NEWEST_GROUP => {
+                let starts_at_zero =
+                    |backfill: &Backfill| backfill.frames.first().is_some_and(|frame| frame.group == 0);
+                if backfill.as_ref().is_none_or(|backfill| self.needs_prefetch && starts_at_zero(backfill)) {
+                    self.release_held_frames();
+                }
+            }
             (Some(prefetch), _) => prefetch.hold_subscription(sequence, max_age, subscription),
             // The aggregate subscription has no start if one viewer names none.
             (None, Some(backfill)) if self.needs_prefetch => backfill.extend_target(sequence, max_age),

@@ -22,7 +22,7 @@ use self::retractions::Retractions;
 pub(crate) use self::transport::FilteredTransport;
 use self::transport::{ReplayedStream, RequestStream};
 use self::wire::{Draft, Request};
-use crate::egress::StartRequest;
+use crate::egress::{NEWEST_GROUP, StartRequest};
 use crate::names::{build_track_path, parse_broadcast_prefix};
 
 /// Exceeds a request that has the longest valid path, even if all of it is percent-encoded.
@@ -111,7 +111,8 @@ impl<S: Session<SendStream: 'static, RecvStream: 'static>> Viewer<S> {
 
     /// Returns whether the library may serve a request for the track `name`, once that has the groups from `start`.
     async fn admit_request(&self, broadcast: &Path<'_>, name: &str, start: Option<(u64, Duration)>) -> bool {
-        if let Some((group, max_age)) = start.filter(|(_, max_age)| !max_age.is_zero())
+        if let Some((group, max_age)) =
+            start.filter(|(group, max_age)| *group == NEWEST_GROUP || !max_age.is_zero())
             && self.retractions.admit_request(broadcast)
             && self.origin.allowed().matches(broadcast.as_str())
             && let Ok(prefix) = parse_broadcast_prefix(self.origin.absolute(broadcast).as_str())

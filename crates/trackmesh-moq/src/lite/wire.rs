@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 use moq_net::{Hop, Path, PathOwned, VarInt, Version, origin};
 
+use crate::egress::NEWEST_GROUP;
+
 const ANNOUNCE_STREAM: u64 = 1;
 const SUBSCRIBE_STREAM: u64 = 2;
 const FETCH_STREAM: u64 = 3;
@@ -21,6 +23,7 @@ pub(super) enum Request {
         prefix: PathOwned,
     },
     /// For a track's groups or properties. `start` is the group that a subscription names, with its max age.
+    /// It is [`NEWEST_GROUP`] for a subscription that names none and accepts no older one.
     Track {
         broadcast: PathOwned,
         name: String,
@@ -91,7 +94,8 @@ impl Draft {
             let max_age = Duration::from_millis(read_integer(&mut body)?);
             // Zero names no group, and the drafts before 06 add 1 to the others.
             let group = Some(read_integer(&mut body)?).filter(|group| *group > 0);
-            start = group.map(|group| (group - u64::from(self.0 <= 5), max_age));
+            let group = group.map(|group| group - u64::from(self.0 <= 5));
+            start = group.or(max_age.is_zero().then_some(NEWEST_GROUP)).map(|group| (group, max_age));
         }
         Some(Request::Track { broadcast: path, name, start })
     }
@@ -204,6 +208,14 @@ mod tests {
                 (0..message.len()).all(|length| Draft(draft).decode_request(&message[..length]).is_none())
             );
         }
+    }
+
+    #[test]
+    fn subscription_without_a_start_and_a_max_age_starts_at_the_newest_group() {
+        let message = encode_message(Some(SUBSCRIBE_STREAM), b"\x09\x03cam\x02hd\0\0\0\0\0\0");
+        let start = Some((NEWEST_GROUP, Duration::ZERO));
+        let expected = Request::Track { broadcast: Path::new("cam"), name: "hd".into(), start };
+        assert_eq!(Draft(6).decode_request(&message), Some(expected));
     }
 
     #[test]

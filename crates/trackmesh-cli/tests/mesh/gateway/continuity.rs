@@ -89,12 +89,30 @@ async fn late_viewer_starts_at_the_newest_of_the_first_groups_of_a_track() {
 
     last_group.finish().unwrap();
 
-    // Only a track's first viewer on a gateway starts with a whole mesh group.
+    wait_for_start_at_last_group(&relay, Duration::from_secs(5)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn viewer_without_a_max_age_starts_at_the_newest_of_the_first_groups_while_that_is_open() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &["--track=score"]);
+    let encoder = gateway.connect_client();
+    let camera = encoder.publish_camera("cam");
+
+    let _track_and_group = publish_scores(&gateway, &camera).await;
+
+    wait_for_start_at_last_group(&relay, Duration::ZERO).await;
+}
+
+/// Starts gateways until the first viewer of one begins `score` at group 1. Only that viewer gets a whole mesh group.
+async fn wait_for_start_at_last_group(relay: &Relay, max_age: Duration) {
     await_with_timeout("the newest group", async {
         loop {
-            let egress = Gateway::start(&relay, &[]);
-            let viewer = egress.connect_client();
-            let mut track = viewer.subscribe_track("cam", "score").await.unwrap();
+            let gateway = Gateway::start(relay, &[]);
+            let viewer = gateway.connect_client();
+            let input = viewer.viewed.routed_broadcast("cam").await.unwrap().track("score").unwrap();
+            let mut track =
+                input.subscribe(track::Subscription::default().with_max_age(max_age)).await.unwrap();
             if track.recv_group().await.unwrap().unwrap().sequence == 1 {
                 return;
             }
