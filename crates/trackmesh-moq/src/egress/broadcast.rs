@@ -50,6 +50,8 @@ pub(super) struct Broadcast {
     pub delivered_source_id: Option<(u64, Instant)>,
     /// Whether the gateway's first listing was incomplete at the last change of a source.
     pub is_listing_partial: bool,
+    /// Whether a relay has denied one of its tracks, whose groups the MoQ library may still have.
+    pub has_denied_track: bool,
     bound_source: Option<Source>,
     /// The source id and the first hop of the latest announcement.
     announced: Option<(u64, Hop)>,

@@ -223,7 +223,10 @@ impl Egress {
     }
 
     fn handle_request(&mut self, TrackRequest { path, request, broadcast }: TrackRequest) {
-        if self.directory.is_denied(&path) || self.tracks.get(&path).is_some_and(EgressTrack::is_denied) {
+        // A broadcast that has returned since the denial may have its tracks listed one at a time.
+        let is_denied_by_relay = self.tracks.get(&path).is_some_and(EgressTrack::is_denied)
+            && self.directory.get_broadcast(&path).is_none_or(|entry| entry.has_denied_track);
+        if self.directory.is_denied(&path) || is_denied_by_relay {
             request.reject(moq_net::Error::Unauthorized);
         } else if !broadcast.is_closed() {
             for encoder in self.directory.find_local_encoders(&path) {
@@ -258,6 +261,8 @@ impl Egress {
             self.record_served_groups(path);
         }
         if reason == EndReason::Denied {
+            self.directory
+                .update_broadcast(&get_broadcast_prefix(path), |entry| entry.has_denied_track = true);
             self.deny_track(path);
         }
         // A gateway gives a restarted encoder another source id, but a native publisher keeps its own.

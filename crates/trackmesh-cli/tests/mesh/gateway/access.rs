@@ -441,3 +441,26 @@ async fn reconnects_after_a_limit_with_the_token_that_the_relay_accepts() {
 
     gateway.wait_for_metric("reload_failed", 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn broadcast_that_returns_from_a_denial_waits_for_its_other_tracks() {
+    let directory = ConfigDirectory::create("");
+    let deny_list = directory.get_path("deny.toml");
+    std::fs::write(&deny_list, "").unwrap();
+    let relay = Relay::start_with_flags("r0", &[], &["--deny-list", &deny_list]);
+    let gateway = Gateway::start(&relay, &[]);
+    let (viewer, mut publisher) = (gateway.connect_client(), JsonPublisher::spawn(&[&relay], &[]));
+    publisher.write_frame("/cam/audio", true, b"key");
+    let mut track = viewer.subscribe_track("cam", "audio").await.unwrap();
+    expect_group(&mut track, 0, "key").await;
+    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+    std::fs::write(&deny_list, r#"prefixes = ["/cam/audio"]"#).unwrap();
+    relay.process.send_signal(Signal::SIGHUP);
+    await_with_timeout("the retraction", broadcast.closed()).await;
+
+    publisher.write_frame("/cam/video", true, b"key");
+
+    // That answer follows the wait for the listing, which a lift would have ended.
+    let error = viewer.subscribe_track("cam", "audio").await.err().unwrap();
+    assert!(format!("{error:?}").contains("NotFound"), "{error:?}");
+}
