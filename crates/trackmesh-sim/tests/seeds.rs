@@ -53,6 +53,12 @@ fn fixed_dense_seeds_pass() {
 }
 
 #[test]
+fn fixed_storm_seeds_pass() {
+    let report = run_seeds(0..200, Scenario::generate_storm);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
 fn seed_determines_every_byte_and_its_time() {
     let mut digests = std::collections::BTreeSet::new();
     for seed in 0..20 {
