@@ -27,4 +27,4 @@ These were settled by reading. No promise was narrowed for them.
 | Nothing is lost after `finish`, but an origin waits only 750 ms for its own subscribers. | It was a bug (104). The publisher now stays for one retention. |
 | `lost` follows after one retention, but D8 can postpone it or give `finished`. | Both hold. A listing in progress is a path, and `finished` follows a gap for the missing groups. |
 | A client moves after 2 to 3 s, or 5 s; it returns after 2 minutes, or upon a probe. | The 5 s are the time to settle. A probe lets a lagging client return early, and one without lag returns after the 2 minutes. |
-| An unselected backup crosses no link, but S2 sends it for 1 s. | The changelog of 0.3.0 describes the steady state. The 1 s is the overlap of a switch, without which frames are lost. |
+| An unselected backup crosses no link, but S2 sends it for 1 s. | The changelog of 0.4.0 describes the steady state. The 1 s is the overlap of a switch, without which frames are lost. |
