@@ -132,7 +132,7 @@ impl SubscriberModel {
             Some(delivery) if delivery.end_reason.is_none_or(|reason| reason == EndReason::Lost) => {
                 (delivery.cursor, delivery.required_since)
             }
-            None if self.finished_epochs.contains(epoch) => return Ok(()),
+            None if self.finished_epochs.contains(epoch) || track.may_await_insertion() => return Ok(()),
             None if !self.skipped_epochs.get(epoch).is_some_and(|skip| skip.is_final) => {
                 (track.find_required_start(), track.covered_since)
             }

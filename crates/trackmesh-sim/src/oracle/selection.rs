@@ -221,6 +221,17 @@ impl Track<'_> {
             || !self.get_paths().is_undisturbed(subtract_duration(time, RECOVERY_TIMEOUT)..now)
     }
 
+    /// Returns whether this clip may still wait for the end of a lower rank, which a silent link can delay by half a retention.
+    pub fn may_await_insertion(&self) -> bool {
+        let Context { now, conditions, .. } = *self.context;
+        let Publication { created_at, stopped_at: Some(stopped_at), .. } = *self.publication else {
+            return false;
+        };
+        stopped_at < created_at + OVERLAP_TIME + conditions.path_delay
+            && now < stopped_at + conditions.retention / 2 + OVERLAP_TIME + conditions.path_delay
+            && self.iter_alternatives().any(|other| other.may_appear_live(stopped_at))
+    }
+
     /// A live epoch beats one whose publisher has left, or that a fault has hidden, before it could replace a lower rank.
     fn may_end_before_selection(&self) -> bool {
         let Publication { created_at, stopped_at: Some(stopped_at), .. } = *self.publication else {
