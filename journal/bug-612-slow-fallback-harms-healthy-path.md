@@ -1,4 +1,4 @@
-# 612: a viewer at a slow fallback cost the viewers of a healthy relay frames
+# 612: a viewer at a slow fallback cost the viewers of a healthy relay frames (partly open)
 
 **Found by** an independent model tester (admitted defects), and by seed 602951.
 
@@ -16,4 +16,6 @@ independent model tester lost 843 of 1,801 frames where earlier builds lost 0 to
 **Cost.** The publisher still tries its fallback, which delays the healthy viewers by a few seconds. The viewers behind the slow path get less than the fallback's link would give them.
 A relay examines at most 256 tracks of its upstream for such a reader, so a hub with more can miss one.
 
-**Test.** `slow_fallbacks::publisher_returns_to_the_relay_at_which_some_viewers_do_not_lag`, and `viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay`. The script is `e2e/cases/run.sh 612`.
+**Open.** The script still lost 263 and 382 of 4,280 frames. It lost none with one publisher, or if the subscriber lists no fallback.
+
+**Test.** `slow_fallbacks::publisher_returns_to_the_relay_at_which_some_viewers_do_not_lag` fails all 12 cases without the preference. There is also `viewer_at_a_slow_fallback_takes_no_frame_from_the_healthy_relay`. `e2e/cases/run.sh 612` is expected to fail.

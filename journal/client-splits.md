@@ -17,7 +17,7 @@ We had assumed that relays accepted the class of a share from a client. They clo
 
 ## The policy
 
-A client splits once every relay, or three, have been overloaded alone, if the demand would fit on two paths like the faster. It tries all
+A client splits once every relay has been overloaded alone, if the demand would fit on two paths like the faster. It tries all
 assignments, and reviews its choice every 4 s. It sends no probes: the return to the first relay, within 150 s of the last
 overload, ends the split, which forms again without loss if it is still needed.
 

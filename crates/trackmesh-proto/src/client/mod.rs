@@ -248,9 +248,8 @@ impl Client {
         }
         let path_throughput = if path_throughput > 0 { path_throughput as f64 } else { f64::INFINITY };
         self.get_link(slot).path_throughput = path_throughput;
-        let throughput = throughput.min(path_throughput);
         self.has_changed |= !self.overloads.contains(relay_index, overload);
-        self.overloads.insert(now, relay_index, overload, path, throughput);
+        self.overloads.insert(now, relay_index, overload, path, [throughput, path_throughput]);
         // Clients that left together return at different times, because their clocks differ.
         let jitter = fastrand::Rng::with_seed(now.as_micros()).f64() * 0.2;
         self.return_at = Some(now + RETURN_DELAY.mul_f64(1.0 - jitter));

@@ -46,6 +46,8 @@ struct RelayOverloads {
     /// What the client gets of the overloaded path, in bytes per second.
     /// It is a decaying maximum, so that one low sample causes no move.
     throughput: f64,
+    /// That of the last report.
+    path_throughput: f64,
     prober: Prober,
 }
 
@@ -58,16 +60,17 @@ struct Report {
 }
 
 impl Overloads {
-    /// Records `overload` on `path`, which has `throughput`.
+    /// Records `overload` on `path`. `path_throughput` is infinite if it is unknown.
     pub fn insert(
         &mut self,
         now: Timestamp,
         relay: usize,
         overload: Overload,
         path: Option<ProbePath>,
-        throughput: f64,
+        [session_throughput, path_throughput]: [f64; 2],
     ) {
-        let entry = self.0.entry(relay).or_default();
+        let (entry, throughput) = (self.0.entry(relay).or_default(), session_throughput.min(path_throughput));
+        entry.path_throughput = path_throughput;
         let decay = now.duration_since(entry.last_report_at).div_duration_f64(RETURN_DELAY / 2);
         (entry.last_report_at, entry.throughput) =
             (now, throughput.max(entry.throughput * (1.0 - decay)).max(1.0));
@@ -165,6 +168,16 @@ impl Overloads {
     /// Returns the bytes per second that the client gets through `relay` while that is overloaded.
     pub fn get_throughput(&self, relay: usize) -> f64 {
         self.0.get(&relay).map_or(0.0, |entry| entry.throughput)
+    }
+
+    /// Returns the most that the overloaded `relay` may carry. One whose upstream is behind the client's cursor sends less.
+    pub fn estimate_capacity(&self, relay: usize) -> f64 {
+        match self.0.get(&relay) {
+            Some(entry) if !self.contains(relay, Overload::Session) => {
+                entry.path_throughput.max(entry.throughput)
+            }
+            _ => self.get_throughput(relay),
+        }
     }
 
     pub fn has_reports(&self, relay: usize) -> bool {

@@ -16,8 +16,8 @@ use crate::{PeerKind, Timestamp};
 /// A split ends after this many reviews in which all sessions lag, and carry no more than the demand.
 /// Unless it has shown a gain, they then share their bottleneck.
 const MAX_OVERLOADED_REVIEWS: u32 = 2;
-/// A split waits for the trials of at most this many relays, each of which adds 2.5 s to the backlog.
-const MAX_TRIAL_COUNT: usize = 3;
+/// A relay that carries less of the demand cannot keep up with one share, which each session of a split has.
+const MIN_CAPACITY_RATIO: f64 = 0.1;
 /// Covers the error of [`Track::rate`].
 const RATE_MARGIN: f64 = 1.1;
 /// The part of a share's rate that remains after one second. A rate is briefly too low after its publisher has moved.
@@ -26,6 +26,7 @@ const RATE_DECAY: f64 = 0.9;
 const MOVE_COST: f64 = 0.2;
 /// The assumed ratio of the demand to the capacity of all sessions while a rate is unknown.
 const ASSUMED_DEMAND_RATIO: f64 = 0.75;
+const ALL_SHARES_MASK: usize = (1 << Share::COUNT) - 1;
 
 /// The session that carries each share.
 pub(crate) type ShareSlots = [Slot; Share::COUNT];
@@ -52,7 +53,7 @@ pub(super) struct Split {
     capacities: Vec<f64>,
     /// That of the fastest relay before the split.
     single_capacity: f64,
-    /// The index in `slots` of each share.
+    /// The index in `slots` of each share. Each session has at least one, or it would have no interest to edit.
     assignment: [usize; Share::COUNT],
     reviewed_at: Timestamp,
     /// Those of the links at `reviewed_at`, and when they were sampled.
@@ -74,10 +75,12 @@ impl Splitter {
         })
     }
 
-    /// Returns the `mask` that minimises the higher of the two utilisations, and that utilisation.
+    /// Returns the `mask` that minimises the higher of the two utilisations, and that utilisation. Both sessions get some
+    /// of the shares in `pair_mask`.
     fn assign_shares(
         rates: [f64; Share::COUNT],
         capacities: [f64; 2],
+        pair_mask: usize,
         old_mask: Option<usize>,
     ) -> (usize, f64) {
         // The demand of each mask. An idle share counts a little, so that it goes where capacity is spare.
@@ -92,8 +95,9 @@ impl Splitter {
             compute_utilisation(mask)
                 + MOVE_COST * demands[mask ^ old_mask.unwrap_or(mask)] / demands[full_mask]
         };
-        let mask = (1..full_mask).min_by(|left, right| compute_cost(*left).total_cmp(&compute_cost(*right)));
-        mask.map(|mask| (mask, compute_utilisation(mask))).expect("there are several shares")
+        let masks = (1..pair_mask).filter(|mask| mask & !pair_mask == 0);
+        let mask = masks.min_by(|left, right| compute_cost(*left).total_cmp(&compute_cost(*right)));
+        mask.map(|mask| (mask, compute_utilisation(mask))).expect("each session of the pair has a share")
     }
 }
 
@@ -104,13 +108,18 @@ impl Split {
         for pair in (0..count).flat_map(|first| (first + 1..count).map(move |second| [first, second])) {
             let old_assignment = self.assignment;
             let shares = (0..Share::COUNT).filter(|share| pair.contains(&old_assignment[*share]));
-            let (mut pair_rates, mut old_mask) = ([0.0; Share::COUNT], 0);
+            let (mut pair_rates, mut pair_mask, mut old_mask) = ([0.0; Share::COUNT], 0, 0);
             for share in shares.clone() {
                 pair_rates[share] = rates[share];
+                pair_mask |= 1 << share;
                 old_mask |= usize::from(old_assignment[share] == pair[1]) << share;
             }
-            let (mask, _) =
-                Splitter::assign_shares(pair_rates, pair.map(|index| self.capacities[index]), Some(old_mask));
+            let (mask, _) = Splitter::assign_shares(
+                pair_rates,
+                pair.map(|index| self.capacities[index]),
+                pair_mask,
+                Some(old_mask),
+            );
             shares.for_each(|share| self.assignment[share] = pair[mask >> share & 1]);
         }
     }
@@ -208,7 +217,7 @@ impl Client {
             && links.iter().all(|link| !link.is_draining && self.accepts_shares(link.slot))
     }
 
-    /// Returns a split in which the demand fits, if the relays are too slow alone.
+    /// Returns a split in which the demand fits, if every relay is too slow alone.
     fn plan_split(&self, node: &Node) -> Option<Split> {
         let (now, active) = (node.now(), self.links.first()?);
         let start = now.saturating_sub(BACKLOG_DURATION);
@@ -216,15 +225,16 @@ impl Client {
             || self.iter_active_slots().count() != 1
             || !self.overloads.has_reports_since(active.relay_index, start)
             || node.context.local_health.has_shortage_since(start)
+            || self.iter_standbys(node).any(|link| !self.overloads.has_reports(link.relay_index))
         {
             return None;
         }
-        let links = [vec![active], self.list_split_standbys(node, active)].concat();
-        let is_tried = |link: &Link| self.overloads.has_reports(link.relay_index);
-        if links.iter().filter(|link| is_tried(link)).count() < MAX_TRIAL_COUNT
-            && !self.iter_standbys(node).all(is_tried)
-        {
-            return None;
+        let mut links = [vec![active], self.list_split_standbys(node, active)].concat();
+        let min_throughput = MIN_CAPACITY_RATIO * self.splitter.rates.iter().sum::<f64>();
+        let is_useful = |link: &Link| self.overloads.estimate_capacity(link.relay_index) >= min_throughput;
+        if links.iter().filter(|link| is_useful(link)).count() > 1 {
+            // Otherwise the client first returns to one of the others.
+            links.retain(|link| is_useful(link) && is_useful(active));
         }
         let capacities = links.iter().map(|link| self.overloads.get_throughput(link.relay_index));
         let (single_capacity, count) = (capacities.clone().fold(0.0, f64::max), links.len() as f64);
@@ -232,7 +242,8 @@ impl Client {
         let demand = rates.iter().sum::<f64>();
         if !(single_capacity..count * single_capacity).contains(&demand)
             || rates.iter().any(|rate| *rate > single_capacity)
-            || links.len() == 2 && Splitter::assign_shares(rates, [single_capacity; 2], None).1 > 1.0
+            || links.len() == 2
+                && Splitter::assign_shares(rates, [single_capacity; 2], ALL_SHARES_MASK, None).1 > 1.0
         {
             return None;
         }
@@ -240,12 +251,18 @@ impl Client {
         let min_capacity = (demand * RATE_MARGIN - single_capacity) / (count - 1.0);
         let capacities =
             Vec::from_iter(capacities.map(|capacity| capacity.max(min_capacity).min(single_capacity)));
-        let (mask, _) = Splitter::assign_shares(rates, [capacities[0], capacities[1]], None);
+        let assignment = match capacities[..] {
+            [first, second] => {
+                let (mask, _) = Splitter::assign_shares(rates, [first, second], ALL_SHARES_MASK, None);
+                std::array::from_fn(|share| mask >> share & 1)
+            }
+            _ => std::array::from_fn(|share| share % links.len()),
+        };
         let mut split = Split {
             slots: links.iter().map(|link| link.slot).collect(),
             capacities,
             single_capacity,
-            assignment: std::array::from_fn(|share| mask >> share & 1),
+            assignment,
             byte_counts: (links.iter().map(|link| link.byte_count).collect(), self.sampled_at),
             reviewed_at: now,
             overloaded_review_count: 0,
