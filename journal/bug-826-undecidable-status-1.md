@@ -14,6 +14,7 @@
 - The only other relay is silent. It may run, and gain subscribers whose requests cannot arrive. Judging by its last known interest was tried, and gave a false status 0 ([125](bug-125-silent-leaf-gains-viewers.md)).
 - A relay stops for good, and its last viewers of a track leave instead of moving. They may be waiting for it.
 - The only origin is down for over one retention, although every subscriber had the frames. One may have been cut off until the crash.
+- An outage ends within about a second of the first eviction, after 14 s. Its start is known only to a heartbeat, so `flush_status.py case=origin_restart` gave status 1 without a loss in one of two runs.
 - An edge crashes after its `DELIVERY(late)`. Its subscribers may or may not have fetched the rest elsewhere.
 
 A neighbour's unanswered `FETCH` also withholds `CONFIRM` if it is for a rewind, because the message does not say so. Not waiting for it would lose a recovery behind a relay before 0.5.0, which reports no lateness.

@@ -1,6 +1,7 @@
 //! A client's token, and its renewal.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::batch::Batch;
 use crate::client::{Client, Link};
@@ -36,6 +37,8 @@ pub(super) struct Tokens {
     previous: Option<(u64, String)>,
     /// The indexes of the relays that have refused the newest token, and get `previous`, with the time of that.
     refusing_relays: BTreeMap<usize, Timestamp>,
+    /// The latest series of closes with `unauthorized`. The wait for a relay that accepts the newest token lasts one retention.
+    unauthorized_period: Option<Range<Timestamp>>,
 }
 
 /// The progress of a token renewal on one session. No edit is in flight while the relay cuts the interest set.
@@ -189,10 +192,14 @@ impl Client {
         let has_other_token = if reason.code == CloseCode::Unauthorized {
             // The request may be within the newest token, which this relay or another may accept.
             // A relay may have received its key since an earlier refusal.
-            tokens.refusing_relays.retain(|_, time| node.now() < *time + node.timers().retention / 2);
+            let (now, retention) = (node.now(), node.timers().retention);
+            tokens.refusing_relays.retain(|_, time| now < *time + retention / 2);
+            let period = tokens.unauthorized_period.take().filter(|period| now < period.end + retention / 2);
+            let start = period.map_or(now, |period| period.start);
+            tokens.unauthorized_period = Some(start..now);
             (token_version != tokens.version || matches!(renewal, Renewal::Sent { .. }))
-                && (tokens.is_accepted
-                    || tokens.refusing_relays.len() < node.sessions[slot].options.relay_count)
+                && tokens.refusing_relays.len() < node.sessions[slot].options.relay_count
+                && now < start + retention
         } else if token_version != tokens.version {
             // Only the refusal of both tokens in succession is final.
             tokens.refusing_relays.remove(&relay_index).is_none() || is_established

@@ -96,13 +96,22 @@ impl Publisher {
 
     /// Reports a loss if records have expired in an outage, and asks each origin whether it ends the outage.
     pub(super) fn check_outages(&mut self, node: &mut Node) {
+        if self.deliveries.outages.is_empty() {
+            return;
+        }
         let (now, retention) = (node.now(), node.timers().retention);
+        let slots =
+            Vec::from_iter(self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working()));
+        // An origin before 0.5.0 never answers, so its `CONFIRM` has to decide alone.
+        if slots.iter().any(|slot| !node.sessions[*slot].get_peer().reports_drains) {
+            self.deliveries.outages.clear();
+        }
         self.deliveries.outages.retain(|(relay_id, is_isolation), outage| {
             // An origin that bridges the outage has had time to answer, even if the cache is small.
             let is_expired = now >= (outage.started_at + retention).max(outage.reported_at + retention / 5)
                 && self.tracks.get_store().has_evicted_since(outage.started_at);
             self.has_lost_records |= is_expired;
-            for slot in self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working()) {
+            for &slot in &slots {
                 // The earlier subscribers of another origin may be those that the reporter has lost.
                 let is_reporter = node.sessions[slot].get_peer().origin == outage.reporter;
                 let age =

@@ -19,8 +19,10 @@ use crate::{CloseReason, Epoch, PeerKind, Scope, SessionId, Timestamp};
 
 #[derive(Debug, Default)]
 pub(super) struct DeliveryReports {
-    /// Those that have had [`DeliveryState::LostAtJoin`] since the last heartbeat.
-    join_loss_sources: BTreeSet<u64>,
+    /// For each subscriber, its first recent gap that may be that of a rewind, and one such track of each source.
+    join_losses: BTreeMap<Slot, (Timestamp, BTreeMap<u64, TrackKey>)>,
+    /// The subscribers that have recently returned from a break.
+    recall_times: BTreeMap<Slot, Timestamp>,
     by_source: BTreeMap<u64, SourceReport>,
 }
 
@@ -60,7 +62,7 @@ impl DeliveryReports {
     /// Follows an upstream's gap that the session in `slot` has been sent, for a fetch if `is_fetch`.
     pub fn handle_gap(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         forwarder: &Forwarder,
         slot: Slot,
         id: TrackId,
@@ -84,9 +86,23 @@ impl DeliveryReports {
             if report.state != DeliveryState::Lost {
                 report.set_state(now, DeliveryState::Lost, (id, track.epoch));
             }
-        } else if is_fetch && self.join_loss_sources.insert(track.metadata.source.id) {
-            send_report(context, supply, track, DeliveryState::LostAtJoin);
+        } else if is_fetch {
+            self.join_losses
+                .entry(slot)
+                .or_insert((now, BTreeMap::new()))
+                .1
+                .insert(track.metadata.source.id, (id, track.epoch));
         }
+    }
+
+    /// Follows a `RECALL`, which a subscriber sends after a break and may precede or follow its fetches.
+    pub fn handle_recall(&mut self, now: Timestamp, slot: Slot) {
+        self.recall_times.insert(slot, now);
+    }
+
+    pub fn remove_session(&mut self, slot: Slot) {
+        self.join_losses.remove(&slot);
+        self.recall_times.remove(&slot);
     }
 
     /// Follows the sweep of an ended track that this relay lacks records of.
@@ -118,7 +134,17 @@ impl DeliveryReports {
     pub fn send_reports(&mut self, context: &mut Context, forwarder: &Forwarder) {
         let (now, retention, supply) = (context.now, context.timers.retention, forwarder.get_supply());
         let find_track = |(id, epoch): TrackKey| supply.store.get(id).filter(|track| track.epoch == epoch);
-        self.join_loss_sources.clear();
+        let mut lost_tracks = BTreeMap::new();
+        self.join_losses.retain(|slot, (time, tracks)| {
+            if self.recall_times.contains_key(slot) {
+                lost_tracks.append(tracks);
+            }
+            now < *time + retention
+        });
+        self.recall_times.retain(|_, time| now < *time + retention);
+        for track in lost_tracks.into_values().filter_map(find_track) {
+            send_report(context, supply, track, DeliveryState::LostAtJoin);
+        }
         self.by_source.retain(|_, report| {
             while let Some(&(_, key)) = report.late_tracks.first()
                 && find_track(key).is_none_or(|track| {
@@ -168,14 +194,10 @@ impl Relay {
             (_, PeerKind::Relay) => {
                 if let QueryBody::Delivery { state: state @ DeliveryState::LostAtJoin, .. } = &mut query.body
                 {
-                    if !self
-                        .origin_tracks
-                        .lost_interest
-                        .follows_long_outage(&node.context, &node.sessions[Slot::from(session)])
-                    {
-                        return Ok(());
+                    let link = &node.sessions[Slot::from(session)];
+                    if self.origin_tracks.lost_interest.follows_long_outage(&node.context, link) {
+                        *state = DeliveryState::Lost;
                     }
-                    *state = DeliveryState::Lost;
                 }
                 if let Some(slot) = route_report(self.forwarder.get_supply(), &query)
                     && query.return_path.len() < MAX_QUERY_HOPS
@@ -191,12 +213,7 @@ impl Relay {
 }
 
 fn send_report(context: &mut Context, supply: &Supply, track: &Track, state: DeliveryState) {
-    // No other relay has seen an outage between an origin and its own subscribers.
-    for origin in track
-        .origins
-        .iter()
-        .filter(|origin| state != DeliveryState::LostAtJoin || **origin != supply.local_origin)
-    {
+    for origin in track.origins.iter() {
         let (path, epoch, relay) = (track.path.clone(), track.epoch, supply.local_origin);
         let query = Query::new(0, Scope::from(*origin), QueryBody::Delivery { path, epoch, relay, state });
         if let Some(slot) = route_report(supply, &query) {
@@ -208,9 +225,9 @@ fn send_report(context: &mut Context, supply: &Supply, track: &Track, state: Del
 /// Returns the next session on the path of a `DELIVERY` to the publisher of its track.
 fn route_report(supply: &Supply, query: &Query) -> Option<Slot> {
     match &query.body {
-        QueryBody::Delivery { path, epoch, .. } if query.scope == supply.local_origin.into() => {
-            supply.find_publisher(supply.store.find(path, *epoch)?)
-        }
+        QueryBody::Delivery { path, epoch, state, .. } if query.scope == supply.local_origin.into() => supply
+            .find_publisher(supply.store.find(path, *epoch)?)
+            .filter(|_| *state != DeliveryState::LostAtJoin),
         _ => supply.find_upstream_slot(query.scope),
     }
 }

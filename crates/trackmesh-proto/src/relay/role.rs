@@ -238,7 +238,7 @@ impl Role for Relay {
             max_entries: Some(self.config.limits.max_relay_entries as u64),
             max_share_prefixes: Some(self.config.limits.max_client_prefixes as u64),
             partition: self.partition,
-            reports_drains: !is_for_client,
+            reports_drains: true,
             admin_address: if is_for_client { String::new() } else { self.config.admin_address.clone() },
             ..Hello::new(PeerKind::Relay, self.config.id.as_str())
         }
@@ -316,7 +316,12 @@ impl Role for Relay {
             {
                 return self.handle_report(node, id, query);
             }
-            (SessionMessage::Query(query), _) => return self.handle_query(node, id, query),
+            (SessionMessage::Query(query), is_neighbour) => {
+                if !is_neighbour && matches!(query.body, QueryBody::Recall { .. }) {
+                    self.delivery_reports.handle_recall(now, id.into());
+                }
+                return self.handle_query(node, id, query);
+            }
             (SessionMessage::OriginStop { origin, age }, true) => {
                 self.recalls.handle_origin_stop(node, &self.router, Some(id), origin, age)
             }
@@ -460,6 +465,7 @@ impl Role for Relay {
         self.denials.remove_session(session.id.into());
         self.forget_session_load(session.id);
         self.seek_allowances.remove(&session.id);
+        self.delivery_reports.remove_session(session.id.into());
         self.origin_tracks.confirmations.remove_session(session.id.into());
         self.origin_tracks.expired_publishers.remove_session(session.id.into());
         let neighbour = self.get_neighbour(session);

@@ -68,7 +68,7 @@ pub enum DeliveryState {
     Late = 1,
     /// A subscriber has been sent a gap for the track.
     Lost = 2,
-    /// A subscriber with a new request has. Only the next relay can tell whether an outage of the sender was the cause.
+    /// A subscriber that has just returned has. Only the relays upstream can tell whether an outage of a relay was the cause.
     LostAtJoin = 3,
 }
 

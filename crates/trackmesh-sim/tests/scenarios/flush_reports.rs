@@ -292,3 +292,18 @@ fn slow_subscriber_of_an_edge_with_a_small_cache_fails_no_flush() -> Result<()> 
     ensure!(!list_gaps(simulation, subscriber).is_empty(), "the subscriber has no gap");
     flush_and_exit(simulation, publisher).map(drop)
 }
+
+#[test]
+fn outage_of_an_edge_with_its_hub_fails_the_flush_of_a_track_that_others_receive() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let (relays, clients, track) = start_chain::<3>(simulation)?;
+    let edge = simulation.world.add_relay("other");
+    simulation.world.add_link(edge, relays[0], LinkConfig::default());
+    add_viewer(simulation, edge, "/league");
+    simulation.run_for(seconds(3))?;
+    relays[1..].iter().for_each(|relay| simulation.world.crash_node(*relay));
+    simulation.run_for(seconds(20))?;
+    relays[1..].iter().for_each(|relay| simulation.world.restart_node(*relay));
+    simulation.run_for(seconds(6))?;
+    check_flush_result(simulation, clients, track, false)
+}

@@ -73,3 +73,26 @@ fn publisher_whose_tracks_need_three_relays_settles_without_loss() {
         },
     );
 }
+
+#[test]
+fn split_of_a_publisher_between_unequal_relays_keeps_the_promises() {
+    run_cases([[66, 7, 7, 7], [66, 7, 7, 50], [7, 7, 66, 50]], |simulation, percentages| {
+        let world = &mut simulation.world;
+        let (hub, publisher) = (world.add_relay("hub"), world.add_publisher("publisher", &[]));
+        let origins = ["origin-0", "origin-1", "origin-2", "origin-3"].map(|id| world.add_relay(id));
+        let link = build_link(10, BUFFER_SIZES[0]);
+        iproduct!([hub, publisher], origins).for_each(|(node, origin)| world.add_link(node, origin, link));
+        add_viewer(simulation, hub, "/league");
+        simulation.run_for(seconds(3))?;
+        for index in 0..24 {
+            let pattern = Encoding::Constant.build_pattern(TOTAL_RATE / 24);
+            simulation.publish_track(publisher, &format!("/league/camera-{index}"), pattern);
+        }
+        simulation.run_for(seconds(5))?;
+        simulation.oracle.conditions.allows_loss = true;
+        for (origin, percentage) in origins.into_iter().zip(percentages) {
+            limit_link(simulation, [publisher, origin], Some(TOTAL_RATE * percentage / 100));
+        }
+        Ok(simulation.run_for(seconds(60))?)
+    });
+}

@@ -207,6 +207,21 @@ fn refused_token_is_presented_again_for_a_request_that_needs_it() {
 }
 
 #[test]
+fn publisher_ends_if_the_only_relay_that_accepts_its_renewal_stays_down() {
+    let mut mesh = Mesh::start("/a", ["/", ""]);
+    mesh.renew_tokens("/");
+    mesh.world.run_for(seconds(1));
+    mesh.world.crash_node(mesh.relays[1]);
+    create_idle_tracks(&mut mesh.world, mesh.publisher, "/b", 1);
+    let is_final_refusal = |(node, observation): &(NodeId, Observation)| {
+        matches!(observation, Observation::Session(SessionEvent::Closed { reason, is_standby: false, .. })
+            if *node == mesh.publisher && reason.code.is_refusal())
+    };
+    assert!(!collect_observations(&mut mesh.world, seconds(9)).iter().any(is_final_refusal));
+    assert!(collect_observations(&mut mesh.world, seconds(6)).iter().any(is_final_refusal));
+}
+
+#[test]
 fn relay_with_a_stale_key_does_not_undo_a_renewal() {
     for refused_tokens in [["/league", ""], ["", "/league"]] {
         let mut mesh = Mesh::start("/league 5", refused_tokens);
