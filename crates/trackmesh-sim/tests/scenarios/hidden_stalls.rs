@@ -28,6 +28,23 @@ enum Outage {
     Crash,
 }
 
+impl Outage {
+    fn stop_source(self, simulation: &mut Simulation, publisher: NodeId, track: TrackId) {
+        match self {
+            Self::Stall => simulation.set_frozen(publisher, true),
+            Self::End => simulation.end_track(track),
+            Self::Crash => simulation.world.restart_node(publisher),
+        }
+    }
+
+    fn resume_source(self, simulation: &mut Simulation, publisher: NodeId) {
+        match self {
+            Self::Stall => simulation.set_frozen(publisher, false),
+            Self::End | Self::Crash => _ = publish_camera(simulation, publisher),
+        }
+    }
+}
+
 impl Match {
     fn start(simulation: &mut Simulation, backup_group_frames: usize) -> Result<Self> {
         let world = &mut simulation.world;
@@ -49,16 +66,9 @@ impl Match {
     /// Stops the main source for `duration`, with 0.5 s of frames before that and 2 s after it.
     fn run_outage(&self, simulation: &mut Simulation, outage: Outage, duration: Duration) -> Result<()> {
         simulation.run_for(millis(500))?;
-        match outage {
-            Outage::Stall => simulation.set_frozen(self.main, true),
-            Outage::End => simulation.end_track(self.main_track),
-            Outage::Crash => simulation.world.restart_node(self.main),
-        }
+        outage.stop_source(simulation, self.main, self.main_track);
         simulation.run_for(duration)?;
-        match outage {
-            Outage::Stall => simulation.set_frozen(self.main, false),
-            Outage::End | Outage::Crash => _ = publish_camera(simulation, self.main),
-        }
+        outage.resume_source(simulation, self.main);
         Ok(simulation.run_for(seconds(2))?)
     }
 }
@@ -174,4 +184,58 @@ fn backup_replaces_a_continuous_track_that_stops_during_a_break() {
             Ok(())
         },
     );
+}
+
+#[test]
+fn backups_replace_the_parts_of_one_stall() {
+    let cases = iproduct!(OUTAGES, OUTAGES, [false, true], [Break::Silent, Break::Reset]);
+    run_cases(cases, |simulation, &(outage, backup_outage, has_second_backup, kind)| {
+        let game = Match::start(simulation, 10)?;
+        let backup = simulation.oracle.history.get_publication(game.backup_track).publisher;
+        if has_second_backup {
+            let encoder = Encoder { priority: 0, ..Encoder::DEFAULT };
+            let publisher =
+                encoder.add_publisher(&mut simulation.world, "second-backup", game.viewer_link[0]);
+            publish_camera(simulation, publisher);
+            simulation.run_for(seconds(2))?;
+        }
+        kind.inject(&mut simulation.world, game.viewer_link);
+        simulation.run_for(millis(300))?;
+        outage.stop_source(simulation, game.main, game.main_track);
+        simulation.run_for(millis(1_500))?;
+        backup_outage.stop_source(simulation, backup, game.backup_track);
+        simulation.run_for(millis(if has_second_backup { 1_800 } else { 100 }))?;
+        backup_outage.resume_source(simulation, backup);
+        simulation.run_for(millis(1_500))?;
+        outage.resume_source(simulation, game.main);
+        simulation.run_for(seconds(2))?;
+        kind.repair(&mut simulation.world, game.viewer_link);
+        check_continuity(simulation, game.viewer)
+    });
+}
+
+#[test]
+fn backup_replaces_a_stall_before_the_first_delivery_of_a_path() {
+    run_cases(iproduct!(BREAKS, [false, true]), |simulation, &(kind, is_requested_late)| {
+        let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, false)?;
+        let start_sources =
+            |simulation: &mut Simulation| [main, backup].map(|source| publish_camera(simulation, source));
+        if is_requested_late {
+            simulation.set_interest(viewer, &[]);
+            start_sources(simulation);
+            simulation.run_for(seconds(3))?;
+        }
+        kind.inject(&mut simulation.world, [edge, viewer]);
+        if is_requested_late {
+            simulation.set_interest(viewer, &["/league"])
+        } else {
+            _ = start_sources(simulation)
+        }
+        for (duration_ms, is_frozen) in [(1_500, true), (3_000, false), (2_000, false)] {
+            simulation.run_for(millis(duration_ms))?;
+            simulation.set_frozen(main, is_frozen);
+        }
+        kind.repair(&mut simulation.world, [edge, viewer]);
+        check_continuity(simulation, viewer)
+    });
 }

@@ -23,14 +23,16 @@ use crate::{EndReason, GapReason, Scope, Seq, Timestamp};
 
 /// Distinguishes the `query_id` of these `SEEK`s from a send time.
 const QUERY_ID_OFFSET: u64 = 1 << 61;
+/// A shorter part of a stall gets no backup of its own.
+const MIN_REMAINDER: Duration = Duration::from_millis(250);
 /// Bounds the search for a backup.
 const MAX_SEARCHED_EPOCHS: usize = 16;
 
 /// The recovery of one delivered epoch. Its first step lists the stalls, and each later one replaces a stall.
 #[derive(Debug, Default)]
 pub(super) struct MissedStalls {
-    /// Each has the first record after it. `None` until they are listed.
-    stalls: Option<VecDeque<(Seq, Range<Timestamp>)>>,
+    /// `None` until they are listed.
+    stalls: Option<VecDeque<Stall>>,
     /// Whether `stalls` has only the time before the epoch's first record, so that the listing is still to come.
     is_unlisted: bool,
     /// The path is delivered up to this time, so that earlier stalls are not listed.
@@ -40,6 +42,32 @@ pub(super) struct MissedStalls {
     step: Step,
 }
 
+/// A stall, or a part of one that is still to be replaced.
+#[derive(Clone, Debug, Default)]
+struct Stall {
+    /// The stalled epoch's first record after it.
+    next_seq: Seq,
+    period: Range<Timestamp>,
+    /// The backups that have no records from `period`, or could not be fetched.
+    excluded_ids: Vec<TrackId>,
+}
+
+impl Stall {
+    fn new(next_seq: Seq, period: Range<Timestamp>) -> Self {
+        Self { next_seq, period, excluded_ids: Vec::new() }
+    }
+
+    /// Returns its part within `period`.
+    fn clamp_period(&self, period: Range<Timestamp>) -> Self {
+        Self { period: self.period.start.max(period.start)..self.period.end.min(period.end), ..self.clone() }
+    }
+
+    fn exclude_backup(mut self, id: TrackId) -> Self {
+        self.excluded_ids.push(id);
+        self
+    }
+}
+
 #[derive(Debug, Default)]
 struct Step {
     started_at: Timestamp,
@@ -47,6 +75,8 @@ struct Step {
     backup: Option<TrackId>,
     /// The backup's groups that were open at the start and at the end of the stall.
     bounds: [Option<JoinPoint>; 2],
+    /// The backup's own stalls since the first of them.
+    backup_stalls: Vec<Stall>,
 }
 
 impl MissedStalls {
@@ -113,7 +143,13 @@ impl Subscriber {
         };
         if let Some(time) = self.find_recovery_start(context, feed, id)
             && feed[id].known_end > start_seq + 1
-            && self.has_backup(context.now, feed, id, time..context.now, 2 * MIN_PAST_STALL)
+            && self.has_backup(
+                context.now,
+                feed,
+                id,
+                &Stall::new(start_seq, time..context.now),
+                2 * MIN_PAST_STALL,
+            )
         {
             self.missed_stalls.insert(id, MissedStalls::new(context.now, time));
         }
@@ -125,18 +161,18 @@ impl Subscriber {
         self.find_delivered_until(context, feed, id).or_else(|| self.coverage.get_start(&feed[id].path))
     }
 
-    /// Returns whether `period` exceeds `min_duration`, and a backup of epoch `id` may have records from it.
+    /// Returns whether `stall` exceeds `min_duration`, and a backup of epoch `id` may have records from it.
     fn has_backup(
         &self,
         now: Timestamp,
         feed: &Feed,
         id: TrackId,
-        period: Range<Timestamp>,
+        stall: &Stall,
         min_duration: Duration,
     ) -> bool {
-        period.start + min_duration < period.end
-            && (self.find_backup(now, feed, id, &period).is_some()
-                || self.iter_cut_off_backups(now, feed, id, &period).next().is_some())
+        stall.period.start + min_duration < stall.period.end
+            && (self.find_backup(now, feed, id, stall).is_some()
+                || self.iter_cut_off_backups(now, feed, id, stall).next().is_some())
     }
 
     /// Precedes the delivery of epoch `id` from its first record. Returns whether a backup goes first, for the time
@@ -144,13 +180,15 @@ impl Subscriber {
     pub(super) fn start_restart_recovery(&mut self, context: &Context, feed: &Feed, id: TrackId) -> bool {
         let (now, started_at) = (context.now, context.now.saturating_sub(feed[id].get_age(context.now)));
         let Some(delivered_until) = self.find_recovery_start(context, feed, id) else { return false };
-        let (period, start_time) = (delivered_until..started_at, delivered_until.max(started_at));
+        let restart = Stall::new(feed[id].metadata.first_allowed.seq, delivered_until..started_at);
+        let start_time = delivered_until.max(started_at);
         let has_predecessor = self.find_delivered_until(context, feed, id).is_some();
         let stalls = (has_predecessor
-            && self.has_backup(now, feed, id, period.clone(), context.timers.unusable_timeout))
-        .then(|| VecDeque::from([(feed[id].metadata.first_allowed.seq, period)]));
+            && self.has_backup(now, feed, id, &restart, context.timers.unusable_timeout))
+        .then(|| VecDeque::from([restart]));
         // The epoch may have stalled since its start.
-        let may_have_stalled = self.has_backup(now, feed, id, start_time..now, 2 * MIN_PAST_STALL);
+        let may_have_stalled =
+            self.has_backup(now, feed, id, &Stall::new(Seq::ZERO, start_time..now), 2 * MIN_PAST_STALL);
         if stalls.is_none() && !may_have_stalled {
             return false;
         }
@@ -177,26 +215,26 @@ impl Subscriber {
         let Some(index) = (0..2).find(|index| recovery.step.get_query_id(*index) == answer.query_id) else {
             return false;
         };
-        match &answer.body {
-            QueryBody::History { expired_start: Some(start), .. } | QueryBody::Position { start, .. }
-                if recovery.step.backup == Some(id) =>
+        let stalls = if let QueryBody::History { stalls, .. } = &answer.body { &stalls[..] } else { &[] };
+        let stalls = stalls.iter().map(|stall| {
+            Stall::new(stall.next_seq, now.saturating_sub(stall.start_age)..now.saturating_sub(stall.end_age))
+        });
+        if recovery.step.backup == Some(id) {
+            if index == 0 && recovery.step.backup_stalls.is_empty() {
+                recovery.step.backup_stalls = stalls.collect();
+            }
+            if let QueryBody::History { expired_start: Some(start), .. } | QueryBody::Position { start, .. } =
+                answer.body
             {
-                recovery.step.bounds[index].get_or_insert(*start);
+                recovery.step.bounds[index].get_or_insert(start);
             }
-            _ if id != current || recovery.stalls.is_some() => {}
-            body => {
-                let stalls = if let QueryBody::History { stalls, .. } = body { &stalls[..] } else { &[] };
-                let stalls = stalls.iter().map(|stall| {
-                    let start_time = now.saturating_sub(stall.start_age).max(recovery.start_time);
-                    (stall.next_seq, start_time..now.saturating_sub(stall.end_age))
-                });
-                let round_trip = now.duration_since(recovery.step.started_at);
-                *recovery = MissedStalls {
-                    stalls: Some(stalls.collect()),
-                    round_trip,
-                    ..MissedStalls::new(now, recovery.start_time)
-                };
-            }
+        } else if id == current && recovery.stalls.is_none() {
+            let round_trip = now.duration_since(recovery.step.started_at);
+            *recovery = MissedStalls {
+                stalls: Some(stalls.map(|stall| stall.clamp_period(recovery.start_time..now)).collect()),
+                round_trip,
+                ..MissedStalls::new(now, recovery.start_time)
+            };
         }
         self.reconcile_epochs(context, feed, current);
         true
@@ -211,7 +249,7 @@ impl Subscriber {
             let stall = recovery.stalls.as_ref().map(|stalls| stalls.front().cloned());
             delivery.limit = match &stall {
                 None => (!is_overdue).then_some(cursor),
-                Some(stall) => stall.as_ref().map(|stall| stall.0),
+                Some(stall) => stall.as_ref().map(|stall| stall.next_seq),
             };
             let Some(limit) = delivery.limit else { return };
             self.advance_delivery(context, feed, id);
@@ -220,21 +258,20 @@ impl Subscriber {
             if missing_seq < feed[id].known_end {
                 feed.resolve_missing(context, id, missing_seq..Seq::MAX, false);
             }
-            let is_complete = match stall.flatten() {
-                Some((_, period)) => {
-                    limit < cursor || self.try_replace_stall(context, feed, id, &mut recovery, period)
-                }
+            let remainders = match stall.flatten() {
+                Some(_) if limit < cursor => Some(Vec::new()),
+                Some(stall) => self.try_replace_stall(context, feed, id, &mut recovery, stall),
                 None => {
                     recovery.step.send_seeks(context, feed, id, &[recovery.start_time]);
-                    false
+                    None
                 }
             };
-            if !is_complete {
+            let (Some(remainders), Some(stalls)) = (remainders, &mut recovery.stalls) else {
                 self.missed_stalls.insert(id, recovery);
                 return context.timer_table.set_if_earlier(Timer::Track(id), context.now + REVIEW_INTERVAL);
-            }
-            recovery.stalls.as_mut().and_then(VecDeque::pop_front);
-            recovery.stalls.take_if(|_| std::mem::take(&mut recovery.is_unlisted));
+            };
+            *stalls = remainders.into_iter().chain(stalls.drain(1..)).collect();
+            recovery.stalls.take_if(|stalls| stalls.is_empty() && std::mem::take(&mut recovery.is_unlisted));
             recovery.step = Step::new(context.now);
         }
     }
@@ -245,7 +282,7 @@ impl Subscriber {
         now: Timestamp,
         feed: &Feed,
         id: TrackId,
-        period: &Range<Timestamp>,
+        Stall { period, excluded_ids, .. }: &Stall,
     ) -> Option<TrackId> {
         let backups = iter_backups(feed, id).filter(|other| {
             let (track, Some(subscription)) = (&feed[*other], self.subscriptions.get(other)) else {
@@ -259,6 +296,7 @@ impl Subscriber {
             };
             let has_long_group = subscription.is_running(track) && track.known_end > track.join.seq + 1;
             has_unread_records
+                && !excluded_ids.contains(other)
                 && feed.get_availability(*other).to_announced_state().is_some()
                 && now.saturating_sub(track.get_age(now)) < period.end
                 && (track.get_join_time(now) > period.start || has_long_group)
@@ -272,58 +310,80 @@ impl Subscriber {
         now: Timestamp,
         feed: &Feed,
         id: TrackId,
-        period: &Range<Timestamp>,
+        Stall { period, excluded_ids, .. }: &Stall,
     ) -> impl Iterator<Item = (TrackId, Timestamp)> {
         iter_backups(feed, id)
-            .filter(move |other| now.saturating_sub(feed[*other].get_age(now)) < period.end)
+            .filter(move |other| {
+                !excluded_ids.contains(other) && now.saturating_sub(feed[*other].get_age(now)) < period.end
+            })
             .filter_map(|other| {
                 Some((other, self.subscriptions.get(&other)?.find_cutoff_time(&feed[other])?))
             })
     }
 
-    /// Delivers a backup for the stall of epoch `id` in `period`. Returns false if that has to wait.
+    /// Delivers a backup for `stall` of epoch `id`. Returns the parts that remain for others, or `None` if it has to wait.
     fn try_replace_stall(
         &mut self,
         context: &mut Context,
         feed: &mut Feed,
         id: TrackId,
         MissedStalls { step, round_trip, .. }: &mut MissedStalls,
-        period: Range<Timestamp>,
-    ) -> bool {
-        let now = context.now;
+        stall: Stall,
+    ) -> Option<Vec<Stall>> {
+        let (now, period) = (context.now, &stall.period);
         let is_overdue = now >= step.started_at + context.timers.retention / 2;
-        let Some(backup) = self.find_backup(now, feed, id, &period) else {
-            let backups = Vec::from_iter(self.iter_cut_off_backups(now, feed, id, &period));
+        let Some(backup) = self.find_backup(now, feed, id, &stall) else {
+            let backups = Vec::from_iter(self.iter_cut_off_backups(now, feed, id, &stall));
             if backups.iter().any(|(_, cutoff_time)| now < *cutoff_time + context.timers.retention) {
                 *step = Step::new(now);
-                return false;
+                return None;
             }
             if !is_overdue && feed.awaits_listing(id) {
-                return false;
+                return None;
             }
             backups.into_iter().for_each(|(backup, _)| self.report_missed_backup(context, feed, id, backup));
-            return true;
+            return Some(Vec::new());
         };
+        // Returns the part of `stall` within `period`, if another backup may have records from it.
+        let find_remainder = |subscriber: &Self, feed: &Feed, period| {
+            Some(stall.clamp_period(period).exclude_backup(backup))
+                .filter(|remainder| subscriber.has_backup(now, feed, id, remainder, MIN_REMAINDER))
+        };
+        let started_at = now.saturating_sub(feed[backup].get_age(now));
+        if let Some(remainder) = find_remainder(self, feed, period.start..started_at) {
+            return Some(vec![remainder, stall.clamp_period(started_at..period.end)]);
+        }
         if step.backup.replace(backup).is_some_and(|previous| previous != backup) {
             *step = Step { backup: Some(backup), ..Step::new(now) };
         }
         let [Some(start), Some(last)] = step.bounds else {
             step.send_seeks(context, feed, backup, &[period.start.saturating_sub(*round_trip), period.end]);
-            if is_overdue {
+            return is_overdue.then(|| {
                 self.report_missed_backup(context, feed, id, backup);
-            }
-            return is_overdue;
+                Vec::from_iter(find_remainder(self, feed, period.clone()))
+            });
         };
-        let first_seq = match &self.subscriptions[&backup].progress {
+        let (track, subscription) = (&feed[backup], &self.subscriptions[&backup]);
+        let first_seq = match &subscription.progress {
             Progress::Lost(delivery) | Progress::Superseded(delivery) => start.seq.max(delivery.get_cursor()),
             _ => start.seq,
         };
-        let next_group = feed[backup].log.iter_boundaries(last.seq + 1).next();
-        let end_seq = next_group.map_or(feed[backup].known_end, |(next, _)| next.seq);
+        let next_group = track.log.iter_boundaries(last.seq + 1).next();
+        let end_seq = next_group.map_or(track.known_end, |(next, _)| next.seq);
+        let own_stall = step.backup_stalls.iter().filter(|own| own.next_seq > first_seq).find_map(|own| {
+            let remainder = find_remainder(self, feed, own.period.clone())?;
+            let rest =
+                Some(stall.clamp_period(own.period.end..period.end)).filter(|rest| !rest.period.is_empty());
+            Some((own.next_seq.min(end_seq), Vec::from_iter([remainder].into_iter().chain(rest))))
+        });
+        let (end_seq, remainders) = own_stall.unwrap_or_else(|| {
+            let stopped_at = if subscription.is_running(track) { now } else { track.get_join_time(now) };
+            (end_seq, Vec::from_iter(find_remainder(self, feed, stopped_at..period.end)))
+        });
         let is_cached = feed.fetch_range(context, backup, first_seq..end_seq);
         let is_at_limit = matches!(&self.subscriptions[&id].progress, Progress::Delivering(delivery) if delivery.is_at_limit());
         if !is_at_limit || !(is_cached || is_overdue) {
-            return false;
+            return None;
         }
         // A backup that ended before the stall has only its end record left.
         if first_seq < end_seq && !(feed[backup].is_ended && first_seq >= feed[backup].join.seq) {
@@ -331,7 +391,7 @@ impl Subscriber {
             self.deliver_backup(context, feed, backup, start, end_seq);
             self.resume_delivery(now, id);
         }
-        true
+        Some(remainders)
     }
 
     /// Continues epoch `id`, which has ended as superseded for the events of another.
