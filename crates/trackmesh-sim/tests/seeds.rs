@@ -84,13 +84,6 @@ fn run_failing_scenario(name: &str) {
     assert!(report.failures.is_empty(), "the scenario of an open bug fails: {report}");
 }
 
-// Bug 211 is open.
-#[test]
-#[should_panic(expected = "the scenario of an open bug fails")]
-fn scenario_silent_stall_4005727_passes() {
-    run_failing_scenario("silent-stall-4005727");
-}
-
 // Bug 631 is open.
 #[test]
 #[should_panic(expected = "the scenario of an open bug fails")]

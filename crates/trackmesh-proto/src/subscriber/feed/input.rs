@@ -4,6 +4,7 @@ use super::{Feed, FeedEvent, find_requester};
 use crate::CloseReason;
 use crate::PrefixSet;
 use crate::Scope;
+use crate::Seq;
 use crate::Timestamp;
 use crate::budget::WorkBudget;
 use crate::context::Context;
@@ -108,7 +109,20 @@ impl Feed {
         slot: Slot,
         message: TrackMessage,
     ) -> Result<(), CloseReason> {
+        // A stream that continues a delivery may wait for a repair upstream, of which only its `end_seq` is evidence.
+        let continued_stream = match &message {
+            TrackMessage::Announce(announce)
+                if announce.scope.has_records() && announce.next_seq > Seq::ZERO =>
+            {
+                let id = self.store.find(&announce.path, announce.epoch);
+                id.filter(|id| self.store[*id].head_seq == announce.next_seq).zip(Some(announce.end_seq))
+            }
+            _ => None,
+        };
         let result = find_requester(&mut self.links, slot)?.handle_message(context, &mut self.store, message);
+        if let Some((id, end_seq)) = continued_stream.filter(|_| result.is_ok()) {
+            self.store.observe_inbound_route(id, end_seq);
+        }
         self.handle_requester_events(context.now, slot);
         result
     }

@@ -233,8 +233,13 @@ impl Feed {
 
     /// Follows the removal of a route of track `id`.
     fn recount_routes(&mut self, id: TrackId) {
+        let known_end = self.store[id].known_end;
         self.store
             .recount_inbound_routes(id, self.links.iter().filter_map(|link| link.requester.get_track(id)));
+        // A live route leads to the publisher, which has every record that was known.
+        if self.get_availability(id) == Availability::Live {
+            self.store.observe_inbound_route(id, known_end);
+        }
     }
 
     /// Handles [`Timer::Reconnect`].
