@@ -312,6 +312,12 @@ impl Client {
             .any(|link| link.slot == slot && self.overloads.contains(link.relay_index, Overload::Session))
     }
 
+    /// Returns whether a publisher is leaving the slow session in `slot`, so that its silence there is no stall.
+    pub fn is_leaving(&self, slot: Slot) -> bool {
+        self.is_slow(slot)
+            && self.links.iter().any(|link| link.slot == slot && link.is_active() && link.change_at.is_some())
+    }
+
     /// Returns whether a publisher sends on the session in `slot`. A redundant one gets half of its remaining time, in which
     /// interest reaches the new origin. It gets none if its records would compete with those of the new session.
     pub fn may_send_records(&self, now: Timestamp, slot: Slot) -> bool {

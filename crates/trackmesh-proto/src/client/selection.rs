@@ -110,6 +110,10 @@ impl Client {
             true if self.kind == PeerKind::Subscriber && self.is_slow(link.slot) => {
                 is_redundant.then_some(now)
             }
+            // It carries no records. Its routes keep the backups held until the new origin's have reached theirs.
+            true if is_redundant && self.is_slow(link.slot) => {
+                Some(link.change_at.unwrap_or(now + node.timers().close_timeout))
+            }
             true if is_redundant => Some(settled_at),
             // A difference of partitions alone counts only at the deadline, as it does for a standby session.
             true => link.change_at.filter(|time| now < *time && others.clone().next().is_some()),

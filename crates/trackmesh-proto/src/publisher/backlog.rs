@@ -1,11 +1,15 @@
 //! How much a publisher has yet to send, and how far a session with a backlog has got (D9).
 
+use std::time::Duration;
+
 use super::confirmations::{Checkpoint, SentOffset};
 use super::role::{Publisher, PublisherSession, get_session};
 use crate::node::Node;
 use crate::responder::Responder;
 use crate::{Path, Scope, Timestamp};
 
+/// How often a silent source with a backlog is checked for a stall.
+pub(super) const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// About the headers of a chunk and of a record, which outweigh the payload of a small frame.
 const FRAME_OVERHEAD_BYTES: u64 = 8;
 
@@ -32,6 +36,25 @@ impl Publisher {
             None => self.client.get_primary().map_or(0, count_since_idle),
         };
         self.queued_bytes.iter().sum::<u64>().saturating_sub(sent_bytes) as usize
+    }
+
+    /// Returns whether a working session has yet to send a record of the source with `source_id`.
+    pub(super) fn has_backlog(&self, node: &Node, source_id: u64) -> bool {
+        let store = self.get_tracks();
+        let slots = self.client.iter_active_slots().filter(|slot| node.sessions[*slot].is_working());
+        let sessions = slots.filter(|slot| !self.client.is_leaving(*slot)).map(|slot| &self.sessions[&slot]);
+        sessions.filter(|session| !session.responder.is_caught_up()).any(
+            |PublisherSession { responder, shares, .. }| {
+                store.get_index().iter_range(Scope::ANY, Path::root().to_range()).any(|id| {
+                    let track = &store[id];
+                    track.metadata.source.id == source_id
+                        && shares[track.share.index()]
+                        && responder
+                            .find_cursor(id)
+                            .is_some_and(|entry| responder[entry].next_seq < track.head_seq)
+                })
+            },
+        )
     }
 
     /// Records a checkpoint for each active session that has not been idle since the last heartbeat.

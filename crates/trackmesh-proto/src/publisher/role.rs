@@ -92,6 +92,8 @@ pub(super) struct PublisherSession {
     pub announced_shares: ShareSet,
     /// The value of the last `SPLIT`.
     pub is_split: bool,
+    /// Whether it is being left, and has had `HANDOVER`.
+    pub is_leaving: bool,
     /// The revoked tracks that it had not announced, and now must not.
     pub refused_tracks: BTreeSet<TrackId>,
     /// While its `TOKEN` is unsent, the tracks that have been created since the renewal.
@@ -297,6 +299,7 @@ impl Role for Publisher {
                 shares: NO_SHARES,
                 announced_shares: NO_SHARES,
                 is_split: false,
+                is_leaving: false,
                 refused_tracks: self.revoked_tracks.clone(),
                 tracks_after_token: None,
                 start_seqs: HashMap::default(),
@@ -549,6 +552,10 @@ impl Role for Publisher {
             Timer::Release => {
                 self.release_ended_tracks(node);
                 self.check_flushes(node);
+            }
+            // Its writer may be waiting for capacity, and its origins still receive its records.
+            Timer::Stall(_, source_id) if self.has_backlog(node, source_id) => {
+                node.context.start_timer(timer, super::backlog::BACKLOG_CHECK_INTERVAL)
             }
             Timer::Stall(slot, source_id) => {
                 let paths = self.stall_detector.handle_timeout(&mut node.context, slot, source_id);

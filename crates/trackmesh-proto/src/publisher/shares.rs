@@ -36,6 +36,10 @@ impl Publisher {
         if is_split != was_split {
             node.context.send_message(slot, SessionMessage::Split(is_split));
         }
+        let was_leaving = std::mem::replace(&mut session.is_leaving, self.client.is_leaving(slot));
+        if session.is_leaving && !was_leaving {
+            node.context.send_message(slot, SessionMessage::Handover);
+        }
         if subtract_shares(old_shares, shares) != NO_SHARES {
             // Interest needs a round trip through the mesh to reach the other origin.
             let deadline = node.now() + node.timers().unusable_timeout;

@@ -298,6 +298,9 @@ impl Role for Relay {
             (SessionMessage::Split(is_split), _) if session.get_peer().kind == PeerKind::Publisher => {
                 self.forwarder.set_publisher_split(id.into(), is_split)
             }
+            (SessionMessage::Handover, _) if session.get_peer().kind == PeerKind::Publisher => self
+                .forwarder
+                .set_publisher_handover(id.into(), Some(node.now() + node.timers().close_timeout)),
             (SessionMessage::Leaf(is_leaf), true) => self.origin_tracks.leaves.set_leaf(id, is_leaf),
             (SessionMessage::Pause(pause), true) => {
                 self.forwarder.handle_pause(&mut node.context, id.into(), &pause)

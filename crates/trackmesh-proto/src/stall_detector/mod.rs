@@ -47,6 +47,8 @@ pub(crate) struct StallDetector {
     absent_sources: VecDeque<(u64, Activity)>,
     /// The sessions that have only some of a publisher's tracks. Their silence does not show that a source has stalled.
     split_slots: BTreeSet<Slot>,
+    /// Until when the silence of a session shows nothing, because its publisher is moving to another origin.
+    pub handover_deadlines: HashMap<Slot, Timestamp>,
     pub past_stalls: PastStalls,
 }
 

@@ -93,6 +93,7 @@ fn decode_body(type_byte: u8, mut body: Reader<'_>) -> Result<Message<'_>, WireE
             Message::Session(SessionMessage::Lag { scope: reader.read_scope()?, delay: reader.read_u8()? })
         }
         MessageType::LinkLag => Message::Session(SessionMessage::LinkLag(reader.read_duration("lag")?)),
+        MessageType::Handover => Message::Session(SessionMessage::Handover),
         MessageType::Yield => Message::Session(SessionMessage::Yield { source_id: reader.read_u64()? }),
         MessageType::Split => Message::Session(SessionMessage::Split(reader.read_bool("is_split")?)),
         MessageType::Leaf => Message::Session(SessionMessage::Leaf(reader.read_bool("is_leaf")?)),

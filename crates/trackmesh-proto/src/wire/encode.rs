@@ -147,6 +147,7 @@ impl SessionMessage<'_> {
                 body.write_u64(*source_id);
                 MessageType::Yield
             }
+            Self::Handover => MessageType::Handover,
             Self::Split(is_split) => {
                 body.push((*is_split).into());
                 MessageType::Split

@@ -75,6 +75,7 @@ pub(super) enum MessageType {
     Limits = 0x70,
     Certificate = 0x71,
     Yield = 0x74,
+    Handover = 0x7c,
     Probe = 0x51,
     Padding = 0x52,
     UplinkProbe = 0x53,
@@ -177,6 +178,8 @@ pub enum SessionMessage<'a> {
     LinkLag(Duration),
     /// Whether the publisher sends some of its tracks only to another origin (L8).
     Split(bool),
+    /// The publisher continues its tracks at another origin, so its silence for one close timeout is no stall (L8).
+    Handover,
     /// Tells a publisher that has sent `Split` that this source yields to a backup, for a stopped continuous track (S2).
     Yield {
         source_id: u64,

@@ -268,6 +268,52 @@ fn moving_tracks_do_not_start_the_backup() {
     );
 }
 
+/// Publishes a backup of each camera, lets `run_fault` disturb the main source, and checks that no backup starts.
+fn check_backup_stays_held(
+    simulation: &mut Simulation,
+    mesh: &Mesh,
+    run_fault: impl FnOnce(&mut Simulation) -> Result<()>,
+) -> Result<()> {
+    let backup = mesh.add_backup(&mut simulation.world);
+    let backups = Vec::from_iter((0..CAMERA_COUNT).map(|index| {
+        simulation.publish_track(backup, &format!("/league/camera-{index}"), TrackPattern::VIDEO)
+    }));
+    simulation.run_for(seconds(2))?;
+    run_fault(simulation)?;
+    (mesh.tracks.iter().zip(backups))
+        .try_for_each(|(main, backup)| check_starts(simulation, mesh.viewer, &[*main, backup], &[0]))
+}
+
+#[test]
+fn move_to_a_distant_origin_does_not_start_the_backup() {
+    run_cases(iproduct!(ENCODINGS, [10, 150, 300]), |simulation, &(encoding, delay_ms)| {
+        let mesh = Mesh::start(simulation, encoding, CAMERA_COUNT)?;
+        simulation.world.update_link(mesh.origins[1], mesh.hub, |link| link.delay = millis(delay_ms));
+        check_backup_stays_held(simulation, &mesh, |simulation| {
+            mesh.limit_paths(simulation, Bottleneck::PublisherLinks, [Some(70), None]);
+            Ok(simulation.run_for(seconds(15))?)
+        })?;
+        ensure!(mesh.count_routes(&simulation.world) == [0, CAMERA_COUNT], "the publisher has not moved");
+        Ok(())
+    });
+}
+
+#[test]
+fn writer_that_waits_for_its_backlog_does_not_start_the_backup() {
+    run_cases(ENCODINGS, |simulation, &encoding| {
+        let mesh = Mesh::start(simulation, encoding, CAMERA_COUNT)?;
+        check_backup_stays_held(simulation, &mesh, |simulation| {
+            mesh.limit_paths(simulation, Bottleneck::PublisherLinks, [Some(150); 2]);
+            iproduct!(0..100, &mesh.tracks)
+                .for_each(|(_, track)| simulation.write_frame(*track, false, 1_500));
+            simulation.set_frozen(mesh.publisher, true);
+            simulation.run_for(millis(900))?;
+            simulation.set_frozen(mesh.publisher, false);
+            Ok(simulation.run_for(seconds(5))?)
+        })
+    });
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shortage {
     PublisherUplink,

@@ -57,6 +57,7 @@ impl Forwarder {
         self.closing_sessions.remove(&slot);
         self.quotas.remove_session(slot);
         self.set_publisher_split(slot, false);
+        self.set_publisher_handover(slot, None);
         self.client_demands.values_mut().for_each(|demand| demand.remove_session(slot));
         std::mem::replace(&mut self.supply.fan_in[slot], Requester::new(slot)).free(context);
         std::mem::replace(&mut self.fan_out[slot], Responder::new(slot)).free(context);

@@ -7,6 +7,7 @@ use crate::Prefix;
 use crate::Scope;
 use crate::Seq;
 use crate::Source;
+use crate::Timestamp;
 use crate::budget::Work;
 use crate::context::Context;
 use crate::interest::Availability;
@@ -59,8 +60,22 @@ impl Forwarder {
         self.supply.stall_detector.set_split(slot, is_split);
     }
 
+    /// Handles `HANDOVER`, after which no source of the publisher in `slot` stalls before `deadline`.
+    pub fn set_publisher_handover(&mut self, slot: Slot, deadline: Option<Timestamp>) {
+        let deadlines = &mut self.supply.stall_detector.handover_deadlines;
+        match deadline {
+            Some(deadline) => deadlines.insert(slot, deadline),
+            None => deadlines.remove(&slot),
+        };
+    }
+
     /// Handles [`Timer::Stall`].
     pub fn check_source(&mut self, context: &mut Context, slot: Slot, source_id: u64) {
+        if let Some(deadline) =
+            self.supply.stall_detector.handover_deadlines.get(&slot).filter(|time| context.now < **time)
+        {
+            return context.timer_table.set(Timer::Stall(slot, source_id), *deadline);
+        }
         let paths = self.supply.stall_detector.handle_timeout(context, slot, source_id);
         self.refresh_local_paths(context, paths);
         for id in self.supply.stall_detector.update_late_tracks(context.now, slot, source_id) {
