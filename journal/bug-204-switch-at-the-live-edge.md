@@ -34,3 +34,5 @@ An independent model tester (core fixes) found the same hole for an epoch that b
 **Not covered.** By reading: a break so short that no route changes. Bugs 222 and 223 were further variants.
 
 **Test.** `source_switches::backup_replaces_the_stalls_that_the_main_source_has_during_a_break`.
+
+**With the fix disabled,** 42 of 54 cases of `source_changes_during_a_break_lose_nothing`, 36 of 36 of the stalls in a break, and 3 of 6 of an epoch that begins in one failed.

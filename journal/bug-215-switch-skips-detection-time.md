@@ -10,3 +10,5 @@ the last delivered frame, and adds its known round trip to the age.
 **Cost.** Such a switch takes a `SEEK` and a fetch longer, and replays the backup's previous group.
 
 **Test.** `source_switches::backup_starts_at_the_group_that_was_open_when_the_main_source_froze`, and `e2e/cases/chaos/switch_start.py`.
+
+**With the fix disabled,** 13 of 20 cases without the earlier mark, and 3 of 20 without the 80 ms failed.

@@ -8,3 +8,5 @@ The simulator's processes start with large clocks, so it never showed this.
 **Fix.** The join time wraps below zero, and an announcement has its true age.
 
 **Test.** `store::track::tests::announces_a_join_age_that_exceeds_the_uptime`, and `e2e/cases/chaos/switch_during_relay_break.py fault=restart`.
+
+**With the fix disabled,** the unit test failed.

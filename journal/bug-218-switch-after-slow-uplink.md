@@ -10,3 +10,5 @@ A subscriber that received the group over 300 ms after that time continues the p
 **Cost.** One byte in a publisher's chunks while it lags. A relay's status includes that wait in `queue_delay_ms`.
 
 **Test.** `source_switches::backup_covers_the_lag_of_a_main_source_whose_uplink_then_fails`, and `e2e/cases/chaos/switch_after_slow_uplink.py`.
+
+**With the fix disabled,** 6 of 6 cases failed.

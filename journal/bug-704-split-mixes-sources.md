@@ -11,3 +11,5 @@
 **Cost.** A split source returns up to 2 s later.
 
 **Test.** `publisher_splits::stopped_continuous_track_switches_the_tracks_of_both_origins`, and `e2e/cases/edge_cases/split_mixes_sources.py`.
+
+**With the fix disabled,** 2 of 2 cases failed.

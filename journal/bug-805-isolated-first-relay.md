@@ -9,3 +9,5 @@
 **Cost.** A client's first `synced` is 750 ms later if one of its relays is down. A fallback whose handshake takes longer than that is still missed.
 
 **Test.** `isolated_listings::`, and `e2e/cases/clients/isolated_first_relay.py ls`.
+
+**With the fix disabled,** 4 of 4 cases failed.

@@ -12,3 +12,5 @@ target in `HISTORY`. The named group had certainly begun at the target, so no du
 **Not covered.** If a track has had over 64 irregular groups since the request, or its publisher is gone or older, the gap still starts at group 0.
 
 **Tests.** `requests_in_breaks::`.
+
+**With the fix disabled,** 4 of 6 cases without the retained group, and 4 of 4 without the expired target failed.

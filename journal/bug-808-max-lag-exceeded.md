@@ -11,3 +11,5 @@ If the application has thus delayed the link by `max_lag`, the subscriber starts
 **Tried.** The bound on the queue alone left 18.3 s. With the skip, but with batches of 32 KiB on stdout, it was 3.6 s, of which the pipe holds 1.3 s.
 
 **Tests.** `subscriber_recovery::max_lag_bounds_the_delay_after_a_reconnect`, `max_lag::slow_application_skips_what_waits_in_the_socket`, and `e2e/cases/clients/max_lag_exceeded.py`.
+
+**With the fix disabled,** each simulator test failed.

@@ -12,3 +12,5 @@ The end of the `OVERDUE` messages alone proves nothing, because a starved relay 
 **Cost.** Up to 32 `SEEK`s a second while no source lags, so 10,000 idle tracks need 5 minutes. There is one more kind of event.
 
 **Test.** `stall_notices::idle_track_is_resumed_once_its_path_has_recovered`. The oracle refuses the event if a frame is overdue.
+
+**With the fix disabled,** 8 of 8 cases failed.
