@@ -14,3 +14,5 @@
 - **Fix:** A live epoch that has been silent for 250 ms is probed before it yields. It waits for an answer that shows no further record, or for its hold. Every held announcement now makes its records known.
 - **Cost:** One `SEEK` for each idle track at a takeover, and one round trip before it switches back to a returning source.
 - **Test:** `late_epochs::switch_waits_for_the_queued_frames_of_a_sparse_track`: 14 of 24 cases failed before.
+
+Before a new epoch, the probe of bug 228 has replaced this one, which remains for a source that returns: 16 of the test's 48 cases fail without it.

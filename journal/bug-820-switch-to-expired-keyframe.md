@@ -7,3 +7,5 @@
 **Fix.** That of [807](bug-807-sparse-track-gap-before-request.md).
 
 **Test.** `source_switches::switch_in_a_break_has_no_gap_before_a_long_group`, and `e2e/cases/chaos/switch_start.py case=long_group`.
+
+**With the fix disabled,** the test passed, because a publisher now caches 14 s. It has further cases with groups of 16 s, all 3 of which then fail.

@@ -11,6 +11,8 @@ pub(crate) const STALL_INTERVAL_COUNT: u32 = 3;
 pub(super) const MIN_INTERVAL: Duration = Duration::from_millis(50);
 /// A stalled source recovers with this many arrivals, which takes about 1 s at video rates.
 const HISTORY_LENGTH: usize = 16;
+/// A source has sent for at least this long when its stall ends.
+pub(crate) const MIN_RECOVERY_DURATION: Duration = MIN_INTERVAL.saturating_mul(HISTORY_LENGTH as u32);
 /// Fewer intervals say nothing of the rate.
 const MIN_HISTORY_LENGTH: usize = 4;
 
@@ -41,6 +43,6 @@ impl IntervalHistory {
         let are_alike = intervals.clone().max()
             <= intervals.clone().min().map(|interval| interval * STALL_INTERVAL_COUNT);
         interval_count >= HISTORY_LENGTH
-            || (are_alike && intervals.sum::<Duration>() >= MIN_INTERVAL * HISTORY_LENGTH as u32)
+            || (are_alike && intervals.sum::<Duration>() >= MIN_RECOVERY_DURATION)
     }
 }

@@ -7,8 +7,8 @@ mod past_stalls;
 mod sampled_tracks;
 
 use self::continuous_tracks::ContinuousTracks;
-pub(crate) use self::intervals::STALL_INTERVAL_COUNT;
 use self::intervals::{IntervalHistory, MIN_INTERVAL};
+pub(crate) use self::intervals::{MIN_RECOVERY_DURATION, STALL_INTERVAL_COUNT};
 pub(crate) use self::past_stalls::MIN_PAST_STALL;
 use self::past_stalls::PastStalls;
 use self::sampled_tracks::SampledTracks;

@@ -99,14 +99,19 @@ fn backup_continues_from_the_last_frame_that_a_failover_has_delayed() {
     });
 }
 
-/// Starts a greater source `delay` after a sparse track's frame of `frame_bytes` has joined the queue of a full link.
+/// Starts or resumes a greater source `delay` after a sparse track's frame of `frame_bytes` has joined the queue of a full link.
 /// Returns the sparse track and the start time.
 fn preempt_queued_frame(
     simulation: &mut Simulation,
     sources: &TwoSources,
-    (frame_bytes, delay): (usize, Duration),
+    (frame_bytes, delay, returns): (usize, Duration, bool),
 ) -> Result<(TrackId, Timestamp)> {
     let &TwoSources { main, backup, edge, viewer, .. } = sources;
+    if returns {
+        publish_camera(simulation, main);
+        simulation.run_for(seconds(2))?;
+        simulation.set_frozen(main, true);
+    }
     let track = simulation.publish_track(backup, CAMERA, TrackPattern { priority: 0, ..IDLE });
     simulation.world.update_link(edge, viewer, |link| {
         (link.bytes_per_second, link.send_buffer_bytes) = (Some(40_000), 4_000);
@@ -117,7 +122,11 @@ fn preempt_queued_frame(
     (0..2).for_each(|_| simulation.write_frame(track, true, frame_bytes));
     simulation.run_for(delay)?;
     let start_time = simulation.world.now();
-    simulation.publish_track(main, CAMERA, IDLE);
+    if returns {
+        simulation.set_frozen(main, false)
+    } else {
+        _ = simulation.publish_track(main, CAMERA, IDLE)
+    }
     simulation.run_for(millis(1_300))?;
     simulation.end_track(load);
     Ok((track, start_time))
@@ -125,10 +134,11 @@ fn preempt_queued_frame(
 
 #[test]
 fn switch_waits_for_the_queued_frames_of_a_sparse_track() {
-    let cases = iproduct!([20, 3_000, 16_000, 40_000], [100, 1_200, 2_500].map(millis), [false, true]);
-    run_cases(cases, |simulation, &(frame_bytes, delay, reconnects)| {
+    let cases =
+        iproduct!([20, 3_000, 16_000, 40_000], [100, 1_200, 2_500].map(millis), [false, true], [false, true]);
+    run_cases(cases, |simulation, &(frame_bytes, delay, reconnects, returns)| {
         let sources @ TwoSources { edge, viewer, .. } = TwoSources::start(simulation, false)?;
-        let (track, start_time) = preempt_queued_frame(simulation, &sources, (frame_bytes, delay))?;
+        let (track, start_time) = preempt_queued_frame(simulation, &sources, (frame_bytes, delay, returns))?;
         if reconnects {
             simulation.world.reset_connections(viewer, edge);
         }

@@ -366,14 +366,11 @@ fn backup_starts_at_the_group_that_was_open_when_the_main_source_froze() {
 
 #[test]
 fn switch_in_a_break_has_no_gap_before_a_long_group() {
-    run_cases(BREAKS, |simulation, &kind| {
+    // The start of the longer group is older than the publisher's cache.
+    run_cases(iproduct!([200, 400], BREAKS), |simulation, &(group_frames, kind)| {
         let TwoSources { main, backup, edge, viewer, .. } = TwoSources::start(simulation, false)?;
         for source in [main, backup] {
-            simulation.publish_track(
-                source,
-                CAMERA,
-                TrackPattern { group_frames: 200, ..TrackPattern::VIDEO },
-            );
+            simulation.publish_track(source, CAMERA, TrackPattern { group_frames, ..TrackPattern::VIDEO });
         }
         simulation.run_for(millis(30_500))?;
         kind.inject(&mut simulation.world, [edge, viewer]);
@@ -486,4 +483,31 @@ fn backup_replaces_the_stall_of_an_epoch_that_begins_during_a_break() {
         check_continuity(simulation, viewer)?;
         Reception::new(simulation, viewer, second)?.check_complete()
     });
+}
+
+#[test]
+fn backup_that_resumes_during_the_break_of_the_main_source_does_not_replace_its_start() {
+    run_cases(
+        iproduct!(BREAKS, [1_500, 3_000].map(millis), [false, true]),
+        |simulation, &(kind, delay, returns)| {
+            let TwoSources { main, backup, main_origin, edge, viewer } =
+                TwoSources::start(simulation, false)?;
+            let track = publish_camera(simulation, main);
+            simulation.run_for(seconds(1))?;
+            publish_camera(simulation, backup);
+            simulation.run_for(seconds(3))?;
+            simulation.set_frozen(backup, true);
+            simulation.run_for(seconds(1))?;
+            kind.inject(&mut simulation.world, [main_origin, edge]);
+            simulation.run_for(delay)?;
+            simulation.set_frozen(backup, false);
+            simulation.run_for(seconds(3))?;
+            if returns {
+                kind.repair(&mut simulation.world, [main_origin, edge]);
+                return check_continuity(simulation, viewer);
+            }
+            simulation.run_for(RETENTION)?;
+            Reception::new(simulation, viewer, track)?.check_last_transition(&["lost"])
+        },
+    );
 }

@@ -214,11 +214,12 @@ fn frame_whose_fragments_arrive_slowly_gets_a_notice() {
 
 #[test]
 fn keyframes_on_a_slow_subscriber_link_cause_timely_notices() {
-    run_cases(PHASES_MS, |simulation, &phase_ms| {
+    // The smaller keyframes have one fragment.
+    run_cases(iproduct!([20_000, 16_000, 8_000], PHASES_MS), |simulation, &(keyframe_bytes, phase_ms)| {
         let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
         simulation.oracle.conditions.allows_loss = true;
         let pattern =
-            TrackPattern { group_frames: 50, keyframe_bytes: 20_000, ..TrackPattern::with_frame_bytes(500) };
+            TrackPattern { group_frames: 50, keyframe_bytes, ..TrackPattern::with_frame_bytes(500) };
         let paths = (0..8).map(|index| format_track_path("/league", index));
         let tracks =
             paths.map(|path| simulation.publish_track(chain.publisher, &path, pattern)).collect_vec();
