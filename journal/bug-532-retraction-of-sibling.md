@@ -5,4 +5,4 @@
 - **Cause:** The time of the last retraction was kept for the session.
 - **Fix:** It is kept for each name.
 - **Cost:** None.
-- **Test:** `ingest::source_ids::tests::retraction_changes_the_id_of_its_own_broadcast_only`.
+- **Test:** `ingest::source_ids::tests::retraction_changes_the_id_of_its_own_broadcast_only`. The Rust test fails in a build that has the fix disabled.

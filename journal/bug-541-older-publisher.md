@@ -5,4 +5,4 @@
 - **Cause:** A regression of the fix of 530. A gateway without viewers changed its first hop to the oldest source's.
 - **Fix:** Once its first listing is complete, a gateway keeps the live source that it has announced.
 - **Cost:** None.
-- **Test:** `gateway::migration::keeps_the_first_hop_when_an_older_publisher_begins_a_sibling_track`, and `e2e/cases/run.sh 541`.
+- **Test:** `gateway::migration::keeps_the_first_hop_when_an_older_publisher_begins_a_sibling_track`, and `e2e/cases/run.sh 541`. The Rust test fails in a build that has the fix disabled.

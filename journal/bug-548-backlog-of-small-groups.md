@@ -5,4 +5,4 @@
 - **Cause:** The queue that orders groups dropped its lowest when full, and receiving outran copying. The set of received numbers had the same kind of limit, at 8,000.
 - **Fix:** A full queue stops receiving, so further groups wait in the MoQ library. It holds 8,000, and received numbers are kept as ranges.
 - **Cost:** Datagrams wait while the queue is full.
-- **Test:** `ingest::group_queue::tests::returns_each_group_of_a_backlog_once_although_the_newest_arrives_first`, and `e2e/cases/run.sh 548`, which lost no group at either rate.
+- **Test:** `ingest::group_queue::tests::returns_each_group_of_a_backlog_once_although_the_newest_arrives_first`, and `e2e/cases/run.sh 548`, which lost no group at either rate. The Rust test fails in a build that has the fix disabled.

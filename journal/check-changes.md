@@ -13,7 +13,7 @@ checks, and did not run them. Of new test files, only later edits after b64ff31 
 | Playback and round trip: `moq` has no WebSocket fallback (6a65dba) | They run in another configuration than the documented one. On a loaded host the default falls back, and `moq` can then exit without ending its tracks. |
 | Playback: a viewer's drain (6a65dba) | The former workload accepted no discontinuity. It now accepts a repeated audio frame and skips of up to 20, any number of times, and no video loss. Two exact cases remain, but first pause the old gateway's input for 300 ms. That tests the backfill, and avoids the moq crates' loss of groups in flight. No case moves both clients without that pause. |
 | Browser: latency of 5 s instead of 1 s across the transit kill (6a65dba, fdd7cc1) | Every frame must still be decoded, but a failover may stall for 5 s. The first camera switches keep 1 s. |
-| Playback: limits and workload | 2 damaged frames instead of 0, observation for 60 frames instead of 120, a drain timeout of 10 s (the shipped value) instead of 4 s, `--max-age` of 5 s instead of 2 s, at most three cases at once, and a switch from frame 100 instead of 150. |
+| Playback: limits and workload | 2 damaged frames instead of 0 at a restart (drains accept none again), observation for 60 frames instead of 120, a drain timeout of 10 s (the shipped value) instead of 4 s, `--max-age` of 5 s instead of 2 s, at most three cases at once, and a switch from frame 100 instead of 150. |
 | Playback: timing | A restart comes at 3.3 s instead of 14 s. The switch to a backup is timed only in the simulator (`continuous_tracks`). |
 
 ## New tests that accept what the product does

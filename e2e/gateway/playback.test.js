@@ -68,7 +68,7 @@ async function startMesh(test) {
 }
 
 /** Plays `SOURCE`, and calls `injectFault` at `FAULT_FRAME`. Returns each pair of exported frames that are not consecutive. */
-async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags = [], viewerFlags = [] }, injectFault) {
+async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags = [], viewerFlags = [], maxDamagedFrames = 0 }, injectFault) {
   const OUTPUT = join(createDirectory(), "out.ts");
   const viewer = spawnMoq(test, viewerUrl, "cam.hang", ["export", "ts", "--max-age=5s", ...viewerFlags], '> "$OUTPUT"', { OUTPUT });
   await viewer.waitForOutput(/(connected)/);
@@ -84,7 +84,7 @@ async function listDiscontinuities(test, { encoderUrl, viewerUrl, encoderFlags =
     const allIndexes = (await listFrames(recording, stream)).slice(0, -1).map((checksum) => SOURCE_FRAMES[stream].indexOf(checksum));
     // The exporter truncates the frame that it is writing when the broadcast ends, which can also damage the next one.
     const indexes = allIndexes.filter((index) => index >= 0);
-    assert(allIndexes.length - indexes.length <= 2, `stream ${stream} has damaged frames: ${allIndexes}`);
+    assert(allIndexes.length - indexes.length <= maxDamagedFrames, `stream ${stream} has damaged frames: ${allIndexes}`);
     if (indexes.length < allIndexes.length) test.diagnostic(`stream ${stream} has a damaged frame at ${allIndexes.indexOf(-1)}`);
     assert(indexes.length > FAULT_FRAME, `stream ${stream} has ${indexes.length} frames`);
     const pairs = indexes.slice(1).map((next, position) => ({ stream, previous: indexes[position], next }));
@@ -122,7 +122,7 @@ describe("playback", { concurrency: Math.min(availableParallelism(), 3) }, () =>
     test(`a restart of the encoder's gateway repeats no frame, on ${version}`, async (test) => {
       const { startServer } = await startMesh(test);
       const [ingest, egress] = [await startServer("0s", `127.0.0.1:${await findFreePort()}`), await startServer("0s")];
-      const flags = { encoderFlags: [`--connect-version=${version}`], viewerFlags: ["--linger=30s"] };
+      const flags = { encoderFlags: [`--connect-version=${version}`], viewerFlags: ["--linger=30s"], maxDamagedFrames: 2 };
 
       const discontinuities = await listDiscontinuities(test, { encoderUrl: ingest.url, viewerUrl: egress.url, ...flags }, async () => {
         ingest.child.kill("SIGTERM");
