@@ -19,7 +19,7 @@ use super::listing::BroadcastListing;
 use super::retired_hops::RetiredHops;
 use super::sources::{MAX_SOURCE, Sources};
 use crate::ids::derive_id;
-use crate::ingest::MAX_TRACKS;
+use crate::ingest::{MAX_TRACKS, is_same_broadcast};
 use crate::names::{TrackName, get_track_name};
 
 /// The web player reads a hop as a JavaScript number.
@@ -35,8 +35,8 @@ pub(super) struct Broadcast {
     pub bound_epochs: HashMap<Path, Epoch>,
     /// The number of live epochs that each track has from each source, unless it is zero.
     live_epoch_counts: BTreeMap<(Path, Source), u32>,
-    /// The number of listed epochs of each track that are not continuous, unless it is zero.
-    sparse_epoch_counts: HashMap<Path, u32>,
+    /// The number of listed epochs of each track and source that are not continuous, unless it is zero.
+    sparse_epoch_counts: HashMap<(Path, Source), u32>,
     /// The sources of its catalogs. Those are the only tracks that two encoders are sure to share.
     pub sources: Sources,
     pub history: SourceHistory,
@@ -89,10 +89,11 @@ impl Broadcast {
     pub(super) fn update_source(&mut self, change: &SourceChange) {
         let &SourceChange { ref track, source, is_continuous, previous_state, state } = change;
         if !is_continuous && !is_catalog(track) {
-            let count = self.sparse_epoch_counts.remove(track).unwrap_or(0)
+            let key = (track.clone(), source);
+            let count = self.sparse_epoch_counts.remove(&key).unwrap_or(0)
                 + u32::from(state != SourceState::Absent)
                 - u32::from(previous_state != SourceState::Absent);
-            self.sparse_epoch_counts.extend((count > 0).then(|| (track.clone(), count)));
+            self.sparse_epoch_counts.extend((count > 0).then_some((key, count)));
         }
         let sources = if is_catalog(track) { &mut self.sources } else { &mut self.track_sources };
         sources.update_track(source, previous_state, state);
@@ -105,10 +106,17 @@ impl Broadcast {
     /// Returns what the mesh has for a new encoder with `source_id`.
     pub(super) fn build_listing(&self, source_id: u64) -> BroadcastListing {
         let runs = [&self.sources, &self.track_sources].map(|sources| sources.find_latest_run(source_id));
-        BroadcastListing {
+        let mut listing = BroadcastListing {
             earlier_source: runs.into_iter().flatten().max().map(|(_, source)| source),
-            track_names: self.sparse_epoch_counts.keys().take(MAX_TRACKS).map(get_track_name).collect(),
+            ..Default::default()
+        };
+        for (track, source) in self.sparse_epoch_counts.keys().take(MAX_TRACKS) {
+            let is_from_encoder =
+                is_same_broadcast(source.id, source_id) || self.sources.find_source(source.id).is_some();
+            listing.foreign_track_names.extend((!is_from_encoder).then(|| get_track_name(track)));
+            listing.track_names.push(get_track_name(track));
         }
+        listing
     }
 
     pub(super) fn is_track_live(&self, track: &Path, source: Source) -> bool {

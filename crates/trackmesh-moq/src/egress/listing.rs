@@ -20,6 +20,8 @@ pub(crate) struct BroadcastListing {
     pub earlier_source: Option<Source>,
     /// The tracks of all sources that viewers may have requested by name. The encoder's catalog names its continuous ones.
     pub track_names: Vec<String>,
+    /// Those of them that may be from `pub`: their source has no catalog, and is not the encoder's.
+    pub foreign_track_names: Vec<String>,
 }
 
 pub(crate) struct ListingRequest {

@@ -47,8 +47,8 @@ pub(super) struct BroadcastCopy {
     pub policy: watch::Receiver<AccessPolicy>,
     /// Those of `--track`.
     pub extra_track_names: Vec<String>,
-    /// The tracks that other sources had when the copy began.
-    pub listed_track_names: Vec<String>,
+    /// The tracks that are requested only because a publisher without a catalog had them when the copy began.
+    pub foreign_track_names: Vec<String>,
     pub named_tracks: watch::Sender<NamedTracks>,
     /// Once the session has closed, until when the encoder's next one can continue its tracks.
     pub reconnection_deadline: watch::Receiver<Option<Instant>>,

@@ -173,19 +173,21 @@ impl Ingest {
             publisher,
             policy: self.context.policy.subscribe(),
             extra_track_names: self.context.config.extra_track_names.clone(),
-            listed_track_names: Vec::new(),
+            foreign_track_names: Vec::new(),
             named_tracks: watch::Sender::default(),
             reconnection_deadline: self.reconnection_deadline.subscribe(),
         };
         let context = self.context.clone();
         let copy_tracks = async move {
-            let BroadcastListing { earlier_source, track_names } = listing.await.unwrap_or_default();
+            let BroadcastListing { earlier_source, track_names, mut foreign_track_names } =
+                listing.await.unwrap_or_default();
             // An encoder that moves outranks its earlier session, and keeps its rank among the other encoders.
             if let Some(Source { id, start_time, .. }) = earlier_source.filter(|_| may_continue) {
                 (copy.source.id, copy.source.start_time) = (id, start_time.saturating_add(1));
                 copy.is_migration = true;
             }
-            copy.listed_track_names.clone_from(&track_names);
+            foreign_track_names.retain(|name| !copy.extra_track_names.contains(name));
+            copy.foreign_track_names = foreign_track_names;
             let requested_names =
                 context.egress.register_encoder(copy.prefix.clone(), copy.source.id, track_names);
             Arc::new(copy).copy_tracks(requested_names).await

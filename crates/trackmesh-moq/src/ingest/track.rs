@@ -82,7 +82,7 @@ pub(super) async fn copy_track(
     // An encoder may accept every name. Its empty track must not displace that of another publisher.
     if needs_first_groups
         && !is_continuous
-        && broadcast.listed_track_names.iter().any(|name| name == input.name())
+        && broadcast.foreign_track_names.iter().any(|name| name == input.name())
     {
         tokio::select! {
             biased;

@@ -159,3 +159,17 @@ async fn empty_track_of_an_encoder_does_not_displace_a_native_one() {
 
     assert_eq!(relay.list_tracks().len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_session_continues_a_track_that_has_no_group_yet() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let ([old_session, new_session, viewer], route) =
+        ([(); 3].map(|()| gateway.connect_client()), build_route());
+    let _old_track = publish_track(&old_session, &route, "events", &[]);
+    let _track = viewer.subscribe_track("cam", "events").await.unwrap();
+
+    let _new_track = publish_track(&new_session, &route, "events", &[]);
+
+    wait_until("the new session's track", || relay.list_tracks().len() == 2);
+}
