@@ -7,6 +7,8 @@ use std::ops::Range;
 
 /// Bounds the scan for a group that may not exist. It covers the latest group that an encoder can send, in groups of 300 ms.
 const MAX_SCAN_FETCHES: usize = 64;
+/// The distance of the second probe of an epoch whose length is unknown. An encoder retains about twice as many of video.
+const FIRST_STEP: u64 = 16;
 
 pub(super) struct GroupSearch {
     pub sequence: u64,
@@ -19,6 +21,8 @@ pub(super) struct GroupSearch {
     /// Whether a lower MoQ group is retained. Otherwise `sequence` has expired.
     has_predecessor: bool,
     scan_count: usize,
+    /// Bounds the distance of the next probe from the start of `candidates`. It doubles with each probe.
+    max_step: u64,
 }
 
 impl GroupSearch {
@@ -26,12 +30,20 @@ impl GroupSearch {
     pub(super) fn new(sequence: u64, end_group: u64, distance: u64) -> Self {
         let probe = end_group.saturating_sub(distance.max(1));
         let (candidates, empty_groups) = (0..end_group, probe..probe);
-        Self { sequence, end_group, candidates, empty_groups, has_predecessor: false, scan_count: 0 }
+        Self {
+            sequence,
+            end_group,
+            candidates,
+            empty_groups,
+            has_predecessor: false,
+            scan_count: 0,
+            max_step: u64::MAX,
+        }
     }
 
-    /// Searches an epoch whose length is unknown. The subscriber itself refuses the probes beyond its end.
+    /// Searches an epoch whose length is unknown. Each probe beyond its end can cost a round trip to its publisher.
     pub(super) fn for_whole_epoch(sequence: u64) -> Self {
-        Self::new(sequence, u32::MAX.into(), u64::MAX)
+        Self { max_step: FIRST_STEP, ..Self::new(sequence, u32::MAX.into(), u64::MAX) }
     }
 
     /// Returns the next mesh groups to fetch, at most `group_count`, or `None` if the mesh lacks the group.
@@ -66,7 +78,9 @@ impl GroupSearch {
     }
 
     fn bisect_candidates(&mut self) {
-        let probe = self.candidates.start.midpoint(self.candidates.end);
+        let Range { start, end } = self.candidates;
+        let probe = start.midpoint(end).min(start.saturating_add(self.max_step));
+        self.max_step = self.max_step.saturating_mul(2);
         self.empty_groups = probe..probe;
     }
 
@@ -91,12 +105,14 @@ mod tests {
                 [GroupSearch::new(sequence, 14, 23 - sequence), GroupSearch::for_whole_epoch(sequence)]
             };
             for mut search in (0..=23).flat_map(build_searches) {
-                let (sequence, mut is_found) = (search.sequence, false);
+                let (sequence, mut is_found, mut excess_count) = (search.sequence, false, 0);
                 while !is_found && let Some(groups) = search.get_next_groups(group_count) {
                     if groups.start < oldest_group {
                         search.record_expiry(oldest_group);
                         continue;
                     } else if groups.start >= 14 {
+                        excess_count += 1;
+                        assert!(excess_count <= 5, "group {sequence}: {excess_count} probes beyond the end");
                         search.record_end(groups.start);
                         continue;
                     }
