@@ -464,7 +464,8 @@ impl<C: Consumer> Role for Receiver<C> {
         self.client.sample_session_lag(context, slot, LagSample::Link(Chunk::decode_delay(inbound_delay)));
     }
 
-    fn finish_input(&mut self, context: &mut Context, _slot: Slot) {
+    fn finish_input(&mut self, context: &mut Context, slot: Slot) {
+        self.feed.handle_input(context.now, slot);
         self.feed.enforce_cache_limit(context);
     }
 

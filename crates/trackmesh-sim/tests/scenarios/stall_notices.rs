@@ -232,6 +232,38 @@ fn keyframes_on_a_slow_subscriber_link_cause_timely_notices() {
     });
 }
 
+/// The subscriber runs for 10 ms in every 700, so its own pauses could explain every overdue `ACK`.
+#[test]
+fn subscriber_that_is_short_of_cpu_notices_the_lag_of_its_session() {
+    run_cases(PHASES_MS, |simulation, &phase_ms| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        let tracks = [CAMERA, SCORE].map(|path| simulation.publish_track(chain.publisher, path, IDLE));
+        simulation.run_for(millis(5_000 + phase_ms))?;
+        throttle_hop(simulation, &chain, Hop::Subscriber, Some(12_500));
+        (0..60).for_each(|_| simulation.write_frame(tracks[0], true, 1_000));
+        simulation.run_for(millis(50))?;
+        let due_at = simulation.world.now();
+        simulation.write_frame(tracks[1], true, 10);
+        for _ in 0..4 {
+            simulation.world.pause_node(chain.subscriber);
+            simulation.run_for(millis(690))?;
+            simulation.world.resume_node(chain.subscriber);
+            simulation.run_for(millis(10))?;
+        }
+        let epoch = simulation.oracle.history.get_publication(tracks[1]).epoch;
+        let is_notice =
+            |event: &Event| matches!(event, Event::TrackInterrupted { epoch: other, .. } if *other == epoch);
+        let notice = iter_timed_events(simulation, chain.subscriber).find(|entry| is_notice(entry.1));
+        // The pending timeout and the period of the sweep.
+        check_at_most(
+            "the notice's delay",
+            notice.context("no notice")?.0.duration_since(due_at),
+            millis(2_500),
+        )
+        .map(drop)
+    });
+}
+
 #[test]
 fn short_delays_of_many_links_add_up() {
     run_cases([()], |simulation, ()| {

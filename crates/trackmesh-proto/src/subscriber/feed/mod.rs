@@ -58,6 +58,7 @@ struct Link {
     /// Whether each outstanding marker answers a request.
     markers: VecDeque<bool>,
     last_ack_at: Timestamp,
+    last_input_at: Timestamp,
     /// The longest time between two `ACK`s of its relay.
     heartbeat_interval: Duration,
     has_requested_rates: bool,
@@ -191,6 +192,7 @@ impl Feed {
                 scopes: smallvec![self.scope],
                 markers: VecDeque::new(),
                 last_ack_at: context.now,
+                last_input_at: context.now,
                 heartbeat_interval: context.timers.heartbeat_interval,
                 has_requested_rates: false,
                 has_changed_scopes: false,

@@ -59,17 +59,22 @@ impl Feed {
         self.links.iter_mut().filter(|link| link.slot == slot).for_each(|link| link.last_ack_at = now);
     }
 
+    /// Records that input of the session in `slot` has been read.
+    pub fn handle_input(&mut self, now: Timestamp, slot: Slot) {
+        self.links.iter_mut().filter(|link| link.slot == slot).for_each(|link| link.last_input_at = now);
+    }
+
     /// Checks the delay of the subscriber's own links, whose queues no `OVERDUE` can overtake. A `CLOCK` shows a queue
     /// only once it has passed through it, so the time for which the next `ACK` is overdue counts too.
     pub(super) fn check_link_delays(&mut self, context: &Context, id: TrackId) {
         let estimate_delay = |link: &Link| {
-            let wait = context.now.duration_since(link.last_ack_at + link.heartbeat_interval);
-            let is_local = wait.is_zero() || context.local_health.do_pauses_explain(context.now, wait);
-            link.requester.get_link_delay().saturating_add(if is_local {
-                0
-            } else {
-                Chunk::encode_delay(wait)
-            })
+            let due_at = link.last_ack_at + link.heartbeat_interval;
+            let mut wait = context.now.duration_since(due_at);
+            // After a pause the `ACK` may be the next unread message. Input that has preceded it was late in any case.
+            if !wait.is_zero() && context.local_health.do_pauses_explain(context.now, wait) {
+                wait = link.last_input_at.duration_since(due_at);
+            }
+            link.requester.get_link_delay().saturating_add(Chunk::encode_delay(wait))
         };
         if let Some(link_delay) = self.iter_routes(id).map(|(link, _)| estimate_delay(link)).min() {
             self.check_path_delay(context, id, 0, link_delay);
