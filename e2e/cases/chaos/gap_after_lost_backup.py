@@ -23,6 +23,7 @@ def check_gap(mesh):
     if not IS_CONTROL:
         backup.process.send_signal(signal.SIGSTOP)
     time.sleep(3)
+    main_start_s = time.monotonic()
     main.start_track(TRACK)
     time.sleep(1)
     backup.process.send_signal(signal.SIGCONT)
@@ -30,7 +31,11 @@ def check_gap(mesh):
     main.suspend_track(TRACK)
     time.sleep(3)
     subscriber.print_notices()
-    return not subscriber.get_notices("gap"), str(dict(subscriber.count_notices()))
+    # A frame that was unsent at the pause precedes the main source, so a gap may name its group and the next.
+    first_frames = (event for event in subscriber.events if event["event"] == "frame" and event["time_s"] < main_start_s)
+    max_group = max(event["group"] for event in first_frames) + 1
+    gaps = subscriber.get_notices("gap")
+    return all(gap["last_group"] <= max_group and not IS_CONTROL for gap in gaps), f"{dict(subscriber.count_notices())}, gaps {gaps}"
 
 
 run_case(check_gap)

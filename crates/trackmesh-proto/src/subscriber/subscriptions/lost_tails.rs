@@ -66,7 +66,9 @@ impl Subscriber {
                 QueryBody::History { stalls, .. } if stalls.iter().any(|stall| stall.next_seq <= cursor) => {
                     delivery.loss = Some(LossExtent::BeforeGroup(0))
                 }
-                QueryBody::Position { end_seq, .. } if *end_seq <= cursor && feed[id].known_end <= cursor => {
+                // An origin's 0 says nothing of the records that are still at the publisher.
+                QueryBody::Position { end_seq, .. } if *end_seq < cursor => {}
+                QueryBody::Position { end_seq, .. } if *end_seq == cursor => {
                     delivery.loss = Some(LossExtent::BeforeGroup(0))
                 }
                 QueryBody::History { expired_start: Some(start), .. } | QueryBody::Position { start, .. } => {
