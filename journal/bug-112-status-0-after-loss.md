@@ -8,6 +8,7 @@
 | A hub is down for 15 s, and the origin restarts or drains meanwhile | Only the origin knew of the outage, and reported it after 9.5 s. | It sends `OUTAGE` at once. The publisher keeps it, and asks each origin whether it is over. It fails if its cache drops a record of the outage first. |
 | An outage beyond the first hop | A transit relay forgot a lost neighbour's interest. | It passes `OUTAGE` toward the origin. Each relay on the way ends it if it sees the prefix requested again. |
 | An outage while others request the track, or a full link between relays | No relay told the publisher of a gap. | The subscriber's relay sends `DELIVERY(lost)`. An earlier subscriber of the relay that lost the link no longer counts as a replacement. |
+| An edge is frozen or down for 20 s, alone or with its hub, while others request the track | Its subscribers return on new sessions, whose fetches looked like rewinds. | `DELIVERY(lost_at_join)`, which any relay that saw the outage turns into `lost` ([124](bug-124-viewer-fails-flush.md)). |
 | A 7 MB frame takes 14 s on the second link, and the hub restarts after the exit | The flush ended after 10 s whatever was in flight beyond the first hop. | The subscriber's relay sends `DELIVERY(late)` for an ended track. The flush waits up to 5 s for `complete`, and otherwise fails. |
 
 A subscriber's own link, process and `max_lag` cause no report. Otherwise any one of 20,000 viewers would decide the status of every publisher that it watches. For that reason
@@ -25,4 +26,4 @@ lasts as much longer, plus 2.5 s after an outage. A relay that stops for good as
 Subscribers that return after a track's expiry get its tombstone. A report of that was not built: an origin no longer knows the publisher of such a track.
 A `flush` of a track that keeps running does not wait for a lag beyond the first hop. A loss that follows fails the next flush.
 
-**Tests.** `flush_reports::` and `e2e/cases/run.sh 112`. `subscriber_that_stays_cut_off_fails_the_flush_of_a_track_that_others_receive` is expected to fail.
+**Tests.** `flush_reports::` and `e2e/cases/run.sh 112`. `subscriber_that_stays_cut_off_fails_the_flush_of_a_track_that_others_receive` and `cut_that_precedes_a_track_fails_its_flush` are expected to fail.

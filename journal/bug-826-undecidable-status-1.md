@@ -21,4 +21,4 @@ A neighbour's unanswered `FETCH` also withholds `CONFIRM` if it is for a rewind,
 
 **Tests.** In `flush_results::`: `flush_of_two_separated_relays_succeeds_only_if_its_publisher_reaches_both` and
 `outage_of_the_only_origin_late_in_a_flush_fails_it_only_after_one_retention`. `survivor_of_two_relays_confirms_if_the_other_falls_silent` and
-`flush_reports::rewind_over_a_slow_link_of_the_origin_fails_no_flush` are expected to fail.
+`flush_reports::rewind_over_a_slow_link_of_the_origin_fails_no_flush` and `relay_that_stops_as_its_last_viewer_leaves_fails_no_flush` are expected to fail.

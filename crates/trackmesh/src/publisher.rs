@@ -113,8 +113,8 @@ impl Publisher {
     /// Waits until no relay's crash can lose the frames written so far. Relays recover frames from this publisher's
     /// cache, so that takes one retention (10 s) from the last write: do not await it between writes. Cancel-safe.
     ///
-    /// It fails with [`Error::FramesLost`], within another half of a retention, if any frame of this publisher has
-    /// expired while the mesh may have been unable to fetch it.
+    /// It fails with [`Error::FramesLost`], at most 25 s after the last write, if the mesh has lost any frame of
+    /// this publisher, or one has expired while the mesh may have been unable to fetch it.
     pub async fn flush(&self) -> Result<(), Error> {
         let shared = &self.driver.shared;
         let flush_id = shared.update(|state, now| state.role.core.request_flush(now));

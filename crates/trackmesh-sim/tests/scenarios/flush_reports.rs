@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::{ClientConfig, Limits, RelayConfig, Timers};
+use trackmesh_proto::wire::{Hello, Outage, Query, QueryBody, SessionMessage};
+use trackmesh_proto::{
+    ClientConfig, CloseCode, CloseReason, Endpoint, Limits, OriginId, PeerKind, PublisherCore, RelayConfig,
+    Scope, SessionOptions, Timers, Timestamp,
+};
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -306,4 +310,81 @@ fn outage_of_an_edge_with_its_hub_fails_the_flush_of_a_track_that_others_receive
     relays[1..].iter().for_each(|relay| simulation.world.restart_node(*relay));
     simulation.run_for(seconds(6))?;
     check_flush_result(simulation, clients, track, false)
+}
+
+// Bug 112 is open: the origin cannot tell the lost hub from one that has been removed.
+#[test]
+#[should_panic(expected = "`is_flushed` is true, `is_complete` is false")]
+fn cut_that_precedes_a_track_fails_its_flush() {
+    run_cases([seconds(20)], |simulation, &delay| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        simulation.oracle.conditions.allows_loss = true;
+        let idle = simulation.world.add_relay("idle");
+        simulation.world.add_link(idle, chain.relays[0], LinkConfig::default());
+        Break::Silent.inject(&mut simulation.world, chain.get_ends(Hop::Origin));
+        simulation.run_for(delay)?;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(1))?;
+        check_flush_result(simulation, [chain.publisher, chain.subscriber], track, false)
+    });
+}
+
+// Bug 826 is open: the viewer may be waiting for its relay.
+#[test]
+#[should_panic(expected = "the flush did not succeed")]
+fn relay_that_stops_as_its_last_viewer_leaves_fails_no_flush() {
+    run_cases([Fault::Crash], |simulation, fault| {
+        let (relays, [publisher, subscriber], track) = start_chain::<3>(simulation)?;
+        fault.inject(&mut simulation.world, [relays[1], relays[2]]);
+        simulation.set_interest(subscriber, &[]);
+        simulation.run_for(seconds(3))?;
+        simulation.end_track(track);
+        flush_and_exit(simulation, publisher).map(drop)
+    });
+}
+
+/// A fallback without `reports_drains` is older than `OUTAGE`, so its silence says nothing.
+#[test]
+fn unanswered_outage_is_a_loss_only_at_a_fallback_that_can_answer() {
+    for reports_drains in [false, true] {
+        let send = |core: &mut PublisherCore, now, session, message: SessionMessage| {
+            let mut input = Vec::new();
+            message.encode(&mut input);
+            core.handle_input(now, session, &input);
+        };
+        let open_session = |core: &mut PublisherCore, now, origin, reports_drains| {
+            let session =
+                core.open_session(now, SessionOptions { is_dialler: true, ..SessionOptions::default() });
+            let hello = Hello {
+                origin: Some(OriginId(origin)),
+                reports_drains,
+                ..Hello::new(PeerKind::Relay, "relay")
+            };
+            send(core, now, session, SessionMessage::Hello(hello.into()));
+            session
+        };
+        let mut now = Timestamp::ZERO;
+        let core = &mut PublisherCore::new(now, ClientConfig::default(), 1);
+        let (origin, track) =
+            (open_session(core, now, 1, true), core.create_track(now, parse_path(CAMERA)).unwrap());
+        let outage = Outage {
+            prefix: parse_path(CAMERA),
+            relay_id: "hub".into(),
+            is_isolation: false,
+            age: Some(Duration::ZERO),
+        };
+        send(core, now, origin, Query::new(0, Scope::ANY, QueryBody::Outage(outage)).into());
+        core.close_session(now, origin, CloseReason::new(CloseCode::ConnectionLost, ""));
+        let (fallback, mut output) = (open_session(core, now, 2, reports_drains), Vec::new());
+        for _ in 0..200 {
+            now = now + millis(100);
+            core.write_frame(now, track, true, &[0; 100]).unwrap();
+            core.handle_timeout(now);
+            while core.poll_writable(now).is_some() {
+                core.poll_output(now, fallback, &mut output, 1 << 20);
+            }
+            send(core, now, fallback, SessionMessage::Ack { bytes_read: output.len() as u64 });
+        }
+        assert_eq!(core.has_lost_records(), reports_drains);
+    }
 }
