@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moq_net::{Error, broadcast, origin};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -49,6 +50,8 @@ pub(super) struct BroadcastCopy {
     pub extra_track_names: Vec<String>,
     /// The tracks that are requested only because a publisher without a catalog had them when the copy began.
     pub foreign_track_names: Vec<String>,
+    /// The tracks that this gateway has denied since the copy began.
+    pub denied_names: Mutex<HashSet<String>>,
     pub named_tracks: watch::Sender<NamedTracks>,
     /// Once the session has closed, until when the encoder's next one can continue its tracks.
     pub reconnection_deadline: watch::Receiver<Option<Instant>>,
@@ -139,7 +142,10 @@ impl BroadcastCopy {
                 result => result.transpose()?,
             };
             match outcome {
-                None => output.end_epoch(),
+                None => {
+                    output.end_epoch();
+                    self.denied_names.lock().insert(name.clone());
+                }
                 Some(CopyOutcome::Unserved) => {}
                 Some(_) => (was_served, retry_delay) = (true, MIN_RETRY_DELAY),
             }
@@ -170,6 +176,13 @@ impl BroadcastCopy {
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
         Ok(path)
+    }
+
+    /// Returns whether the earlier groups of the track `name` may be from a denied period. A denied catalog stands for
+    /// the tracks that were not being copied.
+    pub(super) fn was_denied(&self, name: &str) -> bool {
+        let denied_names = self.denied_names.lock();
+        [name].iter().chain(&CATALOG_NAMES).any(|name| denied_names.contains(*name))
     }
 
     /// Delays the end of a group or track, if the session's close has caused its `error` and the encoder can return.

@@ -174,6 +174,7 @@ impl Ingest {
             policy: self.context.policy.subscribe(),
             extra_track_names: self.context.config.extra_track_names.clone(),
             foreign_track_names: Vec::new(),
+            denied_names: Default::default(),
             named_tracks: watch::Sender::default(),
             reconnection_deadline: self.reconnection_deadline.subscribe(),
         };

@@ -55,6 +55,9 @@ pub(super) async fn copy_track(
     // Only the newest group of a catalog is valid.
     let max_age = if is_catalog { Duration::ZERO } else { MAX_AGE };
     let (version, is_migration) = (broadcast.version, broadcast.is_migration && !was_absent);
+    // Both would copy earlier groups.
+    let [is_migration, was_absent] =
+        [is_migration, was_absent].map(|flag| flag && !broadcast.was_denied(input.name()));
     let find_start = |sequence| find_track_start(&input, sequence, version, is_migration, was_absent);
     let creation_delay = if is_migration { OVERLAP_FETCH_TIMEOUT } else { MAX_CREATION_DELAY };
     let is_continuous = broadcast.is_continuous(input.name()).await;

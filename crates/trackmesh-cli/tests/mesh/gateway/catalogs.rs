@@ -98,15 +98,16 @@ async fn copies_a_track_that_is_aborted_and_created_again() {
         camera.video = camera.broadcast.create_track(VIDEO_TRACK, track.info().clone()).unwrap();
         camera.start_group(next_sequence, "new").finish().unwrap();
 
-        // The MoQ libraries may confirm a subscription from the aborted track, and only then end it.
-        let receive_group = async || {
-            let mut track = viewer.subscribe_track(name, VIDEO_TRACK).await?;
-            Ok::<_, Error>((track.recv_group().await?.unwrap(), track))
-        };
+        // The MoQ libraries may confirm one subscription from the aborted track, and only then end it.
+        let mut may_end = true;
         let (mut group, _track) = await_with_timeout("the new track", async {
             loop {
-                if let Ok(result) = receive_group().await {
-                    return result;
+                let Ok(mut track) = viewer.subscribe_track(name, VIDEO_TRACK).await else { continue };
+                match track.recv_group().await {
+                    Ok(group) => return (group.unwrap(), track),
+                    Err(error) => {
+                        assert!(std::mem::take(&mut may_end), "a second subscription ended: {error}")
+                    }
                 }
             }
         })

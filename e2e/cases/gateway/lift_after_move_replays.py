@@ -1,0 +1,64 @@
+"""S18, M7: after a lift at its gateway, an encoder that has moved there publishes nothing of the denied period.
+
+The encoder moves at a drain. Later its new gateway denies the broadcast for `duration` seconds. A viewer at another gateway
+subscribes again whenever its subscription ends, and another fetches the denied groups after the lift.
+`control` connects the encoder to the second gateway from the start. `margin` is the time for the reload.
+"""
+import signal
+import time
+from collections import Counter
+from pathlib import Path
+
+from gateway_helpers import Camera, Gateway, MoqClient, Proxy, Relay, format_ranges, get_option, get_time_s, has_argument, run_main
+
+
+def set_deny_list(servers, text):
+    Path("deny.new").write_text(text)
+    Path("deny.new").replace("deny.toml")
+    for server in servers:
+        server.process.send_signal(signal.SIGHUP)
+
+
+def run_case():
+    set_deny_list([], "")
+    relay = Relay("relay", flags=["--deny-list", "deny.toml"]).wait_until_ready()
+    flags = ["--drain-timeout", "2s", "--deny-list", "deny.toml"]
+    first, second, egress = (Gateway(name, [relay], flags) for name in ("first", "second", "egress"))
+    deniers = [{"r": relay, "i": second, "e": egress}[name] for name in get_option("deniers", "i")]
+    load_balancer = Proxy(second if has_argument("control") else first)
+    camera = Camera(MoqClient(load_balancer, "publisher"))
+    viewer = MoqClient(egress)
+    tracks = {viewer.request_track(name, max_age_ms=10000): name for name in ("catalog.json", "video", "audio")}
+
+    def subscribe_again(event):
+        if event["event"] in ("track_error", "track_end"):
+            time.sleep(0.05)
+            tracks[viewer.request_track(tracks[event["id"]], max_age_ms=10000)] = tracks[event["id"]]
+
+    viewer.on_event = subscribe_again
+    time.sleep(4)
+    load_balancer.target = second
+    first.process.terminate()
+    time.sleep(8)
+    set_deny_list(deniers, 'prefixes = ["/match"]')
+    start_s = get_time_s()
+    time.sleep(get_option("duration", 5.0))
+    end_s = get_time_s()
+    set_deny_list(deniers, "")
+    time.sleep(6)
+    fetcher = MoqClient(egress)
+    for name in ("video", "audio"):
+        for group in {int(payload.split()[2]) for payload, time_s in dict(camera.sent_times).items() if name in payload and start_s < time_s < end_s}:
+            fetcher.request_track(name, command_type="fetch", group=group)
+    time.sleep(2)
+    fetched = {event["payload"] for event in fetcher.get_events("frame")}
+    counts = Counter(event["payload"] for event in viewer.get_events("frame") if event["payload"] in camera.sent_times)
+    assert any(camera.sent_times[payload] > end_s + 3 for payload in counts), "the viewer plays after the lift"
+    # The group that is open at the lift is allowed.
+    denied = [payload for payload in {*counts, *fetched} if start_s + get_option("margin", 0.3) < camera.sent_times[payload] < end_s - 1.1]
+    repeated = [payload for payload, count in counts.items() if count > 1]
+    audio = format_ranges(sorted(int(payload.split()[2]) for payload in counts if "audio" in payload))
+    return not denied and not repeated, f"{len(denied)} frames of the denied period, {len(repeated)} repeated frames; audio groups {audio}"
+
+
+run_main(run_case)
