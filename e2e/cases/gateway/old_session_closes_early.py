@@ -2,7 +2,7 @@
 
 By default the second gateway drains too, `delay` seconds after the first, so the stock client closes its first session.
 With `drain_timeout=500ms single`, only the first gateway drains. `control` is one drain of 10 s.
-`group_frames` is the length of a video group.
+`group_frames` is the length of a video group, and `version` is the encoder's.
 """
 import time
 
@@ -15,7 +15,7 @@ def run_case():
     flags, group_frames = ["--drain-timeout", get_option("drain_timeout", "10s")], get_option("group_frames", 60)
     gateways = [Gateway(name, [venue], flags) for name in ("first", "second", "third")]
     load_balancer = Proxy(gateways[0], udp_rtt_s=get_option("rtt", 0.0))
-    Camera(MoqClient(load_balancer, "publisher"), tracks={"video": group_frames, "audio": 1})
+    Camera(MoqClient(load_balancer, "publisher", get_option("version", "-")), tracks={"video": group_frames, "audio": 1})
     viewer = MoqClient(Gateway("egress", [edge]))
     request_ids = [viewer.request_track(name, max_age_ms=10000) for name in ("catalog.json", "video", "audio")]
     wait_until(lambda: "main video 2 2" in viewer.get_payloads(request_ids[1]), "the start of group 2", 30)

@@ -1,7 +1,7 @@
 """gateway.md: viewers keep their subscriptions if an encoder loses its connection and returns within 2 s.
 
 A WebSocket encoder is reset, and its next connection is delayed until `outage` seconds have passed. Its audio has
-`rate` groups a second. `control` has 50.
+`rate` groups a second. `control` has 50. `version` is the encoder's.
 """
 import contextlib
 import socket
@@ -28,7 +28,7 @@ def write_audio(camera, rate):
 def run_case():
     ingest, egress = start_two_sites()
     proxy = RecordingProxy(ingest)
-    camera = Camera(MoqClient(proxy, "publisher", scheme="ws"), tracks={"video": 30},
+    camera = Camera(MoqClient(proxy, "publisher", get_option("version", "-"), scheme="ws"), tracks={"video": 30},
                     catalog_extension={"audio": {"renditions": {"sound": {}}}})
     camera.send_command("track", track="sound")
     start_thread(write_audio, camera, 50 if has_argument("control") else get_option("rate", 100))

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moq_net::{Error, broadcast, origin};
+use moq_net::{Error, StreamError, broadcast, origin};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -19,6 +19,7 @@ use super::mesh_track::MeshTrack;
 use super::recreation::wait_for_recreation;
 use super::source_ids::is_anonymous;
 use super::track::{CopyOutcome, copy_track};
+use crate::context::Phase;
 use crate::names::{TrackName, build_track_path, get_broadcast_name, get_broadcast_prefix};
 use crate::refusal::Refusal;
 
@@ -46,6 +47,7 @@ pub(super) struct BroadcastCopy {
     /// Only this broadcast's tracks belong to it, so it is ranked, and stalls, apart from the session's others.
     pub source: Source,
     pub policy: watch::Receiver<AccessPolicy>,
+    pub phase: watch::Receiver<Phase>,
     /// Those of `--track`.
     pub extra_track_names: Vec<String>,
     /// The tracks that are requested only because a publisher without a catalog had them when the copy began.
@@ -187,7 +189,13 @@ impl BroadcastCopy {
 
     /// Delays the end of a group or track, if the session's close has caused its `error` and the encoder can return.
     pub(super) async fn wait_for_reconnection(&self, error: &Error) {
-        if matches!(error, Error::Stream(_) | Error::Timeout | Error::Old) || is_anonymous(self.source) {
+        let may_be_close = match error {
+            // An IETF client that leaves after `GOAWAY` cancels its streams first.
+            Error::Stream(StreamError::Cancel) => *self.phase.borrow() != Phase::Serving,
+            Error::Stream(_) | Error::Timeout | Error::Old => false,
+            _ => true,
+        };
+        if !may_be_close || is_anonymous(self.source) {
             return;
         }
         let mut deadline = self.reconnection_deadline.clone();

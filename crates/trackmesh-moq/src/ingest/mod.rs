@@ -172,6 +172,7 @@ impl Ingest {
             source: Source { id: source_id, ..publisher.create_source(self.source_priority) },
             publisher,
             policy: self.context.policy.subscribe(),
+            phase: self.context.phase.subscribe(),
             extra_track_names: self.context.config.extra_track_names.clone(),
             foreign_track_names: Vec::new(),
             denied_names: Default::default(),

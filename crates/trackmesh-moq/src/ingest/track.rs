@@ -15,6 +15,7 @@ use super::catalog::{COMPRESSED_CATALOG_NAME, Catalog, is_catalog_name};
 use super::group_queue::GroupQueue;
 use super::mesh_track::MeshTrack;
 use super::track_start::{OVERLAP_FETCH_TIMEOUT, REORDER_DURATION, TrackStart, find_track_start};
+use crate::lite::Draft;
 use crate::message::{MAX_PAYLOAD_BYTES, Message};
 use crate::origin::MAX_RECOVERY_AGE;
 use crate::refusal::Refusal;
@@ -65,8 +66,10 @@ pub(super) async fn copy_track(
         broadcast.wait_for_catalogs(|tracks| is_continuous && !tracks.is_continuous(input.name())).await;
         sleep(KEEPALIVE_INTERVAL).await;
     };
-    // Without a start, moq-lite 03 to 05 begin at the newest group.
-    let start = (was_absent && !is_catalog && version.is_lite()).then_some(track::Position::group(0));
+    // Without a start, moq-lite 03 to 05 begin at the newest group. They fetch earlier ones slowly, or not at all.
+    let needs_backlog = was_absent && version.is_lite()
+        || is_migration && Draft::from_version(version).is_some_and(Draft::starts_at_newest_group);
+    let start = (needs_backlog && !is_catalog).then_some(track::Position::group(0));
     let mut request = pin!(async {
         tokio::select! {
             result = input.subscribe(track::Subscription::default().with_max_age(max_age).with_start(start)) => result.ok(),

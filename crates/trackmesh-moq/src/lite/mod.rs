@@ -21,7 +21,8 @@ use self::announcements::AnnouncementStream;
 use self::retractions::Retractions;
 pub(crate) use self::transport::FilteredTransport;
 use self::transport::{ReplayedStream, RequestStream};
-use self::wire::{Draft, Request};
+pub(crate) use self::wire::Draft;
+use self::wire::Request;
 use crate::egress::{NEWEST_GROUP, StartRequest};
 use crate::names::{build_track_path, parse_broadcast_prefix};
 

@@ -14,7 +14,7 @@ const TRACK_STREAM: u64 = 6;
 
 /// The number of a moq-lite draft.
 #[derive(Clone, Copy)]
-pub(super) struct Draft(u64);
+pub(crate) struct Draft(u64);
 
 /// The first message of a stream that a client has opened.
 #[derive(Debug, PartialEq)]
@@ -65,9 +65,14 @@ fn encode_message(message_type: Option<u64>, body: &[u8]) -> Vec<u8> {
 }
 
 impl Draft {
-    pub(super) fn from_version(version: Version) -> Option<Self> {
+    pub(crate) fn from_version(version: Version) -> Option<Self> {
         let number = version.code().wrapping_sub(0xff0d_ad00);
         (1..=6).contains(&number).then_some(Self(number))
+    }
+
+    /// Returns whether a subscription that names no group ignores its max age at its start.
+    pub(crate) fn starts_at_newest_group(self) -> bool {
+        self.0 <= 5
     }
 
     /// Decodes the start of a stream. Returns `None` if `input` is too short.

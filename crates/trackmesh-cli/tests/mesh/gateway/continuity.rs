@@ -44,10 +44,20 @@ async fn new_session_continues_the_open_group_after_a_drain_has_closed_the_old_o
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn new_session_supplies_an_outage_of_two_seconds_in_short_groups() {
+    check_outage("moq-lite-06").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_session_supplies_an_outage_on_a_version_without_fetches() {
+    check_outage("moq-lite-04").await;
+}
+
+async fn check_outage(encoder_version: &str) {
     let relay = Relay::start("r0", &[]);
     let gateway = Gateway::start(&relay, &[]);
-    let ([old_session, new_session, viewer], route) =
-        ([(); 3].map(|()| gateway.connect_client()), build_route());
+    let [old_session, new_session] =
+        [(); 2].map(|()| gateway.connect_with_version("http", "/", encoder_version));
+    let (viewer, route) = (gateway.connect_client(), build_route());
     let [old_camera, new_camera] =
         [old_session.publish_camera_with("cam", route.clone()), new_session.create_camera("cam")];
     let mut track = viewer.subscribe_track("cam", VIDEO_TRACK).await.unwrap();
