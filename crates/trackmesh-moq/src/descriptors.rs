@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trackmesh_service::count_session_descriptors;
 
@@ -15,11 +16,13 @@ pub(crate) struct DescriptorBudget {
 }
 
 impl DescriptorBudget {
-    pub(crate) fn new(descriptor_limit: u64) -> Self {
+    pub(crate) fn new(descriptor_limit: u64, relay_count: usize) -> Self {
+        // Each thread keeps its scheduler statistics open, and the subscriber and the watcher dial every relay.
+        let own_count = Handle::current().metrics().num_workers() + 2 * relay_count;
+        let shared_count = count_session_descriptors(descriptor_limit).saturating_sub(own_count).max(1);
         let reserved_count = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
-        let [shared_permits, reserved_permits] =
-            [count_session_descriptors(descriptor_limit), reserved_count]
-                .map(|count| Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS))));
+        let [shared_permits, reserved_permits] = [shared_count, reserved_count]
+            .map(|count| Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS))));
         Self { descriptor_limit, shared_permits, reserved_permits }
     }
 

@@ -63,7 +63,7 @@ impl Gateway {
         let (egress, egress_handle) = Egress::connect(&config, policy.subscribe(), token.subscribe()).await?;
         let (phase, sessions, load) = Default::default();
         let context = Arc::new(Context {
-            descriptors: DescriptorBudget::new(config.descriptor_limit),
+            descriptors: DescriptorBudget::new(config.descriptor_limit, config.relays.len()),
             config,
             token,
             certificate,

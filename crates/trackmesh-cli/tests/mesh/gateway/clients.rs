@@ -84,7 +84,7 @@ impl Gateway {
         })
     }
 
-    fn start_with_spawner(
+    pub fn start_with_spawner(
         relay_address: &str,
         flags: &[&str],
         spawn_process: impl FnOnce(&[&str]) -> Process,

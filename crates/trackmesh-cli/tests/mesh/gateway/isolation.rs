@@ -4,7 +4,7 @@ use moq_tokio::moq_net::origin;
 use trackmesh::{ClientOptions, Publisher, TrackOptions};
 
 use super::clients::{Gateway, await_with_timeout, expect_group, read_frame};
-use crate::harness::{ConfigDirectory, JsonPublisher, JsonSubscriber, Relay, wait_until};
+use crate::harness::{ConfigDirectory, JsonPublisher, JsonSubscriber, Process, Relay, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn serves_other_broadcasts_after_a_retraction_below_an_idle_encoder() {
@@ -154,10 +154,18 @@ async fn encoders_leave_descriptors_for_a_reload() {
     let directory = ConfigDirectory::create("");
     let deny_list = directory.get_path("deny.toml");
     std::fs::write(&deny_list, "").unwrap();
-    let gateway = Gateway::start_with_descriptor_limit(&relay, 64, &["--deny-list", &deny_list]);
+    let gateway = Gateway::start_with_spawner(&relay.address, &["--deny-list", &deny_list], |arguments| {
+        // Each thread takes a descriptor too.
+        let script = r#"ulimit -n 96; TOKIO_WORKER_THREADS=32 exec "$0" "$@""#;
+        Process::spawn_command(
+            Process::create_command("sh")
+                .args(["-c", script, env!("CARGO_BIN_EXE_trackmesh")])
+                .args(arguments),
+        )
+    });
 
     // A QUIC client takes a descriptor only while it requests the certificate's fingerprint.
-    let encoders = Vec::from_iter((1..=64).map(|session_count| {
+    let encoders = Vec::from_iter((1..=96).map(|session_count| {
         let encoder = gateway.connect_client();
         gateway.wait_for_metric("gateway_sessions", session_count);
         encoder
@@ -167,9 +175,9 @@ async fn encoders_leave_descriptors_for_a_reload() {
         indexed_encoders.map(|(index, encoder)| encoder.publish_camera(&format!("cam-{index}"))),
     );
 
-    // Each has two tracks. The first 24 take the descriptors of clients, and the next 8 reserved ones.
-    wait_until("the tracks", || relay.list_tracks().len() > 2 * 24);
-    gateway.process.wait_for_stderr("descriptor limit of 64");
+    // Each has two tracks. The first 14 take the descriptors of clients, and the next 12 reserved ones.
+    wait_until("the tracks", || relay.list_tracks().len() > 2 * 14);
+    gateway.process.wait_for_stderr("descriptor limit of 96");
     gateway.process.send_signal(nix::sys::signal::Signal::SIGHUP);
     gateway.process.wait_for_stderr("configuration reloaded");
 }
