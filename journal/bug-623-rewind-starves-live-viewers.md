@@ -8,7 +8,8 @@ readers wait for the repairs.
 
 **Fix.** While the session's backlog shrinks (622), a live stream that has waited three quarters of `max_lag` precedes its repairs. One that has been
 on time for 5 s always precedes a fetch of records that are over 15 s old, which no recovery needs. A transit relay does not have those records, so the age is
-estimated from the record rate of the last 5 s. An overestimate needs a rate that has fallen, and the live stream then takes little.
+estimated from the record rate of the last 5 s. An overestimate needs a rate that has fallen, and the live stream then takes little. The stream of a reader that began with a rewind does not count,
+or that reader's later fetches would wait behind records that it cannot use yet.
 
 **Tried.** Giving every fetch beside such a stream only spare capacity caused 627. Without any such class, the live viewer lagged by up to 7 s.
 

@@ -92,14 +92,6 @@ impl Cursor {
         track.log.find_first_written(since) <= Some(self.next_seq)
     }
 
-    /// Returns whether a fetch from `seq` is older than any recovery, while the live stream has readers that do not need it.
-    pub(super) fn is_long_rewind(&self, context: &Context, track: &Track, seq: Seq) -> bool {
-        let retention = context.timers.retention;
-        context.now >= self.changed_at + retention / 2
-            && self.is_on_time(context, track)
-            && track.log.estimate_age(context.now, seq, retention / 2) > retention / 2 * 3
-    }
-
     /// Returns the `queue_delay` of a chunk, if the next live record arrived at `arrival`.
     #[inline]
     pub(super) fn get_queue_delay(&self, now: Timestamp, track: &Track, arrival: Timestamp) -> u8 {

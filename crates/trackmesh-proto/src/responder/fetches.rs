@@ -12,9 +12,9 @@ use crate::collections::ShardedMap;
 use crate::context::Context;
 use crate::limits::MAX_FETCHES_PER_TRACK;
 use crate::statistics::Counter;
-use crate::store::{EntryId, TrackId, TrackStore};
+use crate::store::{EntryId, Track, TrackId, TrackStore};
 use crate::wire::{Fetch, FetchRange, TrackMessage};
-use crate::{CloseCode, CloseReason, FetchId};
+use crate::{CloseCode, CloseReason, FetchId, Timestamp};
 
 #[derive(Debug, Default)]
 pub(super) struct FetchJobs {
@@ -24,6 +24,8 @@ pub(super) struct FetchJobs {
     pub overdue_tracks: BTreeSet<TrackId>,
     /// The tracks whose fetches are all long rewinds. Their live records go first while the session has spare capacity.
     pub background_tracks: BTreeSet<TrackId>,
+    /// Until when the live streams count as those of a rewinding reader, which cannot use them before its repairs.
+    foreground_until: Timestamp,
     cancelled_ids: Vec<FetchId>,
     /// Jobs and unsent cancellations.
     count: usize,
@@ -37,6 +39,12 @@ impl FetchJobs {
     pub fn get_jobs(&self, id: TrackId) -> &[FetchRange] {
         self.by_track.get(&id).map_or(&[], Vec::as_slice)
     }
+}
+
+/// Returns whether `range` is older than any recovery.
+fn is_long_rewind(context: &Context, track: &Track, range: &FetchRange) -> bool {
+    let window = context.timers.retention / 2;
+    track.log.estimate_age(context.now, range.seqs.start, window) > 3 * window
 }
 
 impl Responder {
@@ -60,7 +68,11 @@ impl Responder {
         if let Some(id) = id
             && let Some(entry) = self.cursors.find(id)
         {
-            if !self.cursors[entry].is_long_rewind(context, &store[id], range.seqs.start) {
+            let (cursor, track) = (&self.cursors[entry], &store[id]);
+            let has_live_reader = context.now >= cursor.changed_at + context.timers.retention / 2
+                && context.now >= self.fetches.foreground_until
+                && cursor.is_on_time(context, track);
+            if !(has_live_reader && is_long_rewind(context, track, &range)) {
                 self.fetches.background_tracks.remove(&id);
             } else if job_count == 0 {
                 self.fetches.background_tracks.insert(id);
@@ -100,6 +112,11 @@ impl Responder {
     ) {
         let id = self.cursors[entry].track;
         let mut jobs = self.fetches.by_track.remove(&id).unwrap_or_default();
+        if !self.fetches.background_tracks.contains(&id)
+            && jobs.first().is_some_and(|job| is_long_rewind(context, &provider.get_store()[id], job))
+        {
+            self.fetches.foreground_until = context.now + context.timers.retention;
+        }
         // Every new record wakes the fetches beyond `known_end`, so the first that has to wait decides for its scope.
         let (known_end, mut waiting_scope) = (provider.get_store()[id].known_end, None);
         jobs.retain_mut(|job| {
