@@ -1,4 +1,4 @@
-# 614: a client on a busy host never left a full link (open for relays)
+# 614: a client on a busy host never left a full link (partly open for relays)
 
 **Found by** an independent model tester (admitted defects). Beside 24 busy loops, a subscriber lost 30% although its fallback was idle.
 
@@ -9,8 +9,10 @@ for lag. In the tester's script it ran for under 1% and waited for 6 to 21%, so 
 of delay.
 
 **Tried.** The same rule for relays let 14 moves cost 24% of the frames in
-`cpu_overload::relays_on_saturated_shared_cores_deliver_what_they_would_without_moves`, so they keep the stricter one. A fallback relay that
-waits for a core for 10% of the time therefore still takes no client.
+`cpu_overload::relays_on_saturated_shared_cores_deliver_what_they_would_without_moves`, so they keep the stricter one unless they run for under 2% of the time.
+With that limit the test has no move.
+
+**Open.** A fallback relay that runs for longer, and waits for a core for 10% of the time, still takes no client.
 
 **Test.** `client_moves::lightly_loaded_node_beside_busy_loops_takes_part_in_a_move` failed its 2 client cases before.
-`lightly_loaded_fallback_beside_many_busy_loops_takes_a_client` is expected to fail.
+So did both of `lightly_loaded_fallback_beside_many_busy_loops_takes_a_client`. `working_fallback_beside_busy_loops_takes_a_client` is expected to fail.

@@ -9,6 +9,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RUNNABLE_RATIO: f64 = 0.8;
 /// A smaller share of a sample in the run queue is wake-up latency, which can exceed an idle thread's run time.
 const MIN_WAIT_RATIO: f64 = 0.1;
+/// A thread that runs for a smaller share of a sample keeps up with its input, unless it is saturated.
+const MIN_RUN_RATIO: f64 = 0.02;
 
 /// The totals since a thread started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,7 +45,7 @@ impl CpuMonitor {
                 let run_ratio = to_ratio(times.run_time.saturating_sub(previous.run_time));
                 let wait_ratio = to_ratio(times.wait_time.saturating_sub(previous.wait_time));
                 self.is_saturated = run_ratio + wait_ratio > MAX_RUNNABLE_RATIO;
-                self.is_saturated || wait_ratio > run_ratio.max(MIN_WAIT_RATIO)
+                self.is_saturated || run_ratio > MIN_RUN_RATIO && wait_ratio > run_ratio.max(MIN_WAIT_RATIO)
             });
         }
         self.is_short_of_cpu

@@ -134,16 +134,20 @@ fn subscriber_leaves_a_slow_link_only_once_neither_it_nor_its_fallback_is_short_
 
 fn check_move_beside_busy_loops(
     simulation: &mut Simulation,
-    &(is_fallback, busy_loop_count): &(bool, usize),
+    &(is_fallback, busy_loop_count, has_viewer): &(bool, usize, bool),
 ) -> Result<Duration> {
     let world = &mut simulation.world;
     let [origin, edge, fallback] = ["origin", "edge", "fallback"].map(|id| world.add_relay(id));
     [edge, fallback].into_iter().for_each(|relay| world.add_link(relay, origin, LinkConfig::default()));
     let publisher = world.add_publisher("encoder", &[origin]);
     let viewer = world.add_subscriber("viewer", &[edge, fallback]);
-    let config = HostConfig { core_count: 1, cost_factor: 1.0 };
+    let config = HostConfig { core_count: 1, cost_factor: if has_viewer { 20.0 } else { 1.0 } };
     let host = world.add_host(config, &[if is_fallback { fallback } else { viewer }]);
     world.set_busy_loop_count(host, busy_loop_count);
+    if has_viewer {
+        let other_viewer = world.add_subscriber("other-viewer", &[fallback]);
+        simulation.set_interest(other_viewer, &["/league"]);
+    }
     simulation.set_interest(viewer, &["/league"]);
     simulation.run_for(seconds(3))?;
     simulation.publish_track(publisher, "/league/camera", Encoding::Constant.build_pattern(1_600));
@@ -156,14 +160,19 @@ fn check_move_beside_busy_loops(
 
 #[test]
 fn lightly_loaded_node_beside_busy_loops_takes_part_in_a_move() {
-    run_cases(iproduct!([false, true], [2, 4]), check_move_beside_busy_loops);
+    run_cases(iproduct!([false, true], [2, 4], [false]), check_move_beside_busy_loops);
 }
 
-// Bug 614 is open for relays.
+#[test]
+fn lightly_loaded_fallback_beside_many_busy_loops_takes_a_client() {
+    run_cases(iproduct!([true], [8, 24], [false]), check_move_beside_busy_loops);
+}
+
+// Bug 614 is open for a relay that runs for over 2% of the time.
 #[test]
 #[should_panic(expected = "needless gap")]
-fn lightly_loaded_fallback_beside_many_busy_loops_takes_a_client() {
-    run_cases(iproduct!([true], [8, 24]), check_move_beside_busy_loops);
+fn working_fallback_beside_busy_loops_takes_a_client() {
+    run_cases(iproduct!([true], [2, 3, 4], [true]), check_move_beside_busy_loops);
 }
 
 #[test]
