@@ -29,4 +29,4 @@ A publisher does the same, and starts each track at the cursor of the session th
 **Open.** Each trial adds 2.5 s to the backlog, so with four or more slow relays some frames can expire before the split. No fix was tried for tracks of one share, or for many prefixes; they need a new kind of interest class.
 
 **Test.** `client_splits::subscriber_that_needs_many_relays_loses_nothing_before_its_split`, and the two tests of three and four relays before it.
-`subscriber_with_unequal_relays_uses_those_that_suffice` has the tester's case. `subscriber_with_many_slow_relays_loses_nothing_while_it_tries_them` is expected to fail, and the row of `e2e/cases/run.sh 613` with one share too.
+`subscriber_with_unequal_relays_uses_those_that_suffice` has the tester's case. `subscriber_with_many_slow_relays_loses_nothing_while_it_tries_them` is expected to fail, as are the rows of `e2e/cases/run.sh 613` with one share and with 5,000 prefixes.

@@ -1,6 +1,7 @@
 //! A fixed slice of the random scenarios, and the saved ones.
 
 use strum::VariantNames;
+use trackmesh_sim::millis;
 use trackmesh_sim::runner::{run_scenario, run_scenarios, run_seeds};
 use trackmesh_sim::scenario::{Fault, Scenario};
 
@@ -78,9 +79,13 @@ fn saved_scenarios_pass() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn run_failing_scenario(name: &str) {
+fn load_failing_scenario(name: &str) -> Scenario {
     let path = format!("{}/../../journal/failing-scenarios/{name}.ron", env!("CARGO_MANIFEST_DIR"));
-    let report = run_scenarios(vec![Scenario::load_file(path.as_ref()).unwrap()]);
+    Scenario::load_file(path.as_ref()).unwrap()
+}
+
+fn run_failing_scenarios(scenarios: Vec<Scenario>) {
+    let report = run_scenarios(scenarios);
     assert!(report.failures.is_empty(), "the scenario of an open bug fails: {report}");
 }
 
@@ -88,5 +93,27 @@ fn run_failing_scenario(name: &str) {
 #[test]
 #[should_panic(expected = "the scenario of an open bug fails")]
 fn scenario_late_start_701524_passes() {
-    run_failing_scenario("late-start-701524");
+    run_failing_scenarios(vec![load_failing_scenario("late-start-701524")]);
+}
+
+// Bug 633 is open. It is a race, so the last action starts at several times.
+#[test]
+#[should_panic(expected = "duplicate bytes")]
+fn scenario_crossing_fetch_706017_passes() {
+    let scenarios = (0..300).map(|index| {
+        let mut scenario = Scenario { seed: index, ..load_failing_scenario("crossing-fetch-706017") };
+        let start = &mut scenario.actions.last_mut().unwrap().start;
+        *start = *start + millis(index) - millis(150);
+        scenario
+    });
+    run_failing_scenarios(scenarios.collect());
+}
+
+// Bug 634 is open. It shows with about one seed of 30.
+#[test]
+#[should_panic(expected = "needless gap")]
+fn scenario_skip_over_evicted_groups_310_passes() {
+    let scenarios =
+        (0..200).map(|seed| Scenario { seed, ..load_failing_scenario("skip-over-evicted-groups-310") });
+    run_failing_scenarios(scenarios.collect());
 }
