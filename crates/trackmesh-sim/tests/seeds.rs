@@ -117,3 +117,10 @@ fn scenario_skip_over_evicted_groups_310_passes() {
         (0..200).map(|seed| Scenario { seed, ..load_failing_scenario("skip-over-evicted-groups-310") });
     run_failing_scenarios(scenarios.collect());
 }
+
+// Bug 234 is open.
+#[test]
+#[should_panic(expected = "switch loses frames silently")]
+fn scenario_held_epoch_of_one_source_713307_passes() {
+    run_failing_scenarios(vec![load_failing_scenario("held-epoch-of-one-source-713307")]);
+}
