@@ -31,8 +31,8 @@ const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Broadcast {
     /// The listed tracks.
     pub tracks: HashSet<Path>,
-    /// The epoch that this announcement has served, for each track that is listed or has viewers.
-    pub bound_epochs: HashMap<Path, Epoch>,
+    /// The epoch that this announcement has served, for each track that is listed or has viewers, with its source unless it is native.
+    pub bound_epochs: HashMap<Path, (Epoch, Option<Source>)>,
     /// The number of live epochs that each track has from each source, unless it is zero.
     live_epoch_counts: BTreeMap<(Path, Source), u32>,
     /// The number of listed epochs of each track and source that are not continuous, unless it is zero.
@@ -186,7 +186,6 @@ impl Broadcast {
             && selected.id == bound.id
             && (self.sources.is_live(bound) || is_viewed())
         {
-            self.clear_bindings();
             self.bound_source = Some(selected);
         }
     }
@@ -204,11 +203,9 @@ impl Broadcast {
 
     /// Binds `track` to `epoch`, and the broadcast to its `source`, which is `None` for a native track.
     pub(super) fn bind_track(&mut self, track: &Path, epoch: Epoch, source: Option<Source>) -> Binding {
-        if source.is_some_and(|source| self.is_other_session(source)) {
-            return Binding::Serve;
-        }
+        let is_other_session = source.is_some_and(|source| self.is_other_session(source));
         let selected = self.sources.select_source(self.bound_source);
-        if source.is_some() && selected.is_some() && source != self.bound_source {
+        if source.is_some() && selected.is_some() && source != self.bound_source && !is_other_session {
             if source != selected {
                 return Binding::Wait;
             } else if self.bound_source.is_some() {
@@ -216,8 +213,15 @@ impl Broadcast {
             }
             self.bound_source = source;
         }
-        let is_bound = *self.bound_epochs.entry(track.clone()).or_insert(epoch) == epoch;
-        if is_bound { Binding::Serve } else { Binding::Restart }
+        let binding = self.bound_epochs.entry(track.clone()).or_insert((epoch, source));
+        // Each session of the bound encoder has its own epoch of the same track.
+        if let (Some(old), Some(new), Some(bound)) = (binding.1, source, self.bound_source)
+            && old != new
+            && [old.id, new.id] == [bound.id; 2]
+        {
+            *binding = (epoch, source);
+        }
+        if binding.0 == epoch { Binding::Serve } else { Binding::Restart }
     }
 
     /// Returns whether another source is selected and live. An idle one does not count, because a break removes the

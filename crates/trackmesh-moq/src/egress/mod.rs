@@ -358,7 +358,11 @@ impl Egress {
             Event::Gap(gap) => self.get_track(&gap.track).handle_gap(gap.first_group),
             Event::TrackEnded { track, reason, .. } => self.handle_track_end(&track, reason),
             Event::TrackStarted { track, epoch, group, frame, source, .. } => {
-                self.get_track(&track).handle_start(source, epoch, group, frame);
+                if self.get_track(&track).handle_start(source, epoch, group, frame) {
+                    self.directory.update_broadcast(&get_broadcast_prefix(&track), |entry| {
+                        entry.bound_epochs.insert(track.clone(), (epoch, Some(source)))
+                    });
+                }
                 self.serve_waiting_request(&track);
             }
             // A path that is covered again starts at the first frame of a group.

@@ -183,8 +183,8 @@ impl EgressTrack {
     }
 
     /// Starts `epoch` at frame `index` of `group`. It continues the MoQ track of a superseded epoch if `source` is another
-    /// session of the same encoder.
-    pub(super) fn handle_start(&mut self, source: Source, epoch: Epoch, group: u64, index: u64) {
+    /// session of the same encoder, and returns whether it does.
+    pub(super) fn handle_start(&mut self, source: Source, epoch: Epoch, group: u64, index: u64) -> bool {
         let previous_source = std::mem::replace(&mut self.source, source);
         self.open_group.start_epoch(epoch, group, index);
         // A session's next epoch starts at the track's newest group. An earlier one is of a restarted track, even if it is identical.
@@ -201,10 +201,12 @@ impl EgressTrack {
                 self.lost_sources.pop_if(|lost| lost.source == previous_source);
                 writer.await_next_epoch(!self.tail.has_recent_frame());
                 self.open_group.get_frames().iter().for_each(|frame| writer.write_frame(frame));
+                return true;
             }
             (true, _) => self.end_writer(false),
             (false, _) => {}
         }
+        false
     }
 
     pub(super) fn handle_end(&mut self, reason: EndReason) {

@@ -173,3 +173,27 @@ async fn new_session_continues_a_track_that_has_no_group_yet() {
 
     wait_until("the new session's track", || relay.list_tracks().len() == 2);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn retracts_a_broadcast_whose_native_track_restarts_after_the_encoder_has_moved() {
+    let relay = Relay::start("r0", &[]);
+    let gateway = Gateway::start(&relay, &[]);
+    let ([old_session, new_session, viewer], route) =
+        ([(); 3].map(|()| gateway.connect_client()), build_route());
+    let [mut old_publisher, mut new_publisher] = [(); 2].map(|()| JsonPublisher::spawn(&[&relay], &[]));
+    let _old_catalog = publish_track(&old_session, &route, "catalog.json", &["{}"]);
+    gateway.wait_for_payload("cam", "catalog.json", "{}").await;
+    let mut catalog = viewer.subscribe_track("cam", "catalog.json").await.unwrap();
+    expect_group(&mut catalog, 0, "{}").await;
+    old_publisher.write_frame("/cam/score", true, b"old");
+    wait_until("the native track", || relay.list_tracks().len() == 2);
+    let mut track = viewer.subscribe_track("cam", "score").await.unwrap();
+    expect_group(&mut track, 0, "old").await;
+    let broadcast = viewer.viewed.routed_broadcast("cam").await.unwrap();
+    let _new_catalog = publish_track(&new_session, &route, "catalog.json", &["{}", r#"{"moved":1}"#]);
+    expect_group(&mut catalog, 1, r#"{"moved":1}"#).await;
+
+    new_publisher.write_frame("/cam/score", true, b"new");
+
+    await_with_timeout("the retraction", broadcast.closed()).await;
+}
