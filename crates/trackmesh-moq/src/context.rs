@@ -61,4 +61,12 @@ pub(crate) enum Phase {
     /// Clients have this long to move to another gateway.
     Draining(Duration),
     Stopping,
+    /// Follows `Stopping` if the process exits without waiting for its encoders' tracks.
+    Exiting,
+}
+
+impl Phase {
+    pub(crate) fn has_stopped(&self) -> bool {
+        matches!(self, Self::Stopping | Self::Exiting)
+    }
 }

@@ -118,6 +118,7 @@ impl Gateway {
             if result == Ok(true) {
                 signals.wait_for_stop().await;
             }
+            context.phase.send_replace(Phase::Exiting);
             sleep(LINGER_TIMEOUT).await;
         };
         tokio::select! {
@@ -172,7 +173,7 @@ impl Gateway {
             let _tcp_permit = tcp_permit;
             let result = tokio::select! {
                 result = handshake => result,
-                _ = phase.wait_for(|phase| *phase == Phase::Stopping) => return,
+                _ = phase.wait_for(Phase::has_stopped) => return,
             };
             match result.unwrap_or_else(|error| Err(error.into())) {
                 Ok(Some(session)) => session.run_session().await,

@@ -215,7 +215,7 @@ impl Client {
             // Sending fails only on a version without `GOAWAY`.
             *has_sent_goaway = self.session.drain().send(Goaway::new().with_timeout(timeout)).is_ok();
         }
-        drop(phase.wait_for(|phase| *phase == Phase::Stopping).await);
+        drop(phase.wait_for(Phase::has_stopped).await);
     }
 
     async fn follow_activity(&self, mut broadcasts: watch::Receiver<Vec<String>>) -> Infallible {

@@ -1,7 +1,7 @@
 """G4, M9: a viewer starts at the open group. An encoder updates the track `score` three times in its first second.
 
 Ten seconds later, stock `moq fetch score`, which prints the newest group, must print the last update.
-`control` writes the updates 3 s apart. `finished` ends the track after them. `stock` uses `moq --listen` as the server.
+`control` writes the updates 3 s apart. `finished` ends the track after them. `stock` uses `moq --listen` as the server. `version` is the viewer's.
 """
 import subprocess
 import time
@@ -13,6 +13,7 @@ from gateway_helpers import (
     MoqClient,
     allocate_address,
     format_moq_command,
+    get_option,
     has_argument,
     run_main,
     start_process,
@@ -38,9 +39,10 @@ def run_case():
     if has_argument("finished"):
         camera.send_command("end_track", track="score")
     time.sleep(10)
-    answers = []
+    answers, version = [], get_option("version", "moq-lite-06")
+    command = format_moq_command(egress, f"--connect-version {version} fetch score")
     for _ in range(3):
-        result = subprocess.run(format_moq_command(egress, "fetch score"), capture_output=True, text=True, timeout=20)
+        result = subprocess.run(command, capture_output=True, text=True, timeout=20)
         answers.append(result.stdout.strip())
         time.sleep(3)
     return answers == ["2-0"] * 3, f"the newest group is 2-0, and `moq fetch` printed {answers}"

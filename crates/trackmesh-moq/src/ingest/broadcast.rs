@@ -9,7 +9,7 @@ use moq_net::{Error, StreamError, broadcast, origin};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trackmesh::{Path, Prefix, Publisher, Source};
 use trackmesh_auth::AccessPolicy;
 
@@ -201,7 +201,7 @@ impl BroadcastCopy {
         let mut deadline = self.reconnection_deadline.clone();
         drop(timeout(CLOSE_REPORT_TIMEOUT, deadline.wait_for(Option::is_some)).await);
         let Some(deadline) = *deadline.borrow() else { return };
-        sleep_until(deadline).await;
+        drop(timeout_at(deadline, self.phase.clone().wait_for(|phase| *phase == Phase::Exiting)).await);
     }
 
     pub(super) async fn wait_for_catalogs(&self, condition: impl FnMut(&NamedTracks) -> bool) {
