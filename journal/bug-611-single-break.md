@@ -17,6 +17,7 @@ Both now allow 12 round trips more, and at most those 40%. The publisher uses th
 **Open.**
 - A publisher measures its round trip at the handshake and on a full link. If it has risen otherwise, a break of 9.2 s on its link loses frames.
 - An ended track is released after one retention, when `finish` returns. A longer wait would not fit in the 15 s of a stop.
+  `track_that_ends_in_a_distant_break_within_retention_loses_nothing` is expected to fail: the 3 cases on the subscriber's link do, of 12.
 
 **The flush** failed after an origin's isolation of 9.5 to 14 s that lost nothing, because the origin judged by a timer. The publisher now judges by
 what its cache has dropped ([112](bug-112-status-0-after-loss.md)). `flush_results::flush_succeeds_after_an_isolation_that_has_lost_nothing` was expected to fail, and passes.

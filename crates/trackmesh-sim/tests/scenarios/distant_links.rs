@@ -5,6 +5,7 @@ use trackmesh_proto::Event;
 use crate::common::*;
 use crate::fixtures::*;
 use crate::grid::*;
+use crate::reception::Reception;
 
 #[test]
 fn removal_of_many_prefixes_stops_sends_within_one_second() {
@@ -113,4 +114,28 @@ fn reset_within_retention_ends_no_track_at_long_round_trips() {
         iproduct!([Hop::Origin, Hop::Transit, Hop::Subscriber], [Break::Reset], [9_200, 9_900]),
         check_distant_break,
     );
+}
+
+// Bug 611 is open for an ended track: its publisher releases it before the request arrives.
+#[test]
+#[should_panic(expected = "frames are missing")]
+fn track_that_ends_in_a_distant_break_within_retention_loses_nothing() {
+    run_cases(iproduct!(HOPS, BREAKS), |simulation, &(hop, kind)| {
+        let chain = Chain::start(simulation, Encoder::DEFAULT, &["/league"])?;
+        for [upstream, downstream] in HOPS.map(|hop| chain.get_ends(hop)) {
+            simulation
+                .world
+                .update_link(upstream, downstream, |link| (link.delay, link.has_tls) = (millis(125), true));
+        }
+        simulation.oracle.conditions.allows_loss = true;
+        let track = simulation.publish_track(chain.publisher, CAMERA, TrackPattern::VIDEO);
+        simulation.run_for(seconds(6))?;
+        kind.inject(&mut simulation.world, chain.get_ends(hop));
+        simulation.run_for(millis(100))?;
+        simulation.end_track(track);
+        simulation.run_for(millis(9_800))?;
+        kind.repair(&mut simulation.world, chain.get_ends(hop));
+        simulation.run_for(RETENTION)?;
+        Reception::new(simulation, chain.subscriber, track)?.check_complete()
+    });
 }
