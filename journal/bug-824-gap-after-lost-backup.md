@@ -11,3 +11,5 @@
 - **Test:** `unreachable_epochs::gap_of_a_lost_backup_omits_the_groups_that_the_main_source_has_replaced`: all 12 cases failed before. `e2e/cases/run.sh 824` runs real processes.
 - **Script:** It refused every gap, and so failed in 1 of 6 runs, probably when a frame was unsent at the pause, which nothing replaces. It now refuses a gap beyond the group after the last delivered one, as d939784's of groups 2 to 20.
   By reading, records that arrived before the `SEEK`'s answer could cause that small gap too. That is corrected, with no test, and 1 of 12 runs still has it.
+  A model reviewer found that those runs pause between two groups, and that their gap also named the complete one. The answer shows that boundary, so the gap now omits it
+  (`gap_of_a_lost_backup_omits_the_group_that_ended_at_its_break`).

@@ -209,3 +209,23 @@ fn queued_clip_survives_a_break_of_its_origin() {
         check_clips(simulation, viewer, &clips)
     });
 }
+
+#[test]
+fn gap_of_a_lost_backup_omits_the_group_that_ended_at_its_break() {
+    run_cases([Break::Silent], |simulation, kind| {
+        let Mesh { main, backup, backup_origin, viewer, .. } = Mesh::start(simulation, None)?;
+        simulation.publish_track(backup, CAMERA, TrackPattern { group_frames: 100, ..VIDEO });
+        simulation.run_for(millis(3_980))?;
+        kind.inject(&mut simulation.world, [backup, backup_origin]);
+        simulation.run_for(seconds(3))?;
+        simulation.publish_track(main, CAMERA, VIDEO);
+        kind.repair(&mut simulation.world, [backup, backup_origin]);
+        simulation.run_for(seconds(20))?;
+        simulation.set_frozen(main, true);
+        finish_tracks(simulation)?;
+        let groups =
+            list_gaps(simulation, viewer).iter().map(|gap| gap.first_group..=gap.last_group).collect_vec();
+        ensure!(groups == [1..=1], "the gaps name the groups {groups:?}");
+        Ok(())
+    });
+}
