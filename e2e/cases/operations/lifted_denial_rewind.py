@@ -3,6 +3,7 @@
 The origin has `cache_duration = "60s"`, as docs/clients.md#rewind advises. The edge denies the match for 6 s, and has no viewer.
 17 s after the denial is lifted, a viewer starts `sub --rewind 40s` there. `control` starts it after 3 s.
 `restart` has default timers, and restarts the edge between the lift and a `--rewind 10s`.
+`fetch` fetches a group of the denied period by its number instead.
 `gateway` denies the match at a gateway, and fetches a group of that period after the lift; its control fetches a later group.
 """
 
@@ -63,6 +64,11 @@ def check_rewind(mesh):
     viewer = Subscriber(mesh, [edge], "--rewind", "10s" if has_restart else "40s", "/league")
     time.sleep(2)
     viewer.print_notices()
+    if "fetch" in sys.argv:
+        epoch = viewer.get_notices("track_started")[0]["epoch"]
+        viewer.send_command(type="fetch", track=publication.track, epoch=epoch, group=4)
+        wait_until(lambda: viewer.get_notices("fetched") or viewer.get_notices("fetch_failed"), "the fetch has an answer")
+        return not viewer.get_notices("fetched"), f"{len(viewer.get_notices('fetched'))} groups of the denied period were fetched"
     sent_times = [publication.frame_times[event["index"]] for event in list(viewer.events) if "index" in event]
     assert sent_times, "the viewer got no frame"
     denied_count = sum(denied_s < sent_s < lifted_s - 1.1 for sent_s in sent_times)
