@@ -9,4 +9,4 @@
 - **Test:** `late_epochs::clips_of_the_greater_source_interrupt_a_lesser_one`: 32 of 36 cases failed before.
 - **Checks:** `brief_greater_epoch_does_not_follow_the_one_that_outlasted_it` required the skip. It now requires both epochs whole, and the clip before the other's end.
   The oracle no longer excuses the skip of a finished greater epoch for its shortness. It lets a live epoch yield while such a clip, or a tail as in bug 221, is due.
-  It first also required the clip at once, which failed about 2 seeds in 1,000, and now allows the 5 s above (`late-clip-2795.ron`, `late-clip-5417.ron`).
+  It first also required the clip at once, which failed about 2 seeds in 1,000, and now allows a finished clip of a greater source the 5 s above (`late-clip-2795.ron`, `late-clip-5417.ron`).

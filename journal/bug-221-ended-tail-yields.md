@@ -7,5 +7,6 @@
 - **Fix:** If an epoch turns out to have ended by the time from which its successor continued, its remaining frames were not replaced. The subscriber fetches them, switches to them and back in one step (`late_epochs.rs`), and ends that epoch as `finished`.
 - **Rejected:** Waiting at the switch. Until the publisher returns, the subscriber cannot tell this from any other failed link, so every failover would wait.
 - **Cost:** That tail follows later frames of the backup. A subscriber with `max_lag` does not get it.
-- **Not covered,** by reading: the tail's route is lost a second time before it is fetched, or no epoch that ran beside it is still being delivered.
+- **Open:** The tail is still dropped if no epoch that ran beside it is being delivered at its return: `tail_that_precedes_the_switch_arrives_after_the_end_of_the_backup` is expected to fail.
+  By reading, so it is if its route is lost again before it is fetched. No fix was tried.
 - **Test:** `late_epochs::tail_that_precedes_the_switch_arrives_when_its_publisher_returns`: 9 of 9 cases failed before.

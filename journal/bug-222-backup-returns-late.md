@@ -11,6 +11,7 @@
 - **Tried:** Taking a held backup's last record from `POSITION`. A relay on the way does not know those records, so their fetch waited without end (seed 651).
 - **Cost:** If a break hides a stall, or the main source restarts, within one retention after a backup's origin has died, the main source waits for the rest of that retention. It loses no frame.
 - **Rejected:** Continuing at once, and inserting the backup's frames on its return. That puts a lesser source on air beside a healthy one, with pictures up to 10 s old.
-- **Not covered,** by reading: a backup that begins while its origin is cut off, and is announced after the main source has passed the stall. It is reported only if it never starts.
+- **Open:** A backup that begins while its origin is cut off is not awaited, because the subscriber does not know it. It is reported only if it never starts. No fix was tried.
+  `backup_that_begins_while_it_is_cut_off_replaces_a_stall` is expected to fail.
 - **Tests:** In `hidden_stalls::`, `backup_whose_route_returns_last_replaces_the_outage_of_the_main_source` (38 of 54 cases failed before), `backup_whose_route_does_not_return_is_reported` (9 of 12)
   and `backup_replaces_an_outage_within_one_of_its_groups` (9 of 9).

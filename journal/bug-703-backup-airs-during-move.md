@@ -9,5 +9,6 @@
 - **Tried:** `SPLIT` in place of a new message, twice. The old origin then finds each continuous track overdue, and its `YIELD` stalls the source at the new origin too: 8 of 16 cases of `moving_tracks_do_not_start_the_backup` failed.
   Postponing the publisher's stall for any backlog, in place of that source's, failed `backup_starts_only_once_the_source_is_silent_at_both_origins`.
 - **Cost:** If the source fails within those 2 s, its backup starts at their end. An older origin ignores the message.
-- **Limit:** The new route must reach the backup's origin within 2 s. With a round trip of 1 s to the new origin, the backup started in 1 of 2 simulated cases.
+- **Open:** The new route must reach the backup's origin within 2 s. With a round trip of 1 s to the new origin, the backup started in 1 of 2 simulated cases.
+  `move_across_a_round_trip_of_a_second_does_not_start_the_backup` is expected to fail.
 - **Tests:** In `publisher_splits::`, `move_to_a_distant_origin_does_not_start_the_backup` and `writer_that_waits_for_its_backlog_does_not_start_the_backup`. Each failed without its half of the fix. Both cases of `e2e/cases/run.sh 703` pass.

@@ -1,6 +1,6 @@
 //! The deadlines of the tracks that a source has declared continuous, such as its video and its audio (S2).
 
-use super::intervals::{IntervalHistory, MIN_INTERVAL, STALL_INTERVAL_COUNT};
+use super::intervals::{IntervalHistory, MIN_INTERVAL};
 use crate::Timestamp;
 use crate::collections::HashMap;
 use crate::store::TrackId;
@@ -42,16 +42,13 @@ impl TrackActivity {
         }
         let is_overdue = now >= self.deadline;
         // One outage must not lengthen the timeout for the next. Two in a row mean a lower frame rate.
-        if !is_overdue || self.was_overdue || self.intervals.get_timeout().is_none() {
-            self.intervals.push_interval(now.duration_since(self.last_arrival));
+        let interval = now.duration_since(self.last_arrival);
+        if !is_overdue || self.was_overdue {
+            self.intervals.push_interval(interval);
         }
         (self.last_arrival, self.was_overdue) = (now, is_overdue);
-        let initial_timeout = match self.intervals.get_max_interval() {
-            interval if interval >= INITIAL_TIMEOUT => interval * STALL_INTERVAL_COUNT,
-            _ => INITIAL_TIMEOUT,
-        };
         let timeout = self.intervals.get_timeout();
-        self.deadline = now + timeout.unwrap_or(initial_timeout);
+        self.deadline = now + timeout.unwrap_or(INITIAL_TIMEOUT);
         self.late_at = self
             .deadline
             .saturating_sub(timeout.map_or(Duration::ZERO, |timeout| (timeout / 2).min(MAX_LATE_MARGIN)));

@@ -27,7 +27,7 @@ impl IntervalHistory {
         self.0.push_back(interval);
     }
 
-    pub fn get_max_interval(&self) -> Duration {
+    fn get_max_interval(&self) -> Duration {
         self.0.iter().copied().max().unwrap_or_default()
     }
 

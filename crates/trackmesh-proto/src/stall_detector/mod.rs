@@ -124,11 +124,8 @@ impl Activity {
         Some(self.last_arrival + self.intervals.get_timeout()?)
     }
 
-    /// Returns whether it is sending, and neither its own deadline nor that of a continuous track is to come.
     fn lacks_history(&self) -> bool {
-        self.state.is_sending()
-            && self.get_deadline().is_none()
-            && (self.track_failure.is_some() || self.continuous_tracks.iter_ids().next().is_none())
+        self.state.is_sending() && self.get_deadline().is_none()
     }
 
     /// Returns the paths of the source's tracks if their routes change.

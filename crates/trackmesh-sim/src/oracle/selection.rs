@@ -227,9 +227,14 @@ impl Track<'_> {
         let Publication { created_at, stopped_at: Some(stopped_at), .. } = *self.publication else {
             return false;
         };
-        stopped_at < created_at + OVERLAP_TIME + conditions.path_delay
+        self.publication.is_finished
+            && stopped_at < created_at + OVERLAP_TIME + conditions.path_delay
             && now < stopped_at + conditions.retention / 2 + OVERLAP_TIME + conditions.path_delay
-            && self.iter_alternatives().any(|other| other.may_appear_live(stopped_at))
+            && self.iter_alternatives().any(|other| {
+                self.publication.outranks(other.publication)
+                    && other.publication.created_at <= stopped_at
+                    && other.may_appear_live(stopped_at)
+            })
     }
 
     /// A live epoch beats one whose publisher has left, or that a fault has hidden, before it could replace a lower rank.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_proto::TrackOptions;
+use trackmesh_proto::{SessionEvent, TrackOptions};
 
 use crate::common::*;
 use crate::fixtures::*;
@@ -237,5 +237,50 @@ fn backup_replaces_a_stall_before_the_first_delivery_of_a_path() {
         }
         kind.repair(&mut simulation.world, [edge, viewer]);
         check_continuity(simulation, viewer)
+    });
+}
+
+#[test]
+fn backup_replaces_a_stall_that_ends_during_the_recovery() {
+    run_cases((0..800).step_by(25).map(millis), |simulation, &delay| {
+        let game = Match::start(simulation, 10)?;
+        Break::Reset.inject(&mut simulation.world, game.viewer_link);
+        // The replacement of the first stall keeps the main source selected after its stalls have been listed.
+        let [backup_origin, edge] = game.origin_links[1];
+        simulation.world.update_link(backup_origin, edge, |link| link.delay = millis(100));
+        game.run_outage(simulation, Outage::Stall, millis(1_500))?;
+        simulation.set_frozen(game.main, true);
+        simulation.run_for(seconds(2))?;
+        Break::Reset.repair(&mut simulation.world, game.viewer_link);
+        let old_count = simulation.observations.len();
+        while !simulation.observations[old_count..].iter().any(|(_, node, observation)| {
+            *node == game.viewer
+                && matches!(observation, Observation::Session(SessionEvent::Established { .. }))
+        }) {
+            simulation.run_for(millis(1))?;
+        }
+        simulation.run_for(delay)?;
+        simulation.set_frozen(game.main, false);
+        check_continuity(simulation, game.viewer)
+    });
+}
+
+// Bug 222 is open for a backup that the subscriber has never seen.
+#[test]
+#[should_panic(expected = "publication time without a frame")]
+fn backup_that_begins_while_it_is_cut_off_replaces_a_stall() {
+    run_cases([()], |simulation, ()| {
+        let game = Match::start(simulation, 10)?;
+        let backup = simulation.oracle.history.get_publication(game.backup_track).publisher;
+        simulation.end_track(game.backup_track);
+        simulation.run_for(seconds(1))?;
+        game.origin_links.into_iter().for_each(|link| Break::Silent.inject(&mut simulation.world, link));
+        publish_camera(simulation, backup);
+        game.run_outage(simulation, Outage::Stall, seconds(3))?;
+        for link in game.origin_links {
+            Break::Silent.repair(&mut simulation.world, link);
+            simulation.run_for(seconds(2))?;
+        }
+        check_continuity(simulation, game.viewer)
     });
 }

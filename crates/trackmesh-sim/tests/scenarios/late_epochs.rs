@@ -39,29 +39,44 @@ fn clips_of_the_greater_source_interrupt_a_lesser_one() {
     });
 }
 
-/// The send buffer takes the whole burst, so the announcement of the end is behind it.
+/// Cuts off a main source for `duration`, just after its last burst and its end. The send buffer takes the whole burst,
+/// so the announcement of the end is behind it.
+fn check_tail(simulation: &mut Simulation, kind: Break, duration: Duration, ends_backup: bool) -> Result<()> {
+    let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
+    let track = publish_camera(simulation, main);
+    simulation.run_for(seconds(1))?;
+    let backup_track = publish_camera(simulation, backup);
+    simulation.run_for(seconds(3))?;
+    simulation.world.update_link(main, main_origin, |link| {
+        (link.bytes_per_second, link.send_buffer_bytes) = (Some(125_000), 1 << 20);
+    });
+    (0..60).for_each(|index| simulation.write_frame(track, index % 10 == 0, 2_500));
+    simulation.run_for(millis(30))?;
+    simulation.end_track(track);
+    simulation.run_for(millis(900))?;
+    kind.inject(&mut simulation.world, [main, main_origin]);
+    simulation.run_for(duration)?;
+    if ends_backup {
+        simulation.end_track(backup_track);
+    }
+    kind.repair(&mut simulation.world, [main, main_origin]);
+    finish_tracks(simulation)?;
+    Reception::new(simulation, viewer, track)?.check_complete()?;
+    Reception::new(simulation, viewer, backup_track)?.skip_frames_before_start().check_complete()
+}
+
 #[test]
 fn tail_that_precedes_the_switch_arrives_when_its_publisher_returns() {
     run_cases(iproduct!(BREAKS, [1_500, 4_000, 7_000].map(millis)), |simulation, &(kind, duration)| {
-        let TwoSources { main, backup, main_origin, viewer, .. } = TwoSources::start(simulation, false)?;
-        let track = publish_camera(simulation, main);
-        simulation.run_for(seconds(1))?;
-        let backup_track = publish_camera(simulation, backup);
-        simulation.run_for(seconds(3))?;
-        simulation.world.update_link(main, main_origin, |link| {
-            (link.bytes_per_second, link.send_buffer_bytes) = (Some(125_000), 1 << 20);
-        });
-        (0..60).for_each(|index| simulation.write_frame(track, index % 10 == 0, 2_500));
-        simulation.run_for(millis(30))?;
-        simulation.end_track(track);
-        simulation.run_for(millis(900))?;
-        kind.inject(&mut simulation.world, [main, main_origin]);
-        simulation.run_for(duration)?;
-        kind.repair(&mut simulation.world, [main, main_origin]);
-        finish_tracks(simulation)?;
-        Reception::new(simulation, viewer, track)?.check_complete()?;
-        Reception::new(simulation, viewer, backup_track)?.skip_frames_before_start().check_complete()
+        check_tail(simulation, kind, duration, false)
     });
+}
+
+// Bug 221 is open for a backup that has ended by the publisher's return.
+#[test]
+#[should_panic(expected = "frames are missing")]
+fn tail_that_precedes_the_switch_arrives_after_the_end_of_the_backup() {
+    run_cases([Break::Silent], |simulation, &kind| check_tail(simulation, kind, seconds(4), true));
 }
 
 #[test]

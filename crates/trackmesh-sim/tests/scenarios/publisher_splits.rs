@@ -284,18 +284,28 @@ fn check_backup_stays_held(
         .try_for_each(|(main, backup)| check_starts(simulation, mesh.viewer, &[*main, backup], &[0]))
 }
 
+/// Moves the publisher to an origin whose link has a delay of `delay_ms`.
+fn check_distant_move(simulation: &mut Simulation, &(encoding, delay_ms): &(Encoding, u64)) -> Result<()> {
+    let mesh = Mesh::start(simulation, encoding, CAMERA_COUNT)?;
+    simulation.world.update_link(mesh.origins[1], mesh.hub, |link| link.delay = millis(delay_ms));
+    check_backup_stays_held(simulation, &mesh, |simulation| {
+        mesh.limit_paths(simulation, Bottleneck::PublisherLinks, [Some(70), None]);
+        Ok(simulation.run_for(seconds(15))?)
+    })?;
+    ensure!(mesh.count_routes(&simulation.world) == [0, CAMERA_COUNT], "the publisher has not moved");
+    Ok(())
+}
+
 #[test]
 fn move_to_a_distant_origin_does_not_start_the_backup() {
-    run_cases(iproduct!(ENCODINGS, [10, 150, 300]), |simulation, &(encoding, delay_ms)| {
-        let mesh = Mesh::start(simulation, encoding, CAMERA_COUNT)?;
-        simulation.world.update_link(mesh.origins[1], mesh.hub, |link| link.delay = millis(delay_ms));
-        check_backup_stays_held(simulation, &mesh, |simulation| {
-            mesh.limit_paths(simulation, Bottleneck::PublisherLinks, [Some(70), None]);
-            Ok(simulation.run_for(seconds(15))?)
-        })?;
-        ensure!(mesh.count_routes(&simulation.world) == [0, CAMERA_COUNT], "the publisher has not moved");
-        Ok(())
-    });
+    run_cases(iproduct!(ENCODINGS, [10, 150, 300]), check_distant_move);
+}
+
+// Bug 703 is open for a round trip of 1 s or more to the new origin.
+#[test]
+#[should_panic(expected = "expected [0]")]
+fn move_across_a_round_trip_of_a_second_does_not_start_the_backup() {
+    run_cases(iproduct!(ENCODINGS, [500, 800]), check_distant_move);
 }
 
 #[test]

@@ -259,7 +259,12 @@ impl Subscriber {
                 feed.resolve_missing(context, id, missing_seq..Seq::MAX, false);
             }
             let remainders = match stall.flatten() {
-                Some(_) if limit < cursor => Some(Vec::new()),
+                // A delivery that has passed a stall goes back for it only if much of it is unreplaced.
+                Some(Stall { period, .. })
+                    if limit < cursor && period.end < period.start + MIN_PAST_STALL =>
+                {
+                    Some(Vec::new())
+                }
                 Some(stall) => self.try_replace_stall(context, feed, id, &mut recovery, stall),
                 None => {
                     recovery.step.send_seeks(context, feed, id, &[recovery.start_time]);
@@ -398,7 +403,10 @@ impl Subscriber {
     pub(super) fn resume_delivery(&mut self, now: Timestamp, id: TrackId) {
         let progress = &mut self.get_subscription(id).progress;
         if let Progress::Superseded(delivery) = progress {
-            *progress = Progress::Delivering(std::mem::take(delivery).resume(now));
+            let max_delivered_until = delivery.max_delivered_until;
+            let mut delivery = std::mem::take(delivery).resume(now);
+            delivery.max_delivered_until = max_delivered_until;
+            *progress = Progress::Delivering(delivery);
         }
     }
 
