@@ -138,3 +138,10 @@ fn scenario_silent_epoch_726223_passes() {
 fn scenarios_late_clip_721237_and_722622_pass() {
     run_failing_scenarios(["late-clip-721237", "late-clip-722622"].map(load_failing_scenario).into());
 }
+
+// Bug 711 is open.
+#[test]
+#[should_panic(expected = "ended epoch follows a later one")]
+fn scenario_late_tail_729856_passes() {
+    run_failing_scenarios(vec![load_failing_scenario("late-tail-729856")]);
+}
