@@ -127,6 +127,32 @@ fn gap_of_a_lost_backup_omits_the_groups_that_the_main_source_has_replaced() {
     });
 }
 
+#[test]
+fn gap_of_a_lost_backup_includes_the_rest_of_the_stall_that_it_was_replacing() -> Result<()> {
+    let simulation = &mut Simulation::new(1);
+    let Mesh { main, backup, backup_origin, viewer, .. } = Mesh::start(simulation, None)?;
+    simulation.publish_track(main, CAMERA, VIDEO);
+    let backup_track = simulation.publish_track(backup, CAMERA, VIDEO);
+    simulation.run_for(seconds(3))?;
+    simulation.set_frozen(main, true);
+    simulation.run_for(millis(1_500))?;
+    Break::Silent.inject(&mut simulation.world, [backup, backup_origin]);
+    simulation.run_for(millis(6_500))?;
+    let stall_end = simulation.world.now();
+    simulation.set_frozen(main, false);
+    simulation.run_for(seconds(1))?;
+    Break::Silent.repair(&mut simulation.world, [backup, backup_origin]);
+    simulation.run_for(seconds(5))?;
+    simulation.set_frozen(main, true);
+    simulation.run_for(seconds(3))?;
+
+    let publication = simulation.oracle.history.get_publication(backup_track);
+    let head = publication.find_head(stall_end).context("the backup has no frame")?.position;
+    let gaps = list_gaps(simulation, viewer);
+    ensure!(gaps.iter().any(|gap| gap.last_group + 1 >= head.group), "{gaps:?} end before {head:?}");
+    Ok(())
+}
+
 /// Until the publisher resumes, the viewer's input is the same as if it had exited during the drain.
 #[test]
 fn tail_arrives_if_its_publisher_returns_to_a_restarted_origin_just_within_retention() {
