@@ -37,7 +37,7 @@ They weaken no check of e462f3f, but their bounds do not follow from a promise.
 | `wire` had no fixture of the 9-byte `SeqnoRequest` | Its decoding is tested (dfae197). |
 | A drain of the encoder's gateway could repeat audio frames, and skip up to 20 frames | No discontinuity is accepted (5dc0db7). |
 | Gateway: `read_label` accepted another encoder's frame before a retraction (6a65dba) | It fails at once again. |
-| `rewind_takes_nothing_from_a_live_viewer_of_the_same_link` allowed a lag of 8 s instead of 1 s (f2eabb1) | It allows 1 s again. |
+| `rewind_takes_nothing_from_a_live_viewer_of_the_same_link` allowed a lag of 8 s instead of 1 s (f2eabb1) | It allows 1 s again. A second case, whose viewer joins 1 s before the rewind, allows 8 s: the cost of bug 623's fix. |
 | The recipes ran without the WebSocket fallback | They use the default (6a65dba). |
 | The oracle counted every link of a simulated host as slow | Only while a thread at one end has been runnable for 100 ms without sleeping (13b416a). A backlog that the product's own waste causes still counts. |
 
@@ -83,7 +83,6 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | Nine tests of "no `prefix_gap` after a crash" are expected failures (046b7d9, bug 816) | One failing case satisfies each grid. Four have passing twins that require the gap, two of them exactly one. Four have twins with a draining origin, of which one omits its power loss. The CLI test still requires lossless delivery. |
 | Oracle: `lost` (1532486) | An interrupted epoch may end as `lost` wherever it may be `superseded`, so a needless `lost` passes. No further frame is excused. |
 | `drained_edge_blocks_finish.py`, `restarts_block_confirmation.py`, `library_flush.py concurrent` (bede54e) | A correction for the longer flush: the bound is an undisturbed flush plus 2 s, instead of 3 s. A confirmation that is late by under one retention is now invisible. The last one also requires success, but was not shown to fail on 0.4.0. |
-| `confirmed_clip_first_groups.py` | Unchanged, but its crash follows the later exit of `pub`, so it has lost its trigger. |
 
 | Other change | Verdict | Reason |
 |---|---|---|
@@ -92,14 +91,14 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | Oracle: a flushed frame that only a relay holds | Stricter | It is required again, which undoes a loosening of 0eb498e. |
 | Promise check: another source's frame excuses ±1.3 s instead of ±3 s | Stricter, and a correction | A sparse track's frame counts until its next one, which is wider: 100 s for the catalog. |
 | `relay_crash_at_any_time_of_a_flush_loses_nothing` | Stricter | The 3 s cut is back, and every flush must succeed. |
-| `seeds`; saved scenarios 723347, 727429, 903501, 602951 and 721851 | Stricter | Each open scenario has its own test, which any violation satisfies. The five moved unchanged, but only the fix of 903501 is known. Bug 612 is open, and 602951 has passed and failed with unrelated changes. |
+| `seeds`; saved scenarios 723347, 727429, 903501, 602951 and 721851 | Stricter | Each open scenario has its own test, which any violation satisfies. The five moved unchanged. The fixes of 723347, 903501 and 721851 are known. Bug 612 is open, and 602951 has passed and failed with unrelated changes. |
 | Three expected failures of bugs 202 and 604 | Stricter | They must pass, with the same bodies. |
 | Gateway: `read_label`; `token_file_owner.py` | Stricter | A retraction no longer excuses a wrong frame, nor a warning a failed renewal. |
 | `blocked_subscriber_origin_crash.py`, `confirmed_clip_in_short_break.py` | Stricter | The fault keeps its length, and status 1 no longer excuses a loss. |
 | `confirmed_tail_dropped.py`, `earlier_epoch_at_farther_origin.py` | As strict | The successor starts during the final wait. They fail on 0.4.0. |
 | `long_group_goes_dark.py` | As strict | It first accepted an abort instead of all frames. With `whole` it has the old condition, and bug 522 stays open. |
 | `isolated_relay_confirms_nothing`, `check_flush_result`, the gateway's fetch from an earlier session | Stricter | One more assertion, an oracle violation is no longer a failed flush, and the two encoders share frames. |
-| `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention`: 18 s instead of 14 s | Correction | The cache is longer. Outages of 12 and 14 s, which fail the flush without a loss, are an expected failure of bug 611. |
+| `flush_fails_if_a_track_began_in_an_isolation_that_outlasted_retention`: 18 s instead of 14 s | Correction | The cache is longer. Outages of 12 and 14 s lose nothing, and their flush must now succeed. |
 | `stalled_successor_keeps_the_groups_that_it_begins_during_the_tail`, `new_origin_fetches_what_only_the_old_one_confirmed` | Restored | A record that never arrives, now awaited for 11 s, and a successful flush are tested again. |
 | `gap_before_a_withdrawal_is_passed_on` expects an interruption | Correction | Its frame takes 13 s, and that silence was bug 811. |
 | Oracle: `TrackResumed` | Stricter | It must follow an interruption, with no frame overdue. The promise check ignores that event. |
@@ -109,10 +108,52 @@ replaced scripts with their originals, and ran a few scripts but no Rust test.
 | `restarted_publisher_starts_a_new_epoch_at_group_zero` expects `lost` | Correction | `superseded` hid that the killed publisher's tail is unknown. |
 | `wire`, `scripted_peers`, `reports_of_one_publisher_neither_fill_a_link_nor_displace_those_of_another` (removed) | Correction | `ORIGIN_RESET` and `PUBLISHER_COUNT` are gone. A new test shows that the former prevents no gap. |
 | `extensions` skips `HISTORY`; the unit test of bug 533; `accepts_groups_that_are_one_retention_late` names two versions | As strict | The assertions stay. |
-| Bug 517's expected failure waits for the next announcement | Correction | Only a longer stall still shows the bug. |
+| Bug 517's expected failure waits for the next announcement | Correction | Only a longer stall showed the bug. That case must now pass on moq-lite. |
 | `decomposed_broadcast_name.py` accepts a refusal | Correction | Its first version required frames. A test asserts that the encoder gets the refusal. |
-| Oracle: a later `prefix_gap` is the notice for a superseded tail if no successor has started (b82de07) | Correction, wider than needed | An independent model reviewer read the change and the log of seed 270, and ran nothing. The tail and its successor died with the publisher and its only relay, and `prefix_gap` followed the switch by 2.4 s. The check ignored that notice. But any later `prefix_gap` over the path now counts, however late, and the check does not require that a successor existed or died. The subscriber knew the successor's name, so P4 also calls for `track_skipped`. The run ends before that is due, and the oracle accepts the `prefix_gap` instead. |
+| Oracle: a later `prefix_gap` is the notice for a superseded tail if no successor has started (b82de07) | Correction, wider than needed | An independent model reviewer read the change and the log of seed 270, and ran nothing. The tail and its successor died with the publisher and its only relay, and `prefix_gap` followed the switch by 2.4 s. The check ignored that notice. Any later `prefix_gap` over the path counts, however late, but since 3f8639b only if a successor has stopped unread. The subscriber knew the successor's name, so P4 also calls for `track_skipped`. The run ends before that is due, and the oracle accepts the `prefix_gap` instead. |
 
 The reviewer also found that the fixes of bugs 819 and 116 let a publisher that announces a distant end deliver new frames for 14 s after its token's
 expiry, 20 s after a narrower renewal, and 33 s with both. 0.4.0 delivers none. The expiry is fixed (bug 416). The 20 s remain, as documented,
 but only while the earlier token is valid, so they give nothing that the publisher would not have without renewing.
+
+## Changes in 0.5.0 after d939784
+
+An independent model reviewer read the changes to existing checks and to the manuals from d939784 to a7f40b4, and ran about ten scripts on release builds
+of that range, but no Rust test or seed. Most new tests were not read.
+
+| Less strict | What is no longer checked or promised |
+|---|---|
+| P4: `lost` | It may come up to 4 s later behind long round trips. That is why a reset of bug 611 ends no track. |
+| `pub`'s exit | Up to 25 s after its last write, instead of 15 s. The manual now excludes a subscriber's own link, process and `max_lag` from the status. |
+| A refused token | A fallback's refusal ends a client up to one retention later (bug 319). |
+| Order at a switch | A clip of the main source, or a tail, can follow newer frames of the backup (bugs 216 and 221). They were lost before. |
+| Oracle: `has_missed_epoch` (a0e89d5) | A new excuse. While a finished greater clip or a tail is due, for up to two retentions, `superseded` needs no other reason. Omitted frames must still be replaced. |
+| Oracle: `may_await_insertion` (04f2a5a) | A finished short clip of a greater source may be 5.5 s late. It was added after about 2 seeds in 1,000 failed, and at first covered any short clip. At d939784 that clip could be skipped, so the rule is stricter than then. |
+| `copies_a_track_that_is_aborted_and_created_again` | The test was flaky. One confirmed subscription may now end without a group, which is part of bug 555. |
+| The HLS recipe starts with `ffprobe` | Another workload. It avoids a race in `moq export hls` (bug 562), which remains and has no expected failure. |
+| `subscriber_that_needs_many_relays_loses_nothing_before_its_split`, `encoder_with_long_fragments_is_selected_from_its_fourth_one` | Both are newer than d939784. When their fixes were undone, three of seven sets of relays and the whole second test became expected failures (bugs 613 and 707). |
+| `cases.txt` | Three rows that are newer than d939784 are gone: 551 with a 200 ms round trip, and both of 553 on moq-lite. `flush_status.py case=origin_restart` moved from 112 to 826, because it can give status 1 without a loss. CI no longer runs the rows of 112 or of other closed ids. |
+
+| Other change | Verdict | Reason |
+|---|---|---|
+| CI runs every case of the promise check; storm seeds | Stricter | No plan changed. |
+| The cases' `History`: `superseded` is no notice | Stricter | Another epoch must account for the frame within 1.3 s. |
+| Oracle: `may_end_before_selection` | Stricter | Shortness no longer excuses the skip of a finished greater clip. |
+| Expected failures of bugs 523, 610 and 701, and parts of 516, 517, 611, 613 and 614 | Stricter | They must pass, and each remainder has its own. 517's request now gets 500 ms instead of a wait for its arrival. |
+| Saved scenarios 722815 and 4005727 | Stricter | They moved unchanged. |
+| `brief_greater_epoch_does_not_follow_the_one_that_outlasted_it`, `encoder_with_a_lost_track_is_preferred_to_a_frozen_one`, the unit test of `overlap` | Correction | They expected bugs 216, 701 and 558. |
+| `flush_fails_exactly_if_the_outage_of_a_hub_loses_frames` | Correction | It required a failure after 12 s without a loss. The result must now equal completeness, and be a success within one retention. |
+| `clip_that_expires_on_an_isolated_origin_is_named_before_the_prefix_gap` | Stricter | After 13 s the clip must arrive whole. A case of 18 s has the former expectation. |
+| `confirmed_clip_first_groups.py` | Restored | It had lost its trigger, and now crashes the origin at the confirmation. 0.4.0 lost frames of 3 of 15 clips, and 11eb997 of none. |
+| `gap_after_lost_backup.py` accepts a gap up to the next group | Correction | Its pause coincides with a frame, which may be unsent. With the pause between two frames, 8 of 8 runs had no gap. d939784 still fails it. |
+| `lifted_denial_rewind.py gateway`, two rows of bug 613, damaged frames in a drain | Stricter | The rows must pass in CI, the control must fetch a frame, and a drain may damage none. |
+| `next_epoch_of_a_finished_native_track_has_another_first_hop` runs on moq-transport | Correction | moq-lite keeps its hop. A new test requires the retraction and the next epoch behind a stalled link. |
+| `encoders_leave_descriptors_for_a_reload`: 96 descriptors and 32 threads, instead of 64 | As strict | It failed in CI, and the gateway was fixed. The threads now force that cause. |
+| `seeds` exempts `renewals_refused`; `wire` has no `UNDELIVERED`; the unit tests of `prefetch`, `source_ids` and `names` | As strict | The counter is new, no release had that message, and the assertions stay. |
+| `source_switches`, `stall_notices`, `distant_links` | Stricter | Every former case remains, with more. |
+
+By reading 7232cd8, a peer of 0.4.0 ignores `DELIVERY`, `OUTAGE`, `HANDOVER` and the new parameter of `HELLO`, and is sent no `TOKEN_REFUSED`. `rolling_upgrade.py` passed in three runs,
+and the logs of two had no protocol violation. A fourth timed out at a gateway's start. `upgrade_with_backup.py` failed in both runs; in the one that was read, only at subscribers of 0.4.0.
+
+The reviewer read the new relay messages, the refusal of a token, the lifts and the gateway's moq-lite filter, and found no way to get frames beyond a grant. But the fix of bug 554 widens bug 570 by 1 s
+of denied content, and since bug 543 an encoder is asked for, and so learns, the names of other sources' tracks in its own broadcast.
