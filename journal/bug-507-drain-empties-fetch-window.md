@@ -6,4 +6,4 @@
 - **Fix:** A fetch of a group before that epoch's first searches the other epochs with the same source id (`list_epochs`). It uses the one that has that first group with the same first frame. That frame alone is not enough (bug 540). The drained gateway stays for one retention (bug 520). All 11 segments were served 3, 8 and 15 s after a drain.
 - **What remains:** The old epoch is withdrawn one retention after the encoder's old session ends, up to 20 s before its last group is 30 s old.
 - **Not built:** Copying 30 s from the encoder at each move, which is a burst on its uplink and on every link with a wide interest. Keeping the old epoch open for 20 s more, which would keep a broadcast announced after its encoder has ended it.
-- **Test:** `gateway::fetches::finds_the_groups_of_an_earlier_session_and_not_those_of_another_encoder`, which fails with the old gateway. `gateway/drain_shortens_fetch_window.py` is expected to fail.
+- **Test:** `gateway::fetches::finds_the_groups_of_an_earlier_session_and_not_those_of_another_encoder`, which fails with the old gateway. `gateway/drain_shortens_fetch_window.py` is expected to fail. It fetches a group from 7 s before the drain. One from 4 s before is now served, probably from the longer overlap of bug 554.

@@ -59,3 +59,14 @@ Seeds 0 to 999 and 700,000 to 704,999 found these before the release. The first 
 | 700778 | A track lost its route with a `SEEK` outstanding, and no timer ended the wait of its prefix's `Synced`. | The wait has its own timer. |
 | 702337, 703433, 703471, 704859 | An earlier epoch that ended was taken for a backup of the later, stalled one of the same source. | A replaced epoch is no backup. |
 | 701524 | A new source waits for an unreachable epoch, for up to one retention, which is longer than the oracle allows here. | It still fails: bug 631. |
+
+## The ranges of 0.5.0
+
+| Commit | Failures in 40,000 from 700,000 | In 10,000 dense from 4,000,000 |
+|---|--:|--:|
+| d939784 | 19, and two batches of 1,000 hung (bug 322) | 1 |
+| a7f40b4 | 12 | 0 |
+
+Those 12 are 701524, 702651, 705240 and 726510 (bug 631); 721237, 722622 and, by its symptom, 732854 (710); 706017 (633); 713307 (234); 726223 (235);
+729856 (711); and 736794. The last has the violation of 633, was not among the failures at 12423f9, and is not diagnosed.
+With `--storm`, 5 of the first 5,600 seeds failed at about c61b316. That range was not run again.

@@ -1,5 +1,5 @@
-"""M11, M8: viewers can fetch the last 30 s. The encoder's gateway drains, and 1 s after its exit a first viewer fetches a group
-from 4 s before the drain. `control` has no drain, and waits for 12 s."""
+"""M11, M8: viewers can fetch the last 30 s. The encoder's gateway drains, and a first viewer fetches a group from 7 s before
+the drain when it is 26 s old. `control` has no drain."""
 import time
 
 from gateway_helpers import Camera, Gateway, MoqClient, Proxy, Relay, get_time_s, has_argument, poll_until, run_main
@@ -11,15 +11,14 @@ def run_case():
     load_balancer = Proxy(old_gateway)
     camera = Camera(MoqClient(load_balancer, "publisher", hop=7), tracks={"video": 30})
     time.sleep(9)
-    group = camera.tick_count // 30 - 4
-    if has_argument("control"):
-        time.sleep(12)
-    else:
+    group = camera.tick_count // 30 - 7
+    if not has_argument("control"):
         load_balancer.target = new_gateway
         old_gateway.process.terminate()
         old_gateway.process.wait()
-    time.sleep(1)
-    age_s = get_time_s() - camera.sent_times[f"main video {group} 0"]
+    sent_s = camera.sent_times[f"main video {group} 0"]
+    time.sleep(max(0, sent_s + 26 - get_time_s()))
+    age_s = get_time_s() - sent_s
     assert age_s < 29, f"the group is {age_s:.0f} s old"
     viewer = MoqClient(egress)
     request_id = viewer.request_track("video", command_type="fetch", group=group)
